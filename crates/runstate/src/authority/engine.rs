@@ -1,0 +1,192 @@
+//! The engine's orders: its own holds, and the steps that move the right to run.
+
+use serde::{Deserialize, Serialize};
+
+use super::Authority;
+use crate::receipts::{Key, Receipt};
+use crate::{
+    Answer, AttemptId, Epoch, HoldKind, Order, ReceiptBatch, Refusal, State, Tenure, Ticket,
+};
+
+/// A sealed authority on its way to the destination.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Parcel {
+    state: State,
+    receipts: ReceiptBatch,
+}
+
+impl Authority {
+    /// Whether every vCPU must be out of guest code before [`order`](Self::order) is called.
+    pub fn order_stops(order: &Order) -> bool {
+        matches!(order, Order::HoldForChecksum | Order::HoldForMigration(_))
+    }
+
+    /// Carries out one of the engine's orders. Those that take a hold are answered with
+    /// [`Answer::Held`], and the rest with [`Answer::Accepted`].
+    pub fn order(&mut self, order: &Order) -> Result<Answer, Refusal> {
+        match order {
+            Order::Reboot => {
+                self.require_right()?;
+                return Ok(self.reboot("guest"));
+            }
+            Order::HoldForChecksum => {
+                self.require_right()?;
+                self.require_no_final_pause()?;
+                self.require_room()?;
+                return Ok(self.take_hold(HoldKind::Checksum, "engine").0);
+            }
+            Order::HoldForMigration(attempt) => return self.hold_for_migration(*attempt),
+            Order::Release(epoch) => {
+                self.require_right()?;
+                self.end_hold(|hold| hold.epoch == *epoch && hold.kind.is_engines())
+                    .ok_or_else(|| self.no_such_hold(*epoch))?;
+            }
+            Order::EngineGone => {
+                if self.state.tenure.has_right() {
+                    self.lapse(|hold| hold.kind.is_engines());
+                }
+            }
+            Order::Begin(ticket) => self.begin(ticket)?,
+            Order::Seal { attempt, hold } => self.seal(*attempt, *hold)?,
+            Order::Abandon(attempt) => match &self.state.tenure {
+                Tenure::Sealed(ticket) if ticket.attempt == *attempt => {
+                    return Err(Refusal::SwitchingOver);
+                }
+                // It is sealed for a later attempt, and its receipts are frozen.
+                Tenure::Sealed(_) => {}
+                _ => {
+                    self.require_right()?;
+                    self.abandon(*attempt);
+                }
+            },
+            Order::Unseal(attempt) => match &self.state.tenure {
+                Tenure::Sealed(ticket) if ticket.attempt == *attempt => self.abandon(*attempt),
+                _ => return Err(Refusal::WrongAttempt),
+            },
+            Order::Activate(attempt) => self.activate(*attempt)?,
+            Order::ShutOut(attempt) => match &self.state.tenure {
+                Tenure::Incoming(ticket) | Tenure::Arrived(ticket)
+                    if ticket.attempt == *attempt =>
+                {
+                    self.state.tenure = Tenure::Ended;
+                }
+                _ => return Err(Refusal::WrongAttempt),
+            },
+            Order::Relinquish(attempt) => match &self.state.tenure {
+                Tenure::Sealed(ticket) if ticket.attempt == *attempt => {
+                    self.state.tenure = Tenure::Ended;
+                }
+                _ => return Err(Refusal::WrongAttempt),
+            },
+            Order::Delete => {
+                self.require_right()?;
+                self.state.tenure = Tenure::Ended;
+            }
+        }
+        Ok(Answer::Accepted { epoch: self.state.epoch })
+    }
+
+    /// The receipts from `position` on, to send ahead of the final pause. Start at 0.
+    pub fn receipts_since(&self, position: u64) -> ReceiptBatch {
+        self.receipts.since(position)
+    }
+
+    /// Takes in receipts that were sent ahead.
+    pub fn absorb_receipts(&mut self, batch: ReceiptBatch) -> Result<(), Refusal> {
+        match self.state.tenure {
+            Tenure::Incoming(_) => self.receipts.absorb(batch),
+            _ => Err(Refusal::WrongAttempt),
+        }
+    }
+
+    /// What a sealed source sends: its state, and the receipts from `position` on.
+    pub fn parcel(&self, position: u64) -> Result<Parcel, Refusal> {
+        match self.state.tenure {
+            Tenure::Sealed(_) => {
+                Ok(Parcel { state: self.state.clone(), receipts: self.receipts.since(position) })
+            }
+            _ => Err(Refusal::WrongAttempt),
+        }
+    }
+
+    /// Completes an incoming copy. It still has no right to run.
+    pub fn arrive(&mut self, parcel: Parcel) -> Result<(), Refusal> {
+        let ticket = match (&self.state.tenure, &parcel.state.tenure) {
+            (Tenure::Incoming(ours), Tenure::Sealed(theirs)) if ours == theirs => ours.clone(),
+            _ => return Err(Refusal::WrongAttempt),
+        };
+        self.receipts.absorb(parcel.receipts)?;
+        self.state = State {
+            generation: self.state.generation,
+            tenure: Tenure::Arrived(ticket),
+            ..parcel.state
+        };
+        self.state.holds.retain(|hold| !hold.kind.is_engines());
+        Ok(())
+    }
+
+    fn leaving_by(&self, attempt: AttemptId) -> Result<&Ticket, Refusal> {
+        match &self.state.tenure {
+            Tenure::Leaving(ticket) if ticket.attempt == attempt => Ok(ticket),
+            Tenure::Ended => Err(Refusal::Ended),
+            _ => Err(Refusal::WrongAttempt),
+        }
+    }
+
+    fn begin(&mut self, ticket: &Ticket) -> Result<(), Refusal> {
+        self.require_right()?;
+        if ticket.generation != self.state.generation
+            || self.receipts.get(Key::abandoned(ticket.attempt)).is_some()
+        {
+            return Err(Refusal::WrongAttempt);
+        }
+        if let Some(earlier) = self.state.tenure.ticket().filter(|earlier| *earlier != ticket) {
+            self.abandon(earlier.attempt);
+        }
+        self.state.tenure = Tenure::Leaving(ticket.clone());
+        Ok(())
+    }
+
+    fn hold_for_migration(&mut self, attempt: AttemptId) -> Result<Answer, Refusal> {
+        self.leaving_by(attempt)?;
+        self.require_no_final_pause()?;
+        if self.state.holds.iter().any(|hold| hold.kind.is_capture()) {
+            return Err(Refusal::Capturing);
+        }
+        Ok(self.take_hold(HoldKind::Migration, &attempt.to_string()).0)
+    }
+
+    fn seal(&mut self, attempt: AttemptId, hold: Epoch) -> Result<(), Refusal> {
+        let ticket = self.leaving_by(attempt)?.clone();
+        if self.state.hold_of(HoldKind::Migration).is_none_or(|held| held.epoch != hold) {
+            return Err(Refusal::HoldLapsed(hold));
+        }
+        self.state.tenure = Tenure::Sealed(ticket);
+        self.next_epoch();
+        Ok(())
+    }
+
+    /// Nothing is restored: the attempt's own hold ends, and the rest stays as it is.
+    fn abandon(&mut self, attempt: AttemptId) {
+        if self.state.tenure.ticket().is_some_and(|ticket| ticket.attempt == attempt) {
+            self.state.tenure = Tenure::Owner;
+            self.end_hold(|hold| hold.kind == HoldKind::Migration);
+        }
+        if self.receipts.get(Key::abandoned(attempt)).is_none() {
+            self.file(Key::abandoned(attempt), Receipt::Noted);
+        }
+    }
+
+    fn activate(&mut self, attempt: AttemptId) -> Result<(), Refusal> {
+        match &self.state.tenure {
+            Tenure::Arrived(ticket) if ticket.attempt == attempt => {
+                self.state.tenure = Tenure::Owner;
+                self.state.arrived_by = Some(attempt);
+                self.next_epoch();
+                Ok(())
+            }
+            _ if self.state.arrived_by == Some(attempt) => Ok(()),
+            _ => Err(Refusal::WrongAttempt),
+        }
+    }
+}

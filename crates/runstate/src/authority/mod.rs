@@ -1,0 +1,158 @@
+//! The rules of run state, without I/O, threads or a clock.
+
+mod callers;
+mod engine;
+
+use std::time::Duration;
+
+pub use engine::Parcel;
+
+use crate::receipts::{Key, RECEIPT_WINDOW, Receipt, Receipts};
+use crate::{Admission, Answer, Epoch, Hold, HoldKind, Refusal, State, Tenure, Ticket};
+
+/// The most holds that callers can have on one guest. They all travel in the final pause.
+pub const MAX_HOLDS: usize = 1024;
+
+/// Owns one guest's [`State`].
+///
+/// Whoever drives it must stop the vCPUs before a call that [`stops`](Self::stops) or
+/// [`order_stops`](Self::order_stops) names, and must make the gate follow
+/// [`State::admission`] after every call. [`RunControl`](crate::RunControl) does both.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Authority {
+    state: State,
+    receipts: Receipts,
+}
+
+impl Authority {
+    /// A new guest, with the right to run.
+    pub fn owner() -> Self {
+        Self::with_tenure(Tenure::Owner)
+    }
+
+    /// A copy that is about to receive a guest.
+    pub fn incoming(ticket: Ticket) -> Self {
+        Self::with_tenure(Tenure::Incoming(ticket))
+    }
+
+    fn with_tenure(tenure: Tenure) -> Self {
+        let state = State {
+            epoch: 0,
+            holds: Vec::new(),
+            suspended_at: None,
+            reboots: 0,
+            generation: tenure.ticket().map_or(0, |ticket| ticket.generation + 1),
+            tenure,
+            arrived_by: None,
+            clock: Duration::ZERO,
+        };
+        Self { state, receipts: Receipts::new(RECEIPT_WINDOW) }
+    }
+
+    /// Starts afresh with room for `window` receipts (at least one) instead of [`RECEIPT_WINDOW`].
+    pub fn with_receipt_window(self, window: usize) -> Self {
+        Self { receipts: Receipts::new(window.max(1)), ..self }
+    }
+
+    /// The guest's run state.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Lets time pass, and ends the holds whose time to live is over.
+    pub fn advance(&mut self, elapsed: Duration) {
+        if !self.state.tenure.has_right() {
+            return;
+        }
+        let now = self.state.clock.saturating_add(elapsed);
+        self.state.clock = now;
+        self.lapse(|hold| hold.until.is_some_and(|until| until <= now));
+    }
+
+    /// The pending reset has run.
+    pub fn reset_finished(&mut self) {
+        if self.end_hold(|hold| hold.kind == HoldKind::Reboot).is_some() {
+            self.state.reboots += 1;
+        }
+    }
+
+    fn next_epoch(&mut self) -> Epoch {
+        self.state.epoch += 1;
+        self.state.epoch
+    }
+
+    fn require_right(&self) -> Result<(), Refusal> {
+        match self.state.tenure {
+            Tenure::Owner | Tenure::Leaving(_) => Ok(()),
+            Tenure::Ended => Err(Refusal::Ended),
+            _ => Err(Refusal::SwitchingOver),
+        }
+    }
+
+    fn take_hold(&mut self, kind: HoldKind, holder: &str) -> (Answer, &mut Hold) {
+        let was_executing = self.state.admission() != Admission::Closed;
+        let epoch = self.next_epoch();
+        let hold = self.state.holds.push_mut(Hold {
+            epoch,
+            kind,
+            holder: holder.to_owned(),
+            request_id: None,
+            since: self.state.clock,
+            until: None,
+            deliveries: Vec::new(),
+        });
+        (Answer::Held { epoch, was_executing }, hold)
+    }
+
+    fn end_hold(&mut self, chosen: impl Fn(&Hold) -> bool) -> Option<Hold> {
+        let index = self.state.holds.iter().position(chosen)?;
+        self.next_epoch();
+        Some(self.state.holds.remove(index))
+    }
+
+    /// Ends holds that their owners did not release, and remembers to tell them.
+    fn lapse(&mut self, chosen: impl Fn(&Hold) -> bool) {
+        while let Some(hold) = self.end_hold(&chosen) {
+            self.file(Key::lapsed(hold.epoch), Receipt::Noted);
+        }
+    }
+
+    fn has_lapsed(&self, hold: Epoch) -> bool {
+        self.receipts.get(Key::lapsed(hold)).is_some()
+    }
+
+    /// Why no hold with this stamp can be ended or renewed.
+    fn no_such_hold(&self, epoch: Epoch) -> Refusal {
+        if self.has_lapsed(epoch) {
+            Refusal::HoldLapsed(epoch)
+        } else if self.state.suspended_at == Some(epoch) {
+            Refusal::Suspended(epoch)
+        } else {
+            Refusal::StaleEpoch(epoch)
+        }
+    }
+
+    /// Reboots that overlap share one hold.
+    fn reboot(&mut self, holder: &str) -> Answer {
+        let shared = self.state.hold_of(HoldKind::Reboot).map(|hold| hold.epoch);
+        let epoch = shared.unwrap_or_else(|| self.take_hold(HoldKind::Reboot, holder).1.epoch);
+        Answer::Accepted { epoch }
+    }
+
+    /// A capture and the final pause exclude each other, since a capture's hold cannot travel.
+    fn require_no_final_pause(&self) -> Result<(), Refusal> {
+        match self.state.hold_of(HoldKind::Migration) {
+            Some(_) => Err(Refusal::SwitchingOver),
+            None => Ok(()),
+        }
+    }
+
+    fn file(&mut self, key: Key, receipt: Receipt) {
+        self.receipts.file(key, self.state.epoch, receipt);
+        // A flood of refusals must not close the window on the current epoch, or no request could
+        // be recent enough.
+        if !self.receipts.reach_back_to(self.state.epoch) {
+            self.next_epoch();
+        }
+    }
+}

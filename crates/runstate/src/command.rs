@@ -1,0 +1,173 @@
+//! What can be asked of an authority, and how it answers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptId, DeliveryId, Epoch, RunState, Ticket};
+
+/// A caller's command, with what makes it safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Request {
+    /// A repeat under the same id gets the first answer and does not act again.
+    pub id: String,
+    /// This trip of the request.
+    pub delivery: DeliveryId,
+    /// An epoch that the guest had reached before the request was first sent. If receipts from
+    /// that time are forgotten, the request is refused as [`Refusal::TooOld`].
+    pub seen_epoch: Option<Epoch>,
+    /// What to do.
+    pub command: Command,
+}
+
+impl Request {
+    /// A request that is handed over directly, and so cannot be lost or delayed.
+    pub fn new(id: impl Into<String>, command: Command) -> Self {
+        Self { id: id.into(), delivery: DeliveryId::default(), seen_epoch: None, command }
+    }
+}
+
+/// What callers can ask.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Command {
+    /// Takes a hold. Answered with [`Answer::Held`].
+    Pause {
+        /// How long it lasts; `None` is forever.
+        ttl: Option<Duration>,
+        /// The caller's name for itself.
+        holder: String,
+    },
+    /// Gives a hold a new time to live, from now. Answered with [`Answer::Accepted`].
+    Renew {
+        /// The hold's stamp.
+        epoch: Epoch,
+        /// How long it lasts; `None` is forever.
+        ttl: Option<Duration>,
+    },
+    /// Ends one caller's hold. Answered with [`Answer::Released`].
+    Resume {
+        /// The hold's stamp.
+        epoch: Epoch,
+    },
+    /// Ends the hold of a pause request, or refuses that request if it comes later. Answered with
+    /// [`Answer::Released`].
+    CancelPause {
+        /// The pause's request id.
+        request_id: String,
+    },
+    /// Takes back the delivery that this request names, whose answer was lost. It carries the
+    /// pause's own request and delivery ids. Answered with [`Answer::Released`].
+    Withdraw,
+    /// Puts the guest to sleep. Answered with [`Answer::Accepted`].
+    Suspend,
+    /// Ends a suspension. Answered with [`Answer::Released`].
+    Wake {
+        /// The suspension's stamp.
+        epoch: Epoch,
+    },
+    /// Asks for a reset. Answered with [`Answer::Accepted`].
+    Reboot,
+    /// Takes a snapshot's hold, which the engine ends with [`Order::Release`]. Answered with
+    /// [`Answer::Held`], and a repeat with [`Answer::CapturedBefore`].
+    Snapshot {
+        /// The host that will keep the file.
+        host: String,
+    },
+}
+
+/// What the engine can ask. Each order names its hold or attempt, so a repeat is harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Order {
+    /// The guest reboots itself.
+    Reboot,
+    /// Takes a hold under which to sum memory.
+    HoldForChecksum,
+    /// Ends one of the engine's holds. Refused if that hold did not last until now.
+    Release(Epoch),
+    /// The engine died or went silent, so its holds end.
+    EngineGone,
+    /// Starts an attempt on the source, and abandons an earlier one that is not sealed.
+    Begin(Ticket),
+    /// Takes the final pause.
+    HoldForMigration(AttemptId),
+    /// Offers the right to run, if the final pause has lasted unbroken.
+    Seal {
+        /// The attempt.
+        attempt: AttemptId,
+        /// The final pause's stamp.
+        hold: Epoch,
+    },
+    /// Makes sure that the attempt never seals. Refused if it has.
+    Abandon(AttemptId),
+    /// The attempt was aborted: a sealed source takes its right back.
+    Unseal(AttemptId),
+    /// The attempt was committed: an arrived copy takes the right.
+    Activate(AttemptId),
+    /// Ends a destination's copy for good. Refused if it has taken the right.
+    ShutOut(AttemptId),
+    /// Ends a sealed source's copy for good.
+    Relinquish(AttemptId),
+    /// Ends the guest. Refused unless this copy has the right.
+    Delete,
+}
+
+/// How an accepted command or order is answered.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Answer {
+    /// A hold is in force, and every vCPU is out of guest code.
+    Held {
+        /// The hold's stamp.
+        epoch: Epoch,
+        /// Whether this hold is the one that stopped the guest.
+        was_executing: bool,
+    },
+    /// The change is made.
+    Accepted {
+        /// The stamp of the hold or suspension concerned, or else the current epoch.
+        epoch: Epoch,
+    },
+    /// A hold or suspension has ended.
+    Released {
+        /// The run state afterwards.
+        state: RunState,
+        /// How many holds remain.
+        holds_left: u32,
+    },
+    /// This snapshot request has been served before.
+    CapturedBefore {
+        /// The stamp of its hold.
+        epoch: Epoch,
+        /// The host that keeps the file.
+        host: Box<str>,
+    },
+}
+
+/// Why a command or order changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant means")]
+pub enum Refusal {
+    #[error("nothing that this call can end is stamped with epoch {0}")]
+    StaleEpoch(Epoch),
+    #[error("the hold at epoch {0} lapsed, so the guest may have run since")]
+    HoldLapsed(Epoch),
+    #[error("the guest is suspended; only a wake that names epoch {0} ends that")]
+    Suspended(Epoch),
+    #[error("a vCPU did not leave guest code in time")]
+    VcpuUnresponsive,
+    #[error("the guest is switching over to another host")]
+    SwitchingOver,
+    #[error("a snapshot or checksum is being captured")]
+    Capturing,
+    #[error("the guest has as many holds as it can take")]
+    TooManyHolds,
+    #[error("the pause was cancelled before it arrived")]
+    Cancelled,
+    #[error("the request is older than the guest remembers; it is now at epoch {0}")]
+    TooOld(Epoch),
+    #[error("the request id was used before for another command")]
+    RequestIdReused,
+    #[error("this copy of the guest is not at that step of that attempt")]
+    WrongAttempt,
+    #[error("this copy of the guest has ended")]
+    Ended,
+}

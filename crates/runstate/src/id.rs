@@ -1,0 +1,60 @@
+//! Random 128-bit names.
+
+/// Defines a 128-bit id that is written as 32 hex digits.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! opaque_id {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(serde::Serialize, serde::Deserialize)]
+        #[serde(into = "String", try_from = "String")]
+        pub struct $name(pub u128);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{:032x}", self.0)
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{:x}", self.0)
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = &'static str;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let well_formed = text.len() == 32 && text.bytes().all(|b| b.is_ascii_hexdigit());
+                let value = u128::from_str_radix(text, 16).ok().filter(|_| well_formed);
+                value.map(Self).ok_or("an id is 32 hex digits")
+            }
+        }
+
+        impl TryFrom<String> for $name {
+            type Error = &'static str;
+
+            fn try_from(text: String) -> Result<Self, Self::Error> {
+                text.parse()
+            }
+        }
+
+        impl From<$name> for String {
+            fn from(id: $name) -> String {
+                id.to_string()
+            }
+        }
+    };
+}
+
+opaque_id! {
+    /// Names one attempt to move a guest.
+    AttemptId
+}
+
+opaque_id! {
+    /// Names one trip of a request. A retry keeps the request id and takes a new delivery id.
+    DeliveryId
+}

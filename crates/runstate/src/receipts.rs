@@ -1,0 +1,162 @@
+//! The memory that keeps a repeated request from acting twice.
+//!
+//! It is a log that only grows at one end, so a migration sends most of it while the guest runs
+//! and only the newest entries in the final pause.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_128;
+
+use crate::{Answer, AttemptId, Command, DeliveryId, Epoch, Refusal};
+
+/// How many receipts a guest keeps. A command leaves one, and a withdrawal two.
+pub const RECEIPT_WINDOW: usize = 32_768;
+
+/// What a receipt is filed under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Key([u8; 16]);
+
+impl Key {
+    fn of(namespace: u64, bytes: &[u8]) -> Self {
+        Self(XxHash3_128::oneshot_with_seed(namespace, bytes).to_le_bytes())
+    }
+
+    pub fn request(id: &str) -> Self {
+        Self::of(0, id.as_bytes())
+    }
+
+    pub fn withdrawn(delivery: DeliveryId) -> Self {
+        Self::of(1, &delivery.0.to_le_bytes())
+    }
+
+    pub fn lapsed(hold: Epoch) -> Self {
+        Self::of(2, &hold.to_le_bytes())
+    }
+
+    pub fn abandoned(attempt: AttemptId) -> Self {
+        Self::of(3, &attempt.0.to_le_bytes())
+    }
+}
+
+/// Tells a repeat from another command that reuses its id.
+pub(crate) fn fingerprint(command: &Command) -> u32 {
+    let (verb, subject) = match command {
+        Command::Pause { .. } | Command::Withdraw => (0, 0),
+        Command::Renew { epoch, .. } => (1, *epoch),
+        Command::Resume { epoch } => (2, *epoch),
+        Command::CancelPause { request_id } => {
+            (3, XxHash3_128::oneshot(request_id.as_bytes()) as _)
+        }
+        Command::Suspend => (4, 0),
+        Command::Wake { epoch } => (5, *epoch),
+        Command::Reboot => (6, 0),
+        Command::Snapshot { .. } => (7, 0),
+    };
+    (subject as u32) << 3 | verb
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Receipt {
+    Answered {
+        fingerprint: u32,
+        outcome: Result<Answer, Refusal>,
+    },
+    /// The key alone says what happened.
+    Noted,
+    /// Cancels an earlier receipt under this key.
+    Void,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Entry {
+    key: Key,
+    epoch: Epoch,
+    receipt: Receipt,
+}
+
+/// A stretch of a guest's receipts, on its way to another host.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReceiptBatch {
+    first: u64,
+    /// Set if the entries before `first` are forgotten: the epoch of the newest of them.
+    horizon: Option<Epoch>,
+    entries: Vec<Entry>,
+}
+
+impl ReceiptBatch {
+    /// Where the next batch starts.
+    pub fn end(&self) -> u64 {
+        self.first.saturating_add(self.entries.len() as u64)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Receipts {
+    window: usize,
+    /// The position of the oldest entry in the guest's whole log.
+    first: u64,
+    entries: VecDeque<Entry>,
+    newest: BTreeMap<Key, u64>,
+    /// The epoch of the newest forgotten entry.
+    horizon: Option<Epoch>,
+}
+
+impl Receipts {
+    pub fn new(window: usize) -> Self {
+        Self { window, first: 0, entries: VecDeque::new(), newest: BTreeMap::new(), horizon: None }
+    }
+
+    fn end(&self) -> u64 {
+        self.first + self.entries.len() as u64
+    }
+
+    pub fn get(&self, key: Key) -> Option<&Receipt> {
+        let position = self.newest.get(&key)?;
+        Some(&self.entries[(position - self.first) as usize].receipt)
+            .filter(|receipt| **receipt != Receipt::Void)
+    }
+
+    /// Whether everything that was filed at `epoch` or later is still here.
+    pub fn reach_back_to(&self, epoch: Epoch) -> bool {
+        self.horizon.is_none_or(|horizon| horizon < epoch)
+    }
+
+    pub fn file(&mut self, key: Key, epoch: Epoch, receipt: Receipt) {
+        if self.entries.len() == self.window
+            && let Some(oldest) = self.entries.pop_front()
+        {
+            if self.newest.get(&oldest.key) == Some(&self.first) {
+                self.newest.remove(&oldest.key);
+            }
+            self.horizon = Some(oldest.epoch);
+            self.first += 1;
+        }
+        self.newest.insert(key, self.end());
+        self.entries.push_back(Entry { key, epoch, receipt });
+    }
+
+    pub fn since(&self, position: u64) -> ReceiptBatch {
+        let first = position.clamp(self.first, self.end());
+        ReceiptBatch {
+            first,
+            horizon: self.horizon.filter(|_| first == self.first),
+            entries: self.entries.range((first - self.first) as usize..).cloned().collect(),
+        }
+    }
+
+    /// Batches may overlap, but a gap is allowed only where the sender has itself forgotten.
+    pub fn absorb(&mut self, batch: ReceiptBatch) -> Result<(), Refusal> {
+        if batch.first > self.end() {
+            if batch.horizon.is_none() || batch.end() == u64::MAX {
+                return Err(Refusal::WrongAttempt);
+            }
+            *self = Self { first: batch.first, horizon: batch.horizon, ..Self::new(self.window) };
+        }
+        let known = (self.end() - batch.first) as usize;
+        for entry in batch.entries.into_iter().skip(known) {
+            self.file(entry.key, entry.epoch, entry.receipt);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! What the authority knows about its guest.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Admission, AttemptId, DeliveryId};
+
+/// Counts a guest's accepted changes. It never repeats in the guest's life, on any host.
+pub type Epoch = u64;
+
+/// The run state that callers see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RunState {
+    /// Neither suspended nor held from outside.
+    Running,
+    /// Held by a caller or a snapshot.
+    Paused,
+    /// Asleep until a wake names the suspension's epoch.
+    Suspended,
+}
+
+/// Who owns a hold, which settles its fate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldKind {
+    /// A caller's pause. It travels, and lasts until resumed or until its time to live ends.
+    Pause,
+    /// A pending reset. It travels, and ends when the reset has run.
+    Reboot,
+    /// The engine is capturing a snapshot.
+    Snapshot,
+    /// The engine is summing all memory.
+    Checksum,
+    /// A migration's final pause.
+    Migration,
+}
+
+impl HoldKind {
+    /// The engine's own holds never travel, and end when it dies or goes silent.
+    pub fn is_engines(self) -> bool {
+        self.is_capture() || self == Self::Migration
+    }
+
+    /// Whether memory is being read whole under this hold.
+    pub fn is_capture(self) -> bool {
+        matches!(self, Self::Snapshot | Self::Checksum)
+    }
+}
+
+/// One reason for which the vCPUs stay out of guest code.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hold {
+    /// The stamp that a resume must name.
+    pub epoch: Epoch,
+    /// Who owns it.
+    pub kind: HoldKind,
+    /// The owner's name for itself.
+    pub holder: String,
+    /// The request that took it, if one did.
+    pub request_id: Option<String>,
+    /// When it was taken, on [`State::clock`].
+    pub since: Duration,
+    /// When it lapses, on [`State::clock`].
+    pub until: Option<Duration>,
+    /// The deliveries that were granted this hold. It is withdrawn only when all of them are.
+    pub(crate) deliveries: Vec<DeliveryId>,
+}
+
+/// An attempt as its two guest processes remember it, which is enough to finish it after every
+/// daemon has forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The attempt's id.
+    pub attempt: AttemptId,
+    /// The source host.
+    pub from: String,
+    /// The destination host.
+    pub to: String,
+    /// The guest's [`State::generation`] on the source.
+    pub generation: u64,
+}
+
+/// Whether this copy of the guest has the right to run.
+///
+/// ```text
+/// source:       Owner ⇄ Leaving ─► Sealed ─► Ended
+///                 ▲───────────────────┘ aborted
+/// destination:  Incoming ─► Arrived ─► Owner
+///                   └──────────┴─► Ended
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Tenure {
+    /// It has the right.
+    Owner,
+    /// It has the right, and is being copied.
+    Leaving(Ticket),
+    /// It has offered the right, and is frozen until the attempt is decided.
+    Sealed(Ticket),
+    /// It is receiving pages.
+    Incoming(Ticket),
+    /// It is complete, and frozen until the attempt is decided.
+    Arrived(Ticket),
+    /// It will never run again.
+    Ended,
+}
+
+impl Tenure {
+    /// Whether this copy has the right to run.
+    pub fn has_right(&self) -> bool {
+        matches!(self, Self::Owner | Self::Leaving(_))
+    }
+
+    /// The attempt in which this copy takes part.
+    pub fn ticket(&self) -> Option<&Ticket> {
+        match self {
+            Self::Leaving(t) | Self::Sealed(t) | Self::Incoming(t) | Self::Arrived(t) => Some(t),
+            Self::Owner | Self::Ended => None,
+        }
+    }
+}
+
+/// A guest's whole run state. Only its [`Authority`](crate::Authority) changes it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct State {
+    /// The epoch of the last accepted change.
+    pub epoch: Epoch,
+    /// The live holds, oldest first.
+    pub holds: Vec<Hold>,
+    /// The epoch that a wake must name.
+    pub suspended_at: Option<Epoch>,
+    /// How many resets have run.
+    pub reboots: u64,
+    /// Whether this copy may run.
+    pub tenure: Tenure,
+    /// How many times the guest has moved.
+    pub generation: u64,
+    /// The attempt that brought it here.
+    pub arrived_by: Option<AttemptId>,
+    /// Time spent with the right to run. It stands still during a handoff, so no hold lapses early.
+    pub clock: Duration,
+}
+
+impl State {
+    /// What the gate must admit. This is the only place where running is decided.
+    pub fn admission(&self) -> Admission {
+        if !self.tenure.has_right() || self.suspended_at.is_some() {
+            return Admission::Closed;
+        }
+        match self.holds.as_slice() {
+            [] => Admission::Open,
+            [only] if only.kind == HoldKind::Reboot => Admission::Reset,
+            _ => Admission::Closed,
+        }
+    }
+
+    /// The run state that callers see.
+    pub fn run_state(&self) -> RunState {
+        if self.suspended_at.is_some() {
+            RunState::Suspended
+        } else if self.holds.iter().any(|h| matches!(h.kind, HoldKind::Pause | HoldKind::Snapshot))
+        {
+            RunState::Paused
+        } else {
+            RunState::Running
+        }
+    }
+
+    /// Whether the guest would be executing but for a migration.
+    pub fn meant_to_run(&self) -> bool {
+        self.suspended_at.is_none() && self.holds.iter().all(|h| h.kind == HoldKind::Migration)
+    }
+
+    /// The oldest live hold of a kind.
+    pub fn hold_of(&self, kind: HoldKind) -> Option<&Hold> {
+        self.holds.iter().find(|hold| hold.kind == kind)
+    }
+
+    /// How long until a hold lapses, if one will.
+    pub fn next_lapse(&self) -> Option<Duration> {
+        let first = self.holds.iter().filter_map(|hold| hold.until).min()?;
+        self.tenure.has_right().then(|| first.saturating_sub(self.clock))
+    }
+}
