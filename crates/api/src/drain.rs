@@ -1,0 +1,58 @@
+//! Drains: emptying a set of hosts.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Span;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewDrain {
+    pub hosts: Vec<String>,
+    /// For each migration.
+    pub deadline: Option<Span>,
+    pub max_blackout: Option<Span>,
+    pub max_in_flight: Option<u32>,
+    /// Forces this many copies at once from each host, which then share its link.
+    pub per_host: Option<u32>,
+    pub dry_run: bool,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DrainState {
+    Running,
+    Done,
+    /// Only guests remain that it cannot move. It keeps trying.
+    Blocked,
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Drain {
+    pub id: String,
+    pub state: DrainState,
+    pub dry_run: bool,
+    pub hosts: Vec<DrainedHost>,
+    pub blockers: Vec<Blocker>,
+    /// Attempts that are recorded and not yet decided.
+    pub in_flight: u32,
+    /// The memory of the guests that are left.
+    pub remaining_bytes: u64,
+    pub time_left_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DrainedHost {
+    pub name: String,
+    pub guests_left: u32,
+    pub safe_to_reboot: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Blocker {
+    pub guest: String,
+    pub host: String,
+    pub reason: String,
+}

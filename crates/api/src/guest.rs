@@ -1,0 +1,236 @@
+//! Guests, their holds and their snapshots.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_runstate::RunState;
+use utoipa::ToSchema;
+
+use crate::{Limit, Problem, Rate, Size, Span};
+
+pub const VCPUS: std::ops::RangeInclusive<u16> = 2..=64;
+pub const MEMORY_BYTES: std::ops::RangeInclusive<u64> = 1 << 20..=1 << 40;
+
+/// Names of guests and hosts appear in paths and certificates, so they are DNS labels.
+pub fn check_name(what: &str, name: &str) -> Result<(), Problem> {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_';
+    if !(1..=63).contains(&name.len()) || !name.bytes().all(allowed) || name.starts_with('-') {
+        return Err(Problem::invalid(format!(
+            "a {what}'s name is 1 to 63 letters, digits, '-' or '_', and does not start with '-'"
+        )));
+    }
+    if name.len() == 32 && name.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        return Err(Problem::invalid(format!("a {what}'s name must not look like an id")));
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Content {
+    /// Cannot be compressed.
+    Random,
+    /// Compresses about 2:1.
+    Mixed,
+}
+
+/// What a guest's vCPUs do. The engine passes this on unread.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Workload {
+    /// Seeds the guest's content. By default its id does.
+    pub seed: Option<u64>,
+    /// The share of pages that are not zero.
+    pub fill: f64,
+    pub content: Content,
+    /// The share of pages that get written.
+    pub working_set: f64,
+    /// The Zipf exponent over the working set.
+    pub skew: f64,
+    /// How often other pages become the hot ones.
+    pub drift: Option<Span>,
+    /// Page writes a second times 4 KiB, or `max`.
+    #[schema(value_type = String)]
+    pub write_rate: Limit<Rate>,
+    /// The bytes that one write changes, 8 to 4096.
+    pub write_bytes: u16,
+    /// The mean running time between the guest's own reboots, or `never`.
+    #[schema(value_type = String)]
+    pub reboot_every: Limit<Span>,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            seed: None,
+            fill: 0.7,
+            content: Content::Random,
+            working_set: 0.1,
+            skew: 1.0,
+            drift: None,
+            write_rate: Limit(Some(Rate(4 << 20))),
+            write_bytes: 64,
+            reboot_every: Limit(None),
+        }
+    }
+}
+
+impl Workload {
+    pub fn check(&self) -> Result<(), Problem> {
+        let at_least_1ms = |span: Option<Span>| span.is_none_or(|span| span.0.as_millis() >= 1);
+        let rules = [
+            ((0.0..=1.0).contains(&self.fill), "fill is a share from 0 to 1"),
+            ((0.0..=1.0).contains(&self.working_set), "working_set is a share from 0 to 1"),
+            ((0.0..=10.0).contains(&self.skew), "skew is from 0 to 10"),
+            ((8..=4096).contains(&self.write_bytes), "write_bytes is from 8 to 4096"),
+            (at_least_1ms(self.drift), "drift is at least 1ms"),
+            (at_least_1ms(self.reboot_every.0), "reboot_every is at least 1ms"),
+        ];
+        rules.iter().find(|(kept, _)| !kept).map_or(Ok(()), |(_, rule)| Err(Problem::invalid(rule)))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NewGuest {
+    pub name: String,
+    pub vcpus: u16,
+    pub memory: Size,
+    pub host: Option<String>,
+    /// `running` by default. A guest that starts `paused` has one hold, which never lapses.
+    pub state: Option<GuestState>,
+    pub request_id: Option<String>,
+    #[serde(flatten)]
+    pub workload: Workload,
+    /// Catches misspelt keys, which `deny_unknown_fields` cannot do beside `flatten`.
+    #[serde(flatten)]
+    #[schema(ignore)]
+    pub unknown: BTreeMap<String, serde_json::Value>,
+}
+
+impl NewGuest {
+    pub fn check(&self) -> Result<(), Problem> {
+        if let Some(key) = self.unknown.keys().next() {
+            return Err(Problem::invalid(format!("unknown key {key:?}")));
+        }
+        check_name("guest", &self.name)?;
+        if !VCPUS.contains(&self.vcpus) {
+            return Err(Problem::invalid(format!("a guest has 2 to 64 vCPUs, not {}", self.vcpus)));
+        }
+        if !MEMORY_BYTES.contains(&self.memory.0) || !self.memory.0.is_multiple_of(4096) {
+            return Err(Problem::invalid(format!(
+                "memory is a multiple of 4KiB from 1MiB to 1TiB, not {}",
+                self.memory
+            )));
+        }
+        if self.state == Some(GuestState::Lost) {
+            return Err(Problem::invalid("state is running, paused or suspended"));
+        }
+        self.workload.check()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum GuestState {
+    Running,
+    Paused,
+    Suspended,
+    /// Its process is known to be gone.
+    Lost,
+}
+
+impl From<RunState> for GuestState {
+    fn from(state: RunState) -> Self {
+        match state {
+            RunState::Running => Self::Running,
+            RunState::Paused => Self::Paused,
+            RunState::Suspended => Self::Suspended,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Guest {
+    pub id: String,
+    pub name: String,
+    pub host: String,
+    /// Null for a lost guest.
+    pub pid: Option<u32>,
+    pub vcpus: u16,
+    pub memory_bytes: u64,
+    pub state: GuestState,
+    /// Whether the vCPUs may step now.
+    pub executing: bool,
+    pub epoch: u64,
+    pub holds: Vec<Hold>,
+    pub suspended_at: Option<u64>,
+    /// A count for each vCPU, never reset.
+    pub steps: Vec<u64>,
+    pub reboots: u64,
+    /// How many times it has moved.
+    pub moves: u64,
+}
+
+/// A guest as the ledger knows it. Listing asks no host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GuestSummary {
+    pub id: String,
+    pub name: String,
+    pub host: String,
+    pub vcpus: u16,
+    pub memory_bytes: u64,
+    pub lost: bool,
+    /// The migration that is under way, if any.
+    pub migration: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    pub epoch: u64,
+    pub holder: String,
+    /// `pause`, `snapshot`, `checksum`, `reboot` or `migration`.
+    #[schema(value_type = String)]
+    pub kind: stillpoint_runstate::HoldKind,
+    pub request_id: Option<String>,
+    pub age_s: f64,
+    /// Null if it does not lapse.
+    pub ttl_left_s: Option<f64>,
+}
+
+/// A checksum as 16 hex digits, since JSON's numbers lose the low bits.
+pub fn checksum_text(checksum: u64) -> String {
+    format!("{checksum:016x}")
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Checksums {
+    /// Kept by the vCPUs.
+    pub running: String,
+    /// Recomputed from every page.
+    pub memory: String,
+    /// The hold under which both were read.
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Snapshot {
+    /// `HOST.GUEST_ID.EPOCH`.
+    pub id: String,
+    pub guest_id: String,
+    pub guest: String,
+    pub host: String,
+    pub epoch: u64,
+    pub checksum: String,
+    pub file_bytes: u64,
+    /// Where the file is on its host.
+    pub path: String,
+}
+
+pub fn snapshot_id(host: &str, guest_id: &str, epoch: u64) -> String {
+    format!("{host}.{guest_id}.{epoch}")
+}
+
+/// The host that keeps a snapshot's file.
+pub fn snapshot_host(id: &str) -> Option<&str> {
+    id.split_once('.').map(|(host, _)| host)
+}

@@ -1,0 +1,42 @@
+//! Hosts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HostState {
+    Up,
+    /// Its guests are unreachable, not dead.
+    Silent,
+    /// Declared dead for good.
+    Retired,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Host {
+    pub name: String,
+    pub state: HostState,
+    pub cordoned: bool,
+    pub memory_bytes: u64,
+    pub used_bytes: u64,
+    pub reserved_bytes: u64,
+    pub guests: u32,
+    /// Null if the link has no limit.
+    pub link_bytes_s: Option<u64>,
+    pub labels: BTreeMap<String, String>,
+    /// Its own HTTPS address.
+    pub api: String,
+}
+
+/// What a host's daemon has counted since it started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HostStats {
+    /// Bytes that it sent on page streams, by the kernel's count.
+    pub wire_bytes: u64,
+    /// The times at which each outbound copy started and stopped sending pages, in seconds since
+    /// 1970 on this host's clock. The newest 4,096.
+    pub copies: Vec<(f64, f64)>,
+}

@@ -1,0 +1,17 @@
+//! The types of Stillpoint's HTTP API, and the services that stand behind its routes.
+
+mod drain;
+mod guest;
+mod host;
+mod migration;
+mod problem;
+mod service;
+mod units;
+
+pub use drain::*;
+pub use guest::*;
+pub use host::*;
+pub use migration::*;
+pub use problem::*;
+pub use service::*;
+pub use units::*;

@@ -1,0 +1,88 @@
+//! Migrations: one attempt each to move a guest.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Span;
+
+pub const DEFAULT_MAX_BLACKOUT: Duration = Duration::from_millis(300);
+
+/// 60 s, plus 20 s a GiB.
+pub fn default_deadline(memory_bytes: u64) -> Duration {
+    Duration::from_secs(60)
+        + Duration::from_secs(20).mul_f64(memory_bytes as f64 / (1 << 30) as f64)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewMigration {
+    pub guest: String,
+    pub to: Option<String>,
+    pub deadline: Option<Span>,
+    pub max_blackout: Option<Span>,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// The destination is making room, or the link is busy.
+    #[default]
+    Preparing,
+    Copying,
+    FinalPause,
+    /// Sealed, and waiting for the verdict or for the destination to take over.
+    SwitchingOver,
+    Done,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Committed,
+    Aborted,
+}
+
+/// A migration's figures, as its hosts report them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Progress {
+    pub phase: Phase,
+    pub sent_bytes: u64,
+    pub remaining_bytes: u64,
+    pub rounds: u32,
+    pub link_retries: u32,
+    pub rate_bytes_s: u64,
+    pub dirty_bytes_s: u64,
+    /// Each vCPU's dirty limit, while there is one.
+    pub throttle_bytes_s: Option<u64>,
+    pub time_left_s: Option<f64>,
+    /// From the final pause until the source heard that the destination runs: an upper bound.
+    pub blackout_ms: Option<f64>,
+    pub source_checksum: Option<String>,
+    pub destination_checksum: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Migration {
+    pub id: String,
+    /// The guest's name.
+    pub guest: String,
+    pub guest_id: String,
+    pub from: String,
+    pub to: String,
+    /// The drain that started it.
+    pub drain: Option<String>,
+    pub deadline_s: f64,
+    /// From its recording until its verdict, or until now.
+    pub elapsed_s: f64,
+    pub outcome: Option<Outcome>,
+    /// Why it aborted, or what it waits for.
+    pub reason: Option<String>,
+    /// Whether the destination has taken over.
+    pub activated: bool,
+    #[serde(flatten)]
+    pub progress: Progress,
+}

@@ -1,0 +1,100 @@
+//! What stands behind the HTTP routes. A host is a [`GuestService`]; a controller is both.
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use stillpoint_runstate::{Answer, Command};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::*;
+
+pub type Result<T, E = Problem> = std::result::Result<T, E>;
+
+/// A call on `/v1/guests/{guest}`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GuestCall {
+    /// Answered with [`GuestReply::Guest`].
+    Show,
+    /// Answered with [`GuestReply::Deleted`].
+    Delete,
+    /// Answered with [`GuestReply::Checksums`].
+    Checksum,
+    /// Answered with [`GuestReply::Meter`].
+    Meter { restart: bool },
+    /// Answered with [`GuestReply::Answer`].
+    Command { command: Command, request_id: String, seen_epoch: Option<u64> },
+    /// Answered with [`GuestReply::Snapshot`].
+    Snapshot { request_id: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GuestReply {
+    Guest(Box<Guest>),
+    Deleted,
+    Checksums(Checksums),
+    Meter(serde_json::Value),
+    Answer { guest_id: String, answer: Answer },
+    Snapshot(Snapshot),
+}
+
+#[async_trait]
+pub trait GuestService: Send + Sync {
+    /// `guest` is a name or an id. A command is answered within 2 s. The future must be run to its
+    /// end even if the client leaves, so that a pause whose outcome is unknown gets withdrawn.
+    async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply>;
+}
+
+/// Narrows a list.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Filter {
+    /// Only what is on this host, or moves from or to it.
+    pub host: Option<String>,
+    /// Only what concerns this guest, by name or id.
+    pub guest: Option<String>,
+    /// Only the migrations of this drain.
+    pub drain: Option<String>,
+    /// Only what has this `state`, `phase` or `outcome`.
+    pub state: Option<String>,
+    /// The `next` of the page before.
+    pub after: Option<String>,
+    /// The most items in the page. By default, all of them.
+    pub limit: Option<u32>,
+}
+
+/// Part of a list. In JSON the items stand under the list's own name, such as `hosts`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    pub next: Option<String>,
+}
+
+#[async_trait]
+pub trait FleetService: GuestService {
+    async fn create_guest(&self, guest: NewGuest) -> Result<Guest>;
+    async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>>;
+
+    async fn migrate(&self, migration: NewMigration) -> Result<Migration>;
+    async fn migration(&self, id: &str) -> Result<Migration>;
+    async fn cancel_migration(&self, id: &str) -> Result<Migration>;
+    async fn migrations(&self, filter: Filter) -> Result<Page<Migration>>;
+
+    async fn start_drain(&self, drain: NewDrain) -> Result<Drain>;
+    async fn drain(&self, id: &str) -> Result<Drain>;
+    async fn cancel_drain(&self, id: &str) -> Result<Drain>;
+    async fn drains(&self, filter: Filter) -> Result<Page<Drain>>;
+
+    async fn hosts(&self, filter: Filter) -> Result<Page<Host>>;
+    async fn set_cordon(
+        &self,
+        host: &str,
+        cordoned: bool,
+        request_id: Option<String>,
+    ) -> Result<Host>;
+    async fn retire(&self, host: &str) -> Result<Host>;
+    async fn host_stats(&self, host: &str) -> Result<HostStats>;
+
+    async fn snapshots(&self, filter: Filter) -> Result<Page<Snapshot>>;
+    async fn snapshot(&self, id: &str) -> Result<Snapshot>;
+    async fn delete_snapshot(&self, id: &str) -> Result<()>;
+}

@@ -1,0 +1,181 @@
+//! Sizes, rates and durations, which are written as strings with units.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+const BYTE_UNITS: [(&str, u64); 9] = [
+    ("TiB", 1 << 40),
+    ("GiB", 1 << 30),
+    ("MiB", 1 << 20),
+    ("KiB", 1 << 10),
+    ("TB", 1_000_000_000_000),
+    ("GB", 1_000_000_000),
+    ("MB", 1_000_000),
+    ("kB", 1_000),
+    ("B", 1),
+];
+
+/// In bytes.
+const BIT_UNITS: [(&str, u64); 3] = [("Gbit", 125_000_000), ("Mbit", 125_000), ("kbit", 125)];
+
+/// Ten years, which keeps every sum of durations and instants in range.
+const LONGEST: Duration = Duration::from_secs(10 * 365 * 86_400);
+
+fn scaled(text: &str, units: &[(&str, u64)]) -> Option<u64> {
+    let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.')?);
+    let (_, scale) = units.iter().find(|(name, _)| *name == unit.trim_start())?;
+    let value = number.parse::<f64>().ok()? * *scale as f64;
+    (value < 2f64.powi(53)).then(|| value.round() as u64)
+}
+
+fn write_exactly(f: &mut fmt::Formatter<'_>, value: u64, units: &[(&str, u64)]) -> fmt::Result {
+    let fits = |(_, scale): &&(&str, u64)| value >= *scale && value.is_multiple_of(*scale);
+    let (name, scale) = units.iter().find(fits).unwrap_or(&("B", 1));
+    write!(f, "{}{name}", value / scale)
+}
+
+macro_rules! written_as_string {
+    ($($name:ty),*) => {$(
+        impl TryFrom<String> for $name {
+            type Error = String;
+
+            fn try_from(text: String) -> Result<Self, String> {
+                text.parse()
+            }
+        }
+
+        impl From<$name> for String {
+            fn from(value: $name) -> String {
+                value.to_string()
+            }
+        }
+    )*};
+}
+
+written_as_string!(Size, Rate, Span, Limit<Rate>, Limit<Span>);
+
+/// A number of bytes, such as `512MiB`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String)]
+pub struct Size(pub u64);
+
+impl FromStr for Size {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        scaled(text.trim(), &BYTE_UNITS).map(Self).ok_or_else(|| {
+            format!("{text:?} is not a size; write a number and a unit, such as \"512MiB\"")
+        })
+    }
+}
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_exactly(f, self.0, &BYTE_UNITS)
+    }
+}
+
+/// Bytes a second, written like `20MiB/s` or `10Gbit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String)]
+pub struct Rate(pub u64);
+
+impl FromStr for Rate {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let per_second = text.trim().strip_suffix("/s");
+        scaled(per_second.unwrap_or(text.trim()), &BIT_UNITS)
+            .or_else(|| scaled(per_second?, &BYTE_UNITS))
+            .map(Self)
+            .ok_or_else(|| {
+                format!(
+                    "{text:?} is not a rate; write it with a unit, like \"20MiB/s\" or \"10Gbit\""
+                )
+            })
+    }
+}
+
+impl fmt::Display for Rate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.0 > 0 && self.0.is_multiple_of(125_000) && !self.0.is_multiple_of(1 << 20) {
+            return write_exactly(f, self.0, &BIT_UNITS);
+        }
+        write!(f, "{}/s", Size(self.0))
+    }
+}
+
+/// A duration, such as `250ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String)]
+pub struct Span(pub Duration);
+
+impl FromStr for Span {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match humantime::parse_duration(text) {
+            Ok(duration) if duration <= LONGEST => Ok(Self(duration)),
+            Ok(_) => Err(format!("{text:?} is longer than the limit of ten years")),
+            Err(_) => Err(format!(
+                "{text:?} is not a duration; write a number and a unit, such as \"250ms\""
+            )),
+        }
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        humantime::format_duration(self.0).fmt(f)
+    }
+}
+
+/// A quantity that a word can lift.
+pub trait Liftable: FromStr<Err = String> + fmt::Display {
+    /// The words for "no limit". The first is the one that is written.
+    const WORDS: [&str; 2];
+}
+
+impl Liftable for Rate {
+    const WORDS: [&str; 2] = ["unlimited", "max"];
+}
+
+impl Liftable for Span {
+    const WORDS: [&str; 2] = ["forever", "never"];
+}
+
+/// A rate or `unlimited` (also `max`); a duration or `forever` (also `never`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+#[serde(bound(serialize = "Self: Clone + Into<String>"))]
+#[serde(bound(deserialize = "Self: TryFrom<String, Error = String>"))]
+pub struct Limit<T>(pub Option<T>);
+
+impl<T: Liftable> FromStr for Limit<T> {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if T::WORDS.contains(&text.trim()) {
+            return Ok(Self(None));
+        }
+        let [first, second] = T::WORDS;
+        let value = text.parse().map_err(|cause| format!("{cause}, or {first:?} or {second:?}"))?;
+        Ok(Self(Some(value)))
+    }
+}
+
+impl<T: Liftable> fmt::Display for Limit<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Some(value) => value.fmt(f),
+            None => f.write_str(T::WORDS[0]),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The interface between the migration engine and a guest.
+//!
+//! It asks only for what a real hypervisor has: run-state commands, 4 KiB pages, a dirty log, a
+//! per-vCPU dirty limit, opaque vCPU state and a running checksum. The engine never learns what a
+//! guest does.
+//!
+//! No call has a time limit of its own unless it takes a `budget`. Dropping its future stops the
+//! wait, but the guest may still act on it. Calls take effect in the order in which they were
+//! first polled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use stillpoint_handoff::GuestId;
+use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Refusal, Request, State, Ticket};
+
+pub const PAGE_BYTES: usize = 4096;
+
+/// The most pages in one read or write of a [`Lane`].
+pub const LANE_PAGES: usize = 256;
+
+/// A guest ends the engine's holds and dirty limit when it has not heard from the engine for this
+/// long. A [`Machine`] keeps them alive for as long as its runtime does.
+pub const ENGINE_SILENCE: Duration = Duration::from_secs(1);
+
+/// A page's index in guest memory.
+pub type PageNumber = u32;
+
+/// What never changes about a guest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    pub id: GuestId,
+    pub name: String,
+    pub vcpus: u16,
+    /// A multiple of [`PAGE_BYTES`].
+    pub memory_bytes: u64,
+}
+
+impl Shape {
+    pub fn pages(&self) -> PageNumber {
+        (self.memory_bytes / PAGE_BYTES as u64) as PageNumber
+    }
+}
+
+/// How a copy of a guest starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Origin {
+    /// A new guest. Only the machine reads `workload`, the JSON of the API's workload keys.
+    New { workload: String, start: Start },
+    /// Empty memory, to receive a migration.
+    Incoming(Ticket),
+}
+
+/// A new guest's first run state. It is stopped before its first step.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Start {
+    Running,
+    Paused,
+    Suspended,
+}
+
+/// A copy's run state and what its vCPUs have done, at one instant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub state: State,
+    /// A count for each vCPU, never reset.
+    pub steps: Vec<u64>,
+}
+
+/// The part of a stopped guest that is not memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Saved {
+    /// Opaque to the engine.
+    pub bytes: Vec<u8>,
+    /// The running checksum of memory.
+    pub checksum: u64,
+}
+
+/// Opaque state that can be sent while the guest runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedAhead {
+    pub bytes: Vec<u8>,
+    /// The cursor from which to go on.
+    pub next: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Checksums {
+    /// Kept by the writers.
+    pub running: u64,
+    /// Recomputed from every page.
+    pub memory: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum MachineError {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The outcome is unknown.
+    #[error("the guest process did not answer in time")]
+    Silent,
+    /// The process is known to have ended.
+    #[error("the guest process is gone")]
+    Gone,
+    #[error("memory differs: the source's checksum is {expected:016x}, this copy's {found:016x}")]
+    Mismatch { expected: u64, found: u64 },
+    /// Bad input, such as a workload or a page number, which changed nothing.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    Failed(String),
+}
+
+pub type Result<T, E = MachineError> = std::result::Result<T, E>;
+
+/// Starts guests on one host, and finds them again.
+#[async_trait]
+pub trait Hypervisor: Send + Sync {
+    /// Returns once a new guest's memory is filled, or an incoming copy can take pages. If it fails
+    /// or is dropped, no process stays behind.
+    async fn launch(&self, shape: &Shape, origin: Origin) -> Result<Arc<dyn Machine>>;
+
+    /// Takes over every copy that an earlier daemon of this host left, without reading the disk and
+    /// without waiting for them: a frozen one is returned too.
+    async fn adopt(&self) -> Result<Vec<Arc<dyn Machine>>>;
+}
+
+/// One copy of a guest. It outlives this handle.
+#[async_trait]
+pub trait Machine: Send + Sync {
+    fn shape(&self) -> &Shape;
+
+    fn pid(&self) -> u32;
+
+    /// Answers within `budget`. A command that reaches the guest later than that is not carried out.
+    async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer>;
+
+    /// Answers within `budget`. An order that would take a hold later than that is not carried out.
+    async fn order(&self, order: &Order, budget: Duration) -> Result<Answer>;
+
+    async fn status(&self) -> Result<Status>;
+
+    /// Sums all memory. The caller keeps a hold meanwhile.
+    async fn checksums(&self) -> Result<Checksums>;
+
+    /// The guest's own measurements, as JSON that the engine passes on unread. `restart` begins a
+    /// new period afterwards.
+    async fn meter(&self, restart: bool) -> Result<String>;
+
+    /// The pages written since the last call, ascending, which it clears in the log. Its cost
+    /// follows their number and not the size of memory.
+    async fn take_dirty(&self) -> Result<Vec<PageNumber>>;
+
+    /// Lets each vCPU turn at most so many clean pages dirty in a second. `None` lifts the limit, as
+    /// does the end of the attempt.
+    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()>;
+
+    /// Opens a path for pages. Lanes work in parallel, and never delay a command.
+    async fn open_lane(&self) -> Result<Box<dyn Lane>>;
+
+    /// State that only grows, from `cursor` on. Start at 0.
+    async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead>;
+
+    /// Takes in what [`save_ahead`](Self::save_ahead) gave, in order. Repeats are harmless.
+    async fn load_ahead(&self, bytes: &[u8]) -> Result<()>;
+
+    /// Carries out [`Order::Seal`] and saves all that was not saved ahead of `cursor`.
+    async fn seal(&self, attempt: AttemptId, hold: Epoch, cursor: u64) -> Result<Saved>;
+
+    /// Completes an incoming copy, only if the checksum that it has kept from its own memory equals
+    /// the source's. Returns that checksum. From then on no lane can write.
+    async fn arrive(&self, saved: &Saved) -> Result<u64>;
+
+    /// The vCPU state of a held or sealed guest, for a snapshot.
+    async fn save_vcpus(&self) -> Result<Saved>;
+
+    /// Ends the process, even a frozen one, and returns when it is gone.
+    async fn destroy(&self);
+
+    /// Returns when the process is gone, for whatever reason.
+    async fn gone(&self);
+}
+
+/// Moves pages between guest memory and a buffer of [`LANE_PAGES`] pages. After an error or a
+/// dropped call, open another.
+#[async_trait]
+pub trait Lane: Send {
+    /// Copies `pages` as they are now. Those that are all zero are left out of the buffer, in which
+    /// the others follow each other in order. Returns whether each page was zero.
+    async fn read(&mut self, pages: &[PageNumber]) -> Result<Vec<bool>>;
+
+    /// Stores the buffer's first pages at `pages` and clears `zeroed`, in an incoming copy only.
+    /// Two lanes must not write one page at the same time.
+    async fn write(&mut self, pages: &[PageNumber], zeroed: &[PageNumber]) -> Result<()>;
+
+    fn buffer(&mut self) -> &mut [u8];
+}

@@ -1,0 +1,128 @@
+//! Carries a caller's command to its guest's authority, and cleans up after a lost reply.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_runstate::{Answer, Command, DeliveryId, Epoch, Request};
+use tokio::time::{Instant, sleep};
+
+use crate::Entropy;
+
+/// How long a daemon spends on a command. The rest of a pause's 2 s is for the client's own trip.
+pub const COMMAND_BUDGET: Duration = Duration::from_millis(1500);
+
+/// The most withdrawals that may wait for one guest. Further pauses are refused unsent.
+const MAX_WITHDRAWALS: usize = 1024;
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// Guests whose epoch is cached. Only those with a full window of receipts need an entry.
+const MAX_STAMPS: usize = 65_536;
+
+/// One way to a guest's authority.
+#[async_trait]
+pub trait Deliver: Send + Sync + 'static {
+    /// Follows the guest if it moves, and returns by `deadline`. It sends again only after an
+    /// explicit refusal, never after an unknown outcome.
+    async fn deliver(&self, guest: GuestId, request: &Request, deadline: Instant)
+    -> Result<Answer>;
+}
+
+#[derive(Default)]
+struct Memory {
+    stamps: BTreeMap<GuestId, Epoch>,
+    withdrawals: BTreeMap<GuestId, Vec<Request>>,
+}
+
+pub struct Courier {
+    entropy: Arc<Entropy>,
+    memory: Arc<Mutex<Memory>>,
+}
+
+impl Courier {
+    pub fn new(entropy: Arc<Entropy>) -> Self {
+        Self { entropy, memory: Arc::default() }
+    }
+
+    /// Sends one delivery of a command. A pause whose outcome is unknown is withdrawn in the
+    /// background until the authority confirms it or the guest is gone.
+    pub async fn send<D: Deliver>(
+        &self,
+        route: &Arc<D>,
+        guest: GuestId,
+        (id, command, seen_epoch): (String, Command, Option<Epoch>),
+        deadline: Instant,
+    ) -> Result<Answer> {
+        let is_pause = matches!(command, Command::Pause { .. });
+        let stamp = {
+            let memory = self.memory.lock();
+            if is_pause
+                && memory.withdrawals.get(&guest).is_some_and(|w| w.len() >= MAX_WITHDRAWALS)
+            {
+                return Err(Problem::new(
+                    Code::Overloaded,
+                    "too many earlier pauses of this guest are still being withdrawn",
+                ));
+            }
+            // Without a stamp, a delivery that is delayed past the guest's memory could act twice.
+            seen_epoch.or(memory.stamps.get(&guest).copied()).unwrap_or(0)
+        };
+        let delivery = DeliveryId(self.entropy.draw());
+        let mut request = Request { id, delivery, seen_epoch: Some(stamp), command };
+        let mut outcome = route.deliver(guest, &request, deadline).await;
+        if let (None, Err(Problem { code: Code::TooOld, epoch: Some(epoch), .. })) =
+            (seen_epoch, &outcome)
+        {
+            request.seen_epoch = Some(*epoch);
+            self.remember_stamp(guest, *epoch);
+            outcome = route.deliver(guest, &request, deadline).await;
+        }
+        if is_pause && outcome.as_ref().is_err_and(Problem::outcome_unknown) {
+            self.withdraw(route, guest, Request { command: Command::Withdraw, ..request });
+        }
+        outcome
+    }
+
+    fn remember_stamp(&self, guest: GuestId, epoch: Epoch) {
+        let stamps = &mut self.memory.lock().stamps;
+        if stamps.len() >= MAX_STAMPS {
+            stamps.clear();
+        }
+        stamps.insert(guest, epoch);
+    }
+
+    fn withdraw<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, request: Request) {
+        let mut memory = self.memory.lock();
+        let has_task = memory.withdrawals.contains_key(&guest);
+        memory.withdrawals.entry(guest).or_default().push(request);
+        if !has_task {
+            crate::spawn(keep_withdrawing(route.clone(), self.memory.clone(), guest));
+        }
+    }
+}
+
+/// Ends when the guest's list is empty: each confirmation shortens it.
+async fn keep_withdrawing<D: Deliver>(route: Arc<D>, memory: Arc<Mutex<Memory>>, guest: GuestId) {
+    while let Some(request) = next_withdrawal(&memory, guest) {
+        let outcome = route.deliver(guest, &request, Instant::now() + COMMAND_BUDGET).await;
+        if outcome.is_err_and(|problem| problem.retryable) {
+            sleep(RETRY_AFTER).await;
+        } else if let Some(waiting) = memory.lock().withdrawals.get_mut(&guest) {
+            waiting.retain(|other| other.delivery != request.delivery);
+        }
+    }
+}
+
+fn next_withdrawal(memory: &Mutex<Memory>, guest: GuestId) -> Option<Request> {
+    let withdrawals = &mut memory.lock().withdrawals;
+    let next = withdrawals.get(&guest).and_then(|waiting| waiting.first().cloned());
+    if next.is_none() {
+        withdrawals.remove(&guest);
+    }
+    next
+}

@@ -1,0 +1,18 @@
+//! What controllers and hosts say to each other, and the network that carries it.
+//!
+//! Daemons reach the world only through [`Network`], [`spawn`], `tokio::time` and [`Entropy`], so the
+//! simulator runs them unchanged.
+
+mod delivery;
+mod entropy;
+mod messages;
+mod network;
+mod services;
+mod task;
+
+pub use delivery::{COMMAND_BUDGET, Courier, Deliver};
+pub use entropy::Entropy;
+pub use messages::*;
+pub use network::{Endpoint, Identity, Network, Peer, Stream};
+pub use services::*;
+pub use task::{Scope, spawn, spawn_in};

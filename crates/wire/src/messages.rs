@@ -1,0 +1,126 @@
+//! The arguments and replies of the calls.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::Snapshot;
+use stillpoint_handoff::{GuestId, Ticket};
+
+/// Enough to rebuild an attempt's record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub guest: GuestFacts,
+    pub ticket: Ticket,
+}
+
+/// What never changes about a guest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuestFacts {
+    pub id: GuestId,
+    pub name: String,
+    pub vcpus: u16,
+    pub memory_bytes: u64,
+}
+
+/// What a controller tells both hosts of an attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub attempt: Attempt,
+    /// What remains of the deadline.
+    pub time_left: Duration,
+    pub max_blackout: Duration,
+    /// The slower of the two links, in bytes a second.
+    pub link_bytes_s: Option<u64>,
+    /// Copy at once, beside the others, instead of waiting for a turn at the link.
+    pub shares_link: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotTaken {
+    Here(Snapshot),
+    /// A repeat of a request that another host served. This is the snapshot's id.
+    Elsewhere(String),
+}
+
+/// How a host describes itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostFacts {
+    /// Where nodes reach it, as `HOST:PORT`.
+    pub address: String,
+    /// Where clients reach it, as a URL.
+    pub api: String,
+    pub memory_bytes: u64,
+    pub link_bytes_s: Option<u64>,
+    pub labels: BTreeMap<String, String>,
+}
+
+/// Sent to one controller every [`Pulse::interval`], and at once when a guest dies or is deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub facts: HostFacts,
+    /// [`digest`] of the copies that are `Owner` or `Unknown`. If the ledger's differs for long, the
+    /// controller asks for the inventory.
+    pub digest: u64,
+    /// Whether the inventory has deletions to report.
+    pub has_deleted: bool,
+    pub standing_version: u64,
+}
+
+/// Sums guests and their generations, in any order.
+pub fn digest(guests: impl IntoIterator<Item = (GuestId, u64)>) -> u64 {
+    let mixed = |(id, generation): (GuestId, u64)| {
+        (id.0 as u64 ^ (id.0 >> 64) as u64 | 1).wrapping_mul(2 * generation + 1)
+    };
+    guests.into_iter().map(mixed).fold(0, u64::wrapping_add)
+}
+
+/// A controller's answer to a heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pulse {
+    pub interval: Duration,
+    /// The live controllers' addresses, in the order in which this host should try them.
+    pub controllers: Vec<String>,
+}
+
+/// What a host keeps for the controllers, in memory and on disk, so that a cordon, a drain or a
+/// retirement outlives a ledger that forgets. Only controllers read `memo`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    pub version: u64,
+    /// A cordoned host refuses `create` and `prepare`, even if they were sent before the cordon.
+    pub cordoned: bool,
+    pub memo: serde_json::Value,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub copies: Vec<CopyReport>,
+    /// Guests that were deleted here, until `forget_deleted`.
+    pub deleted: Vec<GuestId>,
+    pub unfinished_snapshots: u32,
+    pub standing: Standing,
+}
+
+/// One guest process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub guest: GuestFacts,
+    pub generation: u64,
+    pub role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// A new guest whose memory is being filled.
+    Starting,
+    /// It has the right to run, and may be leaving.
+    Owner(Option<Ticket>),
+    /// A sealed source, or the stopped copy that it keeps after a commit.
+    Sealed(Ticket),
+    /// A destination that has not taken over.
+    Incoming(Ticket),
+    /// Adopted, and has not answered yet. It proves neither ownership nor loss, and its
+    /// `generation` means nothing.
+    Unknown,
+}

@@ -1,0 +1,51 @@
+//! Calls and streams between nodes.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stillpoint_api::Result;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// Who a node is, as its certificate proves.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Identity {
+    Controller,
+    Host(String),
+}
+
+/// A node to dial. The connection fails unless it proves this identity.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub identity: Identity,
+    /// `HOST:PORT`.
+    pub address: String,
+}
+
+/// An ordered byte stream of its own, for pages.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+#[async_trait]
+pub trait Network: Send + Sync {
+    /// Returns within `budget`. Every failure of the network is `unreachable`, and is marked
+    /// `unsent` if no byte of the request left. A request may be served after its caller has given
+    /// up, out of order, or twice.
+    async fn call(&self, to: &Peer, request: Bytes, budget: Duration) -> Result<Bytes>;
+
+    async fn open_stream(&self, to: &Peer) -> std::io::Result<Box<dyn Stream>>;
+
+    /// Bytes sent so far on streams, by the kernel's count.
+    fn stream_bytes(&self) -> u64;
+}
+
+/// The serving side of a node. Each call runs in a task of its own, to its end.
+#[async_trait]
+pub trait Endpoint: Send + Sync {
+    /// `budget` is how long the caller meant to wait when it sent the request.
+    async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes;
+
+    async fn serve_stream(&self, from: &Identity, stream: Box<dyn Stream>);
+}

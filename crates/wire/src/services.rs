@@ -1,0 +1,146 @@
+//! The calls that hosts and controllers serve. All but `prepare` and `send` are safe to repeat.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Checksums, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot};
+use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side, Testimony, Verdict};
+use stillpoint_runstate::{Answer, Request};
+
+use crate::*;
+
+/// Who is calling, and for how long it waits.
+#[derive(Clone, Debug)]
+pub struct Context {
+    pub from: Identity,
+    pub budget: Duration,
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("messages have only string keys").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
+    serde_json::from_slice(bytes)
+}
+
+/// From one list of calls, defines the serving trait, the client and the dispatcher.
+macro_rules! service {
+    ($service:ident, $client:ident, $call:ident, $serve:ident {$(
+        $(#[$doc:meta])*
+        fn $method:ident($($argument:ident: $type:ty),*) -> $reply:ty;
+    )*}) => {
+        #[async_trait]
+        pub trait $service: Send + Sync {$(
+            $(#[$doc])*
+            async fn $method(&self, context: Context, $($argument: $type),*) -> Result<$reply>;
+        )*}
+
+        #[derive(Serialize, Deserialize)]
+        #[allow(non_camel_case_types, clippy::large_enum_variant)]
+        enum $call {$(
+            $method { $($argument: $type),* },
+        )*}
+
+        #[derive(Clone, Copy)]
+        pub struct $client<'a> {
+            pub network: &'a dyn Network,
+            pub peer: &'a Peer,
+            pub budget: Duration,
+        }
+
+        impl $client<'_> {$(
+            $(#[$doc])*
+            pub async fn $method(self, $($argument: $type),*) -> Result<$reply> {
+                let request = encode(&$call::$method { $($argument),* });
+                let reply = self.network.call(self.peer, request, self.budget).await?;
+                decode(&reply).map_err(|cause| {
+                    Problem::unreachable(format!("{} sent a malformed reply: {cause}", self.peer.address))
+                })?
+            }
+        )*}
+
+        pub async fn $serve(service: &dyn $service, context: Context, request: &[u8]) -> Bytes {
+            match decode(request) {
+                $(Ok($call::$method { $($argument),* }) => {
+                    encode(&service.$method(context, $($argument),*).await)
+                })*
+                Err(cause) => refusal(Problem::invalid(format!("malformed call: {cause}"))),
+            }
+        }
+    };
+}
+
+/// The reply that refuses any call.
+pub fn refusal(problem: Problem) -> Bytes {
+    encode(&Err::<(), _>(problem))
+}
+
+service!(HostService, HostClient, HostCall, serve_host {
+    /// Returns once the guest's memory is filled. A repeat waits for the same guest.
+    fn create(id: GuestId, guest: NewGuest) -> Guest;
+
+    /// This and the next five wait briefly for a guest that is switching over. For one that has
+    /// left they answer `not_here`, with `moved_to` if the host still knows.
+    fn show(guest: GuestId) -> Guest;
+    fn command(guest: GuestId, request: Request) -> Answer;
+    fn delete(guest: GuestId) -> ();
+    fn checksum(guest: GuestId) -> Checksums;
+    fn meter(guest: GuestId, restart: bool) -> serde_json::Value;
+    /// Returns once the file is safe on disk.
+    fn take_snapshot(guest: GuestId, request_id: String) -> SnapshotTaken;
+
+    fn snapshots() -> Vec<Snapshot>;
+    /// Waits for one that is still being written.
+    fn snapshot(id: String) -> Snapshot;
+    fn delete_snapshot(id: String) -> ();
+
+    /// Makes the destination's empty copy. Sent once, after the attempt is recorded; on any
+    /// failure the attempt is aborted.
+    fn prepare(plan: Plan) -> ();
+    /// Starts the source's copy, and returns at once. Sent once, after `prepare` has succeeded; on
+    /// any failure the attempt is aborted.
+    fn send(plan: Plan, destination: Peer) -> ();
+    /// The source's figures so far.
+    fn progress(attempt: AttemptId) -> Progress;
+    /// Makes the host act on `ruling` and testify. While undecided, that ends its part if it can,
+    /// so ask only when `Decision::may_question` allows. A host that needs longer, for a frozen
+    /// guest or a salvage, answers `unreachable`.
+    fn question(attempt: Attempt, side: Side, ruling: Ruling) -> Report;
+
+    /// Everything on the host, now. A copy that exists before this call is received and after it
+    /// is answered is in the reply.
+    fn inventory() -> Inventory;
+    /// Hands over what the host keeps for a ledger that forgets. A lower version is ignored.
+    fn keep(standing: Standing) -> ();
+    /// The ledger has noted these deletions.
+    fn forget_deleted(guests: Vec<GuestId>) -> ();
+    fn stats() -> HostStats;
+});
+
+service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
+    /// A retired host is refused this and every other call with `forbidden`.
+    fn heartbeat(beat: Heartbeat) -> Pulse;
+    /// The ruling as the ledger has it now, which also shows that the ledger answers. The source
+    /// asks just before its final pause. `Undecided` comes only if a proposal would be honoured.
+    fn probe(attempt: Attempt) -> Ruling;
+    /// Applies `Decision::propose`. For an orphan the controller questions the hosts, and answers
+    /// `Undecided` until that has led to a verdict. A source that is told of a commit is answered
+    /// when the destination has testified, or with `Committed` when half the budget has passed.
+    fn propose(attempt: Attempt, verdict: Verdict, reason: Option<String>, progress: Progress) -> Ruling;
+    /// A host has finished its part. It never volunteers `Sealed`, nor a destination `Nothing`.
+    fn testify(attempt: Attempt, side: Side, report: Report) -> ();
+});
+
+/// A host's word on an attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub testimony: Testimony,
+    /// Why the attempt failed, if this host knows.
+    pub reason: Option<String>,
+    /// The figures that this host has. A destination has only the checksums.
+    pub progress: Option<Progress>,
+}
