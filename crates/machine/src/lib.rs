@@ -8,6 +8,8 @@
 //! wait, but the guest may still act on it. Calls take effect in the order in which they were
 //! first polled.
 
+pub mod snapshot;
+
 use std::sync::Arc;
 use std::time::Duration;
 
