@@ -1,0 +1,3 @@
+//! Certificates, and the mutually authenticated network between nodes.
+
+pub mod pki;

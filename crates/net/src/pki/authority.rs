@@ -1,0 +1,120 @@
+//! Signs the certificates of one cluster.
+
+use std::path::Path;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType, date_time_ymd,
+};
+use rustls::pki_types::ServerName;
+use stillpoint_wire::Identity;
+
+use super::files::{read, write_private};
+use super::*;
+
+pub struct Authority {
+    certificate_pem: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self> {
+        let key = new_key()?;
+        let params = authority_params(&key);
+        let certificate = params.self_signed(&key).map_err(invalid("cannot sign the authority"))?;
+        Ok(Self { certificate_pem: certificate.pem(), issuer: Issuer::new(params, key) })
+    }
+
+    /// Reads [`CA_FILE`] and [`CA_KEY_FILE`].
+    pub fn load(dir: &Path) -> Result<Self> {
+        let key = KeyPair::from_pem(&read(dir, CA_KEY_FILE)?)
+            .map_err(invalid(dir.join(CA_KEY_FILE).display()))?;
+        let authority = Self {
+            certificate_pem: read(dir, CA_FILE)?,
+            issuer: Issuer::new(authority_params(&key), key),
+        };
+        let mismatch = format!("{CA_KEY_FILE} in {} does not belong to {CA_FILE}", dir.display());
+        authority.issue(&Identity::Controller, &[]).map_err(invalid(mismatch))?;
+        Ok(authority)
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        write_private(dir, CA_KEY_FILE, &self.issuer.key().serialize_pem())?;
+        write_private(dir, CA_FILE, &self.certificate_pem)
+    }
+
+    pub fn ca_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// A new key and its certificate. `extra_names` are the IP addresses and DNS names under which
+    /// clients reach the node's API.
+    pub fn issue(&self, identity: &Identity, extra_names: &[String]) -> Result<Credentials> {
+        let key = new_key()?;
+        let certificate = self.certify(identity, extra_names, &key)?;
+        Credentials::from_pem(self.certificate_pem.clone(), certificate, key.serialize_pem())
+    }
+
+    fn certify(
+        &self,
+        identity: &Identity,
+        extra_names: &[String],
+        key: &impl PublicKeyData,
+    ) -> Result<String> {
+        let common_name = match identity {
+            Identity::Controller => "controller",
+            Identity::Host(name) => {
+                stillpoint_api::check_name("host", name)
+                    .map_err(|problem| PkiError::Invalid(problem.detail))?;
+                name
+            }
+        };
+        let mut params = timeless_params(common_name);
+        let uri = uri_of(identity).try_into().map_err(invalid("the node's name"))?;
+        params.subject_alt_names.push(SanType::URI(uri));
+        for name in extra_names.iter().map(String::as_str).chain([NODE_NAME]) {
+            params.subject_alt_names.push(alternative_name(name)?);
+        }
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        // Python's strict verification wants it.
+        params.use_authority_key_identifier_extension = true;
+        let certificate = params.signed_by(key, &self.issuer).map_err(invalid("cannot sign"))?;
+        Ok(certificate.pem())
+    }
+}
+
+fn new_key() -> Result<KeyPair> {
+    KeyPair::generate().map_err(invalid("cannot make a key"))
+}
+
+fn alternative_name(name: &str) -> Result<SanType> {
+    let refusal = || PkiError::Invalid(format!("{name:?} is neither an IP address nor a DNS name"));
+    match ServerName::try_from(name) {
+        Ok(ServerName::IpAddress(address)) => Ok(SanType::IpAddress(address.into())),
+        Ok(_) => name.try_into().map(SanType::DnsName).map_err(|_| refusal()),
+        Err(_) => Err(refusal()),
+    }
+}
+
+/// Derived from the key alone, so that loading an authority needs no certificate parser.
+fn authority_params(key: &KeyPair) -> CertificateParams {
+    let name = format!("Stillpoint authority {}", &fingerprint(key.public_key_raw())[..16]);
+    let mut params = timeless_params(&name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    params
+}
+
+/// Valid on any clock: a host that boots in 1970 or far ahead must still be able to hand over its
+/// guests. A host loses its rights by being retired, not by a date.
+fn timeless_params(common_name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.not_before = date_time_ymd(1970, 1, 1);
+    params.not_after = date_time_ymd(9999, 12, 31);
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    params
+}
