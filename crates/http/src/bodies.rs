@@ -1,0 +1,186 @@
+//! The JSON bodies that only HTTP knows. The services' own types are in `stillpoint_api`.
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{
+    Drain, GuestState, GuestSummary, Host, Limit, Migration, Page, Snapshot, Span,
+};
+use utoipa::ToSchema;
+
+/// The longest request id or holder, in bytes. Both travel with the guest in its final pause.
+pub const MAX_LABEL_BYTES: usize = 128;
+
+/// A request id that nobody else will choose.
+pub fn new_request_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+/// Defines a command's body, with the keys that make it safe to repeat.
+macro_rules! command {
+    ($(#[$meta:meta])* $name:ident { $($fields:tt)* }) => {
+        $(#[$meta])*
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+        #[serde(deny_unknown_fields)]
+        pub struct $name {
+            $($fields)*
+            /// A repeat under the same id gets the first answer. By default a new one is made.
+            #[schema(min_length = 1, max_length = 128)]
+            pub request_id: Option<String>,
+            /// An epoch that the guest had reached before this request was first sent. With it, a
+            /// repeat that is older than the guest remembers is refused as `too_old`.
+            pub seen_epoch: Option<u64>,
+        }
+    };
+}
+
+command! {
+    /// Takes a hold.
+    Pause {
+        /// How long the hold lasts unless it is renewed: a duration, or `forever`.
+        #[schema(value_type = String, example = "30s")]
+        pub ttl: Limit<Span>,
+        /// The caller's name for itself. By default, its token's name.
+        #[schema(min_length = 1, max_length = 128)]
+        pub holder: Option<String>,
+    }
+}
+
+command! {
+    /// Gives a hold a new time to live, counted from now.
+    Renew {
+        pub epoch: u64,
+        #[schema(value_type = String, example = "30s")]
+        pub ttl: Limit<Span>,
+    }
+}
+
+command! {
+    /// Ends one hold, named by either `epoch` or `pause_request_id`.
+    #[derive(Default)]
+    Resume {
+        pub epoch: Option<u64>,
+        /// Also cancels a pause that is still in transit.
+        #[schema(min_length = 1, max_length = 128)]
+        pub pause_request_id: Option<String>,
+        /// The pause's `guest_id`, so that a guest which has since taken the name is left alone.
+        pub guest_id: Option<String>,
+    }
+}
+
+command! {
+    /// Ends the suspension that is stamped with `epoch`.
+    #[derive(Default)]
+    Wake {
+        pub epoch: u64,
+    }
+}
+
+command! {
+    /// The body of a command that takes no arguments.
+    #[derive(Default)]
+    Plain {}
+}
+
+impl Pause {
+    pub fn lasting(ttl: Limit<Span>) -> Self {
+        Self { ttl, holder: None, request_id: None, seen_epoch: None }
+    }
+}
+
+impl Renew {
+    pub fn new(epoch: u64, ttl: Limit<Span>) -> Self {
+        Self { epoch, ttl, request_id: None, seen_epoch: None }
+    }
+}
+
+impl Resume {
+    /// Ends the hold that `paused` was granted.
+    pub fn of(paused: &Paused) -> Self {
+        Self { guest_id: Some(paused.guest_id.clone()), ..Self::at(paused.epoch) }
+    }
+
+    pub fn at(epoch: u64) -> Self {
+        Self { epoch: Some(epoch), ..Self::default() }
+    }
+}
+
+impl Wake {
+    pub fn at(epoch: u64) -> Self {
+        Self { epoch, ..Self::default() }
+    }
+}
+
+/// The body of any other POST that takes no arguments.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Once {
+    /// A repeat under the same id gets the first answer.
+    #[schema(min_length = 1, max_length = 128)]
+    pub request_id: Option<String>,
+}
+
+/// A hold is in force, and every vCPU is out of guest code.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Paused {
+    /// The hold's stamp.
+    pub epoch: u64,
+    pub guest_id: String,
+    pub request_id: String,
+    /// Whether this hold is the one that stopped the guest.
+    pub was_executing: bool,
+}
+
+/// A renewal, suspension or reboot was accepted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Accepted {
+    /// The stamp of the hold or suspension.
+    pub epoch: u64,
+    pub guest_id: String,
+    pub request_id: String,
+}
+
+/// A hold or a suspension has ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Released {
+    pub state: GuestState,
+    pub holds_left: u32,
+    pub guest_id: String,
+    pub request_id: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Deleted {
+    /// The name or id that was given.
+    pub deleted: String,
+}
+
+/// Defines the JSON form of a [`Page`], whose items stand under the list's own name.
+macro_rules! lists {
+    ($($name:ident { $key:ident: $item:ty })*) => {$(
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+        pub struct $name {
+            pub $key: Vec<$item>,
+            /// Pass this as `after` to get the next page. Null on the last page.
+            pub next: Option<String>,
+        }
+
+        impl From<Page<$item>> for $name {
+            fn from(page: Page<$item>) -> Self {
+                Self { $key: page.items, next: page.next }
+            }
+        }
+
+        impl From<$name> for Page<$item> {
+            fn from(list: $name) -> Self {
+                Self { items: list.$key, next: list.next }
+            }
+        }
+    )*};
+}
+
+lists! {
+    GuestList { guests: GuestSummary }
+    HostList { hosts: Host }
+    MigrationList { migrations: Migration }
+    DrainList { drains: Drain }
+    SnapshotList { snapshots: Snapshot }
+}

@@ -1,0 +1,249 @@
+//! The client: one method for each route.
+
+mod failover;
+mod server;
+mod withdrawal;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hyper::Method;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{
+    Checksums, Drain, Filter, Guest, GuestSummary, Host, HostStats, Migration, NewDrain, NewGuest,
+    NewMigration, Page, Problem, Result, Snapshot,
+};
+
+use self::failover::Servers;
+use self::server::{Call, Pace};
+use self::withdrawal::Withdrawals;
+use crate::*;
+
+/// How a client finds its cluster. A lab's `lab.json` is such a file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClientConfig {
+    /// The controllers' URLs, or one host's.
+    pub api: Vec<String>,
+    /// The cluster's certificate authority. No other is trusted.
+    pub ca: PathBuf,
+    pub token: String,
+}
+
+impl ClientConfig {
+    /// Reads a JSON file, in which `ca` may be relative to the file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let refuse = |cause: &dyn std::fmt::Display| {
+            Problem::invalid(format!("cannot read the config file {}: {cause}", path.display()))
+        };
+        let text = std::fs::read_to_string(path).map_err(|cause| refuse(&cause))?;
+        let mut config: Self =
+            serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|e| refuse(&e))?;
+        config.ca = path.parent().unwrap_or(path).join(config.ca);
+        Ok(config)
+    }
+}
+
+/// Calls a cluster. Clones share their connections.
+///
+/// Calls are spread over the servers, and one that fails or finds its server silent goes to the
+/// next under the same request id. A command is answered within 2 s, whatever the servers do.
+#[derive(Clone)]
+pub struct Client {
+    servers: Arc<Servers>,
+    withdrawals: Arc<Withdrawals>,
+}
+
+/// `/v1/{collection}/{name}{rest}`, in which the name stays one segment whatever it holds.
+fn path(collection: &str, name: &str, rest: &str) -> String {
+    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+    format!("/v1/{collection}/{}{rest}", utf8_percent_encode(name, RESERVED))
+}
+
+fn stamp(request_id: &mut Option<String>) -> String {
+    request_id.get_or_insert_with(new_request_id).clone()
+}
+
+impl Client {
+    /// Connects to nothing yet. Proxy settings in the environment are ignored.
+    pub fn new(config: &ClientConfig) -> Result<Self> {
+        let servers = Arc::new(Servers::new(config)?);
+        Ok(Self { withdrawals: Arc::new(Withdrawals::new(servers.clone())), servers })
+    }
+
+    async fn get<T: DeserializeOwned>(&self, pace: Pace, path: String) -> Result<T> {
+        self.servers.call(&Call::bare(Method::GET, pace, path)).await
+    }
+
+    async fn post<T: DeserializeOwned>(
+        &self,
+        pace: Pace,
+        path: String,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        self.servers.call(&Call::post(pace, path, body)).await
+    }
+
+    async fn post_once<T: DeserializeOwned>(&self, path: String) -> Result<T> {
+        self.post(Pace::Ordinary, path, &Once { request_id: Some(new_request_id()) }).await
+    }
+
+    async fn delete(&self, path: String) -> Result<()> {
+        let call = Call::bare(Method::DELETE, Pace::Ordinary, path);
+        self.servers.call::<Deleted>(&call).await.map(drop)
+    }
+
+    async fn list<L: DeserializeOwned + Into<Page<T>>, T>(
+        &self,
+        collection: &str,
+        filter: &Filter,
+    ) -> Result<Page<T>> {
+        let query = serde_urlencoded::to_string(filter).map_err(Problem::invalid)?;
+        self.get::<L>(Pace::Ordinary, format!("/v1/{collection}?{query}")).await.map(L::into)
+    }
+
+    /// Returns once the guest's memory is filled.
+    pub async fn create_guest(&self, mut guest: NewGuest) -> Result<Guest> {
+        stamp(&mut guest.request_id);
+        self.post(Pace::Lengthy, "/v1/guests".into(), &guest).await
+    }
+
+    pub async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
+        self.list::<GuestList, _>("guests", &filter).await
+    }
+
+    pub async fn guest(&self, guest: &str) -> Result<Guest> {
+        self.get(Pace::Ordinary, path("guests", guest, "")).await
+    }
+
+    /// `not_found` can also mean that an earlier try of this call did it.
+    pub async fn delete_guest(&self, guest: &str) -> Result<()> {
+        self.delete(path("guests", guest, "")).await
+    }
+
+    pub async fn checksum(&self, guest: &str) -> Result<Checksums> {
+        self.get(Pace::Lengthy, path("guests", guest, "/checksum")).await
+    }
+
+    /// What the guest has measured of itself.
+    pub async fn meter<T: DeserializeOwned>(&self, guest: &str) -> Result<T> {
+        self.get(Pace::Ordinary, path("guests", guest, "/meter")).await
+    }
+
+    /// Reads the meter and starts it again.
+    pub async fn restart_meter<T: DeserializeOwned>(&self, guest: &str) -> Result<T> {
+        self.post_once(path("guests", guest, "/meter/restart")).await
+    }
+
+    /// If the outcome is unknown, or this future is dropped, the pause is withdrawn by its request
+    /// id in the background: see [`Client::withdrawn`]. That id is then spent, so the refusal is
+    /// not `retryable`.
+    pub async fn pause(&self, guest: &str, mut pause: Pause) -> Result<Paused> {
+        let unsettled = self.withdrawals.watch(guest, stamp(&mut pause.request_id))?;
+        unsettled.settle(self.post(Pace::Command, path("guests", guest, "/pause"), &pause).await)
+    }
+
+    /// Returns once no withdrawal is owed. That takes as long as a guest stays out of reach, so
+    /// bound the wait.
+    pub async fn withdrawn(&self) {
+        self.withdrawals.all_confirmed().await;
+    }
+
+    pub async fn renew(&self, guest: &str, mut renew: Renew) -> Result<Accepted> {
+        stamp(&mut renew.request_id);
+        self.post(Pace::Command, path("guests", guest, "/renew"), &renew).await
+    }
+
+    pub async fn resume(&self, guest: &str, mut resume: Resume) -> Result<Released> {
+        stamp(&mut resume.request_id);
+        self.post(Pace::Command, path("guests", guest, "/resume"), &resume).await
+    }
+
+    pub async fn suspend(&self, guest: &str, mut suspend: Plain) -> Result<Accepted> {
+        stamp(&mut suspend.request_id);
+        self.post(Pace::Command, path("guests", guest, "/suspend"), &suspend).await
+    }
+
+    pub async fn wake(&self, guest: &str, mut wake: Wake) -> Result<Released> {
+        stamp(&mut wake.request_id);
+        self.post(Pace::Command, path("guests", guest, "/wake"), &wake).await
+    }
+
+    pub async fn reboot(&self, guest: &str, mut reboot: Plain) -> Result<Accepted> {
+        stamp(&mut reboot.request_id);
+        self.post(Pace::Command, path("guests", guest, "/reboot"), &reboot).await
+    }
+
+    /// Returns once the file is safe on disk.
+    pub async fn take_snapshot(&self, guest: &str, mut once: Once) -> Result<Snapshot> {
+        stamp(&mut once.request_id);
+        self.post(Pace::Lengthy, path("guests", guest, "/snapshots"), &once).await
+    }
+
+    pub async fn snapshots(&self, filter: Filter) -> Result<Page<Snapshot>> {
+        self.list::<SnapshotList, _>("snapshots", &filter).await
+    }
+
+    pub async fn snapshot(&self, id: &str) -> Result<Snapshot> {
+        self.get(Pace::Lengthy, path("snapshots", id, "")).await
+    }
+
+    pub async fn delete_snapshot(&self, id: &str) -> Result<()> {
+        self.delete(path("snapshots", id, "")).await
+    }
+
+    pub async fn migrate(&self, mut migration: NewMigration) -> Result<Migration> {
+        stamp(&mut migration.request_id);
+        self.post(Pace::Ordinary, "/v1/migrations".into(), &migration).await
+    }
+
+    pub async fn migration(&self, id: &str) -> Result<Migration> {
+        self.get(Pace::Ordinary, path("migrations", id, "")).await
+    }
+
+    pub async fn cancel_migration(&self, id: &str) -> Result<Migration> {
+        self.post_once(path("migrations", id, "/cancel")).await
+    }
+
+    pub async fn migrations(&self, filter: Filter) -> Result<Page<Migration>> {
+        self.list::<MigrationList, _>("migrations", &filter).await
+    }
+
+    pub async fn start_drain(&self, mut drain: NewDrain) -> Result<Drain> {
+        stamp(&mut drain.request_id);
+        self.post(Pace::Ordinary, "/v1/drains".into(), &drain).await
+    }
+
+    pub async fn drain(&self, id: &str) -> Result<Drain> {
+        self.get(Pace::Ordinary, path("drains", id, "")).await
+    }
+
+    pub async fn cancel_drain(&self, id: &str) -> Result<Drain> {
+        self.post_once(path("drains", id, "/cancel")).await
+    }
+
+    pub async fn drains(&self, filter: Filter) -> Result<Page<Drain>> {
+        self.list::<DrainList, _>("drains", &filter).await
+    }
+
+    pub async fn hosts(&self, filter: Filter) -> Result<Page<Host>> {
+        self.list::<HostList, _>("hosts", &filter).await
+    }
+
+    pub async fn cordon(&self, host: &str) -> Result<Host> {
+        self.post_once(path("hosts", host, "/cordon")).await
+    }
+
+    pub async fn uncordon(&self, host: &str) -> Result<Host> {
+        self.post_once(path("hosts", host, "/uncordon")).await
+    }
+
+    pub async fn retire(&self, host: &str) -> Result<Host> {
+        self.post_once(path("hosts", host, "/retire")).await
+    }
+
+    pub async fn host_stats(&self, host: &str) -> Result<HostStats> {
+        self.get(Pace::Ordinary, path("hosts", host, "/stats")).await
+    }
+}
