@@ -4,11 +4,15 @@
 //! The checker shares no code with the engine. It has no clock and does no I/O of its own, so the
 //! lab, the tests and the simulator all feed it the same [`Event`]s.
 
+mod check;
 mod event;
 mod file;
+#[cfg(feature = "api")]
+mod from_api;
 
 use std::fmt;
 
+pub use check::STUCK_AFTER;
 pub use event::*;
 pub use file::ReadError;
 use serde::Serialize;

@@ -1,0 +1,141 @@
+//! The checker. Guests are independent, so each is judged alone.
+//!
+//! Replies carry epochs, which are the engine's claim about the order of a guest's changes. The
+//! checker verifies that claim instead of searching for an order: [`order`] holds it against real
+//! time, [`model`] works out which stops are in force at each epoch, and [`replies`] and [`looks`]
+//! hold everything that clients were told against that. [`copies`] and [`moves`] judge execution
+//! and migration. Where an outcome is unknown, a rule fails only if it fails either way.
+
+mod copies;
+mod cover;
+mod looks;
+mod model;
+mod moves;
+mod order;
+mod replies;
+mod requests;
+
+use std::collections::BTreeMap;
+
+pub use self::looks::STUCK_AFTER;
+use self::model::Model;
+use self::order::Timeline;
+use self::requests::Request;
+use crate::*;
+
+/// A rule's first failure for one guest. Later ones mostly follow from it.
+type Verdict = Result<(), (Promise, String)>;
+
+const SECOND: Nanos = 1_000_000_000;
+
+/// As a time or an epoch: later than any.
+const NEVER: u64 = u64::MAX;
+
+macro_rules! require {
+    ($kept:expr, $promise:expr, $($detail:tt)+) => {
+        let kept: bool = $kept;
+        if !kept {
+            return Err(($promise, format!($($detail)+)));
+        }
+    };
+}
+use require;
+
+/// Everything recorded about one guest.
+#[derive(Default)]
+struct Record<'a> {
+    created: Option<&'a Look>,
+    calls: Vec<&'a Call>,
+    /// In the order of their epochs, `created` included.
+    looks: Vec<&'a Look>,
+    /// In the order of their epochs.
+    sums: Vec<&'a Sum>,
+    migrations: Vec<&'a MigrationLook>,
+    executions: Vec<&'a Execution>,
+    missing: Option<&'a Missing>,
+}
+
+/// What concerns all guests.
+struct World<'a> {
+    clock: &'a str,
+    faults: Vec<&'a Fault>,
+    settled: Nanos,
+}
+
+impl<'a> Record<'a> {
+    /// The looks that were asked for after the run had settled, oldest first.
+    fn settled_looks(&self, world: &World) -> Vec<&'a Look> {
+        self.looks.iter().copied().filter(|look| look.during.sent() >= world.settled).collect()
+    }
+
+    fn judge(&self, world: &World) -> Vec<Verdict> {
+        let requests = Request::gather(&self.calls);
+        let timeline = Timeline::new(self, &requests);
+        let model = Model::new(self, &requests, &timeline);
+        vec![
+            replies::pauses_answer_in_time(&self.calls),
+            requests::repeats_get_the_first_answer(&requests),
+            timeline.follows_real_time(),
+            timeline.never_repeats(),
+            replies::stops_end_once(&model),
+            replies::fit_the_model(&requests, &timeline, &model),
+            replies::deletes_last(self, &requests),
+            looks::show_the_model(self, &model),
+            looks::stand_still_when_stopped(self, &model),
+            looks::lose_no_work(self),
+            looks::lose_no_reboot(self, &requests),
+            looks::end_undisturbed(self, world),
+            copies::take_turns(self),
+            copies::obey_stops(self, &model, world),
+            copies::have_the_right(self, world),
+            moves::end_in_time(self, world),
+            moves::keep_their_outcome(self, world),
+            moves::abort_for_a_dead_destination(self, world),
+            moves::lose_only_with_the_machine(self, world),
+        ]
+    }
+}
+
+impl History {
+    /// Every broken promise: for each guest and rule, the first failure.
+    pub fn check(&self) -> Vec<Violation> {
+        let mut world = World { clock: &self.clock, faults: Vec::new(), settled: NEVER };
+        let mut records = BTreeMap::<&str, Record>::new();
+        for event in &self.events {
+            match event {
+                Event::Created(look) => {
+                    let record = records.entry(&look.guest).or_default();
+                    record.created = Some(look);
+                    record.looks.push(look);
+                }
+                Event::Call(it) => records.entry(&it.guest).or_default().calls.push(it),
+                Event::Looked(it) => records.entry(&it.guest).or_default().looks.push(it),
+                Event::Summed(it) => records.entry(&it.guest).or_default().sums.push(it),
+                Event::Migration(it) => records.entry(&it.guest).or_default().migrations.push(it),
+                Event::Ran(it) => records.entry(&it.guest).or_default().executions.push(it),
+                Event::Missing(it) => records.entry(&it.guest).or_default().missing = Some(it),
+                Event::Fault(fault) => world.faults.push(fault),
+                Event::Settled(at) => world.settled = *at,
+            }
+        }
+        let mut violations = Vec::new();
+        for (guest, mut record) in records {
+            record.looks.sort_by_key(|look| (look.epoch, look.during.sent()));
+            record.sums.sort_by_key(|sum| sum.epoch);
+            record.migrations.sort_by_key(|look| (&look.id, look.during.sent()));
+            record.executions.retain(|run| run.steps_after != run.steps_before);
+            record.executions.sort_by_key(|run| (run.generation, run.steps_before));
+            let failures = record.judge(&world).into_iter().filter_map(Result::err);
+            violations.extend(failures.map(|(promise, detail)| Violation {
+                promise,
+                guest: guest.to_owned(),
+                detail,
+            }));
+        }
+        violations
+    }
+}
+
+fn seconds(nanos: Nanos) -> f64 {
+    nanos as f64 / SECOND as f64
+}

@@ -1,0 +1,194 @@
+//! Judges migrations and lost guests, given the faults that the tester caused.
+
+use super::{NEVER, Record, SECOND, Verdict, World, require, seconds};
+use crate::*;
+
+/// How long controllers may take to pick up their work after a fault among them has ended.
+const TAKEOVER: Nanos = 5 * SECOND;
+
+/// How long a dead destination's last request to commit may still be on its way.
+const LAST_WORD: Nanos = 2 * SECOND;
+
+/// All the looks at one migration, oldest first.
+pub struct Migration<'a> {
+    pub first: &'a MigrationLook,
+    looks: &'a [&'a MigrationLook],
+}
+
+pub fn migrations<'a>(record: &'a Record) -> impl Iterator<Item = Migration<'a>> {
+    let of_each = record.migrations.chunk_by(|a, b| a.id == b.id);
+    of_each.map(|looks| Migration { first: looks[0], looks })
+}
+
+impl Migration<'_> {
+    pub fn outcome(&self) -> Option<Outcome> {
+        self.looks.iter().rev().find_map(|look| look.outcome)
+    }
+
+    /// It was still undecided at this time.
+    fn undecided_at(&self) -> Option<Nanos> {
+        let undecided = self.looks.iter().take_while(|look| look.outcome.is_none());
+        undecided.last().map(|look| look.during.sent())
+    }
+}
+
+impl World<'_> {
+    fn control_faults(&self) -> impl Iterator<Item = &&Fault> {
+        let on_control = |harm| matches!(harm, Harm::ControlDisturbed | Harm::LedgerForgot);
+        self.faults.iter().filter(move |fault| on_control(fault.harm))
+    }
+
+    fn ledger_forgot(&self) -> bool {
+        self.faults.iter().any(|fault| fault.harm == Harm::LedgerForgot)
+    }
+
+    /// When each death of this host began and ended.
+    fn deaths(&self, host: &str) -> impl Iterator<Item = (Nanos, Nanos)> {
+        let deaths =
+            self.faults.iter().filter(move |it| it.harm == Harm::HostDied && it.node == host);
+        deaths.map(|fault| (fault.from, fault.until.unwrap_or(NEVER)))
+    }
+
+    /// Puts off a decision that is due at `due` for as long as faults may keep it from the ledger.
+    fn put_off(&self, due: Nanos) -> Nanos {
+        let mut faults: Vec<_> = self.control_faults().collect();
+        faults.sort_by_key(|fault| fault.from);
+        faults.iter().fold(due, |due, fault| match fault.from <= due {
+            true => due.max(fault.until.unwrap_or(NEVER).saturating_add(TAKEOVER)),
+            false => due,
+        })
+    }
+}
+
+pub fn end_in_time(record: &Record, world: &World) -> Verdict {
+    for migration in migrations(record) {
+        let MigrationLook { id, deadline, during, elapsed, .. } = migration.first;
+        let due = during.returned().saturating_sub(*elapsed).saturating_add(*deadline);
+        if let Some(undecided) = migration.undecided_at() {
+            require!(
+                undecided <= world.put_off(due),
+                Promise::P2,
+                "migration {id:?} was undecided {:.3} s after its deadline",
+                seconds(undecided - due)
+            );
+        }
+        for look in migration.looks {
+            let excused = || world.control_faults().any(|it| it.from <= look.during.returned());
+            require!(
+                look.elapsed <= *deadline || excused(),
+                Promise::P2,
+                "migration {id:?} took {:.3} s, with a deadline of {:.3} s",
+                seconds(look.elapsed),
+                seconds(*deadline)
+            );
+        }
+    }
+    Ok(())
+}
+
+/// An outcome is final, a commit has equal checksums, and the guest is where the outcomes put it.
+pub fn keep_their_outcome(record: &Record, world: &World) -> Verdict {
+    for look in record.migrations.iter().filter(|it| it.outcome == Some(Outcome::Committed)) {
+        if let (Some(source), Some(destination)) =
+            (&look.source_checksum, &look.destination_checksum)
+        {
+            require!(
+                source == destination,
+                Promise::P3,
+                "migration {:?} committed with checksums {source:?} and {destination:?}",
+                look.id
+            );
+        }
+    }
+    // A forgotten decision that no host had acted on may be made again, the other way.
+    if world.ledger_forgot() {
+        return Ok(());
+    }
+    for migration in migrations(record) {
+        let last = migration.outcome();
+        require!(
+            migration.looks.iter().all(|look| look.outcome.is_none() || look.outcome == last),
+            Promise::P2,
+            "migration {:?} was both committed and aborted",
+            migration.first.id
+        );
+    }
+    let Some(last) = record.settled_looks(world).pop() else { return Ok(()) };
+    let committed = commits(record).count() as u64;
+    require!(
+        last.moves >= committed,
+        Promise::P2,
+        "{committed} migrations committed, but it moved {} times",
+        last.moves
+    );
+    let to_here: Vec<_> = migrations(record).filter(|it| it.first.to == last.host).collect();
+    let only_aborted = to_here.iter().all(|it| it.outcome() == Some(Outcome::Aborted));
+    let began_here = record.created.is_none_or(|look| look.host == last.host);
+    require!(
+        began_here || to_here.is_empty() || !only_aborted,
+        Promise::P2,
+        "it ended on {:?}, though every migration to that host aborted",
+        last.host
+    );
+    Ok(())
+}
+
+fn commits<'a>(record: &'a Record) -> impl Iterator<Item = Migration<'a>> {
+    migrations(record).filter(|migration| migration.outcome() == Some(Outcome::Committed))
+}
+
+pub fn abort_for_a_dead_destination(record: &Record, world: &World) -> Verdict {
+    for migration in commits(record) {
+        let MigrationLook { id, to, during, .. } = migration.first;
+        let Some(undecided) = migration.undecided_at() else { continue };
+        for (died, _) in world.deaths(to).filter(|(died, _)| during.returned() < *died) {
+            require!(
+                undecided <= world.put_off(died.saturating_add(LAST_WORD)),
+                Promise::P5,
+                "migration {id:?} committed, though it was undecided long after {to:?} had died"
+            );
+        }
+    }
+    Ok(())
+}
+
+pub fn lose_only_with_the_machine(record: &Record, world: &World) -> Verdict {
+    let Some(missing) = record.missing else { return Ok(()) };
+    let last = record.looks.last();
+    let last_seen = last.map_or(0, |look| look.during.sent());
+    let died = |host: &&str| {
+        world.deaths(host).any(|(from, until)| from <= missing.at && until >= last_seen)
+    };
+    let named = |host: &&str| missing.host.as_deref().is_none_or(|named| named == *host);
+    let owners = possible_owners(record, world, missing);
+    require!(
+        owners.iter().copied().filter(named).any(|host| died(&host)),
+        Promise::P5,
+        "it is missing from {:?}, but no machine that may have owned it died; those are {owners:?}",
+        missing.host
+    );
+    Ok(())
+}
+
+/// Where the right to run can have been, given the last proof of where it was.
+fn possible_owners<'a>(record: &'a Record, world: &World, missing: &'a Missing) -> Vec<&'a str> {
+    let seen = record.looks.last().map(|look| (look.moves, &*look.host));
+    let ran = record.executions.last().map(|run| (run.generation, &*run.host));
+    let proof = seen.max(ran);
+    let moves = proof.map_or(0, |(moves, _)| moves);
+    let committed = commits(record).count() as u64;
+    let mut owners = Vec::new();
+    if committed <= moves || world.ledger_forgot() {
+        owners.extend(proof.map(|(_, host)| host));
+    }
+    // It may have moved on without stepping or being seen.
+    let led_there = |migration: &Migration| match migration.outcome() {
+        Some(Outcome::Committed) => committed > moves || world.ledger_forgot(),
+        Some(Outcome::Aborted) => false,
+        None => true,
+    };
+    owners.extend(migrations(record).filter(led_there).map(|migration| &*migration.first.to));
+    // A ledger that forgot may have done so before any client saw the last migration.
+    owners.extend(missing.host.as_deref().filter(|_| world.ledger_forgot()));
+    owners
+}

@@ -1,0 +1,138 @@
+//! Turns the API's replies into events.
+
+use std::time::Duration;
+
+use stillpoint_api::{self as api, GuestReply, GuestState, Problem};
+use stillpoint_runstate::{self as runstate, Answer};
+
+use crate::*;
+
+fn nanos(duration: Duration) -> Nanos {
+    duration.as_nanos().try_into().unwrap_or(Nanos::MAX)
+}
+
+impl Command {
+    /// `None` for a withdrawal, which no client sends.
+    pub fn of(command: &runstate::Command) -> Option<Self> {
+        use runstate::Command as Sent;
+        Some(match command {
+            Sent::Pause { ttl, .. } => Self::Pause { ttl: ttl.map(nanos) },
+            Sent::Renew { epoch, ttl } => Self::Renew { epoch: *epoch, ttl: ttl.map(nanos) },
+            Sent::Resume { epoch } => Self::Resume { epoch: *epoch },
+            Sent::CancelPause { request_id } => Self::CancelPause { request: request_id.clone() },
+            Sent::Suspend => Self::Suspend,
+            Sent::Wake { epoch } => Self::Wake { epoch: *epoch },
+            Sent::Reboot => Self::Reboot,
+            Sent::Snapshot { .. } => Self::Snapshot,
+            Sent::Withdraw => return None,
+        })
+    }
+}
+
+impl Reply {
+    /// The reply to a command, a snapshot or a delete.
+    pub fn of(result: &Result<GuestReply, Problem>) -> Self {
+        match result {
+            Ok(GuestReply::Answer { answer, .. }) => Self::of_answer(answer),
+            Ok(GuestReply::Snapshot(snapshot)) => Self::Stamped(snapshot.epoch),
+            Ok(GuestReply::Deleted) => Self::Deleted,
+            Ok(_) => Self::Unknown,
+            Err(problem) => Self::of_problem(problem),
+        }
+    }
+
+    pub fn of_answer(answer: &Answer) -> Self {
+        match answer {
+            Answer::Held { epoch, .. }
+            | Answer::Accepted { epoch }
+            | Answer::CapturedBefore { epoch, .. } => Self::Stamped(*epoch),
+            Answer::Released { state, .. } => Self::Released {
+                state: match state {
+                    runstate::RunState::Running => RunState::Running,
+                    runstate::RunState::Paused => RunState::Paused,
+                    runstate::RunState::Suspended => RunState::Suspended,
+                },
+                epoch: None,
+            },
+        }
+    }
+
+    pub fn of_problem(problem: &Problem) -> Self {
+        match serde_json::to_value(problem.code) {
+            Ok(serde_json::Value::String(code)) if !problem.outcome_unknown() => {
+                Self::Refused(code)
+            }
+            _ => Self::Unknown,
+        }
+    }
+}
+
+impl Look {
+    /// Files the look under the guest's name. `None` if the guest is lost.
+    pub fn of(guest: &api::Guest, during: During) -> Option<Self> {
+        Some(Self {
+            guest: guest.name.clone(),
+            during,
+            host: guest.host.clone(),
+            epoch: guest.epoch,
+            state: match guest.state {
+                GuestState::Running => RunState::Running,
+                GuestState::Paused => RunState::Paused,
+                GuestState::Suspended => RunState::Suspended,
+                GuestState::Lost => return None,
+            },
+            executing: guest.executing,
+            holds: guest.holds.iter().map(Hold::of).collect(),
+            suspended_at: guest.suspended_at,
+            steps: guest.steps.clone(),
+            reboots: guest.reboots,
+            moves: guest.moves,
+        })
+    }
+}
+
+impl Hold {
+    fn of(hold: &api::Hold) -> Self {
+        let kind = match hold.kind {
+            runstate::HoldKind::Pause => HoldKind::Pause,
+            runstate::HoldKind::Reboot => HoldKind::Reboot,
+            runstate::HoldKind::Snapshot => HoldKind::Snapshot,
+            runstate::HoldKind::Checksum => HoldKind::Checksum,
+            runstate::HoldKind::Migration => HoldKind::Migration,
+        };
+        Self { epoch: hold.epoch, kind, request: hold.request_id.clone() }
+    }
+}
+
+impl Sum {
+    pub fn of(guest: &str, sums: &api::Checksums, during: During) -> Self {
+        Self {
+            guest: guest.to_owned(),
+            during,
+            epoch: sums.epoch,
+            running: sums.running.clone(),
+            recomputed: sums.memory.clone(),
+        }
+    }
+}
+
+impl MigrationLook {
+    /// Files the look under the guest's name.
+    pub fn of(migration: &api::Migration, during: During) -> Self {
+        Self {
+            id: migration.id.clone(),
+            guest: migration.guest.clone(),
+            during,
+            from: migration.from.clone(),
+            to: migration.to.clone(),
+            deadline: (migration.deadline_s * 1e9) as Nanos,
+            elapsed: (migration.elapsed_s * 1e9) as Nanos,
+            outcome: migration.outcome.map(|outcome| match outcome {
+                api::Outcome::Committed => Outcome::Committed,
+                api::Outcome::Aborted => Outcome::Aborted,
+            }),
+            source_checksum: migration.progress.source_checksum.clone(),
+            destination_checksum: migration.progress.destination_checksum.clone(),
+        }
+    }
+}
