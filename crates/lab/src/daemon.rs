@@ -1,0 +1,81 @@
+//! One node's daemon process.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+
+use crate::addresses::Address;
+use crate::{Node, Process};
+
+/// How much of a log explains a failed start.
+const LOG_LINES: usize = 10;
+
+pub struct Daemon {
+    /// Without a pid.
+    pub node: Node,
+    pub address: Address,
+    pub log: PathBuf,
+    lives: Mutex<Lives>,
+}
+
+#[derive(Default)]
+struct Lives {
+    latest: Option<Process>,
+    earlier_cpu_time: Duration,
+}
+
+impl Daemon {
+    pub fn new(node: Node, address: Address, log: PathBuf) -> Self {
+        Self { node, address, log, lives: Mutex::default() }
+    }
+
+    pub fn start(&self) -> Result<()> {
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        let mut child = tokio::process::Command::new(&self.node.argv[0])
+            .args(&self.node.argv[1..])
+            // Ctrl-C is for the lab, which then ends its nodes in order.
+            .process_group(0)
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {}", self.node.name))?;
+        self.lives.lock().latest = child.id().and_then(Process::find);
+        // Whoever kills it expects its pid to disappear.
+        tokio::spawn(async move { child.wait().await });
+        Ok(())
+    }
+
+    pub fn process(&self) -> Option<Process> {
+        let latest = self.lives.lock().latest;
+        latest.filter(|process| !process.is_gone())
+    }
+
+    /// Hands the process over to be killed, and keeps its CPU time.
+    pub fn take_process(&self) -> Option<Process> {
+        let mut lives = self.lives.lock();
+        let process = lives.latest.take()?;
+        lives.earlier_cpu_time += process.cpu_time();
+        Some(process)
+    }
+
+    pub fn cpu_time(&self) -> Duration {
+        let lives = self.lives.lock();
+        lives.earlier_cpu_time + lives.latest.map_or(Duration::ZERO, Process::cpu_time)
+    }
+
+    pub fn describe(&self) -> Node {
+        Node { pid: self.process().map(Process::pid), ..self.node.clone() }
+    }
+
+    pub fn end_of_log(&self) -> String {
+        let log = std::fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_LINES)..].join("\n")
+    }
+}
