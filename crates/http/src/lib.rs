@@ -3,6 +3,8 @@
 pub mod access;
 mod bodies;
 mod client;
+mod server;
 
 pub use bodies::*;
 pub use client::{Client, ClientConfig};
+pub use server::{Api, openapi};

@@ -1,0 +1,173 @@
+//! The routes that only controllers serve.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use stillpoint_api::{
+    Drain, Filter, Guest, Host, HostStats, Migration, NewDrain, NewGuest, NewMigration, Snapshot,
+};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::exchange::{Body, Name, Narrowed, Reply, request_id};
+use super::{Api, Shared};
+use crate::*;
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(create_guest, list_guests))
+        .routes(routes!(migrate, list_migrations))
+        .routes(routes!(show_migration))
+        .routes(routes!(cancel_migration))
+        .routes(routes!(start_drain, list_drains))
+        .routes(routes!(show_drain))
+        .routes(routes!(cancel_drain))
+        .routes(routes!(list_hosts))
+        .routes(routes!(cordon))
+        .routes(routes!(uncordon))
+        .routes(routes!(retire))
+        .routes(routes!(host_stats))
+        .routes(routes!(list_snapshots))
+        .routes(routes!(show_snapshot, delete_snapshot))
+}
+
+/// Create a guest
+///
+/// Answers once its memory is filled.
+#[utoipa::path(post, path = "/v1/guests", request_body = NewGuest,
+    responses((status = OK, body = Guest)))]
+async fn create_guest(State(api): Shared, Body(mut guest): Body<NewGuest>) -> Reply<Guest> {
+    guest.check()?;
+    guest.request_id = Some(request_id(guest.request_id)?);
+    Ok(Json(api.fleet()?.create_guest(guest).await?))
+}
+
+/// List guests
+#[utoipa::path(get, path = "/v1/guests", params(Filter),
+    responses((status = OK, body = GuestList)))]
+async fn list_guests(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<GuestList> {
+    Ok(Json(api.fleet()?.guests(filter).await?.into()))
+}
+
+/// Start a migration
+#[utoipa::path(post, path = "/v1/migrations", request_body = NewMigration,
+    responses((status = OK, body = Migration)))]
+async fn migrate(State(api): Shared, Body(mut new): Body<NewMigration>) -> Reply<Migration> {
+    new.request_id = Some(request_id(new.request_id)?);
+    Ok(Json(api.fleet()?.migrate(new).await?))
+}
+
+/// List migrations
+#[utoipa::path(get, path = "/v1/migrations", params(Filter),
+    responses((status = OK, body = MigrationList)))]
+async fn list_migrations(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<MigrationList> {
+    Ok(Json(api.fleet()?.migrations(filter).await?.into()))
+}
+
+/// Show a migration
+#[utoipa::path(get, path = "/v1/migrations/{id}", responses((status = OK, body = Migration)))]
+async fn show_migration(State(api): Shared, Name(id): Name) -> Reply<Migration> {
+    Ok(Json(api.fleet()?.migration(&id).await?))
+}
+
+/// Cancel a migration
+///
+/// Refused as `too_late` once it is committed.
+#[utoipa::path(post, path = "/v1/migrations/{id}/cancel", request_body = Option<Once>,
+    responses((status = OK, body = Migration)))]
+async fn cancel_migration(
+    State(api): Shared,
+    Name(id): Name,
+    Body(once): Body<Once>,
+) -> Reply<Migration> {
+    request_id(once.request_id)?;
+    Ok(Json(api.fleet()?.cancel_migration(&id).await?))
+}
+
+/// Start a drain
+///
+/// Cordons the hosts and moves their guests away.
+#[utoipa::path(post, path = "/v1/drains", request_body = NewDrain,
+    responses((status = OK, body = Drain)))]
+async fn start_drain(State(api): Shared, Body(mut drain): Body<NewDrain>) -> Reply<Drain> {
+    drain.request_id = Some(request_id(drain.request_id)?);
+    Ok(Json(api.fleet()?.start_drain(drain).await?))
+}
+
+/// List drains
+#[utoipa::path(get, path = "/v1/drains", params(Filter),
+    responses((status = OK, body = DrainList)))]
+async fn list_drains(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<DrainList> {
+    Ok(Json(api.fleet()?.drains(filter).await?.into()))
+}
+
+/// Show a drain
+#[utoipa::path(get, path = "/v1/drains/{id}", responses((status = OK, body = Drain)))]
+async fn show_drain(State(api): Shared, Name(id): Name) -> Reply<Drain> {
+    Ok(Json(api.fleet()?.drain(&id).await?))
+}
+
+/// Cancel a drain
+///
+/// Its hosts stay cordoned.
+#[utoipa::path(post, path = "/v1/drains/{id}/cancel", request_body = Option<Once>,
+    responses((status = OK, body = Drain)))]
+async fn cancel_drain(State(api): Shared, Name(id): Name, Body(once): Body<Once>) -> Reply<Drain> {
+    request_id(once.request_id)?;
+    Ok(Json(api.fleet()?.cancel_drain(&id).await?))
+}
+
+/// List hosts
+#[utoipa::path(get, path = "/v1/hosts", params(Filter), responses((status = OK, body = HostList)))]
+async fn list_hosts(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<HostList> {
+    Ok(Json(api.fleet()?.hosts(filter).await?.into()))
+}
+
+/// Keep new guests off a host
+#[utoipa::path(post, path = "/v1/hosts/{host}/cordon", request_body = Option<Once>,
+    responses((status = OK, body = Host)))]
+async fn cordon(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Host> {
+    Ok(Json(api.fleet()?.set_cordon(&host, true, Some(request_id(once.request_id)?)).await?))
+}
+
+/// Lift a cordon
+#[utoipa::path(post, path = "/v1/hosts/{host}/uncordon", request_body = Option<Once>,
+    responses((status = OK, body = Host)))]
+async fn uncordon(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Host> {
+    Ok(Json(api.fleet()?.set_cordon(&host, false, Some(request_id(once.request_id)?)).await?))
+}
+
+/// Declare a host dead for good
+#[utoipa::path(post, path = "/v1/hosts/{host}/retire", request_body = Option<Once>,
+    responses((status = OK, body = Host)))]
+async fn retire(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Host> {
+    request_id(once.request_id)?;
+    Ok(Json(api.fleet()?.retire(&host).await?))
+}
+
+/// Read what a host's daemon has counted
+#[utoipa::path(get, path = "/v1/hosts/{host}/stats", responses((status = OK, body = HostStats)))]
+async fn host_stats(State(api): Shared, Name(host): Name) -> Reply<HostStats> {
+    Ok(Json(api.fleet()?.host_stats(&host).await?))
+}
+
+/// List snapshots
+#[utoipa::path(get, path = "/v1/snapshots", params(Filter),
+    responses((status = OK, body = SnapshotList)))]
+async fn list_snapshots(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<SnapshotList> {
+    Ok(Json(api.fleet()?.snapshots(filter).await?.into()))
+}
+
+/// Show a snapshot
+#[utoipa::path(get, path = "/v1/snapshots/{id}", responses((status = OK, body = Snapshot)))]
+async fn show_snapshot(State(api): Shared, Name(id): Name) -> Reply<Snapshot> {
+    Ok(Json(api.fleet()?.snapshot(&id).await?))
+}
+
+/// Delete a snapshot
+#[utoipa::path(delete, path = "/v1/snapshots/{id}", responses((status = OK, body = Deleted)))]
+async fn delete_snapshot(State(api): Shared, Name(id): Name) -> Reply<Deleted> {
+    api.fleet()?.delete_snapshot(&id).await?;
+    Ok(Json(Deleted { deleted: id }))
+}

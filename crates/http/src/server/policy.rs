@@ -1,0 +1,44 @@
+//! Who may call each route, and how much of the server it may take.
+
+use axum::http::Method;
+
+use crate::access::Scope;
+
+/// Calls wait only for those in their own lane, so no flood of one kind keeps out another.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lane {
+    /// Commands that stop a guest.
+    Stop,
+    /// Commands that keep or end a hold, without which a flood of holds would never ebb.
+    Release,
+    /// Calls that wait for a guest's whole memory.
+    Memory,
+    Other,
+}
+
+pub struct Policy {
+    pub scope: Scope,
+    pub lane: Lane,
+    pub max_body_bytes: usize,
+}
+
+impl Policy {
+    /// `route` is a path as it is declared. A change that is not listed takes an administrator.
+    pub fn of(method: &Method, route: &str) -> Self {
+        let reads = matches!(*method, Method::GET | Method::HEAD);
+        let (scope, lane) = match route.strip_prefix("/v1/guests/{guest}/").unwrap_or(route) {
+            "pause" => (Scope::Holds, Lane::Stop),
+            "renew" | "resume" => (Scope::Holds, Lane::Release),
+            "suspend" | "reboot" => (Scope::Admin, Lane::Stop),
+            "wake" => (Scope::Admin, Lane::Release),
+            "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
+            _ if reads => (Scope::Read, Lane::Other),
+            "/v1/guests" => (Scope::Admin, Lane::Memory),
+            "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),
+            _ => (Scope::Admin, Lane::Other),
+        };
+        // A drain may name 40,000 hosts. Nothing else has a list in it.
+        let max_body_bytes = if route == "/v1/drains" && !reads { 4 << 20 } else { 16 << 10 };
+        Self { scope, lane, max_body_bytes }
+    }
+}
