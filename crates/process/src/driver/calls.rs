@@ -1,0 +1,140 @@
+//! The calls that wait for one guest, in order.
+
+use std::collections::{HashMap, VecDeque};
+use std::os::fd::OwnedFd;
+
+use parking_lot::Mutex;
+use stillpoint_machine::{MachineError, Result};
+use stillpoint_runstate::{Answer, Authority, Command, Order};
+use tokio::sync::{Notify, oneshot};
+
+use crate::frame::Frame;
+use crate::protocol::{Call, Numbered, Reply};
+
+/// Past this many unsent calls, those that nobody waits for any more are dropped. The socket's
+/// buffer bounds the ones that were sent.
+const BACKLOG: usize = 1024;
+
+#[derive(Default)]
+pub struct Calls {
+    queues: Mutex<Queues>,
+    queued: Notify,
+}
+
+#[derive(Default)]
+struct Queues {
+    last_number: u64,
+    unsent: VecDeque<(Frame, Caller)>,
+    /// How many unsent calls survived the last purge.
+    survivors: usize,
+    unanswered: HashMap<u64, Caller>,
+    closed: Option<MachineError>,
+}
+
+struct Caller {
+    number: u64,
+    reply: oneshot::Sender<Result<Reply>>,
+    takes_engine_hold: bool,
+}
+
+/// A call whose reply has not been read.
+struct Waiting<'a> {
+    calls: &'a Calls,
+    reply: oneshot::Receiver<Result<Reply>>,
+    takes_engine_hold: bool,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.reply.close();
+        if let (true, Ok(unread)) = (self.takes_engine_hold, self.reply.try_recv()) {
+            self.calls.release_unclaimed(unread);
+        }
+    }
+}
+
+fn takes_engine_hold(call: &Call) -> bool {
+    match call {
+        Call::Submit { request, .. } => matches!(request.command, Command::Snapshot { .. }),
+        Call::Order { order, .. } => Authority::order_stops(order),
+        _ => false,
+    }
+}
+
+impl Calls {
+    pub async fn call(&self, call: Call, descriptors: Vec<OwnedFd>) -> Result<Reply> {
+        let takes_engine_hold = takes_engine_hold(&call);
+        let reply = self.queue(call, descriptors)?;
+        let mut waiting = Waiting { calls: self, reply, takes_engine_hold };
+        (&mut waiting.reply).await.unwrap_or(Err(MachineError::Silent))
+    }
+
+    /// Makes a call whose reply is of no interest.
+    pub fn tell(&self, call: Call) {
+        drop(self.queue(call, Vec::new()));
+    }
+
+    fn queue(
+        &self,
+        call: Call,
+        descriptors: Vec<OwnedFd>,
+    ) -> Result<oneshot::Receiver<Result<Reply>>> {
+        let mut queues = self.queues.lock();
+        if let Some(error) = &queues.closed {
+            return Err(error.clone());
+        }
+        if queues.unsent.len() >= BACKLOG.max(2 * queues.survivors) {
+            queues.unsent.retain(|(_, caller)| !caller.reply.is_closed());
+            queues.survivors = queues.unsent.len();
+        }
+        queues.last_number += 1;
+        let (number, takes_engine_hold) = (queues.last_number, takes_engine_hold(&call));
+        let frame = Frame::new(&Numbered { number, body: call })
+            .map_err(|cause| MachineError::Invalid(cause.to_string()))?
+            .with_descriptors(descriptors);
+        let (reply, receiver) = oneshot::channel();
+        queues.unsent.push_back((frame, Caller { number, reply, takes_engine_hold }));
+        self.queued.notify_one();
+        Ok(receiver)
+    }
+
+    pub async fn next_to_send(&self) -> Frame {
+        loop {
+            {
+                let mut queues = self.queues.lock();
+                if let Some((frame, caller)) = queues.unsent.pop_front() {
+                    queues.unanswered.insert(caller.number, caller);
+                    return frame;
+                }
+            }
+            self.queued.notified().await;
+        }
+    }
+
+    pub fn answer(&self, number: u64, result: Result<Reply>) {
+        let caller = self.queues.lock().unanswered.remove(&number);
+        if let Some(Caller { reply, takes_engine_hold, .. }) = caller
+            && let (Err(unread), true) = (reply.send(result), takes_engine_hold)
+        {
+            self.release_unclaimed(unread);
+        }
+    }
+
+    /// The engine cannot end a hold whose stamp it never learnt, and pings would keep it for ever.
+    fn release_unclaimed(&self, unread: Result<Reply>) {
+        if let Ok(Reply::Answer(Answer::Held { epoch, .. })) = unread {
+            self.tell(Call::Order { order: Order::Release(epoch), deadline_ns: u64::MAX });
+        }
+    }
+
+    /// Fails every call, now and later.
+    pub fn close(&self, error: MachineError) {
+        let mut guard = self.queues.lock();
+        let queues = &mut *guard;
+        let unsent = queues.unsent.drain(..).map(|(_, caller)| caller);
+        for caller in unsent.chain(queues.unanswered.drain().map(|(_, caller)| caller)) {
+            drop(caller.reply.send(Err(error.clone())));
+        }
+        queues.closed = Some(error);
+    }
+}

@@ -1,0 +1,144 @@
+//! The `Machine` interface, as calls to a guest process.
+
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stillpoint_machine::{
+    Checksums, Lane, Machine, MachineError, PageNumber, Result, Saved, SavedAhead, Shape, Status,
+};
+use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Request};
+use tokio::task::JoinHandle;
+
+use super::calls::Calls;
+use super::lane::ProcessLane;
+use super::process::Process;
+use super::{connection, failed};
+use crate::Badge;
+use crate::protocol::{Call, DirtyWord, Reply, monotonic_ns};
+
+/// The guest's deadline comes a quarter of the budget early, but no more than this, so that its
+/// refusal has time to come back.
+const RETURN_TRIP: Duration = Duration::from_millis(100);
+
+pub struct ProcessMachine {
+    shape: Shape,
+    process: Arc<Process>,
+    calls: Arc<Calls>,
+    connection: JoinHandle<()>,
+}
+
+impl Drop for ProcessMachine {
+    fn drop(&mut self) {
+        self.connection.abort();
+    }
+}
+
+/// Makes a call, and unwraps the one kind of reply that fits it.
+macro_rules! ask {
+    ($machine:expr, $call:expr, $kind:path) => {
+        match $machine.calls.call($call, Vec::new()).await? {
+            $kind(value) => Ok(value),
+            _ => Err(failed("understand the guest process", "its reply does not fit the call")),
+        }
+    };
+}
+
+impl ProcessMachine {
+    pub fn start(badge: Badge, process: Arc<Process>, socket: Option<UnixStream>) -> Self {
+        let (shape, calls) = (badge.shape.clone(), Arc::<Calls>::default());
+        let connection =
+            tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone()));
+        Self { shape, process, calls, connection }
+    }
+
+    pub async fn perform(&self, call: Call) -> Result<()> {
+        self.calls.call(call, Vec::new()).await.map(drop)
+    }
+
+    async fn within(&self, budget: Duration, call: impl FnOnce(u64) -> Call) -> Result<Answer> {
+        let allowed = budget - RETURN_TRIP.min(budget / 4);
+        let deadline_ns =
+            monotonic_ns().saturating_add(allowed.as_nanos().try_into().unwrap_or(u64::MAX));
+        let answer = async { ask!(self, call(deadline_ns), Reply::Answer) };
+        tokio::time::timeout(budget, answer).await.unwrap_or(Err(MachineError::Silent))
+    }
+}
+
+#[async_trait]
+impl Machine for ProcessMachine {
+    fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    fn pid(&self) -> u32 {
+        self.process.pid()
+    }
+
+    async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer> {
+        self.within(budget, |deadline_ns| Call::Submit { request: request.clone(), deadline_ns })
+            .await
+    }
+
+    async fn order(&self, order: &Order, budget: Duration) -> Result<Answer> {
+        self.within(budget, |deadline_ns| Call::Order { order: order.clone(), deadline_ns }).await
+    }
+
+    async fn status(&self) -> Result<Status> {
+        ask!(self, Call::Status, Reply::Status).map(|status| *status)
+    }
+
+    async fn checksums(&self) -> Result<Checksums> {
+        ask!(self, Call::Checksums, Reply::Checksums)
+    }
+
+    async fn meter(&self, restart: bool) -> Result<String> {
+        ask!(self, Call::Meter { restart }, Reply::Meter)
+    }
+
+    async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
+        let words = ask!(self, Call::TakeDirty, Reply::Dirty)?;
+        Ok(words.into_iter().flat_map(DirtyWord::pages).collect())
+    }
+
+    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
+        self.perform(Call::LimitDirtying(pages_per_second)).await
+    }
+
+    async fn open_lane(&self) -> Result<Box<dyn Lane>> {
+        let (lane, far_end) =
+            ProcessLane::new(self.process.clone()).map_err(|cause| failed("open a lane", cause))?;
+        self.calls.call(Call::OpenLane, far_end).await?;
+        Ok(Box::new(lane))
+    }
+
+    async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead> {
+        ask!(self, Call::SaveAhead { cursor }, Reply::SavedAhead)
+    }
+
+    async fn load_ahead(&self, bytes: &[u8]) -> Result<()> {
+        self.perform(Call::LoadAhead(bytes.into())).await
+    }
+
+    async fn seal(&self, attempt: AttemptId, hold: Epoch, cursor: u64) -> Result<Saved> {
+        ask!(self, Call::Seal { attempt, hold, cursor }, Reply::Saved)
+    }
+
+    async fn arrive(&self, saved: &Saved) -> Result<u64> {
+        ask!(self, Call::Arrive(saved.clone()), Reply::Arrived)
+    }
+
+    async fn save_vcpus(&self) -> Result<Saved> {
+        ask!(self, Call::SaveVcpus, Reply::Saved)
+    }
+
+    async fn destroy(&self) {
+        self.process.kill();
+        self.process.gone().await;
+    }
+
+    async fn gone(&self) {
+        self.process.gone().await;
+    }
+}

@@ -1,0 +1,150 @@
+//! The daemon's side: starts guest processes, and finds them again.
+
+mod calls;
+mod connection;
+mod lane;
+mod machine;
+mod process;
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use stillpoint_machine::{Hypervisor, Machine, MachineError, Origin, Result, Shape};
+use twox_hash::XxHash3_128;
+
+use self::machine::ProcessMachine;
+use self::process::Process;
+use crate::badge::{abstract_address, scan};
+use crate::protocol::Call;
+use crate::{Badge, SUBCOMMAND};
+
+/// A daemon that has just been killed may need this long to let go of its name.
+const CLAIM_WAIT: Duration = Duration::from_secs(1);
+
+/// Runs one host's guests as processes that outlive it.
+pub struct ProcessHypervisor {
+    cluster: String,
+    host: String,
+    program: PathBuf,
+    witness_dir: Option<PathBuf>,
+    /// A socket name that the kernel frees when this daemon dies, whatever became of its disk.
+    _claim: OwnedFd,
+}
+
+impl ProcessHypervisor {
+    /// Guests are started as `program guest-process ...`. With a `witness_dir`, their vCPUs record
+    /// there when they ran. Fails if another daemon of this host lives on this machine.
+    pub fn new(
+        cluster_id: impl Into<String>,
+        host_name: impl Into<String>,
+        program: impl Into<PathBuf>,
+        witness_dir: Option<PathBuf>,
+    ) -> io::Result<Self> {
+        let (cluster, host) = (cluster_id.into(), host_name.into());
+        Ok(Self {
+            _claim: claim(&cluster, &host)?,
+            program: program.into(),
+            witness_dir: witness_dir.map(std::path::absolute).transpose()?,
+            cluster,
+            host,
+        })
+    }
+
+    async fn spawn(&self, badge: &Badge) -> io::Result<(Unfinished, UnixStream)> {
+        let (ours, theirs) = UnixStream::pair()?;
+        let mut command = Command::new(&self.program);
+        command.arg(SUBCOMMAND).args(badge.to_args());
+        // The daemon's environment may hold secrets. One malloc arena keeps 64 threads small.
+        command.env_clear().env("MALLOC_ARENA_MAX", "1");
+        command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
+        let spawn = move || Process::reaping(command.spawn()?).map(|p| Unfinished(Some(p)));
+        Ok((tokio::task::spawn_blocking(spawn).await??, ours))
+    }
+}
+
+fn unix_socket() -> io::Result<OwnedFd> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    Ok(rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?)
+}
+
+fn claim(cluster: &str, host: &str) -> io::Result<OwnedFd> {
+    let name = XxHash3_128::oneshot(format!("{cluster}\0{host}").as_bytes());
+    let (socket, deadline) = (unix_socket()?, Instant::now() + CLAIM_WAIT);
+    loop {
+        match rustix::net::bind(&socket, &abstract_address("host", name)) {
+            Ok(()) => return Ok(socket),
+            Err(Errno::ADDRINUSE) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            Err(Errno::ADDRINUSE) => {
+                let cause = format!("another daemon of host {host} is running on this machine");
+                return Err(io::Error::new(io::ErrorKind::AddrInUse, cause));
+            }
+            Err(other) => return Err(other.into()),
+        }
+    }
+}
+
+fn failed(action: &str, cause: impl std::fmt::Display) -> MachineError {
+    MachineError::Failed(format!("cannot {action}: {cause}"))
+}
+
+/// Kills a process whose launch was dropped.
+struct Unfinished(Option<Arc<Process>>);
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        if let Some(process) = &self.0 {
+            process.kill();
+        }
+    }
+}
+
+#[async_trait]
+impl Hypervisor for ProcessHypervisor {
+    async fn launch(&self, shape: &Shape, origin: Origin) -> Result<Arc<dyn Machine>> {
+        let badge = Badge {
+            cluster: self.cluster.clone(),
+            host: self.host.clone(),
+            shape: shape.clone(),
+            socket: rand::random(),
+        };
+        let (mut unfinished, socket) =
+            self.spawn(&badge).await.map_err(|cause| failed("start a guest process", cause))?;
+        let process = unfinished.0.clone().expect("it is taken only below");
+        let machine = ProcessMachine::start(badge, process, Some(socket));
+        let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone() };
+        if let Err(error) = machine.perform(launch).await {
+            machine.destroy().await;
+            return Err(error);
+        }
+        unfinished.0 = None;
+        Ok(Arc::new(machine))
+    }
+
+    async fn adopt(&self) -> Result<Vec<Arc<dyn Machine>>> {
+        let (cluster, host) = (self.cluster.clone(), self.host.clone());
+        let find = move || {
+            let mut machines: Vec<Arc<dyn Machine>> = Vec::new();
+            for pid in scan(&cluster, Some(&host))? {
+                let Some(process) = Process::find(pid)? else { continue };
+                // Read again now that the process is pinned, in case its pid was reused.
+                let badge = Badge::of_process(pid).filter(|b| b.belongs_to(&cluster, Some(&host)));
+                if let Some(badge) = badge {
+                    machines.push(Arc::new(ProcessMachine::start(badge, process, None)));
+                }
+            }
+            io::Result::Ok(machines)
+        };
+        let found = tokio::task::spawn_blocking(find).await.map_err(io::Error::from).flatten();
+        found.map_err(|cause| failed("look for guest processes", cause))
+    }
+}

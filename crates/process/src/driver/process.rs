@@ -1,0 +1,60 @@
+//! A process, held by a pidfd so that a reused pid is never mistaken for it.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::process::Child;
+use std::sync::Arc;
+
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+pub struct Process {
+    pid: u32,
+    pidfd: AsyncFd<OwnedFd>,
+}
+
+impl Process {
+    /// `None` if it has ended.
+    pub fn find(pid: u32) -> io::Result<Option<Arc<Self>>> {
+        let Some(raw) = Pid::from_raw(pid as i32) else { return Ok(None) };
+        let pidfd = match pidfd_open(raw, PidfdFlags::empty()) {
+            Err(Errno::SRCH) => return Ok(None),
+            opened => opened?,
+        };
+        #[allow(unsafe_code)]
+        // SAFETY: an `OwnedFd` keeps its one descriptor open, and nothing here replaces it.
+        let pidfd = unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE)? };
+        Ok(Some(Arc::new(Self { pid, pidfd })))
+    }
+
+    /// Sees to it that `child` leaves no zombie, even if every handle is dropped first.
+    pub fn reaping(mut child: Child) -> io::Result<Arc<Self>> {
+        let found = Self::find(child.id()).and_then(|found| found.ok_or(Errno::SRCH.into()));
+        match found.as_ref().cloned() {
+            Ok(process) => drop(tokio::spawn(async move {
+                process.gone().await;
+                child.try_wait()
+            })),
+            Err(_) => drop(child.kill().and_then(|()| child.wait())),
+        }
+        found
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    pub fn kill(&self) {
+        // It fails only if the process has ended already.
+        let _ = pidfd_send_signal(self.pidfd.get_ref(), Signal::KILL);
+    }
+
+    pub async fn gone(&self) {
+        // An error means that the runtime is shutting down, which says nothing about the process.
+        if self.pidfd.readable().await.is_err() {
+            std::future::pending().await
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! Runs each guest as a process, and drives it over a unix socket.
+//!
+//! [`protocol`] and [`frame`] are what both sides speak. [`ProcessHypervisor`] is the daemon's
+//! side, and implements the `machine` interface.
+
+mod badge;
+#[cfg(feature = "driver")]
+mod driver;
+pub mod frame;
+pub mod protocol;
+
+pub use badge::{Badge, SUBCOMMAND, find_guests};
+#[cfg(feature = "driver")]
+pub use driver::ProcessHypervisor;

@@ -1,0 +1,152 @@
+//! What a daemon and a guest process say to each other, in [frames](crate::frame).
+//!
+//! ```text
+//! daemon                        guest
+//!   Hello ─────────────────────►        a good one cuts off the last daemon
+//!         ◄───────────────────── Hello
+//!   Numbered<Call> ────────────►        served in order; a new process wants Launch first
+//!         ◄─────────── Numbered<Outcome>
+//! ```
+//!
+//! A process gets its first connection as its standard input, and later ones on the socket that
+//! its [`Badge`](crate::Badge) names. A lane has a socket of its own, on which each [`LaneCall`]
+//! is answered with a [`LaneReply`].
+
+use std::io;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use stillpoint_machine::{
+    Checksums, LANE_PAGES, MachineError, Origin, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status,
+};
+use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Request};
+
+/// The size of the memory that the two ends of a lane share.
+pub const LANE_BYTES: usize = LANE_PAGES * PAGE_BYTES;
+
+/// `CLOCK_MONOTONIC`, which all processes of a machine share.
+pub fn monotonic_ns() -> u64 {
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
+}
+
+/// Abstract sockets have no file mode, so each end checks the other's user. Returns its pid.
+pub fn require_same_user(socket: impl AsFd) -> io::Result<u32> {
+    let peer = rustix::net::sockopt::socket_peercred(socket)?;
+    if peer.uid != rustix::process::geteuid() {
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, "the peer is another user"));
+    }
+    Ok(peer.pid.as_raw_pid() as u32)
+}
+
+/// The first frame each way. Its form never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub magic: [u8; 8],
+    pub version: u32,
+}
+
+impl Hello {
+    pub const OURS: Self = Self { magic: *b"STLPGEST", version: 1 };
+}
+
+/// A reply has its call's number.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Numbered<T> {
+    pub number: u64,
+    pub body: T,
+}
+
+/// Most are the methods of [`Machine`](stillpoint_machine::Machine). Deadlines are on
+/// [`monotonic_ns`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    Launch {
+        origin: Origin,
+        witness_dir: Option<PathBuf>,
+    },
+    /// Keeps the engine's holds and dirty limit alive, as any call does.
+    Ping,
+    Submit {
+        request: Request,
+        deadline_ns: u64,
+    },
+    Order {
+        order: Order,
+        deadline_ns: u64,
+    },
+    Status,
+    Checksums,
+    Meter {
+        restart: bool,
+    },
+    TakeDirty,
+    LimitDirtying(Option<u32>),
+    /// Comes with two descriptors: the lane's socket, and its buffer, sealed against shrinking.
+    OpenLane,
+    SaveAhead {
+        cursor: u64,
+    },
+    LoadAhead(Vec<u8>),
+    Seal {
+        attempt: AttemptId,
+        hold: Epoch,
+        cursor: u64,
+    },
+    Arrive(Saved),
+    SaveVcpus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Answer(Answer),
+    Status(Box<Status>),
+    Checksums(Checksums),
+    Meter(String),
+    Dirty(Vec<DirtyWord>),
+    SavedAhead(SavedAhead),
+    Saved(Saved),
+    Arrived(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    pub result: Result<Reply, MachineError>,
+    /// Whether the engine has a hold or a dirty limit, which its silence would end.
+    pub wants_pings: bool,
+}
+
+/// The dirty ones among 64 pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirtyWord {
+    pub first: PageNumber,
+    pub bits: u64,
+}
+
+impl DirtyWord {
+    pub fn pages(self) -> impl Iterator<Item = PageNumber> {
+        set_bits(self.bits).map(move |bit| self.first | bit)
+    }
+}
+
+/// The positions of a word's ones, ascending.
+pub fn set_bits(mut word: u64) -> impl Iterator<Item = u32> {
+    (0..word.count_ones()).map(move |_| {
+        let lowest = word.trailing_zeros();
+        word &= word - 1;
+        lowest
+    })
+}
+
+/// The methods of [`Lane`](stillpoint_machine::Lane).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LaneCall {
+    Read(Vec<PageNumber>),
+    Write { pages: Vec<PageNumber>, zeroed: Vec<PageNumber> },
+}
+
+/// Whether each page that was read is zero. Empty for a write.
+pub type LaneReply = Result<Vec<bool>, MachineError>;
