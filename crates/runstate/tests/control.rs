@@ -1,0 +1,103 @@
+//! The authority and the gate together, on real threads.
+
+mod common;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use common::*;
+use stillpoint_runstate::*;
+
+fn send(control: &RunControl, id: &str, command: Command) -> Result<Answer, Refusal> {
+    control.submit(&Request::new(id, command), Instant::now() + 30 * SECOND)
+}
+
+#[test]
+fn a_wedged_vcpu_gets_a_pause_refused_with_no_hold_left() {
+    let control = RunControl::new(Authority::owner());
+    let wedged = control.gate().enter();
+    let (request, started) = (Request::new("id", pause(None)), Instant::now());
+    let deadline = started + Duration::from_millis(50);
+    thread::scope(|scope| {
+        let callers = [(); 8].map(|()| scope.spawn(|| control.submit(&request, deadline)));
+        for caller in callers {
+            assert_eq!(caller.join().unwrap(), Err(Refusal::VcpuUnresponsive));
+        }
+    });
+    assert!(started.elapsed() < 2 * SECOND);
+    assert_eq!(control.with(|authority| authority.state().epoch), 0);
+    assert!(control.gate().try_enter().is_some(), "the other vCPUs go on");
+
+    drop(wedged);
+    assert!(send(&control, "id", pause(None)).is_ok(), "a retry gets a new try");
+}
+
+#[test]
+fn a_pause_waits_for_a_running_reset_which_then_erases_nothing() {
+    let control = RunControl::new(Authority::owner());
+    send(&control, "reboot", Command::Reboot).unwrap();
+    let reset = control.gate().enter();
+    assert!(reset.is_reset() && control.gate().try_enter().is_none());
+    thread::scope(|scope| {
+        let caller = scope.spawn(|| send(&control, "pause", pause(None)));
+        while control.interruptions() == 0 {
+            thread::yield_now();
+        }
+        assert!(!caller.is_finished());
+        drop(reset);
+        control.settle();
+        caller.join().unwrap().unwrap();
+    });
+    assert!(control.gate().try_enter().is_none());
+    assert_eq!(control.with(|authority| authority.state().reboots), 1);
+}
+
+#[test]
+fn a_lapsed_hold_opens_the_gate_and_not_early() {
+    let control = RunControl::new(Authority::owner());
+    let (ttl, started) = (Duration::from_millis(30), Instant::now());
+    send(&control, "lease", pause(Some(ttl))).unwrap();
+    while let Some(left) = control.settle() {
+        thread::sleep(left);
+    }
+    assert!(started.elapsed() >= ttl && control.gate().try_enter().is_some());
+}
+
+#[test]
+fn no_vcpu_steps_under_contended_holds_and_reboots() {
+    let control = RunControl::new(Authority::owner());
+    let (steps, done) = (AtomicU64::new(0), AtomicBool::new(false));
+    let vcpu = || {
+        while !done.load(Relaxed) {
+            let pass = control.gate().enter();
+            steps.fetch_add(1, Relaxed);
+            if pass.is_reset() {
+                drop(pass);
+                control.settle();
+            }
+        }
+    };
+    let stepped_under_hold = |caller: u32, round: u32| {
+        let id = |verb| format!("{verb}-{caller}-{round}");
+        let epoch = stamp(send(&control, &id("pause"), pause(None)));
+        let before = steps.load(Relaxed);
+        if round.is_multiple_of(7) {
+            send(&control, &id("reboot"), Command::Reboot).unwrap();
+        }
+        thread::yield_now();
+        let stepped = steps.load(Relaxed) != before;
+        send(&control, &id("resume"), Command::Resume { epoch }).unwrap();
+        stepped
+    };
+    let faults: usize = thread::scope(|scope| {
+        (0..4).for_each(|_| drop(scope.spawn(vcpu)));
+        let callers = [0, 1, 2].map(|caller| {
+            scope.spawn(move || (0..500).filter(|round| stepped_under_hold(caller, *round)).count())
+        });
+        let faults = callers.map(|caller| caller.join().unwrap()).iter().sum();
+        done.store(true, Relaxed);
+        faults
+    });
+    assert_eq!(faults, 0);
+}

@@ -1,0 +1,5 @@
+//! Checks for the faults that strike once in a million operations. They all run production code.
+//!
+//! - [`model`] visits every interleaving of the rules, within small bounds.
+
+pub mod model;

@@ -1,0 +1,384 @@
+//! One guest, its hosts, the ledger and everything that has been said.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+
+use stillpoint_handoff::host::{self, Step};
+use stillpoint_handoff::ledger::Decision;
+use stillpoint_handoff::{AttemptId, Incarnation, Ruling, Side, Testimony, Ticket, Verdict};
+use stillpoint_runstate::{Admission, Answer, Authority, Order, Parcel, Tenure};
+
+use super::{Action, Bounds, Disk, SIDES};
+
+/// More rounds of retries than any recovery needs.
+const ROUNDS: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Message {
+    Commit,
+    Ruling(Ruling),
+    Question(Side, Ruling),
+    Testimony(Side, Testimony),
+}
+
+impl Message {
+    fn rank(self) -> (u8, u8, u8) {
+        match self {
+            Self::Commit => (0, 0, 0),
+            Self::Ruling(ruling) => (1, 0, ruling as u8),
+            Self::Question(side, ruling) => (2, side as u8, ruling as u8),
+            Self::Testimony(side, testimony) => (3, side as u8, testimony as u8),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Attempt {
+    ticket: Arc<Ticket>,
+    /// By [`Side`].
+    hosts: [u8; 2],
+    prepared: bool,
+    parcel: Option<Arc<Parcel>>,
+    /// Sorted by rank.
+    air: Vec<Message>,
+    /// What each side's daemon remembers.
+    remembered: [Option<Testimony>; 2],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct Ledger {
+    /// None for a disk that no process serves.
+    incarnation: Option<Incarnation>,
+    records: BTreeMap<u8, Decision>,
+    retired: BTreeSet<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct World {
+    pub left: Bounds,
+    /// The newest generation that has had the right to run.
+    pub newest: u64,
+    /// By host and the attempt that made the copy.
+    copies: BTreeMap<(u8, Option<u8>), Arc<Authority>>,
+    attempts: Vec<Attempt>,
+    ledger: Ledger,
+    spare: Ledger,
+    /// A machine died, or was declared dead, with a copy that had the right or a claim to it.
+    owner_died: bool,
+}
+
+impl World {
+    pub fn new(bounds: Bounds) -> Self {
+        Self {
+            left: bounds,
+            newest: 0,
+            copies: [((0, None), Arc::new(Authority::owner()))].into(),
+            attempts: Vec::new(),
+            ledger: Ledger { incarnation: Some(Incarnation(u128::MAX)), ..Ledger::default() },
+            spare: Ledger::default(),
+            owner_died: false,
+        }
+    }
+
+    pub fn owners(&self) -> impl Iterator<Item = (u8, &Authority)> {
+        let copies = self.copies.iter().map(|((host, _), copy)| (*host, &**copy));
+        copies.filter(|(_, copy)| copy.state().tenure.has_right())
+    }
+
+    pub fn in_the_air(&self, attempt: u8) -> impl Iterator<Item = Message> {
+        self.attempts[attempt as usize].air.iter().copied()
+    }
+
+    pub fn has_ruled(&self, ruling: Ruling) -> bool {
+        self.attempts.first().is_some_and(|first| first.air.contains(&Message::Ruling(ruling)))
+    }
+
+    /// None if the action cannot happen now.
+    pub fn apply(&mut self, action: Action) -> Option<()> {
+        match action {
+            Action::Start { to } => self.start(to)?,
+            Action::Prepare { attempt } => {
+                let made = self.attempt(attempt);
+                if made.prepared || made.remembered[Side::Destination as usize].is_some() {
+                    return None;
+                }
+                made.prepared = true;
+                let (to, copy) = (made.hosts[1], Authority::incoming((*made.ticket).clone()));
+                self.copies.insert((to, Some(attempt)), Arc::new(copy));
+            }
+            Action::Begin { attempt } => {
+                let made = self.attempt(attempt);
+                let begin = made.prepared.then(|| Order::Begin((*made.ticket).clone()))?;
+                self.order(attempt, Side::Source, &begin)?;
+            }
+            Action::Seal { attempt } => {
+                let id = self.attempt(attempt).ticket.attempt;
+                let held = self.order(attempt, Side::Source, &Order::HoldForMigration(id))?;
+                let Answer::Held { epoch: hold, .. } = held else { return None };
+                self.order(attempt, Side::Source, &Order::Seal { attempt: id, hold })?;
+                let parcel = self.party(attempt, Side::Source)?.parcel(0).ok()?;
+                self.attempt(attempt).parcel = Some(Arc::new(parcel));
+            }
+            Action::Arrive { attempt } => {
+                let parcel = self.attempt(attempt).parcel.clone()?;
+                let copy = Arc::make_mut(self.party(attempt, Side::Destination)?);
+                copy.arrive((*parcel).clone()).ok()?;
+                self.act(attempt, Side::Destination, Ruling::Undecided);
+            }
+            Action::Propose { attempt, verdict } => self.propose(attempt, verdict),
+            Action::Trim { attempt } => {
+                self.ledger.records.remove(&attempt).filter(Decision::is_settled)?;
+            }
+            Action::Act { attempt, side, ruling } => self.act(attempt, side, ruling),
+            Action::Answer { attempt, side, ruling } => drop(self.answer(attempt, side, ruling)?),
+            Action::Hear { attempt, side, testimony } => {
+                self.write(attempt, |record, _| record.hear(side, testimony));
+            }
+            Action::Backup => {
+                self.left.backups -= 1;
+                self.spare = Ledger { incarnation: None, ..self.ledger.clone() };
+            }
+            Action::Restart(disk) => self.restart(disk),
+            Action::SwitchToRival => {
+                self.spare.incarnation?;
+                mem::swap(&mut self.ledger, &mut self.spare);
+            }
+            Action::PowerOff { host } => {
+                self.declare_dead(host);
+                self.copies.extract_if(.., |(on, _), _| *on == host).last()?;
+            }
+            Action::Wipe { host } => {
+                self.left.host_faults -= 1;
+                let sides = self.attempts.iter_mut().flat_map(|a| a.hosts.iter().zip(&mut a.remembered));
+                sides.filter(|(on, _)| **on == host).filter_map(|(_, word)| word.take()).last()?;
+            }
+            Action::Retire { host } => {
+                self.declare_dead(host);
+                self.ledger.retired.insert(host).then_some(())?;
+                self.publish();
+            }
+        }
+        Some(())
+    }
+
+    fn attempt(&mut self, attempt: u8) -> &mut Attempt {
+        &mut self.attempts[attempt as usize]
+    }
+
+    fn say(&mut self, attempt: u8, message: Message) {
+        let air = &mut self.attempt(attempt).air;
+        if let Err(place) = air.binary_search_by_key(&message.rank(), |said| said.rank()) {
+            air.insert(place, message);
+        }
+    }
+
+    fn start(&mut self, to: u8) -> Option<()> {
+        let (from, owner) = self.owners().next()?;
+        let is_busy = self.ledger.records.values().any(|record| record.verdict().is_none());
+        // Hosts that have had no part yet are all alike.
+        let first_unused = self.attempts.iter().map(|made| made.hosts[1]).max().unwrap_or(0) + 1;
+        if from == to || is_busy || to > first_unused {
+            return None;
+        }
+        let attempt = self.attempts.len() as u8;
+        let ticket = Ticket {
+            attempt: AttemptId(attempt.into()),
+            from: from.to_string(),
+            to: to.to_string(),
+            generation: owner.state().generation,
+        };
+        self.left.attempts -= 1;
+        self.attempts.push(Attempt {
+            ticket: Arc::new(ticket),
+            hosts: [from, to],
+            prepared: false,
+            parcel: None,
+            air: Vec::new(),
+            remembered: [None; 2],
+        });
+        self.ledger.records.insert(attempt, Decision::pending(self.ledger.incarnation?));
+        Some(())
+    }
+
+    fn restart(&mut self, disk: Disk) {
+        match disk {
+            Disk::Same => {}
+            Disk::Spare => mem::swap(&mut self.ledger, &mut self.spare),
+            Disk::Empty => self.spare = mem::take(&mut self.ledger),
+        }
+        self.left.restarts -= 1;
+        self.ledger.incarnation = Some(Incarnation(self.left.restarts.into()));
+        if !self.left.rivals {
+            self.spare.incarnation = None;
+        }
+        // Forgetting what can no longer matter lets equal futures meet.
+        if self.left.restarts == 0 {
+            self.left.backups = 0;
+            if self.spare.incarnation.is_none() {
+                self.spare = Ledger::default();
+            }
+        }
+        self.publish();
+    }
+
+    fn declare_dead(&mut self, host: u8) {
+        self.left.host_faults -= 1;
+        self.owner_died |= self.copies.iter().any(|((on, _), copy)| {
+            *on == host && !matches!(copy.state().tenure, Tenure::Incoming(_))
+        });
+    }
+
+    fn party(&mut self, attempt: u8, side: Side) -> Option<&mut Arc<Authority>> {
+        let Attempt { ticket, hosts, .. } = &self.attempts[attempt as usize];
+        let on_host = self.copies.iter_mut().filter(|((on, _), _)| *on == hosts[side as usize]);
+        on_host.map(|(_, copy)| copy).find(|copy| host::is_party(side, ticket, copy.state()))
+    }
+
+    fn order(&mut self, attempt: u8, side: Side, order: &Order) -> Option<Answer> {
+        let answer = Arc::make_mut(self.party(attempt, side)?).order(order).ok()?;
+        self.copies.retain(|_, copy| copy.state().tenure != Tenure::Ended);
+        let generations = self.owners().map(|(_, copy)| copy.state().generation);
+        self.newest = generations.fold(self.newest, u64::max);
+        if let Some(testimony) = host::testimony_of_order(order) {
+            self.testify(attempt, side, testimony);
+        }
+        Some(answer)
+    }
+
+    fn testify(&mut self, attempt: u8, side: Side, testimony: Testimony) -> Testimony {
+        if testimony != Testimony::Sealed {
+            self.attempt(attempt).remembered[side as usize] = Some(testimony);
+        }
+        self.say(attempt, Message::Testimony(side, testimony));
+        testimony
+    }
+
+    fn next_step(&mut self, attempt: u8, side: Side, ruling: Ruling) -> Step {
+        let ticket = self.attempt(attempt).ticket.clone();
+        match self.party(attempt, side).map(|copy| &copy.state().tenure) {
+            Some(tenure) if tenure.ticket() == Some(&ticket) => host::next_step(tenure, ruling),
+            _ => Step::Done,
+        }
+    }
+
+    fn act(&mut self, attempt: u8, side: Side, ruling: Ruling) {
+        match self.next_step(attempt, side, ruling) {
+            Step::Order(order) | Step::Salvage(order) => drop(self.order(attempt, side, &order)),
+            Step::Propose(Verdict::Committed) => self.say(attempt, Message::Commit),
+            // Anyone may propose an abort at any time.
+            Step::Propose(Verdict::Aborted) | Step::Done => {}
+        }
+    }
+
+    /// None if the host cannot say yet.
+    fn answer(&mut self, attempt: u8, side: Side, ruling: Ruling) -> Option<Testimony> {
+        let ticket = self.attempt(attempt).ticket.clone();
+        if let Some(copy) = self.party(attempt, side)
+            && let Some(order) = host::before_testifying(side, &ticket, copy.state(), ruling)
+        {
+            self.order(attempt, side, &order)?;
+        }
+        let testimony = match self.party(attempt, side) {
+            Some(copy) => host::testimony(side, &ticket, copy.state())?,
+            None => self.attempt(attempt).remembered[side as usize].unwrap_or(Testimony::Nothing),
+        };
+        Some(self.testify(attempt, side, testimony))
+    }
+
+    fn propose(&mut self, attempt: u8, verdict: Verdict) {
+        self.write(attempt, |record, current| record.propose(verdict, current));
+    }
+
+    fn write(&mut self, attempt: u8, change: impl FnOnce(&mut Decision, Incarnation)) {
+        let current = self.incarnation();
+        change(self.ledger.records.entry(attempt).or_insert_with(Decision::rebuilt), current);
+        self.publish();
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        self.ledger.incarnation.expect("the serving ledger is live")
+    }
+
+    fn is_retired(&self, attempt: u8, side: Side) -> bool {
+        self.ledger.retired.contains(&self.attempts[attempt as usize].hosts[side as usize])
+    }
+
+    /// Puts into the air all that a controller may say from the ledger as it is now. Rulings reach
+    /// retired hosts too, as they would if a call raced with the retirement.
+    fn publish(&mut self) {
+        for (attempt, record) in self.ledger.records.clone() {
+            if record.verdict().is_some() {
+                self.say(attempt, Message::Ruling(record.ruling()));
+            }
+            for side in SIDES {
+                if record.may_question(side, self.incarnation()) {
+                    let message = match self.is_retired(attempt, side) {
+                        true => Message::Testimony(side, Testimony::Nothing),
+                        false => Message::Question(side, record.ruling()),
+                    };
+                    self.say(attempt, message);
+                }
+            }
+        }
+    }
+
+    /// Whether retries alone, with every message so far lost, bring all attempts to a good end.
+    pub fn ends_well(bounds: &Bounds, world: &Self) -> bool {
+        let mut world = world.clone();
+        let has_ended = (0..ROUNDS).any(|_| {
+            world.is_at_rest() || {
+                world.retry();
+                false
+            }
+        });
+        // A ledger that may have forgotten a commit cannot tell a destination that never ran from
+        // one that did, once that host has forgotten too.
+        let both_forgot =
+            world.left.restarts < bounds.restarts && world.left.host_faults < bounds.host_faults;
+        has_ended && (world.owners().count() == 1 || world.owner_died || both_forgot || !world.ledger.retired.is_empty())
+    }
+
+    fn is_at_rest(&self) -> bool {
+        let mut living = self.copies.iter().filter(|((on, _), _)| !self.ledger.retired.contains(on));
+        self.ledger.records.values().all(Decision::is_settled)
+            && living.all(|(_, copy)| {
+                copy.state().tenure == Tenure::Owner && copy.state().admission() == Admission::Open
+            })
+    }
+
+    /// Each host and the controller try once more, and nothing is lost.
+    fn retry(&mut self) {
+        for attempt in 0..self.attempts.len() as u8 {
+            for side in SIDES {
+                if self.is_retired(attempt, side) {
+                    continue;
+                }
+                let mut ruling = Ruling::Undecided;
+                if let Step::Propose(verdict) = self.next_step(attempt, side, ruling) {
+                    self.propose(attempt, verdict);
+                    ruling = self.ledger.records[&attempt].ruling();
+                }
+                self.act(attempt, side, ruling);
+            }
+            if self.ledger.records.get(&attempt).is_some_and(|record| !record.is_settled()) {
+                self.propose(attempt, Verdict::Aborted);
+                SIDES.into_iter().for_each(|side| self.question(attempt, side));
+            }
+        }
+    }
+
+    fn question(&mut self, attempt: u8, side: Side) {
+        let record = &self.ledger.records[&attempt];
+        if !record.may_question(side, self.incarnation()) {
+            return;
+        }
+        let testimony = match self.is_retired(attempt, side) {
+            true => Some(Testimony::Nothing),
+            false => self.answer(attempt, side, record.ruling()),
+        };
+        if let Some(testimony) = testimony {
+            self.write(attempt, |record, _| record.hear(side, testimony));
+        }
+    }
+}
