@@ -86,8 +86,12 @@ impl Cluster {
         let api = controllers.map(|daemon| daemon.node.api.clone()).collect();
         let access = ClientConfig { api, ca: folder.ca(), token };
         let member = |daemon| Member { daemon, afflictions: Default::default() };
+        let reaper = Reaper::start(&program, &folder, &cluster_id)?;
+        if config.witness {
+            folder.keep_witnesses_in(&reaper.scratch())?;
+        }
         Ok(Self {
-            reaper: Reaper::start(&program, &folder, &cluster_id)?,
+            reaper,
             members: daemons.into_iter().map(member).collect(),
             client: Client::new(&access)?,
             access,
@@ -130,7 +134,7 @@ impl Cluster {
     }
 
     /// The guest processes of one host or of all, kept and incoming copies included.
-    pub fn guest_processes(&self, host: Option<&str>) -> Result<Vec<Process>> {
+    pub fn guest_processes(&self, host: Option<&str>) -> Vec<Process> {
         processes::guests(&self.cluster_id, host)
     }
 
@@ -139,6 +143,7 @@ impl Cluster {
         self.members.iter().map(|member| member.daemon.cpu_time()).sum()
     }
 
+    /// Its files last until the cluster is dropped.
     pub fn witness_dir(&self) -> PathBuf {
         self.folder.witness()
     }

@@ -179,7 +179,7 @@ impl Cluster {
         let freezing = spawn_blocking(move || {
             Process::freeze_all(&stopped)?;
             if node.role == Role::Host {
-                stopped.extend(processes::guests(&cluster_id, Some(&node.name))?);
+                stopped.extend(processes::guests(&cluster_id, Some(&node.name)));
             }
             Process::freeze_all(&stopped).map(|()| stopped)
         });

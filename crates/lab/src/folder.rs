@@ -18,6 +18,9 @@ const FOLDERS: [&str; 4] = ["identity", "data", "logs", "witness"];
 /// A lab that was just killed keeps the lock until its processes are gone.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 
+/// Enough for 25,000 copies of guests.
+const WITNESS_ROOM: u64 = 1 << 30;
+
 pub struct Folder {
     root: PathBuf,
     lock: File,
@@ -104,6 +107,19 @@ impl Folder {
 
     pub fn witness(&self) -> PathBuf {
         self.root.join("witness")
+    }
+
+    /// Moves the witness folder to memory if there is room, and leaves a link to it. vCPUs write
+    /// there inside the gate, where waiting for a disk would delay a pause.
+    pub fn keep_witnesses_in(&self, memory: &Path) -> io::Result<()> {
+        let free = memory.parent().and_then(|mount| rustix::fs::statvfs(mount).ok());
+        if free.is_some_and(|free| free.f_bavail * free.f_frsize >= WITNESS_ROOM)
+            && fs::DirBuilder::new().mode(0o700).create(memory).is_ok()
+        {
+            fs::remove_dir(self.witness())?;
+            std::os::unix::fs::symlink(memory, self.witness())?;
+        }
+        Ok(())
     }
 
     /// Readers see the whole file or none. It holds the token, so only its owner can read it.

@@ -14,7 +14,3 @@ pub enum Step {
 pub trait StepHook: Send + Sync {
     async fn reached(&self, step: Step, attempt: &stillpoint_wire::Attempt);
 }
-
-pub fn find_guests(_cluster_id: &str, _host: Option<&str>) -> std::io::Result<Vec<u32>> {
-    Ok(Vec::new())
-}

@@ -101,7 +101,7 @@ pub fn daemons_with_data_in(data: &Path) -> Result<Vec<Process>> {
 }
 
 /// The guest processes of one host, or of the whole cluster.
-pub fn guests(cluster_id: &str, host: Option<&str>) -> Result<Vec<Process>> {
-    let pids = crate::pending::find_guests(cluster_id, host)?;
-    Ok(pids.into_iter().filter_map(Process::find).collect())
+pub fn guests(cluster_id: &str, host: Option<&str>) -> Vec<Process> {
+    let pids = stillpoint_process::find_guests(cluster_id, host);
+    pids.into_iter().filter_map(Process::find).collect()
 }

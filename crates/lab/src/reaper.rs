@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
-use crate::folder::Folder;
+use crate::folder::{Folder, remove_folder};
 use crate::processes::{self, Process};
 
 /// Only somebody who keeps restarting daemons can make a sweep need more than three passes.
@@ -21,7 +21,14 @@ const MAX_PASSES: usize = 100;
 pub struct Marks {
     /// The folder that holds each daemon's data folder.
     data: PathBuf,
+    #[arg(value_parser = hex_digits)]
     cluster_id: String,
+}
+
+/// The id becomes part of a path that is removed.
+fn hex_digits(text: &str) -> Result<String> {
+    ensure!(text.bytes().all(|byte| byte.is_ascii_hexdigit()), "a cluster's id is hex digits");
+    Ok(text.into())
 }
 
 impl Marks {
@@ -33,7 +40,7 @@ impl Marks {
             // Daemons go first, so that none starts another guest.
             let daemons = processes::daemons_with_data_in(&self.data)?;
             Process::kill_all(&daemons)?;
-            let guests = processes::guests(&self.cluster_id, None)?;
+            let guests = processes::guests(&self.cluster_id, None);
             Process::kill_all(&guests)?;
             let is_clean = daemons.is_empty() && guests.is_empty();
             if is_clean && was_clean {
@@ -45,13 +52,23 @@ impl Marks {
         bail!("something keeps restarting the lab's processes")
     }
 
+    /// A folder in memory that goes when the lab does.
+    fn scratch(&self) -> PathBuf {
+        format!("/dev/shm/stillpoint-lab-{}", self.cluster_id).into()
+    }
+
+    fn clean_up(&self) -> Result<()> {
+        self.sweep()?;
+        Ok(remove_folder(&self.scratch())?)
+    }
+
     /// The body of the reaper process.
     pub async fn reap_at_end_of_input(self) -> Result<()> {
         // A signal to the lab's whole process tree must not end the reaper before its sweep.
         let _signals_are_caught = crate::interrupted();
         tokio::task::spawn_blocking(move || {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            self.sweep()
+            self.clean_up()
         })
         .await?
     }
@@ -81,6 +98,11 @@ impl Reaper {
         Ok(Self { marks, process })
     }
 
+    /// A path in memory that the reaper removes.
+    pub fn scratch(&self) -> PathBuf {
+        self.marks.scratch()
+    }
+
     /// A job that blocks until every process of the lab is gone.
     pub fn finisher(&self) -> impl FnOnce() -> Result<()> + Send + 'static {
         let marks = self.marks.clone();
@@ -90,7 +112,7 @@ impl Reaper {
 
 impl Drop for Reaper {
     fn drop(&mut self) {
-        if let Err(error) = self.marks.sweep() {
+        if let Err(error) = self.marks.clean_up() {
             eprintln!("could not end the lab's processes: {error:#}");
         }
         let _ = self.process.kill().and_then(|()| self.process.wait());
