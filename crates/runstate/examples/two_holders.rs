@@ -1,8 +1,8 @@
 //! A backup job and an operator pause one guest, which also wants to reboot. Nobody undoes
 //! another's stop.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,8 @@ fn vcpu() {
 }
 
 fn send(id: &str, command: Command) -> Result<Answer, Refusal> {
-    let answer = CONTROL.submit(&Request::new(id, command), Instant::now() + Duration::from_secs(2));
+    let answer =
+        CONTROL.submit(&Request::new(id, command), Instant::now() + Duration::from_secs(2));
     let before = STEPS.load(Relaxed);
     thread::sleep(Duration::from_millis(10));
     println!("{id}: {answer:?}, then {} steps", STEPS.load(Relaxed) - before);

@@ -287,13 +287,19 @@ impl Model for Bounds {
                 !(world.reset_owed && world.admits(Admission::Open))
             }),
             Property::always("every answer is allowed", |_, world: &World| !world.wrong_answer),
-            Property::always("an abort ends with the guest running", |model: &Self, world: &World| {
-                world.clone().ends_well(&model.callers, &[Action::Abort])
-            }),
-            Property::always("a commit ends with the guest running", |model: &Self, world: &World| {
-                !matches!(world.copies[0].state().tenure, Tenure::Sealed(_))
-                    || world.clone().ends_well(&model.callers, &[Action::Commit])
-            }),
+            Property::always(
+                "an abort ends with the guest running",
+                |model: &Self, world: &World| {
+                    world.clone().ends_well(&model.callers, &[Action::Abort])
+                },
+            ),
+            Property::always(
+                "a commit ends with the guest running",
+                |model: &Self, world: &World| {
+                    !matches!(world.copies[0].state().tenure, Tenure::Sealed(_))
+                        || world.clone().ends_well(&model.callers, &[Action::Commit])
+                },
+            ),
             Property::sometimes("a pending reset travels", |_, world: &World| {
                 matches!(world.copies[0].state().tenure, Tenure::Ended)
                     && world.copies[0].state().hold_of(HoldKind::Reboot).is_some()

@@ -36,26 +36,59 @@ pub struct Bounds {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     /// A controller records the next attempt.
-    Start { to: u8 },
-    Prepare { attempt: u8 },
-    Begin { attempt: u8 },
-    Seal { attempt: u8 },
-    Arrive { attempt: u8 },
+    Start {
+        to: u8,
+    },
+    Prepare {
+        attempt: u8,
+    },
+    Begin {
+        attempt: u8,
+    },
+    Seal {
+        attempt: u8,
+    },
+    Arrive {
+        attempt: u8,
+    },
     /// A proposal reaches the ledger, which rebuilds the record if it has none.
-    Propose { attempt: u8, verdict: Verdict },
+    Propose {
+        attempt: u8,
+        verdict: Verdict,
+    },
     /// A settled record is deleted.
-    Trim { attempt: u8 },
+    Trim {
+        attempt: u8,
+    },
     /// A host acts on a ruling that reaches it, or gives up waiting if that is `Undecided`.
-    Act { attempt: u8, side: Side, ruling: Ruling },
-    Answer { attempt: u8, side: Side, ruling: Ruling },
-    Hear { attempt: u8, side: Side, testimony: Testimony },
+    Act {
+        attempt: u8,
+        side: Side,
+        ruling: Ruling,
+    },
+    Answer {
+        attempt: u8,
+        side: Side,
+        ruling: Ruling,
+    },
+    Hear {
+        attempt: u8,
+        side: Side,
+        testimony: Testimony,
+    },
     Backup,
     Restart(Disk),
     /// The other live ledger serves the next calls.
     SwitchToRival,
-    PowerOff { host: u8 },
-    Wipe { host: u8 },
-    Retire { host: u8 },
+    PowerOff {
+        host: u8,
+    },
+    Wipe {
+        host: u8,
+    },
+    Retire {
+        host: u8,
+    },
 }
 
 /// The disk on which a ledger comes back. The one that it leaves becomes the spare.
@@ -89,7 +122,11 @@ impl Model for Bounds {
                 Action::Propose { attempt, verdict: Verdict::Aborted },
                 Action::Trim { attempt },
             ]);
-            actions.extend(SIDES.map(|side| Action::Act { attempt, side, ruling: Ruling::Undecided }));
+            actions.extend(SIDES.map(|side| Action::Act {
+                attempt,
+                side,
+                ruling: Ruling::Undecided,
+            }));
             for message in world.in_the_air(attempt) {
                 match message {
                     Message::Commit => {
@@ -113,7 +150,11 @@ impl Model for Bounds {
         }
         actions.extend(self.rivals.then_some(Action::SwitchToRival));
         for host in (0..self.hosts).filter(|_| world.left.host_faults > 0) {
-            actions.extend([Action::PowerOff { host }, Action::Wipe { host }, Action::Retire { host }]);
+            actions.extend([
+                Action::PowerOff { host },
+                Action::Wipe { host },
+                Action::Retire { host },
+            ]);
         }
     }
 
@@ -131,7 +172,10 @@ impl Model for Bounds {
             Property::always("no copy runs after a newer one has", |_, world: &World| {
                 world.owners().all(|(_, copy)| copy.state().generation == world.newest)
             }),
-            Property::always("everything ends, and a guest is lost only for cause", World::ends_well),
+            Property::always(
+                "everything ends, and a guest is lost only for cause",
+                World::ends_well,
+            ),
             Property::sometimes("every attempt commits", |bounds: &Self, world: &World| {
                 world.newest == u64::from(bounds.attempts)
             }),

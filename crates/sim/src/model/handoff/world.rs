@@ -150,7 +150,8 @@ impl World {
             }
             Action::Wipe { host } => {
                 self.left.host_faults -= 1;
-                let sides = self.attempts.iter_mut().flat_map(|a| a.hosts.iter().zip(&mut a.remembered));
+                let sides =
+                    self.attempts.iter_mut().flat_map(|a| a.hosts.iter().zip(&mut a.remembered));
                 sides.filter(|(on, _)| **on == host).filter_map(|(_, word)| word.take()).last()?;
             }
             Action::Retire { host } => {
@@ -336,11 +337,16 @@ impl World {
         // one that did, once that host has forgotten too.
         let both_forgot =
             world.left.restarts < bounds.restarts && world.left.host_faults < bounds.host_faults;
-        has_ended && (world.owners().count() == 1 || world.owner_died || both_forgot || !world.ledger.retired.is_empty())
+        has_ended
+            && (world.owners().count() == 1
+                || world.owner_died
+                || both_forgot
+                || !world.ledger.retired.is_empty())
     }
 
     fn is_at_rest(&self) -> bool {
-        let mut living = self.copies.iter().filter(|((on, _), _)| !self.ledger.retired.contains(on));
+        let mut living =
+            self.copies.iter().filter(|((on, _), _)| !self.ledger.retired.contains(on));
         self.ledger.records.values().all(Decision::is_settled)
             && living.all(|(_, copy)| {
                 copy.state().tenure == Tenure::Owner && copy.state().admission() == Admission::Open
