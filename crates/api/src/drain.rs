@@ -1,5 +1,7 @@
 //! Drains: emptying a set of hosts.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -9,12 +11,23 @@ use crate::Span;
 #[serde(default, deny_unknown_fields)]
 pub struct NewDrain {
     pub hosts: Vec<String>,
+    /// Also drains every host that has all of these labels.
+    pub labels: BTreeMap<String, String>,
     /// For each migration.
     pub deadline: Option<Span>,
     pub max_blackout: Option<Span>,
     pub max_in_flight: Option<u32>,
     /// Forces this many copies at once from each host, which then share its link.
     pub per_host: Option<u32>,
+    /// The most migrations into one host at once.
+    pub per_destination: Option<u32>,
+    /// The most hosts being emptied at once, in the order given. All are cordoned from the start.
+    pub max_hosts_at_once: Option<u32>,
+    /// Destinations to fill before any other, each a host's name or a label as `KEY=VALUE`.
+    pub prefer: Vec<String>,
+    /// Destinations never to use, written like `prefer`.
+    pub avoid: Vec<String>,
+    /// Changes nothing, and answers with the blockers and the expected time.
     pub dry_run: bool,
     pub request_id: Option<String>,
 }
@@ -40,6 +53,7 @@ pub struct Drain {
     pub in_flight: u32,
     /// The memory of the guests that are left.
     pub remaining_bytes: u64,
+    /// As if every page had to be sent once. Null if a link has no limit.
     pub time_left_s: Option<f64>,
 }
 
@@ -52,6 +66,7 @@ pub struct DrainedHost {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Blocker {
+    /// Empty if the host itself is what blocks.
     pub guest: String,
     pub host: String,
     pub reason: String,

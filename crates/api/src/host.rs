@@ -20,6 +20,8 @@ pub struct Host {
     pub name: String,
     pub state: HostState,
     pub cordoned: bool,
+    /// Cordoned, not silent, and found empty by its own report.
+    pub safe_to_reboot: bool,
     pub memory_bytes: u64,
     pub used_bytes: u64,
     pub reserved_bytes: u64,

@@ -59,6 +59,8 @@ pub struct HostFacts {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub facts: HostFacts,
+    /// Drawn at random when the daemon starts, so that a restart shows.
+    pub boot: u64,
     /// [`digest`] of the copies that are `Owner` or `Unknown`. If the ledger's differs for long, the
     /// controller asks for the inventory.
     pub digest: u64,
