@@ -1,17 +1,31 @@
 //! The store in which controllers record placements and decisions: compare-and-swap, ranges and
 //! watches behind one trait.
+//!
+//! [`Embedded`] keeps it in a file of one controller. [`Memory`] is for tests and the simulator.
+
+mod embedded;
+mod memory;
+mod store;
+
+use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use embedded::Embedded;
 use futures_util::stream::BoxStream;
+pub use memory::{Backup, Memory};
 use stillpoint_handoff::Incarnation;
 
-/// Counts the ledger's transactions. Comparable only within one [`Incarnation`].
+/// Orders the ledger's transactions, and may skip numbers. Comparable only within one
+/// [`Incarnation`].
 pub type Revision = u64;
 
 /// The most conditions, and the most writes, in one transaction: etcd's default, less what the
 /// ledger adds for itself.
 pub const MAX_OPERATIONS: usize = 120;
+
+/// The most bytes of keys and values in one transaction. etcd's default request limit is 1.5 MiB.
+pub const MAX_TRANSACTION_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -29,7 +43,42 @@ pub struct Transaction {
     pub writes: Vec<(String, Option<Bytes>)>,
 }
 
-/// What one transaction wrote.
+impl Transaction {
+    /// Every ledger refuses the same transactions, so that none fails only in a fleet.
+    fn check(&self) -> Result<()> {
+        check_count("conditions", self.conditions.len())?;
+        check_count("writes", self.writes.len())?;
+        let condition_bytes: usize = self.conditions.iter().map(|(key, _)| key.len()).sum();
+        let bytes = condition_bytes + bytes_in(&self.writes);
+        if bytes > MAX_TRANSACTION_BYTES {
+            return Err(LedgerError::Invalid(format!(
+                "a transaction holds at most {MAX_TRANSACTION_BYTES} bytes, not {bytes}"
+            )));
+        }
+        let mut written = BTreeSet::new();
+        match self.writes.iter().find(|(key, _)| !written.insert(key)) {
+            Some((key, _)) => {
+                Err(LedgerError::Invalid(format!("a transaction writes {key:?} twice")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+fn check_count(what: &str, count: usize) -> Result<()> {
+    if count > MAX_OPERATIONS {
+        return Err(LedgerError::Invalid(format!(
+            "a transaction has at most {MAX_OPERATIONS} {what}, not {count}"
+        )));
+    }
+    Ok(())
+}
+
+fn bytes_in(writes: &[(String, Option<Bytes>)]) -> usize {
+    writes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum()
+}
+
+/// What one transaction wrote, without its deletions of keys that were absent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     pub revision: Revision,
@@ -65,7 +114,8 @@ pub trait Ledger: Send + Sync {
     /// Every entry under `prefix` in key order, as of the revision that is returned.
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)>;
 
-    /// Returns the revision once the writes are durable, or `None` if a condition failed.
+    /// Returns the revision once the writes are durable, or `None` if a condition failed. Every
+    /// success has a revision and a [`Change`] of its own, even if it wrote nothing.
     async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>>;
 
     /// Every change after `revision`, in order and without gaps. It rides out lost connections, and
@@ -77,4 +127,16 @@ pub trait Ledger: Send + Sync {
 #[async_trait]
 pub trait LedgerSource: Send + Sync {
     async fn open(&self) -> Result<std::sync::Arc<dyn Ledger>>;
+}
+
+/// The version of the layout in which a ledger keeps its entries.
+const FORMAT: u64 = 1;
+
+fn check_format(place: impl std::fmt::Display, format: u64) -> Result<()> {
+    if format != FORMAT {
+        return Err(LedgerError::Invalid(format!(
+            "{place} holds a ledger of format {format}, and this Stillpoint reads format {FORMAT}"
+        )));
+    }
+    Ok(())
 }
