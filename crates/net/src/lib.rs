@@ -1,3 +1,18 @@
 //! Certificates, and the mutually authenticated network between nodes.
+//!
+//! A node listens on one port. Each connection is TLS 1.3 with a certificate on both sides, then a
+//! hello each way that gives the protocol's version and the connection's purpose: the calls of one
+//! node to another, or one stream of pages.
 
+mod caller;
+mod dial;
+mod frame;
+mod hello;
+mod network;
 pub mod pki;
+mod server;
+mod socket;
+
+pub use frame::MAX_MESSAGE_BYTES;
+pub use hello::PROTOCOL_VERSION;
+pub use network::TlsNetwork;

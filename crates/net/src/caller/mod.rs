@@ -1,0 +1,148 @@
+//! The calling side: one line to each peer, which dials when there is something to send.
+
+mod conversation;
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stillpoint_api::{Problem, Result};
+use stillpoint_wire::Peer;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+
+use self::conversation::converse;
+use crate::dial::Dialer;
+use crate::frame::check_length;
+use crate::hello::Purpose;
+use crate::network::cannot_reach;
+
+/// Calls that may wait to be sent to one peer. Further ones fail unsent.
+const MAX_QUEUED: usize = 8192;
+
+/// Where a call's reply goes, or the reason why none will come.
+type Answer = oneshot::Sender<Result<Bytes, String>>;
+
+struct Call {
+    body: Bytes,
+    made_at: Instant,
+    budget: Duration,
+    answer: Answer,
+}
+
+/// Whoever takes the call out decides whether it is sent: the line, or a caller who gives up.
+type Slot = Mutex<Option<Call>>;
+
+/// The calls that wait for one peer. It has a task for as long as it is in the pool.
+#[derive(Default)]
+struct Line {
+    /// Weak, so that dropping a caller's future withdraws its call.
+    queue: Mutex<VecDeque<Weak<Slot>>>,
+    queued: Notify,
+}
+
+impl Line {
+    fn push(&self, slot: &Arc<Slot>) -> bool {
+        let mut queue = self.queue.lock();
+        while queue.pop_front_if(|slot| slot.strong_count() == 0).is_some() {}
+        let has_room = queue.len() < MAX_QUEUED;
+        if has_room {
+            queue.push_back(Arc::downgrade(slot));
+            self.queued.notify_waiters();
+        }
+        has_room
+    }
+
+    /// The oldest call whose caller still waits. From here on it counts as sent.
+    fn pop(&self) -> Option<Call> {
+        // An expired call stays in its slot, so that its caller learns that it never left.
+        let in_time = |call: &mut Call| call.made_at.elapsed() < call.budget;
+        let mut queue = self.queue.lock();
+        std::iter::from_fn(|| queue.pop_front()).find_map(|s| s.upgrade()?.lock().take_if(in_time))
+    }
+
+    fn is_wanted(&self) -> bool {
+        let mut queue = self.queue.lock();
+        queue.retain(|slot| slot.strong_count() > 0);
+        !queue.is_empty()
+    }
+
+    /// Fails the waiting calls, and leaves each in its slot as proof that it was not sent.
+    fn refuse(&self, reason: &str) {
+        for slot in self.queue.lock().drain(..).filter_map(|slot| slot.upgrade()) {
+            if let Some(call) = &mut *slot.lock() {
+                let answer = std::mem::replace(&mut call.answer, oneshot::channel().0);
+                let _ = answer.send(Err(reason.to_owned()));
+            }
+        }
+    }
+}
+
+pub(crate) struct Pool {
+    pub dialer: Dialer,
+    lines: Mutex<HashMap<Peer, Arc<Line>>>,
+    closed: CancellationToken,
+}
+
+impl Pool {
+    pub fn new(dialer: Dialer, closed: CancellationToken) -> Arc<Self> {
+        Arc::new(Self { dialer, lines: Mutex::default(), closed })
+    }
+
+    pub async fn call(self: &Arc<Self>, to: &Peer, body: Bytes, budget: Duration) -> Result<Bytes> {
+        check_length(body.len()).map_err(Problem::invalid)?;
+        let (answer, reply) = oneshot::channel();
+        let slot =
+            Arc::new(Mutex::new(Some(Call { body, made_at: Instant::now(), budget, answer })));
+        if !self.enqueue(to, &slot) {
+            return Err(Problem::unsent(cannot_reach(
+                to,
+                format!("{MAX_QUEUED} calls are waiting for it"),
+            )));
+        }
+        let reason = match self.closed.run_until_cancelled(timeout(budget, reply)).await {
+            Some(Ok(Ok(Ok(reply)))) => return Ok(reply),
+            Some(Ok(Ok(Err(reason)))) => reason,
+            Some(Err(_)) => format!("no answer within {} ms", budget.as_millis()),
+            Some(Ok(Err(_))) | None => "this node is stopping".to_owned(),
+        };
+        let unsent = slot.lock().take().is_some();
+        Err(Problem { unsent, ..Problem::unreachable(cannot_reach(to, reason)) })
+    }
+
+    fn enqueue(self: &Arc<Self>, to: &Peer, slot: &Arc<Slot>) -> bool {
+        let mut lines = self.lines.lock();
+        if let Some(line) = lines.get(to) {
+            return line.push(slot);
+        }
+        let line = lines.entry(to.clone()).or_default();
+        let task = self.clone().tend(to.clone(), line.clone());
+        tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
+        line.push(slot)
+    }
+
+    /// Keeps the line connected while calls come.
+    async fn tend(self: Arc<Self>, to: Peer, line: Arc<Line>) {
+        while !self.remove_if_unwanted(&to, &line) {
+            // Boxed, because a dial is large and brief, and this task is neither.
+            match Box::pin(self.dialer.dial(&to, Purpose::Calls, || line.is_wanted())).await {
+                Ok(connection) => {
+                    let (lease, released) = oneshot::channel();
+                    let task = converse(connection, line.clone(), lease);
+                    tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
+                    let _ = released.await;
+                }
+                Err(error) => line.refuse(&error.to_string()),
+            }
+        }
+    }
+
+    /// Calls are queued under the same lock, so none lands on a line without a task.
+    fn remove_if_unwanted(&self, to: &Peer, line: &Line) -> bool {
+        let mut lines = self.lines.lock();
+        !line.is_wanted() && lines.remove(to).is_some()
+    }
+}

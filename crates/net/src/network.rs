@@ -1,0 +1,112 @@
+//! The [`Network`] of a real node.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use stillpoint_wire::{Endpoint, Network, Peer, Stream};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::caller::Pool;
+use crate::dial::Dialer;
+use crate::hello::Purpose;
+use crate::pki::{Credentials, describe};
+use crate::server::Server;
+use crate::socket::{self, Tally};
+
+/// Streams hold back part of what is written until they are flushed, and report an end without a
+/// shutdown as an error.
+pub struct TlsNetwork {
+    address: SocketAddr,
+    /// Until [`serve`](Self::serve) takes it, callers wait in its backlog.
+    listener: Mutex<Option<TcpListener>>,
+    acceptor: TlsAcceptor,
+    pool: Arc<Pool>,
+    tally: Arc<Tally>,
+    closed: CancellationToken,
+}
+
+impl TlsNetwork {
+    /// Also raises the process's soft limit on open files to the hard one: a controller keeps up to
+    /// two connections for each host.
+    pub async fn bind(listen: SocketAddr, credentials: &Credentials) -> io::Result<Arc<Self>> {
+        let files = getrlimit(Resource::Nofile);
+        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })
+        {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        let listener = socket::listen(listen).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
+        })?;
+        let closed = CancellationToken::new();
+        Ok(Arc::new(Self {
+            address: listener.local_addr()?,
+            listener: Mutex::new(Some(listener)),
+            acceptor: Arc::new(credentials.node_server_config()).into(),
+            pool: Pool::new(Dialer::new(credentials, listen.ip()), closed.clone()),
+            tally: Arc::default(),
+            closed,
+        }))
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves `endpoint` in the background, until this network is closed or dropped.
+    ///
+    /// # Panics
+    /// If it is called twice.
+    pub fn serve(&self, endpoint: Arc<dyn Endpoint>) {
+        let listener = self.listener.lock().take().expect("a network serves one endpoint");
+        let server = Server::new(self.acceptor.clone(), endpoint, self.tally.clone());
+        let task = server.accept(listener, self.closed.clone());
+        tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Stops listening and calling. Calls that are being served run to their end.
+    pub fn close(&self) {
+        self.closed.cancel();
+    }
+}
+
+impl Drop for TlsNetwork {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+#[async_trait]
+impl Network for TlsNetwork {
+    async fn call(
+        &self,
+        to: &Peer,
+        request: Bytes,
+        budget: Duration,
+    ) -> stillpoint_api::Result<Bytes> {
+        self.pool.call(to, request, budget).await
+    }
+
+    async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {
+        let dialled = self.pool.dialer.dial(to, Purpose::Stream, || true).await;
+        let mut connection =
+            dialled.map_err(|error| io::Error::new(error.kind(), cannot_reach(to, error)))?;
+        connection.get_mut().0.carry_pages(self.tally.clone())?;
+        Ok(Box::new(connection))
+    }
+
+    fn stream_bytes(&self) -> u64 {
+        self.tally.total()
+    }
+}
+
+pub(crate) fn cannot_reach(peer: &Peer, reason: impl std::fmt::Display) -> String {
+    format!("cannot reach {} at {}: {reason}", describe(&peer.identity), peer.address)
+}

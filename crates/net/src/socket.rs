@@ -1,0 +1,183 @@
+//! The TCP connection beneath TLS, and the kernel's count of what page streams have sent.
+
+use std::collections::BTreeSet;
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsRawFd, RawFd};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: u32 = 16_384;
+
+/// rustls asks for 4 KiB at a time, which would cost a stream one system call a page.
+const READ_AHEAD_BYTES: usize = 128 << 10;
+
+/// What a stream may leave unsent in the kernel. The last pages of a guest queue behind it.
+const UNSENT_BYTES: u32 = 128 << 10;
+
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = socket_for(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+pub(crate) struct Socket {
+    tcp: TcpStream,
+    /// Only streams pay for a buffer and a place in the count.
+    stream: Option<StreamState>,
+}
+
+struct StreamState {
+    tally: Arc<Tally>,
+    read_ahead: Box<[u8]>,
+    unread: std::ops::Range<usize>,
+}
+
+impl Socket {
+    pub fn new(tcp: TcpStream) -> io::Result<Self> {
+        tcp.set_nodelay(true)?;
+        Ok(Self { tcp, stream: None })
+    }
+
+    /// Dials from the node's own address where that can work, so that its traffic keeps to the
+    /// network on which it listens.
+    pub async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<Self> {
+        let socket = socket_for(to)?;
+        let can_reach =
+            from.is_ipv4() == to.is_ipv4() && (to.ip().is_loopback() || !from.is_loopback());
+        if can_reach && !from.is_unspecified() {
+            choose_port_at_connect(&socket)?;
+            socket.bind(SocketAddr::new(from, 0))?;
+        }
+        Self::new(socket.connect(to).await?)
+    }
+
+    /// Makes this the socket of a page stream. Called at most once.
+    pub fn carry_pages(&mut self, tally: Arc<Tally>) -> io::Result<()> {
+        SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        tally.0.lock().open.insert(self.tcp.as_raw_fd());
+        let read_ahead = vec![0; READ_AHEAD_BYTES].into();
+        self.stream = Some(StreamState { tally, read_ahead, unread: 0..0 });
+        Ok(())
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        if let Some(stream) = &self.stream {
+            let mut counts = stream.tally.0.lock();
+            counts.open.remove(&self.tcp.as_raw_fd());
+            counts.closed_bytes += bytes_sent(self.tcp.as_raw_fd());
+        }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { tcp, stream } = &mut *self;
+        let Some(StreamState { read_ahead, unread, .. }) = stream else {
+            return Pin::new(tcp).poll_read(context, into);
+        };
+        if unread.start == unread.end {
+            let mut buffer = ReadBuf::new(read_ahead);
+            ready!(Pin::new(tcp).poll_read(context, &mut buffer))?;
+            *unread = 0..buffer.filled().len();
+        }
+        let count = unread.len().min(into.remaining());
+        into.put_slice(&read_ahead[unread.start..][..count]);
+        unread.start += count;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(context)
+    }
+}
+
+/// Sums the bytes that a node's streams have sent, TLS and retransmissions included.
+#[derive(Default)]
+pub(crate) struct Tally(Mutex<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    /// A socket leaves this set before it is closed.
+    open: BTreeSet<RawFd>,
+    closed_bytes: u64,
+}
+
+impl Tally {
+    pub fn total(&self) -> u64 {
+        let counts = self.0.lock();
+        counts.closed_bytes + counts.open.iter().copied().map(bytes_sent).sum::<u64>()
+    }
+}
+
+/// Includes what the kernel has accepted and not sent yet, which it still sends after a close.
+#[allow(unsafe_code)]
+fn bytes_sent(socket: RawFd) -> u64 {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` holds only integers, so zeros are valid, and the kernel writes at most
+    // `length` bytes of it. A failure leaves the zeros.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let place = (&raw mut info).cast();
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
+        info
+    };
+    info.tcpi_bytes_sent + u64::from(info.tcpi_notsent_bytes)
+}
+
+/// Otherwise `bind` reserves a port for this connection alone, and a controller runs out of them.
+#[allow(unsafe_code)]
+fn choose_port_at_connect(socket: &TcpSocket) -> io::Result<()> {
+    let on: libc::c_int = 1;
+    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
+    let (level, option) = (libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT);
+    // SAFETY: the socket is open, and the kernel reads `length` bytes at `value`, which is `on`.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, value, length) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
