@@ -1,0 +1,100 @@
+//! The destination's part, from making room until its copy is verified.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Result, checksum_text};
+use stillpoint_handoff::Side;
+use stillpoint_machine::{MachineError, Origin};
+use stillpoint_runstate::Tenure;
+use stillpoint_transfer::{Inbound, read_greeting};
+use stillpoint_wire::{CopyReport, Identity, Plan, Role, Stream, spawn};
+use tokio::time::{Instant, sleep_until, timeout};
+use tracing::warn;
+
+use super::{Failure, Part, Step};
+use crate::Host;
+
+const GREETING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The source and the controller know better why a deadline passed, so they get to say it first.
+const DEADLINE_GRACE: Duration = Duration::from_millis(500);
+
+impl Host {
+    pub(crate) async fn make_room(&self, plan: Plan) -> Result<()> {
+        let deadline = Instant::now() + plan.time_left + DEADLINE_GRACE;
+        let ticket = &plan.attempt.ticket;
+        let launch = CopyReport {
+            guest: plan.attempt.guest.clone(),
+            generation: ticket.generation + 1,
+            role: Role::Incoming(ticket.clone()),
+        };
+        self.update(|registry| {
+            let seen = registry.reports.get(&(ticket.attempt, Side::Destination)).is_some()
+                || registry.notes.shut_out.get(&ticket.attempt).is_some()
+                || registry.reports().any(|copy| copy.role == launch.role);
+            match seen {
+                true => {
+                    Err(Problem::new(Code::TooLate, "the destination has seen this attempt before"))
+                }
+                false => self.reserve(registry, &launch),
+            }
+        })?;
+        let part = self.launch(&launch, Origin::Incoming(ticket.clone()), |registry, copy| {
+            let inbound = Inbound::new(self.config.link.clone(), copy.machine.clone(), &plan);
+            let part = Part::new(plan.attempt.clone(), Side::Destination, copy, Some(inbound));
+            registry.parts.insert(ticket.attempt, part.clone());
+            part
+        });
+        spawn(self.shared().play_destination(part.await?, deadline));
+        Ok(())
+    }
+
+    /// Takes pages only for a prepared attempt, and only from its source.
+    pub(crate) async fn receive_stream(&self, from: &Identity, mut stream: Box<dyn Stream>) {
+        let greeting = match timeout(GREETING_PATIENCE, read_greeting(&mut stream)).await {
+            Ok(Ok(greeting)) => greeting,
+            Ok(Err(error)) => return warn!(?from, %error, "refused a page stream"),
+            Err(_) => return warn!(?from, "refused a page stream that sent no greeting"),
+        };
+        let part = self.registry.lock().parts.get(&greeting.attempt).cloned();
+        let part = part.filter(|part| *from == Identity::Host(part.attempt.ticket.from.clone()));
+        match part.and_then(|part| part.inbound.clone()) {
+            Some(inbound) => inbound.serve(greeting, stream).await,
+            None => {
+                warn!(?from, attempt = %greeting.attempt, "refused pages that are not expected")
+            }
+        }
+    }
+
+    async fn play_destination(self: Arc<Self>, part: Arc<Part>, deadline: Instant) {
+        let inbound = part.inbound.as_deref().expect("a prepared destination receives");
+        let failure = tokio::select! {
+            biased;
+            verified = self.verify(&part, inbound) => verified.err(),
+            failure = self.stopped(&part) => Some(failure),
+            () = part.copy.machine.gone() => Some(MachineError::Gone.into()),
+            () = sleep_until(deadline) => Some(Failure::Deadline),
+        };
+        if let Some(failure) = &failure {
+            inbound.announce(Err(failure.to_string()));
+        }
+        self.conclude(&part, failure).await;
+    }
+
+    async fn verify(&self, part: &Part, inbound: &Inbound) -> Result<(), Failure> {
+        let saved = inbound.saved().await?;
+        let changing = part.copy.changing_tenure.lock().await;
+        let arrived = part.copy.machine.arrive(&saved).await;
+        if let Ok(found) | Err(MachineError::Mismatch { found, .. }) = arrived {
+            let mut progress = part.progress.lock();
+            progress.source_checksum = Some(checksum_text(saved.checksum));
+            progress.destination_checksum = Some(checksum_text(found));
+        }
+        arrived?;
+        self.set_tenure(&part.copy, Tenure::Arrived(part.attempt.ticket.clone()));
+        drop(changing);
+        self.reached(Step::Verified, part).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,183 @@
+//! The source's part, from the first page until the destination runs.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
+use stillpoint_handoff::{Ruling, Side};
+use stillpoint_machine::MachineError;
+use stillpoint_runstate::{Answer, Epoch, Order, Refusal, Tenure};
+use stillpoint_transfer::Outbound;
+use stillpoint_wire::{COMMAND_BUDGET, Peer, Plan, spawn};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::{Failure, Part, Step};
+use crate::Host;
+use crate::uplink::First;
+
+/// How lately the ledger must have answered for the final pause to be taken.
+const A_MOMENT: Duration = Duration::from_millis(250);
+const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// How many times the vCPUs may be too slow to stop before the attempt is given up.
+const FINAL_PAUSE_TRIES: u32 = 3;
+
+/// The source's hold, and its place in the queue of captures.
+struct FinalPause {
+    hold: Epoch,
+    began: Instant,
+    _no_captures: OwnedMutexGuard<()>,
+}
+
+impl Host {
+    pub(crate) fn start_sending(&self, plan: Plan, destination: Peer) -> Result<()> {
+        let (guest, id) = (plan.attempt.guest.id, plan.attempt.ticket.attempt);
+        let part = self.update(|registry| {
+            if registry.parts.contains_key(&id)
+                || registry.reports.get(&(id, Side::Source)).is_some()
+            {
+                return Ok(None);
+            }
+            let owner = registry.addressee(guest).filter(|copy| copy.has_right());
+            let owner = owner.ok_or_else(|| {
+                Problem::new(Code::NotHere, format!("{} does not run the guest", self.config.name))
+            })?;
+            let part = Part::new(plan.attempt.clone(), Side::Source, owner, None);
+            registry.parts.insert(id, part.clone());
+            Ok::<_, Problem>(Some(part))
+        })?;
+        if let Some(part) = part {
+            spawn(self.shared().play_source(part, plan, destination));
+        }
+        Ok(())
+    }
+
+    async fn play_source(self: Arc<Self>, part: Arc<Part>, plan: Plan, destination: Peer) {
+        let failure = tokio::select! {
+            biased;
+            moved = self.send_guest(&part, &plan, destination) => moved.err(),
+            failure = self.stopped(&part) => Some(failure),
+        };
+        self.conclude(&part, failure).await;
+    }
+
+    async fn send_guest(&self, part: &Part, plan: &Plan, destination: Peer) -> Result<(), Failure> {
+        let deadline = Instant::now() + plan.time_left;
+        let machine = &part.copy.machine;
+        let mut outbound = Outbound::new(
+            self.config.link.clone(),
+            self.network.clone(),
+            machine.clone(),
+            destination,
+            plan,
+            deadline,
+            part.progress.clone(),
+        );
+        let awaits_ledger = AtomicBool::new(false);
+        let pause = tokio::select! {
+            biased;
+            pause = self.copy_until_paused(part, plan, &mut outbound, &awaits_ledger) => pause,
+            () = machine.gone() => Err(MachineError::Gone.into()),
+            () = sleep_until(deadline) => Err(Failure::Deadline),
+        };
+        let pause = pause.map_err(|failure| match failure {
+            Failure::Deadline | Failure::Transfer(_) if awaits_ledger.load(Relaxed) => {
+                Failure::NoLedger
+            }
+            failure => failure,
+        })?;
+
+        let limit = deadline.min(pause.began + plan.max_blackout);
+        let switched = timeout_at(limit, self.switch_over(part, &mut outbound, pause.hold)).await;
+        part.progress.lock().blackout_ms = Some(pause.began.elapsed().as_secs_f64() * 1e3);
+        switched.map_err(|_| Failure::Overrun(plan.max_blackout))??;
+        self.send_callers_on(part);
+        Ok(())
+    }
+
+    /// Ends because each turn uses one of the tries or follows a fresh answer from the ledger, and
+    /// the caller stops it at the deadline.
+    async fn copy_until_paused(
+        &self,
+        part: &Part,
+        plan: &Plan,
+        outbound: &mut Outbound,
+        awaits_ledger: &AtomicBool,
+    ) -> Result<FinalPause, Failure> {
+        let machine = &part.copy.machine;
+        machine.order(&Order::Begin(plan.attempt.ticket.clone()), COMMAND_BUDGET).await?;
+        self.refresh(&part.copy).await?;
+        self.reached(Step::Copying, part).await;
+        let mut tries_left = FINAL_PAUSE_TRIES;
+        loop {
+            let (answered, no_captures) =
+                outbound.converge(self.clear_the_way(part, awaits_ledger)).await?;
+            if answered.elapsed() > A_MOMENT {
+                continue;
+            }
+            let began = Instant::now();
+            let budget = plan.max_blackout.min(COMMAND_BUDGET);
+            match machine.order(&Order::HoldForMigration(part.id()), budget).await {
+                Ok(Answer::Held { epoch, .. }) => {
+                    return Ok(FinalPause { hold: epoch, began, _no_captures: no_captures });
+                }
+                Ok(_) => return Err(MachineError::Failed("the guest took no hold".into()).into()),
+                Err(MachineError::Refused(Refusal::VcpuUnresponsive)) if tries_left > 1 => {
+                    tries_left -= 1
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Waits for running captures to end and for the ledger to answer. Returns when it did.
+    async fn clear_the_way(
+        &self,
+        part: &Part,
+        awaits_ledger: &AtomicBool,
+    ) -> (Instant, OwnedMutexGuard<()>) {
+        loop {
+            let no_captures = part.copy.capturing.clone().lock_owned().await;
+            let probe = self
+                .uplink
+                .call(First::LastToAnswer, |to| Box::pin(to.probe(part.attempt.clone())))
+                .await;
+            awaits_ledger.store(probe.is_err(), Relaxed);
+            match probe {
+                Ok(Ruling::Undecided) => return (Instant::now(), no_captures),
+                Ok(ruling) => self.tell(part, ruling, true),
+                Err(_) => {}
+            }
+            // Snapshots go on while the ledger is away.
+            drop(no_captures);
+            sleep(PROBE_AGAIN_AFTER).await;
+        }
+    }
+
+    async fn switch_over(
+        &self,
+        part: &Part,
+        outbound: &mut Outbound,
+        hold: Epoch,
+    ) -> Result<(), Failure> {
+        part.progress.lock().phase = Phase::FinalPause;
+        self.reached(Step::FinalPause, part).await;
+        outbound.send_last_pages().await?;
+
+        let changing = part.copy.changing_tenure.lock().await;
+        if !part.copy.has_right() {
+            return Err(MachineError::from(Refusal::Ended).into());
+        }
+        let saved = part.copy.machine.seal(part.id(), hold, outbound.cursor()).await?;
+        self.set_tenure(&part.copy, Tenure::Sealed(part.attempt.ticket.clone()));
+        drop(changing);
+        {
+            let mut progress = part.progress.lock();
+            progress.phase = Phase::SwitchingOver;
+            progress.source_checksum = Some(checksum_text(saved.checksum));
+        }
+        self.reached(Step::Sealed, part).await;
+        Ok(outbound.hand_over(&saved).await?)
+    }
+}

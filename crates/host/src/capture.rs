@@ -1,0 +1,145 @@
+//! Reads a guest whole under one of the engine's holds: for a snapshot, or to sum its memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_api::{Checksums, Code, Problem, Result, checksum_text, snapshot_id};
+use stillpoint_handoff::GuestId;
+use stillpoint_machine::{Machine, MachineError};
+use stillpoint_runstate::{Answer, Command, Epoch, Order, Refusal, Request};
+use stillpoint_wire::{COMMAND_BUDGET, SnapshotTaken, spawn};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::copy::GuestCopy;
+use crate::{Host, problem_of};
+
+/// The longest that a capture waits for others and for a switch-over.
+const LONGEST_QUEUE: Duration = Duration::from_secs(20);
+
+/// Far longer than summing a GiB takes. A frozen guest is given up on after it.
+const SUM_TIME_A_GIB: Duration = Duration::from_secs(5);
+
+/// A capture's hold, and its turn in the guest's queue. Dropping it ends both.
+struct Turn {
+    machine: Arc<dyn Machine>,
+    hold: Epoch,
+    queue: Option<OwnedMutexGuard<()>>,
+}
+
+impl Turn {
+    /// Fails unless the hold lasted until now.
+    async fn release(mut self) -> Result<(), MachineError> {
+        let _queue = self.queue.take();
+        self.machine.order(&Order::Release(self.hold), COMMAND_BUDGET).await.map(drop)
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if let Some(queue) = self.queue.take() {
+            spawn(
+                Self { machine: self.machine.clone(), hold: self.hold, queue: Some(queue) }
+                    .release(),
+            );
+        }
+    }
+}
+
+fn failure_of_capture(error: MachineError) -> Problem {
+    match error {
+        MachineError::Refused(Refusal::HoldLapsed(_)) => Problem::new(
+            Code::HoldLapsed,
+            "the daemon stalled, so the guest ran during the capture",
+        ),
+        MachineError::Refused(Refusal::Ended) | MachineError::Gone => {
+            Problem::new(Code::Failed, "the guest ended during the capture")
+        }
+        other => problem_of(other),
+    }
+}
+
+fn took_no_hold() -> Problem {
+    Problem::new(Code::Failed, "the guest took no hold")
+}
+
+impl Host {
+    /// Waits for a turn, and then for `hold` to stop the guest. The inner error is its answer if
+    /// that took no hold.
+    async fn stop_for_capture<F: Future<Output = Result<Answer, MachineError>>>(
+        &self,
+        guest: GuestId,
+        deadline: Instant,
+        hold: impl Fn(Arc<GuestCopy>) -> F + Copy,
+    ) -> Result<Result<Turn, Answer>> {
+        let queue_ends = deadline.min(Instant::now() + LONGEST_QUEUE);
+        self.at_owner(guest, queue_ends + COMMAND_BUDGET, |copy| async move {
+            let queue = timeout_at(queue_ends, copy.capturing.clone().lock_owned()).await;
+            let queue = Some(queue.map_err(|_| Refusal::Capturing)?);
+            let machine = copy.machine.clone();
+            Ok(match hold(copy).await? {
+                Answer::Held { epoch, .. } => Ok(Turn { machine, hold: epoch, queue }),
+                other => Err(other),
+            })
+        })
+        .await
+    }
+
+    pub(crate) async fn sum_memory(&self, guest: GuestId, deadline: Instant) -> Result<Checksums> {
+        let hold = |copy: Arc<GuestCopy>| async move {
+            copy.machine.order(&Order::HoldForChecksum, COMMAND_BUDGET).await
+        };
+        let turn =
+            self.stop_for_capture(guest, deadline, hold).await?.map_err(|_| took_no_hold())?;
+        let epoch = turn.hold;
+        let patience = SUM_TIME_A_GIB * (1 + (turn.machine.shape().memory_bytes >> 30) as u32);
+        let sums = timeout(patience, turn.machine.checksums()).await;
+        let sums = sums.unwrap_or(Err(MachineError::Silent)).map_err(failure_of_capture)?;
+        turn.release().await.map_err(failure_of_capture)?;
+        Ok(Checksums {
+            running: checksum_text(sums.running),
+            memory: checksum_text(sums.memory),
+            epoch,
+        })
+    }
+
+    pub(crate) async fn snapshot_guest(
+        &self,
+        guest: GuestId,
+        request_id: String,
+        deadline: Instant,
+    ) -> Result<SnapshotTaken> {
+        let slot = self.snapshots.reserve()?;
+        let request =
+            &Request::new(request_id, Command::Snapshot { host: self.config.name.clone() });
+        let hold = |copy: Arc<GuestCopy>| async move {
+            copy.machine.submit(request, COMMAND_BUDGET).await
+        };
+        match self.stop_for_capture(guest, deadline, hold).await? {
+            Ok(turn) => {
+                let epoch = turn.hold;
+                let mut draft =
+                    slot.begin(snapshot_id(&self.config.name, &guest.to_string(), epoch));
+                draft
+                    .capture(&*turn.machine, epoch)
+                    .await
+                    .map_err(|error| error.into_problem(failure_of_capture))?;
+                turn.release().await.map_err(failure_of_capture)?;
+                draft.finish().await.map(SnapshotTaken::Here)
+            }
+            Err(Answer::CapturedBefore { epoch, host }) => {
+                drop(slot);
+                let id = snapshot_id(&host, &guest.to_string(), epoch);
+                if *host != *self.config.name {
+                    return Ok(SnapshotTaken::Elsewhere(id));
+                }
+                self.snapshots.get(&id).await.map(SnapshotTaken::Here).map_err(|_| {
+                    let detail =
+                        "this request's snapshot failed or was deleted; use a new request id";
+                    Problem::new(Code::NotFound, detail)
+                })
+            }
+            Err(_) => Err(took_no_hold()),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The host's folder: its snapshots and its notes.
+
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, mem};
+
+use async_trait::async_trait;
+
+/// A flat set of files, each of which appears whole or not at all.
+#[async_trait]
+pub trait Disk: Send + Sync {
+    async fn create(&self, name: &str) -> io::Result<Box<dyn NewFile>>;
+
+    /// At most `length` bytes from `offset` on; fewer only at the end of the file.
+    async fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// Names and sizes.
+    async fn list(&self) -> io::Result<Vec<(String, u64)>>;
+
+    async fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Where an operator finds the file.
+    fn path(&self, name: &str) -> String;
+}
+
+/// A file that is being written. Dropping it leaves nothing.
+#[async_trait]
+pub trait NewFile: Send {
+    async fn append(&mut self, bytes: Vec<u8>) -> io::Result<()>;
+
+    /// Returns once the file is durable, in place of any other of its name.
+    async fn commit(self: Box<Self>) -> io::Result<()>;
+}
+
+const PARTIAL: &str = ".partial";
+
+pub struct FileDisk {
+    folder: PathBuf,
+}
+
+impl FileDisk {
+    /// Makes the folder, and clears the files that an earlier daemon did not finish.
+    pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
+        let folder = std::path::absolute(folder)?;
+        make_private(&folder)?;
+        for entry in fs::read_dir(&folder)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().ends_with(PARTIAL) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(Self { folder })
+    }
+}
+
+fn make_private(folder: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}
+
+#[async_trait]
+impl Disk for FileDisk {
+    async fn create(&self, name: &str) -> io::Result<Box<dyn NewFile>> {
+        let (folder, name) = (self.folder.clone(), name.to_owned());
+        blocking(move || {
+            make_private(&folder)?;
+            let partial = folder.join(format!("{name}{PARTIAL}"));
+            let file = fs::File::options()
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .mode(0o600)
+                .open(&partial)?;
+            Ok(Box::new(Arc::new(Draft { file, partial, folder, name })) as Box<dyn NewFile>)
+        })
+        .await
+    }
+
+    async fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let path = self.folder.join(name);
+        blocking(move || {
+            let file = fs::File::open(path)?;
+            let left = file.metadata()?.len().saturating_sub(offset);
+            let mut bytes = vec![0; left.min(length as u64) as usize];
+            file.read_exact_at(&mut bytes, offset)?;
+            Ok(bytes)
+        })
+        .await
+    }
+
+    async fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let folder = self.folder.clone();
+        blocking(move || {
+            let describe = |entry: io::Result<fs::DirEntry>| {
+                let entry = entry?;
+                Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
+            };
+            fs::read_dir(folder)?.map(describe).collect()
+        })
+        .await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        tokio::fs::remove_file(self.folder.join(name)).await
+    }
+
+    fn path(&self, name: &str) -> String {
+        self.folder.join(name).display().to_string()
+    }
+}
+
+struct Draft {
+    file: fs::File,
+    partial: PathBuf,
+    folder: PathBuf,
+    name: String,
+}
+
+#[async_trait]
+impl NewFile for Arc<Draft> {
+    async fn append(&mut self, bytes: Vec<u8>) -> io::Result<()> {
+        let draft = self.clone();
+        blocking(move || (&draft.file).write_all(&bytes)).await
+    }
+
+    async fn commit(self: Box<Self>) -> io::Result<()> {
+        blocking(move || {
+            self.file.sync_all()?;
+            fs::rename(&self.partial, self.folder.join(&self.name))?;
+            fs::File::open(&self.folder)?.sync_all()
+        })
+        .await
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // After a commit there is nothing under this name.
+        let _ = fs::remove_file(mem::take(&mut self.partial));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_appears_whole_or_not_at_all() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(folder.path()).unwrap();
+        for (text, commit) in [("kept", true), ("dropped", false)] {
+            let mut file = disk.create("file").await.unwrap();
+            file.append(text.into()).await.unwrap();
+            if commit {
+                file.commit().await.unwrap();
+            }
+        }
+        assert_eq!(disk.list().await.unwrap(), [("file".to_owned(), 4)]);
+        assert_eq!(disk.read("file", 1, 100).await.unwrap(), b"ept");
+    }
+}

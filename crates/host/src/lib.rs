@@ -1,0 +1,131 @@
+//! The host daemon: it starts and adopts guests, serves their commands and moves them.
+//!
+//! The guest processes hold the truth. The daemon keeps only what it can ask them again, so it may
+//! be killed at any point, and come back with any disk.
+
+mod attempt;
+mod capture;
+mod commands;
+mod copy;
+mod disk;
+mod heartbeat;
+mod lifecycle;
+mod notes;
+mod recent;
+mod registry;
+mod service;
+mod snapshots;
+mod uplink;
+
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+
+pub use attempt::{Step, StepHook};
+pub use disk::{Disk, FileDisk, NewFile};
+use parking_lot::Mutex;
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_machine::{Hypervisor, MachineError};
+use stillpoint_transfer::Link;
+use stillpoint_wire::{Courier, Entropy, HostFacts, Network, spawn};
+use tokio::sync::Notify;
+
+use crate::registry::Registry;
+use crate::snapshots::SnapshotStore;
+use crate::uplink::Uplink;
+
+pub struct HostConfig {
+    pub name: String,
+    pub facts: HostFacts,
+    /// Where to find a first controller, as `HOST:PORT`. It names the others.
+    pub controllers: Vec<String>,
+    pub link: Arc<Link>,
+    pub steps: Option<Arc<dyn StepHook>>,
+}
+
+pub struct Host {
+    this: Weak<Host>,
+    config: HostConfig,
+    network: Arc<dyn Network>,
+    hypervisor: Arc<dyn Hypervisor>,
+    disk: Arc<dyn Disk>,
+    entropy: Arc<Entropy>,
+    uplink: Uplink,
+    courier: Courier,
+    snapshots: SnapshotStore,
+    registry: Mutex<Registry>,
+    /// Wakes everything that waits for the registry, a copy or a part in an attempt to change.
+    changed: Notify,
+    beat_now: Notify,
+    notes_changed: Notify,
+}
+
+impl Host {
+    /// Adopts the guests that an earlier daemon left, and starts to send heartbeats.
+    pub async fn start(
+        config: HostConfig,
+        network: Arc<dyn Network>,
+        hypervisor: Arc<dyn Hypervisor>,
+        disk: Arc<dyn Disk>,
+        entropy: Arc<Entropy>,
+    ) -> Result<Arc<Self>> {
+        stillpoint_api::check_name("host", &config.name)?;
+        let notes = notes::load(&*disk).await?;
+        let snapshots = SnapshotStore::open(disk.clone()).await;
+        let adopted = hypervisor.adopt().await.map_err(problem_of)?;
+        let host = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            uplink: Uplink::new(network.clone(), config.controllers.clone()),
+            courier: Courier::new(entropy.clone()),
+            registry: Mutex::new(Registry::new(notes)),
+            changed: Notify::new(),
+            beat_now: Notify::new(),
+            notes_changed: Notify::new(),
+            config,
+            network,
+            hypervisor,
+            disk,
+            entropy,
+            snapshots,
+        });
+        for machine in adopted {
+            host.adopt(machine);
+        }
+        spawn(host.clone().keep_notes());
+        spawn(host.clone().beat());
+        Ok(host)
+    }
+
+    fn shared(&self) -> Arc<Self> {
+        self.this.upgrade().expect("a host exists only inside its Arc")
+    }
+
+    /// Changes the registry, and wakes whoever waits for that.
+    fn update<T>(&self, change: impl FnOnce(&mut Registry) -> T) -> T {
+        let result = change(&mut self.registry.lock());
+        self.changed.notify_waiters();
+        result
+    }
+
+    /// Waits until `check` finds something. The caller sets the deadline.
+    async fn until<T>(&self, mut check: impl FnMut(&Registry) -> Option<T>) -> T {
+        loop {
+            let changed = pin!(self.changed.notified());
+            if let Some(found) = check(&self.registry.lock()) {
+                return found;
+            }
+            changed.await;
+        }
+    }
+}
+
+fn problem_of(error: MachineError) -> Problem {
+    match error {
+        MachineError::Refused(refusal) => refusal.into(),
+        MachineError::Silent => Problem::unreachable(error),
+        MachineError::Gone => Problem::new(Code::NotHere, error),
+        MachineError::Invalid(_) => Problem::invalid(error),
+        MachineError::Mismatch { .. } | MachineError::Failed(_) => {
+            Problem::new(Code::Failed, error)
+        }
+    }
+}

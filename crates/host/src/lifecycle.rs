@@ -1,0 +1,160 @@
+//! Starting, adopting and ending guest processes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_machine::{Machine, MachineError, Origin, Start};
+use stillpoint_runstate::{Order, Refusal, Tenure};
+use stillpoint_wire::{CopyReport, GuestFacts, Role, spawn};
+use tokio::time::{Instant, sleep};
+use tracing::{info, warn};
+
+use crate::copy::{GuestCopy, shape_of};
+use crate::registry::Registry;
+use crate::{Host, problem_of};
+
+/// How long a delete waits for a guest process to agree, before it ends it all the same.
+const DELETE_PATIENCE: Duration = Duration::from_millis(500);
+
+impl Host {
+    /// Starts a new guest, or waits for the one that an earlier call with this id started.
+    pub(crate) async fn create_guest(&self, id: GuestId, guest: NewGuest) -> Result<()> {
+        guest.check()?;
+        let start = match guest.state {
+            Some(GuestState::Paused) => Start::Paused,
+            Some(GuestState::Suspended) => Start::Suspended,
+            _ => Start::Running,
+        };
+        let workload = serde_json::to_string(&guest.workload).map_err(Problem::invalid)?;
+        let facts =
+            GuestFacts { id, name: guest.name, vcpus: guest.vcpus, memory_bytes: guest.memory.0 };
+        let launch = CopyReport { guest: facts, generation: 0, role: Role::Starting };
+        let is_repeat = self.update(|registry| {
+            let known = registry.is_launching(id)
+                || !registry.copies_of(id).is_empty()
+                || registry.notes.departed.get(&id).is_some();
+            if !known {
+                self.reserve(registry, &launch)?;
+            }
+            Ok::<_, Problem>(known)
+        })?;
+        if is_repeat {
+            self.until(|registry| (!registry.is_launching(id)).then_some(())).await;
+        } else {
+            self.launch(&launch, Origin::New { workload, start }, |_, _| ()).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn reserve(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
+        let capacity = self.config.facts.memory_bytes;
+        registry.check_room(&self.config.name, capacity, launch.guest.memory_bytes)?;
+        registry.launching.push(launch.clone());
+        Ok(())
+    }
+
+    /// Turns a reservation into a process. `enrol` runs at the instant at which the copy appears.
+    pub(crate) async fn launch<T>(
+        &self,
+        launch: &CopyReport,
+        origin: Origin,
+        enrol: impl FnOnce(&mut Registry, &Arc<GuestCopy>) -> T,
+    ) -> Result<T> {
+        let started = async {
+            let machine = self.hypervisor.launch(&shape_of(&launch.guest), origin).await?;
+            match machine.status().await {
+                Ok(status) => Ok(GuestCopy::new(machine, Some(status.state))),
+                Err(error) => {
+                    machine.destroy().await;
+                    Err(error)
+                }
+            }
+        };
+        let started = started.await;
+        self.update(|registry| {
+            registry
+                .launching
+                .retain(|other| (&other.guest, &other.role) != (&launch.guest, &launch.role));
+            let copy = started.map_err(|error| match error {
+                MachineError::Invalid(_) => problem_of(error),
+                _ => {
+                    Problem::new(Code::Failed, format!("the guest process did not start: {error}"))
+                }
+            })?;
+            registry.add(copy.clone());
+            spawn(self.shared().mourn(copy.clone()));
+            Ok(enrol(registry, &copy))
+        })
+    }
+
+    pub(crate) fn adopt(&self, machine: Arc<dyn Machine>) {
+        let copy = GuestCopy::new(machine, None);
+        self.update(|registry| registry.add(copy.clone()));
+        spawn(self.shared().mourn(copy.clone()));
+        spawn(self.shared().resume_care(copy));
+    }
+
+    /// Finishes whatever the last daemon had under way with this copy.
+    async fn resume_care(self: Arc<Self>, copy: Arc<GuestCopy>) {
+        let state = loop {
+            match self.refresh(&copy).await {
+                Ok(state) => break state,
+                Err(MachineError::Gone) => return,
+                Err(error) => warn!(guest = copy.machine.shape().name, %error, "could not adopt"),
+            }
+            sleep(Duration::from_secs(1)).await;
+        };
+        self.beat_now.notify_one();
+        match state.tenure {
+            Tenure::Ended => self.discard(&copy).await,
+            tenure => self.recover_attempt(&copy, &tenure).await,
+        }
+    }
+
+    async fn mourn(self: Arc<Self>, copy: Arc<GuestCopy>) {
+        copy.machine.gone().await;
+        if copy.has_right() {
+            warn!(guest = copy.machine.shape().name, "the guest's process has died");
+            self.beat_now.notify_one();
+        }
+        self.update(|registry| registry.remove(&copy));
+    }
+
+    pub(crate) async fn discard(&self, copy: &Arc<GuestCopy>) {
+        copy.machine.destroy().await;
+        self.update(|registry| registry.remove(copy));
+    }
+
+    pub(crate) async fn delete_guest(&self, guest: GuestId, deadline: Instant) -> Result<()> {
+        if self.registry.lock().notes.departed.get(&guest) == Some(&None) {
+            return Ok(());
+        }
+        let copy = self.at_owner(guest, deadline, |copy| self.end(copy)).await?;
+        self.discard(&copy).await;
+        self.beat_now.notify_one();
+        info!(guest = copy.machine.shape().name, "deleted");
+        Ok(())
+    }
+
+    async fn end(&self, copy: Arc<GuestCopy>) -> Result<Arc<GuestCopy>, MachineError> {
+        // Nothing is handed over while this is held, so even a frozen owner can be ended.
+        let changing = copy.changing_tenure.lock().await;
+        if !copy.has_right() {
+            return Err(Refusal::SwitchingOver.into());
+        }
+        match copy.machine.order(&Order::Delete, DELETE_PATIENCE).await {
+            Ok(_) | Err(MachineError::Silent | MachineError::Refused(Refusal::Ended)) => {}
+            Err(error) => return Err(error),
+        }
+        let guest = copy.machine.shape().id;
+        self.note(|notes| {
+            notes.deleted.insert(guest);
+            notes.departed.insert(guest, None);
+        });
+        self.set_tenure(&copy, Tenure::Ended);
+        drop(changing);
+        Ok(copy)
+    }
+}

@@ -1,0 +1,90 @@
+//! What is on this host.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stillpoint_api::{Code, Problem, Size};
+use stillpoint_handoff::{AttemptId, GuestId, Side};
+use stillpoint_wire::{CopyReport, Report};
+
+use crate::attempt::Part;
+use crate::copy::GuestCopy;
+use crate::notes::Notes;
+use crate::recent::Recent;
+
+#[derive(Default)]
+pub struct Registry {
+    /// A guest has several copies here if it comes back while its old one is still kept.
+    copies: BTreeMap<GuestId, Vec<Arc<GuestCopy>>>,
+    /// Processes that are being started.
+    pub launching: Vec<CopyReport>,
+    /// The attempts in which this host has a part now. It never has both parts of one.
+    pub parts: BTreeMap<AttemptId, Arc<Part>>,
+    /// This host's last word on the attempts that it has finished.
+    pub reports: Recent<(AttemptId, Side), Report>,
+    pub notes: Notes,
+}
+
+impl Registry {
+    pub fn new(notes: Notes) -> Self {
+        Self { notes, ..Self::default() }
+    }
+
+    pub fn add(&mut self, copy: Arc<GuestCopy>) {
+        self.copies.entry(copy.machine.shape().id).or_default().push(copy);
+    }
+
+    pub fn remove(&mut self, copy: &Arc<GuestCopy>) {
+        let guest = copy.machine.shape().id;
+        if let Some(copies) = self.copies.get_mut(&guest) {
+            copies.retain(|other| !Arc::ptr_eq(other, copy));
+            if copies.is_empty() {
+                self.copies.remove(&guest);
+            }
+        }
+    }
+
+    pub fn copies_of(&self, guest: GuestId) -> &[Arc<GuestCopy>] {
+        self.copies.get(&guest).map_or(&[], Vec::as_slice)
+    }
+
+    /// The copy to which a command for this guest goes.
+    pub fn addressee(&self, guest: GuestId) -> Option<&Arc<GuestCopy>> {
+        best(self.copies_of(guest).iter())
+    }
+
+    pub fn guest_named(&self, name: &str) -> Option<GuestId> {
+        let named = self.copies.values().flatten().filter(|copy| copy.machine.shape().name == name);
+        best(named).map(|copy| copy.machine.shape().id)
+    }
+
+    pub fn is_launching(&self, guest: GuestId) -> bool {
+        self.launching.iter().any(|launch| launch.guest.id == guest)
+    }
+
+    /// Every process, and every one that is about to be.
+    pub fn reports(&self) -> impl Iterator<Item = CopyReport> {
+        let running = self.copies.values().flatten().map(|copy| copy.report());
+        running.chain(self.launching.iter().cloned())
+    }
+
+    /// The controllers count room too, but a ledger that has forgotten counts it wrong.
+    pub fn check_room(&self, host: &str, capacity: u64, wanted: u64) -> Result<(), Problem> {
+        if self.notes.standing.cordoned {
+            return Err(Problem::new(Code::NoCapacity, format!("{host} is cordoned")));
+        }
+        let free =
+            capacity.saturating_sub(self.reports().map(|copy| copy.guest.memory_bytes).sum());
+        if wanted > free {
+            let detail =
+                format!("{host} has {} free, and the guest needs {}", Size(free), Size(wanted));
+            return Err(Problem::new(Code::NoCapacity, detail));
+        }
+        Ok(())
+    }
+}
+
+fn best<'a>(copies: impl Iterator<Item = &'a Arc<GuestCopy>>) -> Option<&'a Arc<GuestCopy>> {
+    let ranked = copies.filter_map(|copy| Some((copy.rank()?, copy)));
+    ranked.max_by_key(|(rank, _)| *rank).map(|(_, copy)| copy)
+}

@@ -1,0 +1,180 @@
+//! The calls that a host serves: to controllers, to other hosts, and to clients of its own API.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use stillpoint_api::{
+    Checksums, Code, Guest, GuestCall, GuestReply, GuestService, HostStats, NewGuest, Problem,
+    Progress, Result, Snapshot,
+};
+use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side};
+use stillpoint_runstate::{Answer, Request};
+use stillpoint_wire::{
+    Attempt, COMMAND_BUDGET, Context, Deliver, Endpoint, HostService, Identity, Inventory, Peer,
+    Plan, Report, SnapshotTaken, Standing, Stream, refusal, serve_host,
+};
+use tokio::time::{Instant, timeout_at};
+
+use crate::Host;
+
+/// How long a client of the host's own API may wait for a turn at capturing.
+const CAPTURE_BUDGET: Duration = Duration::from_secs(20);
+
+/// A little before the caller gives up, so that it gets an answer and not a timeout.
+fn deadline(context: &Context) -> Instant {
+    Instant::now() + context.budget.min(Duration::from_secs(3600)).mul_f64(0.9)
+}
+
+#[async_trait]
+impl Endpoint for Host {
+    async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
+        if *from != Identity::Controller {
+            return refusal(Problem::new(Code::Forbidden, "only controllers may call a host"));
+        }
+        serve_host(self, Context { from: from.clone(), budget }, &request).await
+    }
+
+    async fn serve_stream(&self, from: &Identity, stream: Box<dyn Stream>) {
+        self.receive_stream(from, stream).await;
+    }
+}
+
+#[async_trait]
+impl GuestService for Host {
+    async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
+        let id = guest.parse().ok().or_else(|| self.registry.lock().guest_named(guest));
+        let id = id.ok_or_else(|| {
+            Problem::new(
+                Code::NotHere,
+                format!("no guest named {guest:?} is on {}", self.config.name),
+            )
+        })?;
+        let (soon, in_turn) = (Instant::now() + COMMAND_BUDGET, Instant::now() + CAPTURE_BUDGET);
+        Ok(match call {
+            GuestCall::Show => GuestReply::Guest(self.show_guest(id, soon).await?.into()),
+            GuestCall::Delete => self.delete_guest(id, soon).await.map(|()| GuestReply::Deleted)?,
+            GuestCall::Checksum => GuestReply::Checksums(self.sum_memory(id, in_turn).await?),
+            GuestCall::Meter { restart } => {
+                GuestReply::Meter(self.read_meter(id, restart, soon).await?)
+            }
+            GuestCall::Command { command, request_id, seen_epoch } => {
+                let this = self.shared();
+                let answer =
+                    self.courier.send(&this, id, (request_id, command, seen_epoch), soon).await?;
+                GuestReply::Answer { guest_id: id.to_string(), answer }
+            }
+            GuestCall::Snapshot { request_id } => {
+                match self.snapshot_guest(id, request_id, in_turn).await? {
+                    SnapshotTaken::Here(snapshot) => GuestReply::Snapshot(snapshot),
+                    SnapshotTaken::Elsewhere(snapshot) => {
+                        let detail =
+                            format!("another host served this request, as snapshot {snapshot}");
+                        return Err(Problem::new(Code::NotHere, detail));
+                    }
+                }
+            }
+        })
+    }
+}
+
+#[async_trait]
+impl HostService for Host {
+    async fn create(&self, _: Context, id: GuestId, guest: NewGuest) -> Result<Guest> {
+        self.create_guest(id, guest).await?;
+        self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
+    }
+
+    async fn show(&self, context: Context, guest: GuestId) -> Result<Guest> {
+        self.show_guest(guest, deadline(&context)).await
+    }
+
+    async fn command(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
+        self.deliver(guest, &request, deadline(&context)).await
+    }
+
+    async fn delete(&self, context: Context, guest: GuestId) -> Result<()> {
+        self.delete_guest(guest, deadline(&context)).await
+    }
+
+    async fn checksum(&self, context: Context, guest: GuestId) -> Result<Checksums> {
+        self.sum_memory(guest, deadline(&context)).await
+    }
+
+    async fn meter(
+        &self,
+        context: Context,
+        guest: GuestId,
+        restart: bool,
+    ) -> Result<serde_json::Value> {
+        self.read_meter(guest, restart, deadline(&context)).await
+    }
+
+    async fn take_snapshot(
+        &self,
+        context: Context,
+        guest: GuestId,
+        request_id: String,
+    ) -> Result<SnapshotTaken> {
+        self.snapshot_guest(guest, request_id, deadline(&context)).await
+    }
+
+    async fn snapshots(&self, _: Context) -> Result<Vec<Snapshot>> {
+        Ok(self.snapshots.list())
+    }
+
+    async fn snapshot(&self, _: Context, id: String) -> Result<Snapshot> {
+        self.snapshots.get(&id).await
+    }
+
+    async fn delete_snapshot(&self, _: Context, id: String) -> Result<()> {
+        self.snapshots.delete(&id).await
+    }
+
+    async fn prepare(&self, _: Context, plan: Plan) -> Result<()> {
+        self.make_room(plan).await
+    }
+
+    async fn send(&self, _: Context, plan: Plan, destination: Peer) -> Result<()> {
+        self.start_sending(plan, destination)
+    }
+
+    async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
+        self.progress_of(attempt)
+    }
+
+    async fn question(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        side: Side,
+        ruling: Ruling,
+    ) -> Result<Report> {
+        let answer = timeout_at(deadline(&context), self.answer(&attempt, side, ruling)).await;
+        answer.map_err(|_| {
+            Problem::unreachable(format!("{} has not finished its part", self.config.name))
+        })?
+    }
+
+    async fn inventory(&self, _: Context) -> Result<Inventory> {
+        Ok(self.take_inventory())
+    }
+
+    async fn keep(&self, _: Context, standing: Standing) -> Result<()> {
+        self.note(|notes| {
+            if standing.version >= notes.standing.version {
+                notes.standing = standing;
+            }
+        });
+        Ok(())
+    }
+
+    async fn forget_deleted(&self, _: Context, guests: Vec<GuestId>) -> Result<()> {
+        self.note(|notes| notes.deleted.retain(|guest| !guests.contains(guest)));
+        Ok(())
+    }
+
+    async fn stats(&self, _: Context) -> Result<HostStats> {
+        Ok(HostStats { wire_bytes: self.network.stream_bytes(), copies: self.config.link.copies() })
+    }
+}
