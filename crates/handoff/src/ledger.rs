@@ -13,6 +13,8 @@ pub struct Decision {
     /// The only incarnation that may choose the verdict. None if the record was rebuilt.
     chooser: Option<Incarnation>,
     verdict: Option<Verdict>,
+    /// The verdict rests only on hosts that know nothing, so it lets no copy run.
+    presumed: bool,
     /// The last word of each host.
     source: Option<Testimony>,
     destination: Option<Testimony>,
@@ -26,7 +28,7 @@ impl Decision {
 
     /// An attempt that a host knows and the ledger does not. Absent never means aborted.
     pub fn rebuilt() -> Self {
-        Self { chooser: None, verdict: None, source: None, destination: None }
+        Self { chooser: None, verdict: None, presumed: false, source: None, destination: None }
     }
 
     pub fn verdict(&self) -> Option<Verdict> {
@@ -66,15 +68,16 @@ impl Decision {
         if replaces {
             *last_word = Some(testimony);
         }
-        self.verdict = match (self.source, self.destination) {
-            (_, Some(Testimony::TookOver)) => Some(Verdict::Committed),
-            (Some(Testimony::Kept), _) | (_, Some(Testimony::ShutOut)) => Some(Verdict::Aborted),
-            _ if self.verdict.is_some() => self.verdict,
+        let (verdict, presumed) = match (self.source, self.destination) {
+            (_, Some(Testimony::TookOver)) => (Verdict::Committed, false),
+            (Some(Testimony::Kept), _) | (_, Some(Testimony::ShutOut)) => (Verdict::Aborted, false),
+            _ if self.verdict.is_some() => return,
             // The guest may have run there, so the source's copy must not.
-            (Some(Testimony::Sealed), Some(Testimony::Nothing)) => Some(Verdict::Committed),
-            (Some(Testimony::Nothing), Some(Testimony::Nothing)) => Some(Verdict::Aborted),
-            _ => None,
+            (Some(Testimony::Sealed), Some(Testimony::Nothing)) => (Verdict::Committed, true),
+            (Some(Testimony::Nothing), Some(Testimony::Nothing)) => (Verdict::Aborted, true),
+            _ => return,
         };
+        (self.verdict, self.presumed) = (Some(verdict), presumed);
     }
 
     /// Whether to question this host now, and [`hear`](Self::hear) its answer.
@@ -109,6 +112,7 @@ impl Decision {
     pub fn ruling(&self) -> Ruling {
         match (self.verdict, self.destination) {
             (None, _) => Ruling::Undecided,
+            _ if self.presumed => Ruling::Stranded,
             (Some(Verdict::Aborted), _) => Ruling::Aborted,
             (Some(Verdict::Committed), None) => Ruling::Committed,
             (Some(Verdict::Committed), Some(Testimony::TookOver)) => Ruling::Activated,

@@ -52,8 +52,10 @@ impl Authority {
                 Tenure::Sealed(ticket) if ticket.attempt == *attempt => {
                     return Err(Refusal::SwitchingOver);
                 }
-                // It is sealed for a later attempt, and its receipts are frozen.
-                Tenure::Sealed(_) => {}
+                // It is sealed for another attempt, whose parcel has fixed the epoch.
+                Tenure::Sealed(_) => {
+                    self.receipts.file(Key::abandoned(*attempt), self.state.epoch, Receipt::Noted);
+                }
                 _ => {
                     self.require_right()?;
                     self.abandon(*attempt);
