@@ -52,7 +52,7 @@ impl RunControl {
     }
 
     /// Carries out a caller's command. One `deadline` covers queueing and the wait for the vCPUs;
-    /// past it, the command is refused and has changed nothing.
+    /// past it, a stop is refused and has changed nothing.
     pub fn submit(&self, request: &Request, deadline: Instant) -> Result<Answer, Refusal> {
         self.change(deadline, |authority| authority.stops(request), |a| a.submit(request))
     }
@@ -100,6 +100,9 @@ impl RunControl {
     }
 
     fn stop_vcpus(&self, inner: &mut Inner, deadline: Instant) -> bool {
+        if Instant::now() > deadline {
+            return false;
+        }
         if self.set_gate(inner, Admission::Closed) > 0 {
             self.interruptions.fetch_add(1, Relaxed);
             if !self.gate.wait_until_empty(deadline) {

@@ -49,7 +49,7 @@ impl Courier {
         Self { entropy, memory: Arc::default() }
     }
 
-    /// Sends one delivery of a command. A pause whose outcome is unknown is withdrawn in the
+    /// Sends one delivery of a command. A pause that fails for a passing cause is withdrawn in the
     /// background until the authority confirms it or the guest is gone.
     pub async fn send<D: Deliver>(
         &self,
@@ -82,7 +82,8 @@ impl Courier {
             self.remember_stamp(guest, *epoch);
             outcome = route.deliver(guest, &request, deadline).await;
         }
-        if is_pause && outcome.as_ref().is_err_and(Problem::outcome_unknown) {
+        // A passing refusal leaves no receipt, so a repeated message could still take a hold.
+        if is_pause && outcome.as_ref().is_err_and(|problem| problem.retryable && !problem.unsent) {
             self.withdraw(route, guest, Request { command: Command::Withdraw, ..request });
         }
         outcome

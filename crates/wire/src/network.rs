@@ -37,6 +37,11 @@ pub trait Network: Send + Sync {
 
     async fn open_stream(&self, to: &Peer) -> std::io::Result<Box<dyn Stream>>;
 
+    /// The largest IP packet on the path of the newest stream to `to`.
+    fn packet_bytes(&self, _to: &Peer) -> u32 {
+        1500
+    }
+
     /// Bytes sent so far on streams, by the kernel's count.
     fn stream_bytes(&self) -> u64;
 }
