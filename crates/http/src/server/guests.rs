@@ -235,7 +235,8 @@ impl Answered {
     }
 
     fn released(self) -> Reply<Released> {
-        let Self { answer: Answer::Released { state, holds_left }, guest_id, request_id } = self
+        let Self { answer: Answer::Released { state, holds_left, .. }, guest_id, request_id } =
+            self
         else {
             return Err(mismatch().into());
         };
