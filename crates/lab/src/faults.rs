@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
-use crate::pending::Step;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use stillpoint_host::Step;
 use stillpoint_wire::Attempt;
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::pending::StepHook;
+use stillpoint_host::StepHook;
 
 /// The flag that a host has only if it was built with failpoints.
 pub const FLAG: &str = "--step-socket";
@@ -28,7 +28,7 @@ impl StepArgs {
 
 #[cfg(feature = "failpoints")]
 mod failpoints {
-    use crate::pending::{Step, StepHook};
+    use stillpoint_host::{Step, StepHook};
     use stillpoint_wire::Attempt;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::UnixStream;

@@ -4,10 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::pending::Step;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use stillpoint_api::Problem;
+use stillpoint_host::Step;
 use stillpoint_wire::Attempt;
 use tokio::io::AsyncReadExt;
 use tokio::net::{UnixListener, UnixStream};
