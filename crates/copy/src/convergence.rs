@@ -1,0 +1,286 @@
+//! When to stop copying, when to slow the guest, and when to give up.
+//!
+//! Rounds go on for as long as they shrink what is left, since each costs less than the one before
+//! and the guest runs meanwhile. The blackout limit only says what is acceptable once they no
+//! longer do.
+
+use std::time::Duration;
+
+use crate::throttle::Throttle;
+use crate::{Layout, PAGE_BYTES};
+
+/// [`Convergence::judge`] asks for another round at most this often in one attempt.
+pub const ROUND_LIMIT: u32 = 200;
+
+/// A rest that takes this long to send is not worth another round.
+const NEGLIGIBLE_S: f64 = 0.0005;
+/// A rest that takes this long to send is not worth a dirty limit.
+const TOLERABLE_S: f64 = 0.003;
+/// The end counts as near when the rest takes this long to send.
+const NEAR_S: f64 = 0.01;
+/// A round that leaves more than this share of its own size has not shrunk the rest.
+const SHRINKING: f64 = 0.75;
+/// The share of the copy's rate at which a guest under its first dirty limit may dirty pages.
+const ALLOWANCE: f64 = 0.35;
+/// The share of the blackout limit that is planned for. The rest is for the ledger and bad luck.
+const BLACKOUT_SHARE: f64 = 2.0 / 3.0;
+/// How long rounds may fail to shrink under the strongest dirty limit.
+const PATIENCE_S: f64 = 1.0;
+const SHORTEST_WINDOW: Duration = Duration::from_millis(20);
+/// How fast the best rate seen is forgotten while the copy is slower.
+const HALF_LIFE_S: f64 = 0.25;
+
+/// What happened since the last sample, in pages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub elapsed: Duration,
+    pub confirmed: u64,
+    pub dirtied: u64,
+    /// Dirtied after they were read.
+    pub spoiled: u64,
+}
+
+/// A round whose pages are all confirmed.
+#[derive(Clone, Copy, Debug)]
+pub struct RoundEnd {
+    pub pages: u64,
+    pub took: Duration,
+    /// The pages that a final pause would have to send now.
+    pub rest: u64,
+    pub round_trip: Duration,
+    /// Until the last moment at which the final pause may begin.
+    pub time_left: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Next {
+    AnotherRound,
+    FinalPause,
+    /// No dirty limit makes the rest fit. A blackout would last about this long.
+    GiveUp(Duration),
+}
+
+/// Rates are in pages a second.
+#[derive(Debug)]
+pub struct Convergence {
+    vcpus: u16,
+    max_blackout_s: f64,
+    link: Option<f64>,
+    /// The best rate of late: what a final pause, which goes first on the link, can expect.
+    capacity: f64,
+    /// Confirmations come in batches, so a window is judged only once it has this many pages.
+    window_pages: u64,
+    window: Sample,
+    throttle: Option<Throttle>,
+    times_tightened: u32,
+    rounds_asked: u32,
+    /// The rounds since the rest last shrank or the limit last changed, and their seconds.
+    stuck: (u32, f64),
+}
+
+impl Convergence {
+    pub fn new(layout: &Layout, bytes_s: Option<u64>, vcpus: u16, max_blackout: Duration) -> Self {
+        let link = bytes_s.map(|rate| rate as f64 / PAGE_BYTES as f64);
+        Self {
+            vcpus,
+            max_blackout_s: max_blackout.as_secs_f64(),
+            link,
+            capacity: link.unwrap_or(1.0),
+            window_pages: (2 * layout.streams * layout.batch_pages) as u64,
+            window: Sample::default(),
+            throttle: None,
+            times_tightened: 0,
+            rounds_asked: 0,
+            stuck: (0, 0.0),
+        }
+    }
+
+    /// The pages that each vCPU may dirty in a second, if there is to be a limit.
+    pub fn dirty_limit(&self) -> Option<u32> {
+        self.throttle.map(|throttle| throttle.per_vcpu().ceil() as u32)
+    }
+
+    /// The copy is held up by something that slowing the guest cannot help.
+    pub fn lift_limit(&mut self) {
+        (self.throttle, self.times_tightened) = (None, 0);
+        (self.window, self.stuck) = (Sample::default(), (0, 0.0));
+    }
+
+    pub fn is_near_the_end(&self, owed: u64) -> bool {
+        owed as f64 <= self.capacity * NEAR_S
+    }
+
+    /// Follows a round while it runs. A limit cannot help while cold pages wait: the guest would
+    /// dirty its whole working set under it anyway, before their turn is over.
+    pub fn observe(&mut self, sample: Sample, owed: u64, has_cold_pages: bool) {
+        let window = &mut self.window;
+        window.elapsed += sample.elapsed;
+        window.confirmed += sample.confirmed;
+        window.dirtied += sample.dirtied;
+        window.spoiled += sample.spoiled;
+        if window.elapsed < SHORTEST_WINDOW || window.confirmed < self.window_pages {
+            return;
+        }
+        let Sample { elapsed, confirmed, dirtied, spoiled } = std::mem::take(window);
+        let rate = |pages: u64| pages as f64 / elapsed.as_secs_f64();
+        self.note_rate(confirmed, elapsed);
+        let has_the_link = rate(confirmed) > self.link.unwrap_or(self.capacity) / 2.0;
+        let losing = rate(spoiled) > self.capacity / 2.0 && !self.is_near_the_end(owed);
+        match &mut self.throttle {
+            Some(throttle) => throttle.note_dirty_rate(rate(dirtied)),
+            None if losing && has_the_link && !has_cold_pages => self.tighten(self.stronger()),
+            None => {}
+        }
+    }
+
+    /// Decides what follows a round.
+    pub fn judge(&mut self, end: RoundEnd) -> Next {
+        self.note_rate(end.pages, end.took);
+        let (took, round_trip) = (end.took.as_secs_f64(), end.round_trip.as_secs_f64());
+        let left_over = end.rest as f64 / end.pages.max(1) as f64;
+        let on_the_wire = end.rest as f64 / self.capacity;
+        // The last round shows delays that the rate does not.
+        let sending = on_the_wire.max(took * left_over.min(1.0));
+        // One round trip each for the last pages, the saved state and the ledger.
+        let blackout = sending + 3.0 * round_trip;
+        let fits = blackout <= self.max_blackout_s * BLACKOUT_SHARE;
+
+        let shrank = left_over <= SHRINKING && end.rest > 0;
+        self.stuck = if shrank { (0, 0.0) } else { (self.stuck.0 + 1, self.stuck.1 + took) };
+        // One such round may be a reboot or a busy moment on the host.
+        let is_stuck = self.stuck.0 >= 2;
+        let is_last = self.rounds_asked == ROUND_LIMIT;
+        let hurried = is_last || end.time_left.as_secs_f64() < 4.0 * blackout;
+        if fits && (sending <= NEGLIGIBLE_S || hurried) {
+            return Next::FinalPause;
+        }
+        let stronger = self.stronger();
+        let can_tighten = !self.throttle.is_some_and(|throttle| throttle.is_strongest());
+        // A limit that fits already must buy more than it costs: no vCPU may wait for one page
+        // nearly as long as the blackout that this would shorten.
+        let pays = on_the_wire > TOLERABLE_S.max(2.0 * round_trip)
+            && self.times_tightened < 2
+            && 1.0 / stronger.per_vcpu() < on_the_wire / 4.0;
+        if is_stuck && can_tighten && (pays || !fits) {
+            self.tighten(stronger);
+        } else if is_stuck && fits {
+            return Next::FinalPause;
+        }
+        if is_last || (self.stuck.0 >= 3 && self.stuck.1 >= PATIENCE_S) {
+            return Next::GiveUp(Duration::from_secs_f64(blackout));
+        }
+        self.rounds_asked += 1;
+        Next::AnotherRound
+    }
+
+    fn stronger(&self) -> Throttle {
+        let target = self.capacity * ALLOWANCE;
+        let least_limit = (2.0 / self.max_blackout_s).clamp(1.0, 1000.0);
+        let first = || Throttle::new(target, self.vcpus, least_limit);
+        self.throttle.map_or_else(first, |throttle| throttle.tightened(target))
+    }
+
+    fn tighten(&mut self, throttle: Throttle) {
+        self.throttle = Some(throttle);
+        self.times_tightened += 1;
+        (self.window, self.stuck) = (Sample::default(), (0, 0.0));
+    }
+
+    fn note_rate(&mut self, pages: u64, elapsed: Duration) {
+        if pages > 0 {
+            let seconds = elapsed.as_secs_f64().max(1e-6);
+            let remembered = self.capacity * 0.5f64.powf(seconds / HALF_LIFE_S);
+            let best = remembered.max(pages as f64 / seconds);
+            self.capacity = best.min(self.link.unwrap_or(f64::MAX));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 300,000 pages a second, about 10 Gb/s.
+    const LINK: u64 = 300_000 * PAGE_BYTES as u64;
+    const ROUND_TRIP: Duration = Duration::from_micros(100);
+
+    fn policy(max_blackout: Duration) -> Convergence {
+        Convergence::new(&Layout::new(Some(LINK), 1 << 20), Some(LINK), 8, max_blackout)
+    }
+
+    fn round(pages: u64, rest: u64) -> RoundEnd {
+        let took = ROUND_TRIP + Duration::from_secs_f64(pages as f64 / 300_000.0);
+        RoundEnd { pages, took, rest, round_trip: ROUND_TRIP, time_left: Duration::from_secs(60) }
+    }
+
+    /// Plays rounds against a guest that dirties `rate` distinct pages a second, up to
+    /// `working_set`. Returns the last decision and the rest.
+    fn play(policy: &mut Convergence, rate: f64, working_set: u64, obeys: bool) -> (Next, u64) {
+        let mut pages = working_set;
+        loop {
+            let limit = policy.dirty_limit().filter(|_| obeys);
+            let rate = limit.map_or(rate, |limit| rate.min(8.0 * f64::from(limit)));
+            let rest = working_set.min((rate * round(pages, 0).took.as_secs_f64()) as u64);
+            match policy.judge(round(pages, rest)) {
+                Next::AnotherRound => pages = rest,
+                next => return (next, rest),
+            }
+        }
+    }
+
+    #[test]
+    fn rounds_go_on_far_below_the_blackout_limit_while_they_shrink() {
+        let mut policy = policy(Duration::from_millis(300));
+        let (next, rest) = play(&mut policy, 50_000.0, 50_000, true);
+        assert_eq!((next, policy.dirty_limit()), (Next::FinalPause, None));
+        assert!(rest <= 150, "{rest} pages");
+    }
+
+    #[test]
+    fn a_guest_that_out_writes_the_link_is_slowed_but_not_frozen() {
+        let mut policy = policy(Duration::from_millis(300));
+        let (next, rest) = play(&mut policy, 600_000.0, 130_000, true);
+        assert_eq!(next, Next::FinalPause);
+        assert!(rest <= 150, "{rest} pages");
+        assert!(policy.dirty_limit().unwrap() * 8 >= 100_000);
+    }
+
+    #[test]
+    fn a_small_hot_set_is_sent_in_the_pause_without_a_limit() {
+        let mut policy = policy(Duration::from_millis(300));
+        assert_eq!(play(&mut policy, 1e9, 600, true), (Next::FinalPause, 600));
+        assert_eq!(policy.dirty_limit(), None);
+    }
+
+    #[test]
+    fn one_slow_round_does_not_bring_a_limit() {
+        let mut policy = policy(Duration::from_millis(300));
+        let hiccup = RoundEnd { took: Duration::from_millis(40), ..round(50, 2000) };
+        assert_eq!(policy.judge(hiccup), Next::AnotherRound);
+        assert_eq!(policy.judge(round(2000, 100)), Next::FinalPause);
+        assert_eq!(policy.dirty_limit(), None);
+    }
+
+    #[test]
+    fn it_gives_up_when_no_limit_helps() {
+        let (next, _) = play(&mut policy(Duration::from_millis(300)), 1e9, 300_000, false);
+        assert!(matches!(next, Next::GiveUp(blackout) if blackout.as_secs() == 1), "{next:?}");
+    }
+
+    #[test]
+    fn it_gives_up_on_a_blackout_limit_below_the_round_trip() {
+        let (next, _) = play(&mut policy(Duration::from_micros(50)), 0.0, 1000, true);
+        assert!(matches!(next, Next::GiveUp(_)), "{next:?}");
+    }
+
+    #[test]
+    fn a_limit_begins_within_a_round_but_only_after_the_cold_pages() {
+        let mut policy = policy(Duration::from_millis(300));
+        let elapsed = Duration::from_millis(20);
+        let losing = Sample { elapsed, confirmed: 6000, dirtied: 12_000, spoiled: 4000 };
+        policy.observe(losing, 100_000, true);
+        assert_eq!(policy.dirty_limit(), None);
+        policy.observe(losing, 100_000, false);
+        assert!(policy.dirty_limit().is_some());
+    }
+}

@@ -1,0 +1,126 @@
+//! How a copy is cut into streams, batches and slices, and what those cost on the wire.
+
+use std::time::Duration;
+
+use crate::PAGE_BYTES;
+
+/// What opening a stream may cost each way: TCP, TLS with certificates, and the greeting.
+pub const HANDSHAKE_BYTES: u64 = 4096;
+
+const MOST_STREAMS: u64 = 8;
+/// What one stream is trusted to carry while its host is busy.
+const STREAM_BYTES_S: u64 = 320_000_000;
+/// A further stream must have this much to carry, to be worth its handshake.
+const PAGES_PER_STREAM: u64 = 4096;
+const BATCH_PAGES: std::ops::RangeInclusive<u64> = 32..=256;
+/// Encrypting one slice keeps a worker for about 0.1 ms.
+const LARGEST_SLICE: u64 = 256 << 10;
+
+/// The most that a link may send above its rate: 1 ms or 16 KiB, whichever is more.
+pub fn burst_bytes(bytes_s: u64) -> u64 {
+    (bytes_s / 1000).max(16 << 10)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub streams: usize,
+    /// The most pages that are read, stored and confirmed together.
+    pub batch_pages: usize,
+    /// The most bytes that take one turn at the link.
+    pub slice_bytes: usize,
+    /// How often the dirty log is read during a round.
+    pub harvest_every: Duration,
+    bytes_s: Option<u64>,
+}
+
+impl Layout {
+    /// `bytes_s` is the slower of the two hosts' links.
+    pub fn new(bytes_s: Option<u64>, pages: u32) -> Self {
+        let rate = bytes_s.unwrap_or(u64::MAX).clamp(1, 1 << 40);
+        let worthwhile = (u64::from(pages) / PAGES_PER_STREAM).clamp(1, MOST_STREAMS);
+        let burst = burst_bytes(rate);
+        let batch_pages =
+            (burst / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end());
+        // What a slice leaves of the burst is how late its sender may wake without losing rate.
+        let slice = (burst - rate * 65 / 100_000).min(burst * 3 / 4).min(LARGEST_SLICE);
+        let two_batches = (2 * batch_pages * PAGE_BYTES as u64) as f64 / rate as f64;
+        Self {
+            streams: rate.div_ceil(STREAM_BYTES_S).min(worthwhile) as usize,
+            batch_pages: batch_pages as usize,
+            slice_bytes: slice as usize,
+            harvest_every: Duration::from_secs_f64(two_batches.clamp(0.005, 0.1)),
+            bytes_s,
+        }
+    }
+
+    /// A stream begins no batch while it has this many bytes unconfirmed. That bounds what a lost
+    /// link wastes, and what queues in front of a busy destination.
+    pub fn window_bytes(&self, round_trip: Duration) -> usize {
+        let Some(rate) = self.bytes_s else { return 16 << 20 };
+        let in_transit = (2 * round_trip + Duration::from_millis(4)).as_secs_f64() * rate as f64;
+        (in_transit as usize / self.streams).clamp(2 * self.batch_pages * PAGE_BYTES, 16 << 20)
+    }
+}
+
+/// Counts what TLS, TCP, IP and Ethernet add to the bytes of a stream.
+#[derive(Clone, Copy, Debug)]
+pub struct Packets {
+    payload_bytes: u64,
+}
+
+impl Packets {
+    const RECORD_BYTES: u64 = 16 << 10;
+    const RECORD_OVERHEAD: u64 = 22;
+    const IP_AND_TCP: u64 = 52;
+    const HEADERS: u64 = Self::IP_AND_TCP + 14;
+
+    pub fn new(mtu: u32) -> Self {
+        // Writes end packets early, so the largest are counted as half full.
+        Self { payload_bytes: u64::from(mtu.clamp(576, 32 << 10)) - Self::IP_AND_TCP }
+    }
+
+    /// The bytes that one write of `bytes` puts on the wire.
+    pub fn forward(self, bytes: usize) -> u64 {
+        let (encrypted, packets) = self.count(bytes);
+        encrypted + packets * Self::HEADERS
+    }
+
+    /// The bytes that come back as TCP's acknowledgements.
+    pub fn backward(self, bytes: usize) -> u64 {
+        self.count(bytes).1.div_ceil(2) * Self::HEADERS
+    }
+
+    fn count(self, bytes: usize) -> (u64, u64) {
+        let bytes = bytes as u64;
+        let encrypted = bytes + bytes.div_ceil(Self::RECORD_BYTES) * Self::RECORD_OVERHEAD;
+        (encrypted, encrypted.div_ceil(self.payload_bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slice_and_its_headers_fit_the_burst_at_every_rate() {
+        for rate in (0..40).map(|power| 1 << power) {
+            let layout = Layout::new(Some(rate), 1 << 20);
+            let list_of_pages = 5 * layout.batch_pages + 32;
+            let cost = Packets::new(576).forward(layout.slice_bytes + list_of_pages);
+            assert!(cost <= burst_bytes(rate) * 15 / 16, "{cost} bytes at {rate} B/s");
+            assert!(layout.slice_bytes >= PAGE_BYTES);
+        }
+    }
+
+    #[test]
+    fn only_large_guests_on_fast_links_get_several_streams() {
+        assert_eq!(Layout::new(Some(2_500_000), 1 << 23).streams, 1);
+        assert_eq!(Layout::new(None, 1024).streams, 1);
+        assert_eq!(Layout::new(None, 1 << 23).streams, 8);
+    }
+
+    #[test]
+    fn a_full_ethernet_frame_carries_1448_bytes() {
+        assert_eq!(Packets::new(1500).forward(1448 - 22), 1514);
+    }
+}

@@ -1,0 +1,26 @@
+//! The decisions of a pre-copy, without I/O, threads or clocks.
+//!
+//! - [`Backlog`] knows which pages are owed, and in which order they go.
+//! - [`Convergence`] says when to stop copying, when to slow the guest and when to give up.
+//! - [`Schedule`] shares one direction of a host's link.
+//! - [`Layout`] and [`Packets`] size streams and frames, and say what they cost on the wire.
+//!
+//! Time is always an argument. `docs/copy.md` proves that each loop ends.
+
+mod backlog;
+mod convergence;
+mod layout;
+mod page_set;
+mod schedule;
+mod throttle;
+
+pub use backlog::{Backlog, Batch};
+pub use convergence::{Convergence, Next, ROUND_LIMIT, RoundEnd, Sample};
+pub use layout::{HANDSHAKE_BYTES, Layout, Packets, burst_bytes};
+pub use page_set::PageSet;
+pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};
+
+/// A page's index in guest memory.
+pub type Page = u32;
+
+pub const PAGE_BYTES: usize = 4096;
