@@ -1,0 +1,204 @@
+//! `drain`.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+use std::time::Instant;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use stillpoint_api::{Drain, DrainState, Limit, NewDrain, Span};
+use stillpoint_http::DrainList;
+
+use super::migration::Limits;
+use super::waiting::{follow, how_to_go_on};
+use super::{Narrowing, Repeatable, Session, or_dash};
+use crate::exit::Unfinished;
+use crate::terminal::{self, Progress, Table, Tame, bytes, seconds, word};
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Command {
+    #[command(subcommand)]
+    verb: Option<Verb>,
+    #[command(flatten)]
+    start: Start,
+}
+
+#[derive(Subcommand)]
+enum Verb {
+    /// List recent drains
+    List(Narrowing),
+    /// Show a drain's hosts and blockers
+    Show { id: String },
+    /// Show a drain's progress until it ends
+    Watch {
+        id: String,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Stop a drain. Its hosts stay cordoned
+    Cancel { id: String },
+}
+
+#[derive(Args)]
+struct Start {
+    /// The hosts to empty
+    #[arg(required = true, value_name = "HOST")]
+    hosts: Vec<String>,
+    #[command(flatten)]
+    limits: Limits,
+    /// The most migrations at once
+    #[arg(long, value_name = "N")]
+    max_in_flight: Option<u32>,
+    /// Say what would block the drain and how long it would take, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Print the drain's id and return at once
+    #[arg(long)]
+    detach: bool,
+    #[command(flatten)]
+    patience: Patience,
+    #[command(flatten)]
+    repeatable: Repeatable,
+}
+
+#[derive(Args)]
+struct Patience {
+    /// Stop waiting once the drain has been blocked for this long, or `forever`
+    #[arg(long, value_name = "DURATION", default_value = "10s")]
+    wait_blocked: Limit<Span>,
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let client = &session.client;
+        match self.verb {
+            None => self.start.run(session).await?,
+            Some(Verb::List(narrowing)) => {
+                let page = client.drains(narrowing.into()).await?;
+                session.show_list::<DrainList, _>(page, "ID STATE PROGRESS", |table, drain| {
+                    table.row(&[&drain.id, &word(&drain.state), &headline(drain)]);
+                });
+            }
+            Some(Verb::Show { id }) => session.show(&client.drain(&id).await?, describe),
+            Some(Verb::Watch { id, patience }) => watch(session, &id, patience).await?,
+            Some(Verb::Cancel { id }) => session.show(&client.cancel_drain(&id).await?, describe),
+        }
+        Ok(())
+    }
+}
+
+impl Start {
+    async fn run(self, session: &Session) -> Result<()> {
+        let new = NewDrain {
+            hosts: self.hosts,
+            deadline: self.limits.deadline,
+            max_blackout: self.limits.max_blackout,
+            max_in_flight: self.max_in_flight,
+            dry_run: self.dry_run,
+            request_id: self.repeatable.request_id,
+            ..NewDrain::default()
+        };
+        let drain = session.client.start_drain(new).await?;
+        if self.dry_run {
+            session.show(&drain, describe);
+            if !drain.blockers.is_empty() {
+                return Err(Unfinished("the drain would be blocked".into()).into());
+            }
+        } else if self.detach {
+            session.show(&drain, |drain| drain.id.clone());
+        } else {
+            watch(session, &drain.id, self.patience).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Without `--json`, stdout gets one line for each host, the moment that it is safe, and no other.
+async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patience) -> Result<()> {
+    let began = Instant::now();
+    let mut bar = Progress::new();
+    let (mut announced, mut most_bytes, mut blocked_since) = (HashSet::new(), 0, None);
+    let look = move |drain: &Drain| {
+        for host in drain.hosts.iter().filter(|host| host.safe_to_reboot) {
+            if !session.json && announced.insert(host.name.clone()) {
+                bar.above(|| terminal::print(format!("{} is safe to reboot", Tame(&host.name))));
+            }
+        }
+        match drain.state {
+            DrainState::Done | DrainState::Cancelled => return ControlFlow::Break(()),
+            DrainState::Running => blocked_since = None,
+            DrainState::Blocked => {
+                let blocked_for = blocked_since.get_or_insert_with(Instant::now).elapsed();
+                if wait_blocked.0.is_some_and(|Span(patience)| blocked_for >= patience) {
+                    return ControlFlow::Break(());
+                }
+            }
+        }
+        most_bytes = drain.remaining_bytes.max(most_bytes);
+        bar.show(most_bytes - drain.remaining_bytes, drain.remaining_bytes, &headline(drain));
+        ControlFlow::Continue(())
+    };
+    let drain = follow(("drain", id), async || session.client.drain(id).await, look).await?;
+    if session.json {
+        terminal::print_json(&drain);
+    }
+    let failure = match drain.state {
+        DrainState::Done => {
+            terminal::note(format!("drained in {}", seconds(began.elapsed().as_secs_f64())));
+            return Ok(());
+        }
+        DrainState::Cancelled => "the drain was cancelled; its hosts stay cordoned".into(),
+        _ => format!("the drain is blocked\n{}\n{}", blockers(&drain), how_to_go_on("drain", id)),
+    };
+    Err(Unfinished(failure).into())
+}
+
+fn headline(drain: &Drain) -> String {
+    let safe = drain.hosts.iter().filter(|host| host.safe_to_reboot).count();
+    let guests: u32 = drain.hosts.iter().map(|host| host.guests_left).sum();
+    let mut parts = vec![
+        format!("{safe} of {} hosts safe", drain.hosts.len()),
+        format!("{guests} guests ({}) to move", bytes(drain.remaining_bytes)),
+        format!("{} in flight", drain.in_flight),
+    ];
+    parts.extend(drain.time_left_s.map(|left| format!("{} left", seconds(left))));
+    parts.extend(drain.blockers.first().map(|first| {
+        format!("{} blocked ({}: {})", drain.blockers.len(), first.guest, first.reason)
+    }));
+    parts.join(", ")
+}
+
+fn blockers(drain: &Drain) -> Table {
+    let mut table = Table::default();
+    table.row(&[&"GUEST", &"HOST", &"BLOCKED BECAUSE"]);
+    for blocker in &drain.blockers {
+        table.row(&[&blocker.guest, &blocker.host, &blocker.reason]);
+    }
+    table
+}
+
+fn describe(drain: &Drain) -> String {
+    let mut facts = Table::default();
+    if drain.dry_run {
+        facts.row(&[&"dry run", &"nothing was changed"]);
+    } else {
+        facts.row(&[&"id", &drain.id]).row(&[&"state", &word(&drain.state)]);
+        facts.row(&[&"in flight", &drain.in_flight]);
+    }
+    facts.row(&[&"to move", &bytes(drain.remaining_bytes)]);
+    facts.row(&[&"time left", &or_dash(drain.time_left_s.map(seconds))]);
+    let mut hosts = Table::default();
+    hosts.row(&[&"HOST", &"GUESTS LEFT", &"SAFE TO REBOOT"]);
+    for host in &drain.hosts {
+        hosts.row(&[
+            &host.name,
+            &host.guests_left,
+            &if host.safe_to_reboot { "yes" } else { "no" },
+        ]);
+    }
+    match drain.blockers.len() {
+        0 => format!("{facts}\n\n{hosts}"),
+        _ => format!("{facts}\n\n{hosts}\n\n{}", blockers(drain)),
+    }
+}

@@ -1,0 +1,144 @@
+//! `guest pause`, which can keep its hold alive around a command.
+
+use std::ffi::OsString;
+use std::process::ExitStatus;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Args;
+use rustix::process::{Pid, Signal, kill_process};
+use stillpoint_api::{Limit, Problem, Span};
+use stillpoint_http::{Client, Pause, Paused, Renew, Resume, new_request_id};
+use stillpoint_lab::interrupted;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Session;
+use super::guest::Target;
+use crate::terminal::{Tame, note};
+
+/// Around a command: if this process dies, the guest runs again within this long.
+const DEFAULT_TTL: Span = Span(Duration::from_secs(30));
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const RESUME_WITHIN: Duration = Duration::from_secs(30);
+/// With the call's own limit, a refused pause still ends the command in 2 s.
+const WITHDRAW_WITHIN: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct Command {
+    #[command(flatten)]
+    target: Target,
+    /// Let the hold lapse after this long [default: forever; around a command 30s, renewed]
+    #[arg(long, value_name = "DURATION")]
+    ttl: Option<Limit<Span>>,
+    /// The name that `guest show` gives for this hold [default: the token's]
+    #[arg(long)]
+    holder: Option<String>,
+    /// Run this under the hold, then resume. Fails if it fails, or if the hold did not last
+    #[arg(last = true)]
+    command: Vec<OsString>,
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let Self { target: Target { guest, repeatable }, ttl, holder, command } = self;
+        let ttl = ttl.unwrap_or(Limit((!command.is_empty()).then_some(DEFAULT_TTL)));
+        // Caught from here on, so that no signal can leave a hold that nobody was told of.
+        let interruption = interrupted();
+        let request_id = repeatable.request_id.unwrap_or_else(new_request_id);
+        let pause = Pause { holder, request_id: Some(request_id.clone()), ..Pause::lasting(ttl) };
+        let paused = match session.client.pause(&guest, pause).await {
+            Ok(paused) => paused,
+            Err(problem) => {
+                if timeout(WITHDRAW_WITHIN, session.client.withdrawn()).await.is_err() {
+                    note(Tame(format!(
+                        "The withdrawal is not confirmed. To make sure that no hold is left: \
+                         stillpoint guest resume {guest} --pause-request-id {request_id}"
+                    )));
+                }
+                return Err(problem.into());
+            }
+        };
+        let announcement = format!("paused at epoch {}", paused.epoch);
+        if command.is_empty() {
+            session.show(&paused, |_| announcement);
+            return Ok(());
+        }
+        // Stdout is the command's.
+        note(announcement);
+        Hold { client: &session.client, paused, ttl }.around(&command, interruption).await
+    }
+}
+
+struct Hold<'a> {
+    client: &'a Client,
+    paused: Paused,
+    ttl: Limit<Span>,
+}
+
+impl Hold<'_> {
+    async fn around(&self, command: &[OsString], interruption: impl Future) -> Result<()> {
+        let status = tokio::select! {
+            status = self.run(command, interruption) => status,
+            never = self.keep_alive() => match never {},
+        };
+        // Only a resume that finds the hold shows that it lasted.
+        self.resume().await.map_err(|problem| {
+            let epoch = self.paused.epoch;
+            anyhow!("the hold at epoch {epoch} may not have lasted through the command: {problem}")
+        })?;
+        let status = status?;
+        ensure!(status.success(), "the command failed with {status}; the hold has ended");
+        Ok(())
+    }
+
+    async fn run(&self, command: &[OsString], interruption: impl Future) -> Result<ExitStatus> {
+        let mut child = tokio::process::Command::new(&command[0])
+            .args(&command[1..])
+            .env("STILLPOINT_GUEST_ID", &self.paused.guest_id)
+            .env("STILLPOINT_EPOCH", self.paused.epoch.to_string())
+            .spawn()
+            .with_context(|| format!("cannot run {}", command[0].display()))?;
+        tokio::select! {
+            status = child.wait() => return Ok(status?),
+            _ = interruption => note("interrupted: ending the command, and then the hold"),
+        }
+        if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            _ = kill_process(pid, Signal::TERM);
+        }
+        tokio::select! {
+            _ = child.wait() => {}
+            () = interrupted() => child.kill().await?,
+        }
+        Err(anyhow!("interrupted; the hold has ended"))
+    }
+
+    async fn keep_alive(&self) -> std::convert::Infallible {
+        if let Some(Span(ttl)) = self.ttl.0 {
+            let mut wait = ttl / 3;
+            let refusal = loop {
+                sleep(wait).await;
+                let renew = Renew::new(self.paused.epoch, self.ttl);
+                wait = match self.client.renew(&self.paused.guest_id, renew).await {
+                    Ok(_) => ttl / 3,
+                    Err(problem) if problem.retryable => RETRY_AFTER.min(ttl / 3),
+                    Err(problem) => break problem,
+                };
+            };
+            note(format!("warning: cannot renew the hold: {}", Tame(refusal)));
+        }
+        std::future::pending().await
+    }
+
+    async fn resume(&self) -> Result<(), Problem> {
+        let resume = Resume { request_id: Some(new_request_id()), ..Resume::of(&self.paused) };
+        let deadline = Instant::now() + RESUME_WITHIN;
+        loop {
+            match self.client.resume(&self.paused.guest_id, resume.clone()).await {
+                Err(problem) if problem.retryable && Instant::now() < deadline => {
+                    sleep(RETRY_AFTER).await;
+                }
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+}

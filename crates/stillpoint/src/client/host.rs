@@ -1,0 +1,54 @@
+//! The verbs of `host` that call a cluster. Without a verb, `host` is the daemon.
+
+use anyhow::Result;
+use clap::Subcommand;
+use stillpoint_api::{Host, Limit, Rate};
+use stillpoint_http::HostList;
+
+use super::{Narrowing, Session};
+use crate::terminal::{Table, Tame, bytes, word};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// List the cluster's hosts
+    List(Narrowing),
+    /// Keep new guests off a host
+    Cordon { host: String },
+    /// Let a host take guests again
+    Uncordon { host: String },
+    /// Declare a dead host dead for good. Its guests are lost, and it can never come back
+    Retire { host: String },
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let client = &session.client;
+        let (host, now) = match self {
+            Self::List(narrowing) => {
+                let page = client.hosts(narrowing.into()).await?;
+                let headings = "NAME STATE GUESTS USED RESERVED MEMORY LINK LABELS";
+                session.show_list::<HostList, _>(page, headings, add_row);
+                return Ok(());
+            }
+            Self::Cordon { host } => (client.cordon(&host).await?, "is cordoned"),
+            Self::Uncordon { host } => (client.uncordon(&host).await?, "takes guests again"),
+            Self::Retire { host } => (client.retire(&host).await?, "is retired"),
+        };
+        session.show(&host, |host| format!("{} {now}", Tame(&host.name)));
+        Ok(())
+    }
+}
+
+fn add_row(table: &mut Table, host: &Host) {
+    let labels: Vec<_> = host.labels.iter().map(|(key, value)| format!("{key}={value}")).collect();
+    table.row(&[
+        &host.name,
+        &(word(&host.state) + if host.cordoned { ", cordoned" } else { "" }),
+        &host.guests,
+        &bytes(host.used_bytes),
+        &bytes(host.reserved_bytes),
+        &bytes(host.memory_bytes),
+        &Limit(host.link_bytes_s.map(Rate)),
+        &labels.join(","),
+    ]);
+}

@@ -1,0 +1,126 @@
+//! The commands that call a cluster's API.
+
+mod drain;
+mod guest;
+mod hold;
+pub mod host;
+mod migration;
+mod snapshot;
+mod waiting;
+
+use std::fmt::Display;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use stillpoint_api::{Filter, Page, Problem};
+use stillpoint_http::{Client, ClientConfig};
+
+use crate::terminal::{self, Table};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create, inspect, pause and resume guests
+    #[command(subcommand)]
+    Guest(guest::Command),
+    /// Move a guest to another host
+    Migrate(migration::Migrate),
+    /// List, watch and cancel migrations
+    #[command(subcommand)]
+    Migration(migration::Command),
+    /// Empty hosts, and say when each is safe to reboot
+    Drain(drain::Command),
+    /// Manage the snapshots that `guest snapshot` takes
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        match self {
+            Self::Guest(command) => command.run(session).await,
+            Self::Migrate(command) => command.run(session).await,
+            Self::Migration(command) => command.run(session).await,
+            Self::Drain(command) => command.run(session).await,
+            Self::Snapshot(command) => command.run(session).await,
+        }
+    }
+}
+
+/// A cluster to call, and how to print what it answers.
+pub struct Session {
+    client: Client,
+    json: bool,
+}
+
+impl Session {
+    pub fn open(config: Option<PathBuf>, json: bool) -> Result<Self> {
+        let path = config.or_else(|| std::env::var_os("STILLPOINT_CONFIG").map(Into::into));
+        let path = path.ok_or_else(|| {
+            Problem::invalid("name the cluster's config file with --config or STILLPOINT_CONFIG")
+        })?;
+        Ok(Self { client: Client::new(&ClientConfig::load(&path)?)?, json })
+    }
+
+    fn show<T: Serialize, D: Display>(&self, reply: &T, for_people: impl FnOnce(&T) -> D) {
+        if self.json { terminal::print_json(reply) } else { terminal::print(for_people(reply)) }
+    }
+
+    /// `L` is the list's JSON form, and `headings` are separated by spaces.
+    fn show_list<L: From<Page<T>> + Serialize, T>(
+        &self,
+        page: Page<T>,
+        headings: &str,
+        add_row: impl Fn(&mut Table, &T),
+    ) {
+        if self.json {
+            return terminal::print_json(&L::from(page));
+        }
+        let headings: Vec<_> = headings.split(' ').collect();
+        let mut table = Table::default();
+        table.row(&headings.iter().map(|heading| heading as &dyn Display).collect::<Vec<_>>());
+        page.items.iter().for_each(|item| add_row(&mut table, item));
+        terminal::print(table);
+        if let Some(next) = page.next {
+            terminal::note(format!("There are more: add --after {}", terminal::Tame(next)));
+        }
+    }
+}
+
+/// The flags of every `list`.
+#[derive(Args)]
+pub struct Narrowing {
+    /// Only what is on this host, or moves from or to it
+    #[arg(long)]
+    host: Option<String>,
+    /// Only what concerns this guest
+    #[arg(long)]
+    guest: Option<String>,
+    /// Only what has this state, phase or outcome
+    #[arg(long)]
+    state: Option<String>,
+    /// Show at most this many
+    #[arg(long, value_name = "N")]
+    limit: Option<u32>,
+    /// Go on where a list that was cut short by --limit ended
+    #[arg(long, value_name = "NEXT")]
+    after: Option<String>,
+}
+
+impl From<Narrowing> for Filter {
+    fn from(Narrowing { host, guest, state, limit, after }: Narrowing) -> Self {
+        Self { host, guest, state, limit, after, ..Self::default() }
+    }
+}
+
+#[derive(Args)]
+pub struct Repeatable {
+    /// Makes the command safe to repeat: a repeat under the same id gets the first answer
+    #[arg(long, value_name = "ID")]
+    request_id: Option<String>,
+}
+
+fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or_else(|| "-".into(), |value| value.to_string())
+}

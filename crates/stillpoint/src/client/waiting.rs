@@ -1,0 +1,51 @@
+//! Follows something that goes on in the cluster, with or without this command.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use stillpoint_api::Problem;
+use stillpoint_lab::interrupted;
+use tokio::time::{Instant, sleep};
+
+use crate::exit::Unfinished;
+
+const SHORTEST_GAP: Duration = Duration::from_millis(20);
+const LONGEST_GAP: Duration = Duration::from_millis(200);
+/// Long enough for a controller to restart, or a ledger to elect a leader.
+const OUTAGE: Duration = Duration::from_secs(60);
+
+/// Reads a thing until `look` has seen enough. If the wait ends before that, the error says that
+/// the thing goes on, and how to watch or cancel it.
+pub async fn follow<T>(
+    (noun, id): (&str, &str),
+    read: impl AsyncFn() -> Result<T, Problem>,
+    mut look: impl FnMut(&T) -> ControlFlow<()>,
+) -> Result<T> {
+    let watch = async {
+        let (mut gap, mut heard) = (SHORTEST_GAP, Instant::now());
+        loop {
+            match read().await {
+                Ok(thing) if look(&thing).is_break() => return Ok(thing),
+                Ok(_) => heard = Instant::now(),
+                Err(problem) if problem.retryable && heard.elapsed() < OUTAGE => {}
+                Err(problem) => return Err(problem),
+            }
+            sleep(gap).await;
+            gap = (gap * 5 / 4).min(LONGEST_GAP);
+        }
+    };
+    tokio::select! {
+        thing = watch => thing.with_context(|| format!("cannot follow the {noun} {id}")),
+        () = interrupted() => {
+            Err(Unfinished(format!("interrupted. {}", how_to_go_on(noun, id))).into())
+        }
+    }
+}
+
+pub fn how_to_go_on(noun: &str, id: &str) -> String {
+    format!(
+        "The {noun} goes on.\nTo watch it:  stillpoint {noun} watch {id}\n\
+         To cancel it: stillpoint {noun} cancel {id}"
+    )
+}

@@ -1,0 +1,50 @@
+//! `stillpoint controller`.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::Args;
+use stillpoint_api::Problem;
+use stillpoint_controller::{Controller, ControllerConfig};
+use stillpoint_http::Api;
+use stillpoint_http::access::Signer;
+use stillpoint_ledger::{Embedded, LedgerSource};
+use stillpoint_wire::{Entropy, Identity};
+
+use super::NodeFlags;
+
+#[derive(Args)]
+pub struct Daemon {
+    #[command(flatten)]
+    node: NodeFlags,
+    /// `embedded`, for one controller alone; or the URLs of etcd's members
+    #[arg(long, value_name = "embedded|URL,..", env = "STILLPOINT_LEDGER")]
+    #[arg(value_delimiter = ',', default_value = "embedded")]
+    ledger: Vec<String>,
+}
+
+impl Daemon {
+    pub fn run(self) -> Result<()> {
+        crate::runtime::on_all_cores(self.serve())
+    }
+
+    async fn serve(self) -> Result<()> {
+        let node = self.node.open(&Identity::Controller).await?;
+        let signer = Signer::load(&self.node.identity).map_err(Problem::invalid)?;
+        let controller = Controller::start(
+            ControllerConfig::new(&node.address),
+            node.network.clone(),
+            self.ledger()?,
+            Arc::new(Entropy::from_os()),
+        )
+        .await;
+        node.serve(controller.clone(), Api::of_controller(controller, signer.checker())).await
+    }
+
+    fn ledger(&self) -> Result<Arc<dyn LedgerSource>> {
+        if self.ledger == ["embedded"] {
+            return Ok(Arc::new(Embedded::at(self.node.data_dir.join("ledger.redb"))));
+        }
+        Err(Problem::invalid("this build has only the embedded ledger").into())
+    }
+}

@@ -1,0 +1,94 @@
+//! `stillpoint host`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use stillpoint_api::{Limit, Problem, Rate, Size};
+use stillpoint_host::{FileDisk, Host, HostConfig};
+use stillpoint_http::Api;
+use stillpoint_http::access::Checker;
+use stillpoint_process::ProcessHypervisor;
+use stillpoint_transfer::{Link, Timer};
+use stillpoint_wire::{Entropy, HostFacts, Identity};
+
+use super::{NodeFlags, address};
+
+/// With the main thread, an idle daemon stays under 8 threads.
+const MAX_WORKERS: usize = 6;
+
+#[derive(Args)]
+pub struct Daemon {
+    /// This host's name, as its certificate has it
+    #[arg(long, env = "STILLPOINT_NAME")]
+    name: String,
+    #[command(flatten)]
+    node: NodeFlags,
+    /// A controller to report to, which names the others. Repeat it for several
+    #[arg(long, value_name = "HOST:PORT", env = "STILLPOINT_CONTROLLER", required = true)]
+    #[arg(value_delimiter = ',', value_parser = address)]
+    controller: Vec<String>,
+    /// The memory that it offers to guests
+    #[arg(long, value_name = "SIZE", env = "STILLPOINT_MEMORY")]
+    memory: Size,
+    /// The most that migrations may send, and receive, such as 10Gbit
+    #[arg(long, value_name = "RATE", env = "STILLPOINT_LINK", default_value = "unlimited")]
+    link: Limit<Rate>,
+    /// A label by which drains can choose it. Repeat it for several
+    #[arg(long, value_name = "KEY=VALUE", env = "STILLPOINT_LABEL")]
+    #[arg(value_delimiter = ',', value_parser = label)]
+    label: Vec<(String, String)>,
+    /// Where guests record when they executed, for a lab's checker
+    #[arg(long, value_name = "DIR")]
+    witness_dir: Option<PathBuf>,
+    #[command(flatten)]
+    steps: stillpoint_lab::StepArgs,
+}
+
+fn label(text: &str) -> Result<(String, String), &'static str> {
+    match text.split_once('=') {
+        Some((key, value)) if !key.is_empty() => Ok((key.into(), value.into())),
+        _ => Err("write it as KEY=VALUE"),
+    }
+}
+
+impl Daemon {
+    pub fn run(self) -> Result<()> {
+        crate::runtime::on_at_most(MAX_WORKERS, self.serve())
+    }
+
+    async fn serve(self) -> Result<()> {
+        let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
+        if link_bytes_s == Some(0) {
+            Err(Problem::invalid("--link must be more than 0, or \"unlimited\""))?;
+        }
+        let node = self.node.open(&Identity::Host(self.name.clone())).await?;
+        let checker = Checker::load(&self.node.identity).map_err(Problem::invalid)?;
+        let hypervisor = ProcessHypervisor::new(
+            node.credentials.cluster_id(),
+            &self.name,
+            std::env::current_exe()?,
+            self.witness_dir,
+        )?;
+        let disk = FileDisk::open(&self.node.data_dir)
+            .with_context(|| format!("cannot use the folder {}", self.node.data_dir.display()))?;
+        let config = HostConfig {
+            name: self.name,
+            facts: HostFacts {
+                address: node.address.clone(),
+                api: node.url.clone(),
+                memory_bytes: self.memory.0,
+                link_bytes_s,
+                labels: self.label.into_iter().collect(),
+            },
+            controllers: self.controller,
+            link: Link::new(link_bytes_s, Timer::Precise),
+            steps: self.steps.hook(),
+        };
+        let (network, entropy) = (node.network.clone(), Arc::new(Entropy::from_os()));
+        let host =
+            Host::start(config, network, Arc::new(hypervisor), Arc::new(disk), entropy).await?;
+        node.serve(host.clone(), Api::of_host(host, checker)).await
+    }
+}

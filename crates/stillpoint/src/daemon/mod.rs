@@ -1,0 +1,149 @@
+//! Wires the daemons to the real world: sockets, disks, processes, logs and signals.
+
+pub mod controller;
+pub mod host;
+pub mod settings;
+
+use std::fs::DirBuilder;
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use stillpoint_api::Problem;
+use stillpoint_http::Api;
+use stillpoint_net::TlsNetwork;
+use stillpoint_net::pki::{Credentials, describe};
+use stillpoint_wire::{Endpoint, Identity};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Room for the clients of a dead controller, who all come at once.
+const BACKLOG: u32 = 4096;
+
+/// What both daemons are told.
+#[derive(Args)]
+struct NodeFlags {
+    /// The folder with this node's certificate and keys
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_IDENTITY")]
+    identity: PathBuf,
+    /// The folder for this node's data, which is made if it is missing
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_DATA_DIR")]
+    data_dir: PathBuf,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "IP:PORT", env = "STILLPOINT_LISTEN")]
+    listen: SocketAddr,
+    /// Where other nodes reach this one [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", env = "STILLPOINT_ADVERTISE", value_parser = address)]
+    advertise: Option<String>,
+    /// Where to serve the HTTPS API
+    #[arg(long, value_name = "IP:PORT", env = "STILLPOINT_API_LISTEN")]
+    api_listen: SocketAddr,
+    /// The least severe events to log: error, warn, info or debug
+    #[arg(long, value_name = "LEVEL", env = "STILLPOINT_LOG_LEVEL", default_value = "info")]
+    log_level: tracing::Level,
+    /// How to write each event to stderr
+    #[arg(long, value_name = "FORMAT", env = "STILLPOINT_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+fn address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => Err("write it as HOST:PORT"),
+    }
+}
+
+/// A node that has its identity and its ports, and serves nothing yet.
+struct Node {
+    credentials: Credentials,
+    network: Arc<TlsNetwork>,
+    api_listener: TcpListener,
+    /// Where other nodes reach it.
+    address: String,
+    /// Where clients reach it.
+    url: String,
+}
+
+impl NodeFlags {
+    async fn open(&self, identity: &Identity) -> Result<Node> {
+        self.start_logging();
+        let credentials = Credentials::load(&self.identity).map_err(Problem::invalid)?;
+        if credentials.identity() != identity {
+            let (dir, found) = (self.identity.display(), describe(credentials.identity()));
+            let wanted = describe(identity);
+            Err(Problem::invalid(format!("{dir} has the certificate of {found}, not {wanted}")))?;
+        }
+        if self.advertise.is_none() && self.listen.ip().is_unspecified() {
+            let listen = self.listen;
+            Err(Problem::invalid(format!("nobody can dial {listen}, so --advertise is needed")))?;
+        }
+        // Ledgers and snapshots hold guests' secrets.
+        rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+        (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
+            .with_context(|| format!("cannot make the folder {}", self.data_dir.display()))?;
+        let network = (TlsNetwork::bind(self.listen, &credentials).await)
+            .with_context(|| format!("cannot listen on {}", self.listen))?;
+        let api_listener = listen(self.api_listen)
+            .with_context(|| format!("cannot listen on {}", self.api_listen))?;
+        let address = self.advertise.clone().unwrap_or_else(|| network.local_addr().to_string());
+        let api = api_listener.local_addr()?;
+        let url = match address.rsplit_once(':') {
+            Some((host, _)) if api.ip().is_unspecified() || api.ip() == self.listen.ip() => {
+                format!("https://{host}:{}", api.port())
+            }
+            _ => format!("https://{api}"),
+        };
+        Ok(Node { credentials, network, api_listener, address, url })
+    }
+
+    fn start_logging(&self) {
+        let logger = tracing_subscriber::fmt()
+            .with_writer(std::io::stderr)
+            .with_max_level(self.log_level)
+            // A full disk must not turn a log line into a panic.
+            .log_internal_errors(false);
+        match self.log_format {
+            LogFormat::Text => logger.init(),
+            LogFormat::Json => logger.json().flatten_event(true).init(),
+        }
+    }
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+impl Node {
+    /// Serves until SIGTERM or SIGINT. There is nothing to flush: being killed must be safe anyway.
+    async fn serve(self, endpoint: Arc<dyn Endpoint>, api: Api) -> Result<()> {
+        let mut terminate = signal(SignalKind::terminate())?;
+        self.network.serve(endpoint);
+        tracing::info!(
+            version = env!("CARGO_PKG_VERSION"),
+            cluster = self.credentials.cluster_id(),
+            address = self.address,
+            api = self.url,
+            "{} has started",
+            describe(self.credentials.identity()),
+        );
+        tokio::spawn(api.serve(self.api_listener, self.credentials.api_server_config()));
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = tokio::signal::ctrl_c() => {}
+        }
+        tracing::info!("stopping; guests go on running");
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! The one binary: the daemons, the command-line client, the lab, and each guest's process.
+
+mod client;
+mod daemon;
+mod exit;
+mod host_command;
+mod runtime;
+mod terminal;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::client::Session;
+use crate::host_command::HostCommand;
+use crate::runtime::{on_all_cores, on_one_thread};
+
+const AFTER_HELP: &str = "\
+Exit codes: 0 done, 1 failed or a promise broke, 2 bad usage or input, 3 refused.";
+
+#[derive(Parser)]
+#[command(name = "stillpoint", version, about, after_help = AFTER_HELP)]
+struct Cli {
+    /// A client's JSON file, such as a lab's lab.json [env: STILLPOINT_CONFIG]; or a daemon's TOML
+    #[arg(long, global = true, value_name = "FILE", help_heading = "Global options")]
+    config: Option<PathBuf>,
+    /// Print the result as JSON
+    #[arg(long, global = true, help_heading = "Global options")]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Client(client::Command),
+    /// Run a host's daemon; or list, cordon and retire hosts
+    Host(HostCommand),
+    /// Run a controller
+    Controller(daemon::controller::Daemon),
+    /// Start clusters on this machine, and play scenarios on them
+    #[command(subcommand)]
+    Lab(Lab),
+    /// Print completions for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Subcommand)]
+enum Lab {
+    #[command(flatten)]
+    Cluster(stillpoint_lab::Command),
+}
+
+fn main() -> ExitCode {
+    // Before anything else is touched: there may be thousands of guests, and each must stay small.
+    if std::env::args_os().nth(1).is_some_and(|verb| verb == stillpoint_process::SUBCOMMAND) {
+        return stillpoint_guest::main(std::env::args_os().skip(2));
+    }
+    allow_all_open_files();
+    let cli = match daemon::settings::complete(Cli::command(), std::env::args_os().collect()) {
+        Ok(arguments) => Cli::parse_from(arguments),
+        Err(problem) => return exit::report(&problem.into(), false),
+    };
+    let json = cli.json;
+    cli.run().unwrap_or_else(|error| exit::report(&error, json))
+}
+
+impl Cli {
+    fn run(self) -> Result<ExitCode> {
+        let session = || Session::open(self.config.clone(), self.json);
+        match self.command {
+            Command::Client(command) => on_one_thread(command.run(&session()?))?,
+            Command::Host(HostCommand::Verb(verb)) => on_one_thread(verb.run(&session()?))?,
+            Command::Host(HostCommand::Daemon(host)) => host.run()?,
+            Command::Controller(controller) => controller.run()?,
+            Command::Lab(Lab::Cluster(command)) => on_all_cores(command.run())?,
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "stillpoint", &mut script);
+                terminal::print(String::from_utf8(script)?);
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// The usual soft limit of 1,024 is less than one controller's connections.
+fn allow_all_open_files() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
