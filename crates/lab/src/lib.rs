@@ -14,6 +14,7 @@ mod faults;
 mod folder;
 mod hook;
 mod layout;
+mod leftovers;
 mod node;
 mod processes;
 mod proxy;
