@@ -188,6 +188,8 @@ pub struct GuestSummary {
 pub struct Hold {
     pub epoch: u64,
     pub holder: String,
+    /// The name of the token that took it.
+    pub owner: Option<String>,
     /// `pause`, `snapshot`, `checksum`, `reboot` or `migration`.
     #[schema(value_type = String)]
     pub kind: stillpoint_runstate::HoldKind,
@@ -195,6 +197,23 @@ pub struct Hold {
     pub age_s: f64,
     /// Null if it does not lapse.
     pub ttl_left_s: Option<f64>,
+}
+
+/// One of a guest's latest changes of run state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    pub epoch: u64,
+    /// `held`, `released`, `lapsed`, `suspended`, `woken` or `arrived`.
+    pub what: String,
+    /// The stamp of the hold concerned. An arrival ends the migration's hold.
+    pub hold: Option<u64>,
+    /// The hold's kind. When a `reboot` is released, its reset has run.
+    #[schema(value_type = Option<String>)]
+    pub kind: Option<stillpoint_runstate::HoldKind>,
+    pub holder: Option<String>,
+    /// Where the guest was just afterwards.
+    pub host: String,
+    pub age_s: f64,
 }
 
 /// A checksum as 16 hex digits, since JSON's numbers lose the low bits.

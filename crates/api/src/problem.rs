@@ -126,6 +126,7 @@ impl From<Refusal> for Problem {
                 return Self { epoch: Some(epoch), ..Self::new(Code::TooOld, refusal) };
             }
             Refusal::RequestIdReused => Code::Invalid,
+            Refusal::HeldByAnother(_) => Code::Forbidden,
             Refusal::Ended => Code::NotHere,
         };
         Self::new(code, refusal)

@@ -105,6 +105,7 @@ fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status
     let holds = state.holds.iter().map(|hold| Hold {
         epoch: hold.epoch,
         holder: hold.holder.clone(),
+        owner: hold.owner.clone(),
         kind: hold.kind,
         request_id: hold.request_id.clone(),
         age_s: state.clock.saturating_sub(hold.since).as_secs_f64(),

@@ -16,6 +16,9 @@ pub struct Request {
     /// An epoch that the guest had reached before the request was first sent. If receipts from
     /// that time are forgotten, the request is refused as [`Refusal::TooOld`].
     pub seen_epoch: Option<Epoch>,
+    /// Who asks, as its credentials prove. It owns the holds that it takes, and can end or renew no
+    /// others. `None` can end any.
+    pub caller: Option<String>,
     /// What to do.
     pub command: Command,
 }
@@ -23,7 +26,13 @@ pub struct Request {
 impl Request {
     /// A request that is handed over directly, and so cannot be lost or delayed.
     pub fn new(id: impl Into<String>, command: Command) -> Self {
-        Self { id: id.into(), delivery: DeliveryId::default(), seen_epoch: None, command }
+        Self {
+            id: id.into(),
+            delivery: DeliveryId::default(),
+            seen_epoch: None,
+            caller: None,
+            command,
+        }
     }
 }
 
@@ -128,6 +137,8 @@ pub enum Answer {
     },
     /// A hold or suspension has ended.
     Released {
+        /// The guest's epoch afterwards.
+        epoch: Epoch,
         /// The run state afterwards.
         state: RunState,
         /// How many holds remain.
@@ -152,6 +163,8 @@ pub enum Refusal {
     HoldLapsed(Epoch),
     #[error("the guest is suspended; only a wake that names epoch {0} ends that")]
     Suspended(Epoch),
+    #[error("the hold at epoch {0} is another caller's; only an administrator can break it")]
+    HeldByAnother(Epoch),
     #[error("a vCPU did not leave guest code in time")]
     VcpuUnresponsive,
     #[error("the guest is switching over to another host")]

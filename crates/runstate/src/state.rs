@@ -58,6 +58,8 @@ pub struct Hold {
     pub kind: HoldKind,
     /// The owner's name for itself.
     pub holder: String,
+    /// The [`caller`](crate::Request::caller) that took it.
+    pub owner: Option<String>,
     /// The request that took it, if one did.
     pub request_id: Option<String>,
     /// When it was taken, on [`State::clock`].

@@ -73,7 +73,7 @@ impl Courier {
             seen_epoch.or(memory.stamps.get(&guest).copied()).unwrap_or(0)
         };
         let delivery = DeliveryId(self.entropy.draw());
-        let mut request = Request { id, delivery, seen_epoch: Some(stamp), command };
+        let mut request = Request { id, delivery, seen_epoch: Some(stamp), caller: None, command };
         let mut outcome = route.deliver(guest, &request, deadline).await;
         if let (None, Err(Problem { code: Code::TooOld, epoch: Some(epoch), .. })) =
             (seen_epoch, &outcome)

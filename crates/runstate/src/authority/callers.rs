@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Authority, MAX_HOLDS};
 use crate::receipts::{Key, Receipt, fingerprint};
-use crate::{Answer, Command, Epoch, Hold, HoldKind, Refusal, Request};
+use crate::{Answer, Change, Command, Epoch, Hold, HoldKind, Refusal, Request};
 
 /// A pause that is retried more often than this can no longer be withdrawn, only resumed.
 const MAX_DELIVERIES: usize = 16;
@@ -65,6 +65,9 @@ impl Authority {
                 _ => outcome.clone(),
             });
         }
+        if let Some(hold) = self.state.holds.iter().find(|hold| hold.is_anothers_in(request)) {
+            return Some(Err(Refusal::HeldByAnother(hold.epoch)));
+        }
         // A hold can outlive its receipt.
         if let Some(hold) = self.state.holds.iter().find(|hold| hold.is_pause_of(&request.id)) {
             let held = Answer::Held { epoch: hold.epoch, was_executing: false };
@@ -81,6 +84,7 @@ impl Authority {
                 let until = self.expiry(*ttl);
                 let (answer, hold) = self.take_hold(HoldKind::Pause, holder);
                 hold.request_id = Some(request.id.clone());
+                hold.owner = request.caller.clone();
                 hold.until = until;
                 hold.deliveries.push(request.delivery);
                 Ok(answer)
@@ -97,7 +101,7 @@ impl Authority {
                 if let Some(epoch) = self.state.suspended_at {
                     return Err(Refusal::Suspended(epoch));
                 }
-                let epoch = self.next_epoch();
+                let epoch = self.record(Change::Suspended);
                 self.state.suspended_at = Some(epoch);
                 Ok(Answer::Accepted { epoch })
             }
@@ -106,7 +110,7 @@ impl Authority {
                     .suspended_at
                     .take_if(|suspended_at| suspended_at == epoch)
                     .ok_or(Refusal::StaleEpoch(*epoch))?;
-                self.next_epoch();
+                self.record(Change::Woken);
                 Ok(self.released())
             }
             Command::Reboot => Ok(self.reboot("caller")),
@@ -194,6 +198,7 @@ impl Authority {
 
     fn released(&self) -> Answer {
         Answer::Released {
+            epoch: self.state.epoch,
             state: self.state.run_state(),
             holds_left: self.state.holds.len() as u32,
         }
@@ -201,6 +206,16 @@ impl Authority {
 }
 
 impl Hold {
+    /// Whether `request` would end or renew this hold, without being its owner's.
+    fn is_anothers_in(&self, request: &Request) -> bool {
+        let named = match &request.command {
+            Command::Resume { epoch } | Command::Renew { epoch, .. } => self.is_pause_at(*epoch),
+            Command::CancelPause { request_id } => self.is_pause_of(request_id),
+            _ => false,
+        };
+        named && request.caller.is_some() && request.caller != self.owner
+    }
+
     fn is_pause_at(&self, epoch: Epoch) -> bool {
         self.kind == HoldKind::Pause && self.epoch == epoch
     }

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::Authority;
+use crate::history::History;
 use crate::receipts::{Key, Receipt};
 use crate::{
-    Answer, AttemptId, Epoch, HoldKind, Order, ReceiptBatch, Refusal, State, Tenure, Ticket,
+    Answer, AttemptId, Change, Epoch, HoldKind, Order, ReceiptBatch, Refusal, State, Tenure, Ticket,
 };
 
 /// A sealed authority on its way to the destination.
@@ -13,6 +14,7 @@ use crate::{
 pub struct Parcel {
     state: State,
     receipts: ReceiptBatch,
+    history: History,
 }
 
 impl Authority {
@@ -104,9 +106,11 @@ impl Authority {
     /// What a sealed source sends: its state, and the receipts from `position` on.
     pub fn parcel(&self, position: u64) -> Result<Parcel, Refusal> {
         match self.state.tenure {
-            Tenure::Sealed(_) => {
-                Ok(Parcel { state: self.state.clone(), receipts: self.receipts.since(position) })
-            }
+            Tenure::Sealed(_) => Ok(Parcel {
+                state: self.state.clone(),
+                receipts: self.receipts.since(position),
+                history: self.history.clone(),
+            }),
             _ => Err(Refusal::WrongAttempt),
         }
     }
@@ -118,6 +122,7 @@ impl Authority {
             _ => return Err(Refusal::WrongAttempt),
         };
         self.receipts.absorb(parcel.receipts)?;
+        self.history = parcel.history;
         self.state = State {
             generation: self.state.generation,
             tenure: Tenure::Arrived(ticket),
@@ -182,9 +187,9 @@ impl Authority {
     fn activate(&mut self, attempt: AttemptId) -> Result<(), Refusal> {
         match &self.state.tenure {
             Tenure::Arrived(ticket) if ticket.attempt == attempt => {
+                self.record(Change::MovedFrom(ticket.from.clone()));
                 self.state.tenure = Tenure::Owner;
                 self.state.arrived_by = Some(attempt);
-                self.next_epoch();
                 Ok(())
             }
             _ if self.state.arrived_by == Some(attempt) => Ok(()),

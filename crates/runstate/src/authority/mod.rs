@@ -7,8 +7,12 @@ use std::time::Duration;
 
 pub use engine::Parcel;
 
+use crate::history::History;
 use crate::receipts::{Key, RECEIPT_WINDOW, Receipt, Receipts};
-use crate::{Admission, Answer, Epoch, Hold, HoldKind, Refusal, State, Tenure, Ticket};
+use crate::{
+    Admission, Answer, Change, Epoch, Event, Hold, HoldKind, HoldName, Refusal, State, Tenure,
+    Ticket,
+};
 
 /// The most holds that callers can have on one guest. They all travel in the final pause.
 pub const MAX_HOLDS: usize = 1024;
@@ -22,6 +26,7 @@ pub const MAX_HOLDS: usize = 1024;
 pub struct Authority {
     state: State,
     receipts: Receipts,
+    history: History,
 }
 
 impl Authority {
@@ -46,7 +51,7 @@ impl Authority {
             arrived_by: None,
             clock: Duration::ZERO,
         };
-        Self { state, receipts: Receipts::new(RECEIPT_WINDOW) }
+        Self { state, receipts: Receipts::new(RECEIPT_WINDOW), history: History::default() }
     }
 
     /// Starts afresh with room for `window` receipts (at least one) instead of [`RECEIPT_WINDOW`].
@@ -57,6 +62,11 @@ impl Authority {
     /// The guest's run state.
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    /// The latest changes, oldest first.
+    pub fn history(&self) -> Vec<Event> {
+        self.history.0.iter().cloned().collect()
     }
 
     /// Lets time pass, and ends the holds whose time to live is over.
@@ -81,6 +91,13 @@ impl Authority {
         self.state.epoch
     }
 
+    /// Takes the next epoch for a change that belongs in the history.
+    fn record(&mut self, change: Change) -> Epoch {
+        let epoch = self.next_epoch();
+        self.history.push(Event { epoch, at: self.state.clock, change });
+        epoch
+    }
+
     fn require_right(&self) -> Result<(), Refusal> {
         match self.state.tenure {
             Tenure::Owner | Tenure::Leaving(_) => Ok(()),
@@ -91,11 +108,13 @@ impl Authority {
 
     fn take_hold(&mut self, kind: HoldKind, holder: &str) -> (Answer, &mut Hold) {
         let was_executing = self.state.admission() != Admission::Closed;
-        let epoch = self.next_epoch();
+        let name = HoldName { epoch: self.state.epoch + 1, kind, holder: holder.to_owned() };
+        let epoch = self.record(Change::Held(name));
         let hold = self.state.holds.push_mut(Hold {
             epoch,
             kind,
             holder: holder.to_owned(),
+            owner: None,
             request_id: None,
             since: self.state.clock,
             until: None,
@@ -105,14 +124,22 @@ impl Authority {
     }
 
     fn end_hold(&mut self, chosen: impl Fn(&Hold) -> bool) -> Option<Hold> {
-        let index = self.state.holds.iter().position(chosen)?;
-        self.next_epoch();
-        Some(self.state.holds.remove(index))
+        self.remove_hold(chosen, Change::Released)
+    }
+
+    fn remove_hold(
+        &mut self,
+        chosen: impl Fn(&Hold) -> bool,
+        how: fn(HoldName) -> Change,
+    ) -> Option<Hold> {
+        let hold = self.state.holds.remove(self.state.holds.iter().position(chosen)?);
+        self.record(how(HoldName::from(&hold)));
+        Some(hold)
     }
 
     /// Ends holds that their owners did not release, and remembers to tell them.
     fn lapse(&mut self, chosen: impl Fn(&Hold) -> bool) {
-        while let Some(hold) = self.end_hold(&chosen) {
+        while let Some(hold) = self.remove_hold(&chosen, Change::Lapsed) {
             self.file(Key::lapsed(hold.epoch), Receipt::Noted);
         }
     }
