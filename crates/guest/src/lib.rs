@@ -1,21 +1,30 @@
 //! The stand-in machine: a process with memory, a dirty log and vCPU threads that really write.
-#![allow(dead_code)]
+//!
+//! It has no network and no async runtime, and outlives its daemon. Its threads:
+//!
+//! | Thread | Job |
+//! | --- | --- |
+//! | control | Serves the daemon in order and keeps the timers. It alone touches the authority. |
+//! | vCPUs | Write memory in short bursts inside the gate, and wait outside it. |
+//! | lanes | Move pages between memory and a buffer that the daemon shares. |
+//! | helpers | Fill, fault in or sum all memory, and then end. |
 
-mod checksum;
 mod clock;
+mod control;
+mod guest;
+mod lane;
+mod memory;
 mod meter;
+mod saved;
+mod startup;
+mod threads;
+mod vcpu;
 mod witness;
-mod words;
+mod workload;
 
-pub use checksum::checksum_of_page;
 pub use clock::boot_id;
+pub use memory::checksum::checksum_of_page;
 pub use meter::{Meter, PROGRESS_WINDOW};
+pub use startup::main;
 pub use stillpoint_process::protocol::monotonic_ns;
 pub use witness::{Stretch, VcpuWitness, Witness};
-
-/// Runs a guest process. `args` are those after `guest-process`.
-pub fn main(
-    _args: impl IntoIterator<Item = impl Into<std::ffi::OsString>>,
-) -> std::process::ExitCode {
-    std::process::ExitCode::FAILURE
-}

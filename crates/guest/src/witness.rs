@@ -23,7 +23,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_process::Badge;
 use stillpoint_runstate::Epoch;
 
-use crate::words::Words;
+use crate::memory::words::Words;
 use crate::{boot_id, monotonic_ns};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"STLPWIT1");

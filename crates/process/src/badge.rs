@@ -3,7 +3,6 @@
 use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
 
-use rustix::net::SocketAddrUnix;
 use stillpoint_machine::Shape;
 
 /// The first argument of a guest process.
@@ -48,9 +47,9 @@ impl Badge {
         })
     }
 
-    /// Where the guest listens for its next daemon.
-    pub fn address(&self) -> SocketAddrUnix {
-        abstract_address("guest", self.socket.into())
+    /// The abstract socket on which the guest listens for its next daemon.
+    pub fn socket_name(&self) -> String {
+        format!("stillpoint/guest/{:x}", self.socket)
     }
 
     /// The badge of a process of this user, if it is a guest.
@@ -65,11 +64,6 @@ impl Badge {
     pub(crate) fn belongs_to(&self, cluster: &str, host: Option<&str>) -> bool {
         self.cluster == cluster && host.is_none_or(|host| self.host == host)
     }
-}
-
-pub(crate) fn abstract_address(role: &str, name: u128) -> SocketAddrUnix {
-    SocketAddrUnix::new_abstract_name(format!("stillpoint/{role}/{name:x}").as_bytes())
-        .expect("the name is shorter than a socket address")
 }
 
 pub(crate) fn scan(cluster: &str, host: Option<&str>) -> io::Result<Vec<u32>> {

@@ -1,8 +1,14 @@
 //! What a guest measures about itself.
 
+mod gauges;
+mod progress;
+mod timeline;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+pub use self::gauges::{Counts, Gauges, Instants, SavedGauges};
 
 /// The window of [`Meter::fewest_writes`].
 pub const PROGRESS_WINDOW: Duration = Duration::from_millis(250);

@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream as StdUnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::net::SocketAddrUnix;
 use serde::de::DeserializeOwned;
 use stillpoint_machine::{ENGINE_SILENCE, MachineError};
 use tokio::io::Interest;
@@ -88,7 +89,8 @@ async fn talk(socket: &UnixStream, calls: &Calls) -> io::Result<Infallible> {
 async fn dial(badge: &Badge, pid: u32) -> UnixStream {
     let connect = || {
         let socket = unix_socket()?;
-        rustix::net::connect(&socket, &badge.address())?;
+        let address = SocketAddrUnix::new_abstract_name(badge.socket_name().as_bytes())?;
+        rustix::net::connect(&socket, &address)?;
         if require_same_user(&socket)? != pid {
             return Err(io::Error::other("another process has the guest's socket"));
         }

@@ -16,13 +16,13 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use rustix::io::Errno;
-use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use stillpoint_machine::{Hypervisor, Machine, MachineError, Origin, Result, Shape};
 use twox_hash::XxHash3_128;
 
 use self::machine::ProcessMachine;
 use self::process::Process;
-use crate::badge::{abstract_address, scan};
+use crate::badge::scan;
 use crate::protocol::Call;
 use crate::{Badge, SUBCOMMAND};
 
@@ -77,9 +77,11 @@ fn unix_socket() -> io::Result<OwnedFd> {
 
 fn claim(cluster: &str, host: &str) -> io::Result<OwnedFd> {
     let name = XxHash3_128::oneshot(format!("{cluster}\0{host}").as_bytes());
+    let address =
+        SocketAddrUnix::new_abstract_name(format!("stillpoint/host/{name:x}").as_bytes())?;
     let (socket, deadline) = (unix_socket()?, Instant::now() + CLAIM_WAIT);
     loop {
-        match rustix::net::bind(&socket, &abstract_address("host", name)) {
+        match rustix::net::bind(&socket, &address) {
             Ok(()) => return Ok(socket),
             Err(Errno::ADDRINUSE) if Instant::now() < deadline => {
                 std::thread::sleep(Duration::from_millis(10));

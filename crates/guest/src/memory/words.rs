@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use memmap2::{Advice, MmapOptions, MmapRaw};
 
@@ -34,5 +35,17 @@ impl Deref for Words {
         // SAFETY: the mapping is page-aligned, readable and writable, and lives as long as `self`.
         // Any bits are a valid `AtomicU64`, and this process reaches them in no other way.
         unsafe { std::slice::from_raw_parts(self.0.as_ptr().cast(), self.0.len() / 8) }
+    }
+}
+
+pub fn load_words(from: &[AtomicU64], to: &mut [u64]) {
+    for (from, to) in from.iter().zip(to) {
+        *to = from.load(Relaxed);
+    }
+}
+
+pub fn store_words(from: &[u64], to: &[AtomicU64]) {
+    for (from, to) in from.iter().zip(to) {
+        to.store(*from, Relaxed);
     }
 }

@@ -1,0 +1,199 @@
+//! Carries out the daemon's calls, without I/O.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use stillpoint_machine::{MachineError, Result, Saved, SavedAhead, Status};
+use stillpoint_process::protocol::{Call, Reply};
+use stillpoint_runstate::{
+    Admission, AttemptId, Authority, Epoch, Order, Parcel, Refusal, State, Tenure,
+};
+
+use super::RebootTimer;
+use crate::guest::Guest;
+use crate::meter::Counts;
+use crate::saved::{SavedGuest, damaged, decode, encode};
+use crate::vcpu::Vcpu;
+use crate::workload::Program;
+use crate::{Meter, monotonic_ns};
+
+/// However large a budget is, the control thread waits no longer than this for a vCPU.
+const LONGEST_STOP: Duration = Duration::from_secs(10);
+
+pub struct Monitor {
+    pub guest: Arc<Guest>,
+    reboot_timer: RebootTimer,
+    /// The attempt that set the dirty limit.
+    limited_by: Option<AttemptId>,
+}
+
+/// What the guest needs of the control thread now.
+pub struct Needs {
+    pub next_timer: Option<Duration>,
+    /// The engine has a hold or a dirty limit, which must end if it falls silent.
+    pub depends_on_engine: bool,
+    /// This copy does not have the right to run, and is not waiting for a verdict.
+    pub is_expendable: bool,
+}
+
+fn leaving_by(state: &State) -> Option<AttemptId> {
+    match &state.tenure {
+        Tenure::Leaving(ticket) => Some(ticket.attempt),
+        _ => None,
+    }
+}
+
+/// Refuses a call whose sender may have stopped waiting.
+fn in_time(deadline_ns: u64) -> Result<Instant, Refusal> {
+    let left_ns = deadline_ns.checked_sub(monotonic_ns()).ok_or(Refusal::VcpuUnresponsive)?;
+    Ok(Instant::now() + LONGEST_STOP.min(Duration::from_nanos(left_ns)))
+}
+
+impl Monitor {
+    pub fn new(guest: Arc<Guest>) -> Self {
+        Self { guest, reboot_timer: RebootTimer::default(), limited_by: None }
+    }
+
+    /// Does whatever has fallen due: lapses, the end of a reset or of a limit, the next reboot.
+    pub fn upkeep(&mut self) -> Needs {
+        let Self { guest, reboot_timer, limited_by } = self;
+        // Brings the running time up to date.
+        guest.control.settle();
+        let (running_ns, is_running) = guest.gauges.running_time();
+        guest.control.with(|authority| {
+            let program = guest.program.get();
+            let next_reboot = program.and_then(|p| reboot_timer.tick(p, running_ns, authority));
+            let state = authority.state();
+            if limited_by.take_if(|attempt| leaving_by(state) != Some(*attempt)).is_some() {
+                guest.dirty_limit.set(None);
+            }
+            let has_engine_hold = state.holds.iter().any(|hold| hold.kind.is_engines());
+            let timers = [state.next_lapse(), next_reboot.filter(|_| is_running)];
+            Needs {
+                next_timer: timers.into_iter().flatten().min(),
+                depends_on_engine: limited_by.is_some()
+                    || has_engine_hold && state.tenure.has_right(),
+                is_expendable: matches!(state.tenure, Tenure::Incoming(_) | Tenure::Ended),
+            }
+        })
+    }
+
+    pub fn engine_gone(&mut self) {
+        self.limited_by = None;
+        self.guest.dirty_limit.set(None);
+        let _never_refused = self.guest.control.with(|a| a.order(&Order::EngineGone));
+    }
+
+    pub fn perform(&mut self, call: Call) -> Result<Reply> {
+        let (guest, control) = (&self.guest, &self.guest.control);
+        Ok(match call {
+            Call::Ping => Reply::Done,
+            Call::Submit { request, deadline_ns } => {
+                Reply::Answer(control.submit(&request, in_time(deadline_ns)?)?)
+            }
+            Call::Order { order, deadline_ns } if Authority::order_stops(&order) => {
+                Reply::Answer(control.order(&order, in_time(deadline_ns)?)?)
+            }
+            Call::Order { order, .. } => Reply::Answer(control.with(|a| a.order(&order))?),
+            Call::Status => Reply::Status(control.with(|authority| {
+                let steps = guest.vcpus.iter().map(Vcpu::steps).collect();
+                Box::new(Status { state: authority.state().clone(), steps })
+            })),
+            Call::Meter { restart } => Reply::Meter(self.meter(restart)),
+            Call::TakeDirty => Reply::Dirty(guest.gauges.copying(|| guest.memory.dirty.take())),
+            Call::LimitDirtying(limit) => self.limit_dirtying(limit).map(|()| Reply::Done)?,
+            Call::SaveAhead { cursor } => {
+                let receipts = control.with(|authority| authority.receipts_since(cursor));
+                Reply::SavedAhead(SavedAhead { bytes: encode(&receipts), next: receipts.end() })
+            }
+            Call::LoadAhead(bytes) => {
+                let receipts = decode(&bytes)?;
+                control.with(|a| a.absorb_receipts(receipts)).map(|()| Reply::Done)?
+            }
+            Call::Seal { attempt, hold, cursor } => Reply::Saved(self.seal(attempt, hold, cursor)?),
+            Call::Arrive(saved) => Reply::Arrived(self.arrive(&saved)?),
+            Call::SaveVcpus => Reply::Saved(self.save(None)?),
+            Call::Launch { .. } | Call::Checksums | Call::OpenLane => {
+                return Err(MachineError::Invalid("this call is out of place".into()));
+            }
+        })
+    }
+
+    fn meter(&self, restart: bool) -> String {
+        let guest = &self.guest;
+        let reboots = guest.control.with(|authority| authority.state().reboots);
+        let counts =
+            Counts { writes: guest.writes(), reboots_due: self.reboot_timer.asked, reboots };
+        let throttled_since = guest.vcpus.iter().filter_map(Vcpu::throttled_since).min();
+        let meter = Meter {
+            asked_writes_per_s: guest.program.get().and_then(Program::writes_per_second),
+            ..guest.gauges.read(counts, throttled_since)
+        };
+        if restart {
+            guest.gauges.restart(counts);
+        }
+        serde_json::to_string(&meter).expect("a meter is plain numbers")
+    }
+
+    fn limit_dirtying(&mut self, limit: Option<u32>) -> Result<()> {
+        let attempt = self.guest.control.with(|authority| leaving_by(authority.state()));
+        self.limited_by = limit.map(|_| attempt.ok_or(Refusal::WrongAttempt)).transpose()?;
+        self.guest.dirty_limit.set(limit.map(u64::from));
+        Ok(())
+    }
+
+    fn seal(&self, attempt: AttemptId, hold: Epoch, cursor: u64) -> Result<Saved> {
+        let parcel = self.guest.control.with(|authority| {
+            if !matches!(&authority.state().tenure, Tenure::Sealed(t) if t.attempt == attempt) {
+                authority.order(&Order::Seal { attempt, hold })?;
+            }
+            authority.parcel(cursor)
+        })?;
+        self.save(Some(parcel))
+    }
+
+    fn save(&self, authority: Option<Parcel>) -> Result<Saved> {
+        let guest = &self.guest;
+        let stopped = guest.control.with(|a| a.state().admission() == Admission::Closed);
+        let Some(program) = guest.program.get().filter(|_| stopped) else {
+            return Err(MachineError::Invalid("only a complete, stopped guest is saved".into()));
+        };
+        let state = SavedGuest {
+            authority,
+            workload: program.text().into(),
+            vcpus: guest.vcpus.iter().map(Vcpu::save).collect(),
+            reboot_timer: self.reboot_timer,
+            gauges: guest.gauges.save(),
+        };
+        Ok(Saved { bytes: encode(&state), checksum: guest.memory.running_checksum() })
+    }
+
+    fn arrive(&mut self, saved: &Saved) -> Result<u64> {
+        let Self { guest, reboot_timer, .. } = self;
+        let state: SavedGuest = decode(&saved.bytes)?;
+        let parcel = state.authority.ok_or_else(|| damaged("it has no run state"))?;
+        if state.vcpus.len() != guest.vcpus.len() {
+            return Err(damaged("it has another number of vCPUs"));
+        }
+        let program = Program::new(&state.workload, &guest.shape)?;
+        let verify = || match guest.memory.running_checksum() {
+            found if found == saved.checksum => Ok(found),
+            found => Err(MachineError::Mismatch { expected: saved.checksum, found }),
+        };
+        guest.intake.close_after(|| {
+            guest.control.with(|authority| {
+                let checksum = match authority.state().tenure {
+                    Tenure::Incoming(_) => verify()?,
+                    Tenure::Arrived(_) => return verify(),
+                    _ => return Err(Refusal::WrongAttempt.into()),
+                };
+                authority.arrive(parcel)?;
+                guest.program.get_or_init(|| program);
+                guest.vcpus.iter().zip(&state.vcpus).for_each(|(vcpu, saved)| vcpu.load(saved));
+                guest.gauges.load(state.gauges);
+                *reboot_timer = state.reboot_timer;
+                Ok(checksum)
+            })
+        })
+    }
+}

@@ -1,0 +1,53 @@
+//! Sums all memory away from the control thread, one sweep at a time.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+
+use stillpoint_machine::{Checksums, Result};
+
+use crate::guest::{Guest, cannot};
+use crate::threads;
+
+#[derive(Default)]
+pub struct Sums {
+    /// The calls that the sweep under way will answer.
+    sweeping: Option<(Vec<u64>, Receiver<Checksums>)>,
+    /// Later calls. Their holds may be newer than that sweep, so they share the next.
+    waiting: Vec<u64>,
+}
+
+impl Sums {
+    pub fn ask(&mut self, call: u64) {
+        self.waiting.push(call);
+    }
+
+    /// Starts a sweep if one is wanted, and gives the calls that can be answered now.
+    pub fn advance(&mut self, guest: &Arc<Guest>) -> Vec<(u64, Result<Checksums>)> {
+        let mut answers = Vec::new();
+        if let Some((calls, result)) = &self.sweeping {
+            let Ok(sums) = result.try_recv() else { return answers };
+            answers.extend(calls.iter().map(|call| (*call, Ok(sums))));
+            self.sweeping = None;
+        }
+        if !self.waiting.is_empty() {
+            let calls = std::mem::take(&mut self.waiting);
+            match sweep(guest.clone()) {
+                Ok(result) => self.sweeping = Some((calls, result)),
+                Err(error) => answers.extend(calls.iter().map(|call| (*call, Err(error.clone())))),
+            }
+        }
+        answers
+    }
+}
+
+fn sweep(guest: Arc<Guest>) -> Result<Receiver<Checksums>> {
+    let (sender, receiver) = mpsc::channel();
+    threads::spawn("helper", move || {
+        let running = guest.memory.running_checksum();
+        // Nobody listens if the daemon has gone meanwhile.
+        let _ = sender.send(Checksums { running, memory: guest.memory.recompute_checksum() });
+        guest.doorbell.ring();
+    })
+    .map_err(cannot("start a thread"))?;
+    Ok(receiver)
+}

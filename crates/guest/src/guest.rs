@@ -1,0 +1,152 @@
+//! One copy of a guest: what its threads share, and how it comes to be.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::RwLock;
+use stillpoint_api::{MEMORY_BYTES, VCPUS};
+use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Result, Shape, Start};
+use stillpoint_process::Badge;
+use stillpoint_runstate::{Authority, Command, Request, RunControl};
+
+use crate::control::Doorbell;
+use crate::memory::Memory;
+use crate::meter::Gauges;
+use crate::threads::{self, for_each_chunk};
+use crate::vcpu::{self, AtomicOption, Vcpu};
+use crate::witness::Recorder;
+use crate::workload::Program;
+
+/// First touch can be slower than the link, so several threads run ahead of it.
+const FAULTING_THREADS: usize = 8;
+
+pub struct Guest {
+    pub shape: Shape,
+    pub control: RunControl,
+    pub memory: Memory,
+    pub vcpus: Vec<Vcpu>,
+    /// An incoming copy gets it on arrival.
+    pub program: OnceLock<Program>,
+    /// The clean pages that each vCPU may dirty in a second.
+    pub dirty_limit: AtomicOption,
+    pub intake: Intake,
+    pub gauges: Arc<Gauges>,
+    pub recorder: Option<Recorder>,
+    /// Wakes the control thread.
+    pub doorbell: Doorbell,
+}
+
+/// Whether lanes may write.
+pub struct Intake {
+    open: AtomicBool,
+    writers: RwLock<()>,
+}
+
+impl Intake {
+    pub fn is_open(&self) -> bool {
+        self.open.load(Relaxed)
+    }
+
+    pub fn while_open<T>(&self, write: impl FnOnce() -> T) -> Option<T> {
+        let _writing = self.writers.read();
+        self.is_open().then(write)
+    }
+
+    /// Runs `verify` while no lane writes, and closes for good if it succeeds.
+    pub fn close_after<T>(&self, verify: impl FnOnce() -> Result<T>) -> Result<T> {
+        let _alone = self.writers.write();
+        verify().inspect(|_| self.open.store(false, Relaxed))
+    }
+}
+
+pub fn cannot(action: &str) -> impl Fn(io::Error) -> MachineError {
+    move |cause| MachineError::Failed(format!("the guest process cannot {action}: {cause}"))
+}
+
+impl Guest {
+    /// Fills a new guest's memory. It has no threads yet.
+    pub fn new(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Self> {
+        let shape = badge.shape.clone();
+        check_shape(&shape)?;
+        let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
+        let (authority, program) = match origin {
+            Origin::New { workload, start } => {
+                let program = Program::new(&workload, &shape)?;
+                program.fill(&memory);
+                (first_authority(&shape, start)?, program.into())
+            }
+            Origin::Incoming(ticket) => (Authority::incoming(ticket), OnceLock::new()),
+        };
+        let recorder =
+            witness_dir.map(|dir| Recorder::create(dir, badge, authority.state().generation));
+        let gauges = Arc::<Gauges>::default();
+        let observer = gauges.clone();
+        Ok(Self {
+            recorder: recorder.transpose().map_err(cannot("create its witness file"))?,
+            doorbell: Doorbell::new().map_err(cannot("create an eventfd"))?,
+            vcpus: (0..shape.vcpus).map(|index| Vcpu::new(index, shape.vcpus)).collect(),
+            dirty_limit: AtomicOption::default(),
+            intake: Intake { open: program.get().is_none().into(), writers: RwLock::new(()) },
+            control: RunControl::observed(authority, move |state, admission| {
+                observer.observe(state, admission);
+            }),
+            shape,
+            memory,
+            program,
+            gauges,
+        })
+    }
+
+    /// An incoming copy's vCPUs wait at the gate, so that starting them is no part of the blackout.
+    pub fn start_threads(self: &Arc<Self>) -> Result<()> {
+        for index in 0..self.vcpus.len() {
+            let guest = self.clone();
+            threads::spawn(&format!("vcpu-{index}"), move || vcpu::run(&guest, index))
+                .map_err(cannot("start a vCPU thread"))?;
+        }
+        if self.intake.is_open() {
+            let guest = self.clone();
+            threads::spawn("helper", move || guest.fault_in_ahead())
+                .map_err(cannot("start a thread"))?;
+        }
+        Ok(())
+    }
+
+    fn fault_in_ahead(&self) {
+        for_each_chunk(self.memory.pages(), FAULTING_THREADS, |chunk| {
+            if self.intake.is_open() {
+                self.memory.fault_in(chunk);
+            }
+        });
+    }
+
+    pub fn writes(&self) -> u64 {
+        self.vcpus.iter().map(Vcpu::writes).fold(0, u64::wrapping_add)
+    }
+}
+
+fn check_shape(Shape { vcpus, memory_bytes, .. }: &Shape) -> Result<()> {
+    if VCPUS.contains(vcpus)
+        && MEMORY_BYTES.contains(memory_bytes)
+        && memory_bytes.is_multiple_of(PAGE_BYTES as u64)
+    {
+        return Ok(());
+    }
+    Err(MachineError::Invalid(format!(
+        "a guest has 2 to 64 vCPUs and 1MiB to 1TiB in whole pages, not {vcpus} and {memory_bytes}B"
+    )))
+}
+
+fn first_authority(shape: &Shape, start: Start) -> Result<Authority> {
+    let mut authority = Authority::owner();
+    let command = match start {
+        Start::Running => return Ok(authority),
+        Start::Paused => Command::Pause { ttl: None, holder: "creator".into() },
+        Start::Suspended => Command::Suspend,
+    };
+    authority.submit(&Request::new(format!("create-{}", shape.id), command))?;
+    Ok(authority)
+}

@@ -1,0 +1,151 @@
+//! Guest memory. Every change goes through a [`Writer`], which keeps the checksum current.
+
+mod bitmap;
+pub mod checksum;
+pub mod words;
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use stillpoint_machine::PageNumber;
+
+use self::bitmap::{Bitmap, DirtyLog};
+pub use self::checksum::PAGE_WORDS;
+use self::checksum::checksum_of_words;
+use self::words::{Words, load_words, store_words};
+use crate::threads::for_each_chunk;
+
+/// Enough to reach the memory bus's limit.
+pub const SWEEP_THREADS: usize = 16;
+
+pub struct Memory {
+    words: Words,
+    pages: PageNumber,
+    checksum: AtomicU64,
+    /// A writer owns a page while it replaces words, or two could both take out the same old hash.
+    claimed: Bitmap,
+    /// The others are known to be zero, so their first writer need not read them.
+    ever_written: Bitmap,
+    pub dirty: DirtyLog,
+}
+
+impl Memory {
+    pub fn new(pages: PageNumber) -> io::Result<Self> {
+        let words = Words::zeroed(pages as usize * PAGE_WORDS)?;
+        words.prefer_huge_pages();
+        Ok(Self {
+            words,
+            pages,
+            checksum: AtomicU64::new(0),
+            claimed: Bitmap::new(pages)?,
+            ever_written: Bitmap::new(pages)?,
+            dirty: DirtyLog::new(pages)?,
+        })
+    }
+
+    pub fn pages(&self) -> PageNumber {
+        self.pages
+    }
+
+    /// For reading. A page that is being written may be torn, and is then marked dirty afterwards.
+    pub fn page(&self, page: PageNumber) -> &[AtomicU64] {
+        &self.words[page as usize * PAGE_WORDS..][..PAGE_WORDS]
+    }
+
+    pub fn was_ever_written(&self, page: PageNumber) -> bool {
+        self.ever_written.get(page)
+    }
+
+    pub fn writer(&self) -> Writer<'_> {
+        Writer { memory: self, change: 0, scratch: [0; PAGE_WORDS] }
+    }
+
+    /// Exact when no writer is alive.
+    pub fn running_checksum(&self) -> u64 {
+        self.checksum.load(Relaxed)
+    }
+
+    /// Reads every page, and trusts nothing that the writers kept.
+    pub fn recompute_checksum(&self) -> u64 {
+        let total = AtomicU64::new(0);
+        for_each_chunk(self.pages, SWEEP_THREADS, |chunk| {
+            let mut words = [0; PAGE_WORDS];
+            let sums = chunk.map(|page| {
+                load_words(self.page(page), &mut words);
+                checksum_of_words(page, 0, &words)
+            });
+            total.fetch_add(sums.fold(0, u64::wrapping_add), Relaxed);
+        });
+        total.into_inner()
+    }
+
+    /// Makes the kernel back these pages, without changing them or disturbing a writer.
+    pub fn fault_in(&self, pages: Range<PageNumber>) {
+        for page in pages {
+            let _ = self.page(page)[0].compare_exchange(0, 0, Relaxed, Relaxed);
+        }
+    }
+}
+
+/// Changes memory, and adds its changes to the checksum when it is dropped.
+pub struct Writer<'a> {
+    memory: &'a Memory,
+    change: u64,
+    scratch: [u64; PAGE_WORDS],
+}
+
+impl Writer<'_> {
+    /// A guest's write: lets `edit` change some `words` of a page, then marks it. Does nothing and
+    /// returns false if another writer has the page.
+    pub fn try_write(
+        &mut self,
+        page: PageNumber,
+        words: Range<usize>,
+        edit: impl FnOnce(&mut [u64]),
+    ) -> bool {
+        if self.memory.claimed.set(page) {
+            return false;
+        }
+        self.edit_and_release(page, words, edit);
+        self.memory.dirty.mark(page);
+        true
+    }
+
+    /// Puts a whole page in place before the guest runs, without marking it.
+    pub fn place(&mut self, page: PageNumber, edit: impl FnOnce(&mut [u64])) {
+        // Only a lane that its daemon has given up on can have the page, and it never waits.
+        while self.memory.claimed.set(page) {
+            std::thread::yield_now();
+        }
+        self.edit_and_release(page, 0..PAGE_WORDS, edit);
+    }
+
+    fn edit_and_release(
+        &mut self,
+        page: PageNumber,
+        words: Range<usize>,
+        edit: impl FnOnce(&mut [u64]),
+    ) {
+        let (memory, offset) = (self.memory, words.start);
+        let (target, scratch) = (&memory.page(page)[words.clone()], &mut self.scratch[words]);
+        if memory.ever_written.get(page) {
+            load_words(target, scratch);
+            self.change = self.change.wrapping_sub(checksum_of_words(page, offset, scratch));
+        } else {
+            memory.ever_written.set(page);
+            scratch.fill(0);
+        }
+        edit(scratch);
+        store_words(scratch, target);
+        self.change = self.change.wrapping_add(checksum_of_words(page, offset, scratch));
+        memory.claimed.clear(page);
+    }
+}
+
+impl Drop for Writer<'_> {
+    fn drop(&mut self) {
+        self.memory.checksum.fetch_add(self.change, Relaxed);
+    }
+}

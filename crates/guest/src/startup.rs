@@ -1,0 +1,94 @@
+//! From a new process to a complete guest.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use rustix::event::{PollFd, PollFlags, poll};
+use stillpoint_machine::Result;
+use stillpoint_process::Badge;
+use stillpoint_process::frame::{Frame, Inbox};
+use stillpoint_process::protocol::{Call, Hello, Numbered, Outcome, Reply, require_same_user};
+
+use crate::control::{self, Doorbell, Listener, ORPHAN_LIFE};
+use crate::guest::{Guest, cannot};
+use crate::threads;
+
+/// Runs a guest process. `args` are those after `guest-process`. Call it before anything opens a
+/// file, since it closes all but the standard ones.
+pub fn main(args: impl IntoIterator<Item = impl Into<OsString>>) -> ExitCode {
+    let args: Vec<String> = args.into_iter().flat_map(|arg| arg.into().into_string()).collect();
+    let Some(badge) = Badge::from_args(&args).filter(|_| require_same_user(io::stdin()).is_ok())
+    else {
+        eprintln!("error: a guest process is started by its host daemon, not by hand");
+        return ExitCode::from(2);
+    };
+    match run(&badge) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(_) => ExitCode::FAILURE,
+    }
+}
+
+fn run(badge: &Badge) -> io::Result<()> {
+    let (socket, mut inbox) = (detach()?, Inbox::default());
+    socket.set_read_timeout(Some(ORPHAN_LIFE))?;
+    let hello: Hello = inbox.next(&socket)?;
+    Frame::new(&Hello::OURS)?.send(&socket)?;
+    let (Hello::OURS, Numbered { number, body: Call::Launch { origin, witness_dir } }) =
+        (hello, inbox.next(&socket)?)
+    else {
+        return Err(io::ErrorKind::InvalidData.into());
+    };
+    let launched = unless_abandoned(&socket, || {
+        let listener = Listener::bind(badge).map_err(cannot("listen for its next daemon"))?;
+        let guest = Arc::new(Guest::new(badge, origin, witness_dir.as_deref())?);
+        guest.start_threads()?;
+        Ok((guest, listener))
+    });
+    let result = launched.as_ref().map(|_| Reply::Done).map_err(Clone::clone);
+    Frame::new(&Numbered { number, body: Outcome { result, wants_pings: false } })?
+        .send(&socket)?;
+    let (guest, listener) = launched.map_err(io::Error::other)?;
+    socket.set_nonblocking(true)?;
+    control::serve(guest, listener, socket, inbox);
+    Ok(())
+}
+
+/// Lets go of all that ties this process to its daemon, and returns the first connection.
+fn detach() -> io::Result<UnixStream> {
+    #[allow(unsafe_code)]
+    // SAFETY: nothing in this process owns a descriptor above the standard three yet.
+    unsafe {
+        close_fds::close_open_fds(3, &[]);
+    }
+    rustix::process::setsid()?;
+    std::env::set_current_dir("/")?;
+    let socket = io::stdin().as_fd().try_clone_to_owned()?;
+    rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+    Ok(socket.into())
+}
+
+/// Runs `work`, and ends the process if the daemon hangs up first: nobody has been told of this
+/// guest, so nobody can want it.
+fn unless_abandoned<T: Send>(
+    socket: &UnixStream,
+    work: impl FnOnce() -> Result<T> + Send,
+) -> Result<T> {
+    let done = Doorbell::new().map_err(cannot("create an eventfd"))?;
+    std::thread::scope(|scope| {
+        let worker = threads::builder("helper")
+            .spawn_scoped(scope, || (work(), done.ring()).0)
+            .map_err(cannot("start a thread"))?;
+        let mut watched =
+            [PollFd::new(socket, PollFlags::RDHUP), PollFd::new(&done, PollFlags::IN)];
+        let _ = rustix::io::retry_on_intr(|| poll(&mut watched, None));
+        if !watched[0].revents().is_empty() {
+            std::process::exit(1);
+        }
+        worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
