@@ -28,6 +28,7 @@ pub struct Cluster {
     pub(crate) traps: Option<Traps>,
     pub(crate) folder: Folder,
     pub(crate) cluster_id: String,
+    pub(crate) config: LabConfig,
     access: ClientConfig,
     client: Client,
     _block: Block,
@@ -48,7 +49,7 @@ impl Cluster {
         let cluster = Self::lay_out(&config).await?;
         for role in [Role::Controller, Role::Host] {
             for daemon in cluster.daemons(role) {
-                daemon.start()?;
+                daemon.start(&config.env)?;
                 tokio::task::yield_now().await;
             }
             cluster.wait_for(cluster.daemons(role).collect()).await?;
@@ -94,6 +95,7 @@ impl Cluster {
             reaper,
             members: daemons.into_iter().map(member).collect(),
             client: Client::new(&access)?,
+            config: config.clone(),
             access,
             proxy,
             traps,

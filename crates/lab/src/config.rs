@@ -1,5 +1,6 @@
 //! What kind of cluster a lab starts.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -43,6 +44,8 @@ pub struct LabConfig {
     pub witness: bool,
     /// What the guests will need, for the check that the machine is large enough.
     pub guests: Needs,
+    /// Added to the environment of each daemon.
+    pub env: Vec<(&'static str, OsString)>,
 }
 
 impl LabConfig {
@@ -62,6 +65,7 @@ impl LabConfig {
             steps: false,
             witness: false,
             guests: Needs::default(),
+            env: Vec::new(),
         }
     }
 

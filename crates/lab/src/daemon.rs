@@ -1,5 +1,6 @@
 //! One node's daemon process.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -33,10 +34,11 @@ impl Daemon {
         Self { node, address, log, lives: Mutex::default() }
     }
 
-    pub fn start(&self) -> Result<()> {
+    pub fn start(&self, env: &[(&str, OsString)]) -> Result<()> {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut child = tokio::process::Command::new(&self.node.argv[0])
             .args(&self.node.argv[1..])
+            .envs(env.iter().cloned())
             // Ctrl-C is for the lab, which then ends its nodes in order.
             .process_group(0)
             .stdin(Stdio::null())

@@ -128,7 +128,7 @@ impl Cluster {
         afflictions.frozen.drain(..).rev().for_each(Process::thaw);
         if afflictions.needs_restart && !afflictions.kinds.iter().any(|kind| kind.kills()) {
             afflictions.needs_restart = false;
-            member.daemon.start()?;
+            member.daemon.start(&self.config.env)?;
             self.publish()?;
         }
         Ok(())

@@ -1,0 +1,150 @@
+//! Full and stalled disks, made by the library in `bad_disk.c`.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::Command;
+
+use crate::harness::*;
+use crate::snapshots::assert_whole;
+
+async fn lab_with_a_guest() -> Lab {
+    let lab = Lab::with(|config| {
+        let dir = config.dir.canonicalize().unwrap();
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/bad_disk.c");
+        let library = dir.join("bad_disk.so");
+        let built =
+            Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+        assert!(built.unwrap().success());
+        config.env =
+            vec![("LD_PRELOAD", library.into()), ("BAD_DISK_ROOT", dir.join("data").into())];
+    })
+    .await;
+    lab.create(small("g")).await;
+    lab
+}
+
+/// The disk is well again when this is dropped.
+struct Spoilt(PathBuf);
+
+impl Drop for Spoilt {
+    fn drop(&mut self) {
+        std::fs::remove_file(&self.0).unwrap();
+    }
+}
+
+fn spoil(lab: &Lab, node: &str, how: &str) -> Spoilt {
+    let mark = lab.node(node).unwrap().data_dir.with_extension(how);
+    File::create(&mark).unwrap();
+    Spoilt(mark)
+}
+
+async fn assert_pauses(lab: &Lab) {
+    let hold = lab.pause("g").await;
+    lab.resume("g", hold.epoch).await;
+    lab.assert_runs("g").await;
+}
+
+#[tokio::test]
+async fn a_snapshot_on_a_full_disk_says_so_and_leaves_no_hold_and_no_file() {
+    let lab = lab_with_a_guest().await;
+    let full = spoil(&lab, A, "full");
+    let problem = lab.api.take_snapshot("g", Once::default()).await.unwrap_err();
+    assert!(problem.detail.contains("No space left"), "{problem}");
+    lab.assert_runs("g").await;
+    assert_eq!(lab.api.snapshots(Filter::default()).await.unwrap().items, []);
+    drop(full);
+    assert_whole(&lab.api.take_snapshot("g", Once::default()).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_snapshot_on_a_stalled_disk_lets_its_guest_run_and_keeps_its_host_from_rebooting() {
+    let lab = lab_with_a_guest().await;
+    let stalled = spoil(&lab, A, "stalled");
+    let (api, before) = (lab.client(), lab.show("g").await.epoch);
+    let snapshot = tokio::spawn(async move { api.take_snapshot("g", Once::default()).await });
+    eventually("the capture has begun", async || {
+        anyhow::ensure!(lab.show("g").await.epoch > before);
+        Ok(())
+    })
+    .await;
+    assert_pauses(&lab).await;
+    lab.move_to("g", B).await;
+    let drain = lab.drain(&[A]).await;
+    for _ in 0..10 {
+        assert!(!lab.api.drain(&drain).await.unwrap().hosts[0].safe_to_reboot);
+        sleep(A_WHILE).await;
+    }
+    assert!(!snapshot.is_finished());
+    drop(stalled);
+    assert_whole(&snapshot.await.unwrap().unwrap());
+    lab.wait_for_drain(&drain, DrainState::Done).await;
+}
+
+#[tokio::test]
+async fn hosts_with_full_or_stalled_disks_still_pause_and_move_guests() {
+    for how in ["full", "stalled"] {
+        let lab = lab_with_a_guest().await;
+        let _spoilt = [A, B].map(|host| spoil(&lab, host, how));
+        for host in [B, A] {
+            assert_pauses(&lab).await;
+            lab.move_to("g", host).await;
+        }
+        lab.assert_tidy().await;
+    }
+}
+
+#[tokio::test]
+async fn a_host_starts_on_a_full_disk_and_adopts_its_guests() {
+    let lab = lab_with_a_guest().await;
+    let _full = spoil(&lab, A, "full");
+    lab.bounce(FaultKind::Kill, A).await;
+    assert_pauses(&lab).await;
+    lab.move_to("g", B).await;
+}
+
+#[tokio::test]
+async fn a_daemon_that_cannot_write_its_log_serves_all_the_same() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    for node in [A, B, CONTROLLER] {
+        std::fs::remove_file(lab.log_of(node)).unwrap();
+        std::os::unix::fs::symlink("/dev/full", lab.log_of(node)).unwrap();
+        lab.bounce(FaultKind::Kill, node).await;
+        std::fs::remove_file(lab.log_of(node)).unwrap();
+    }
+    lab.move_to("g", B).await;
+    assert_pauses(&lab).await;
+    lab.assert_tidy().await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_cannot_write_refuses_moves_serves_pauses_and_recovers() {
+    for how in ["full", "stalled"] {
+        let lab = lab_with_a_guest().await;
+        let spoilt = spoil(&lab, CONTROLLER, how);
+        let (moved, ()) = tokio::join!(lab.api.migrate(moving("g", B)), assert_pauses(&lab));
+        assert!(moved.unwrap_err().retryable);
+        assert_pauses(&lab).await;
+        drop(spoilt);
+        eventually("the ledger writes again", async || Ok(lab.api.cordon(A).await?)).await;
+        lab.assert_tidy().await;
+        lab.move_to("g", C).await;
+    }
+}
+
+#[tokio::test]
+async fn a_commit_that_the_ledger_cannot_write_lets_neither_copy_run() {
+    for how in ["full", "stalled"] {
+        let lab = lab_with_a_guest().await;
+        let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
+        let spoilt = spoil(&lab, CONTROLLER, how);
+        drop(reached);
+        for host in [A, B] {
+            lab.host_client(host).unwrap().guest("g").await.unwrap_err();
+        }
+        drop(spoilt);
+        let host = if lab.outcome_of(&id).await.activated { B } else { A };
+        lab.assert_at("g", host, GuestState::Running).await;
+        lab.assert_tidy().await;
+    }
+}

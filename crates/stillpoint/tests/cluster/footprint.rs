@@ -1,0 +1,47 @@
+//! What idle processes cost.
+
+use crate::harness::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Resident bytes, shared ones included, and threads.
+fn footprint(pid: Option<u32>) -> (u64, u64) {
+    let status = procfs::process::Process::new(pid.unwrap() as i32).unwrap().status().unwrap();
+    (status.vmrss.unwrap() << 10, status.threads)
+}
+
+#[tokio::test]
+async fn an_idle_guest_costs_under_5_mib_beyond_its_memory_even_after_a_move() {
+    let lab = Lab::start().await;
+    let mut guest = full("g", "32MiB");
+    guest.workload.write_rate = unit("0B/s");
+    lab.create(guest).await;
+    for next in [B, C] {
+        eventually("the guest is small", async || {
+            let guest = lab.show("g").await;
+            let beyond = footprint(guest.pid).0.saturating_sub(guest.memory_bytes);
+            anyhow::ensure!(beyond < 5 * MIB, "{beyond} bytes on {}", guest.host);
+            Ok(())
+        })
+        .await;
+        lab.move_to("g", next).await;
+    }
+}
+
+#[tokio::test]
+async fn an_idle_host_daemon_costs_under_30_mib_and_8_threads_even_after_a_move() {
+    let lab = Lab::start().await;
+    lab.create(full("g", "128MiB")).await;
+    lab.move_to("g", B).await;
+    for host in [A, B, C] {
+        eventually("the daemon is small", async || {
+            let (bytes, threads) = footprint(lab.node(host)?.pid);
+            anyhow::ensure!(
+                bytes < 30 * MIB && threads < 8,
+                "{host}: {bytes} bytes, {threads} threads"
+            );
+            Ok(())
+        })
+        .await;
+    }
+}

@@ -1,0 +1,105 @@
+//! Page streams that break, and the limit on a link.
+
+use crate::harness::*;
+
+const PAGE: u64 = 4096;
+
+/// Cuts the link after each of some counts of bytes, given how many a whole move takes.
+async fn survives_cuts(state: GuestState, cuts: impl Fn(u64) -> Vec<u64>) {
+    let lab = Lab::with(|config| (config.proxied, config.link) = (true, unit("1Gbit"))).await;
+    // A guest that writes nothing takes the same bytes each time, so the cuts land where meant.
+    let mut guest = NewGuest { state: Some(state), ..full("g", "32MiB") };
+    guest.workload.working_set = 0.0;
+    lab.create(guest).await;
+    let sum = lab.checksum("g").await;
+    lab.move_to("g", B).await;
+    let whole = lab.bytes_passed(A, B).unwrap();
+    for (cut_at, [from, to]) in cuts(whole).into_iter().zip([[B, A], [A, B]].into_iter().cycle()) {
+        let before = lab.bytes_passed(from, to).unwrap();
+        let mut cut = lab.cut_link_after(from, to, cut_at).unwrap();
+        lab.move_to("g", to).await;
+        assert!(cut.has_fired(), "no cut at {cut_at} of {whole}");
+        assert_eq!((lab.show("g").await.state, lab.checksum("g").await), (state, sum.clone()));
+        let sent = lab.bytes_passed(from, to).unwrap() - before;
+        assert!(sent < whole * 5 / 4, "after a cut at {cut_at}, {sent} bytes and not {whole}");
+    }
+    lab.assert_tidy().await;
+}
+
+/// The steps are shorter than a page, and span the handshake and the greeting as well.
+#[tokio::test]
+async fn a_link_is_cut_at_the_first_page() {
+    survives_cuts(GuestState::Running, |_| (0..6).map(|step| step * PAGE / 2).collect()).await;
+}
+
+#[tokio::test]
+async fn a_link_is_cut_at_a_middle_page_and_what_was_confirmed_is_kept() {
+    survives_cuts(GuestState::Suspended, |whole| vec![whole / 3, whole / 2, whole * 2 / 3]).await;
+}
+
+#[tokio::test]
+async fn a_link_is_cut_at_the_last_page() {
+    let ends = |whole| (1..7).map(|step| whole - step * PAGE / 2).collect();
+    survives_cuts(GuestState::Paused, ends).await;
+}
+
+#[tokio::test]
+async fn a_writing_guest_loses_nothing_to_a_link_that_keeps_breaking() {
+    let lab = Lab::with(|config| (config.proxied, config.link) = (true, unit("200Mbit"))).await;
+    let mut guest = full("g", "32MiB");
+    guest.workload.reboot_every = unit("50ms");
+    lab.create(guest).await;
+    let id = lab.api.migrate(moving("g", B)).await.unwrap().id;
+    for _ in 0..5 {
+        let mut cut = lab.cut_link_after(A, B, 5 << 20).unwrap();
+        eventually("the link is cut", async || {
+            anyhow::ensure!(cut.has_fired(), "{:?}", lab.api.migration(&id).await);
+            Ok(())
+        })
+        .await;
+    }
+    lab.assert_commits(&id).await;
+    lab.assert_at("g", B, GuestState::Running).await;
+}
+
+#[tokio::test]
+async fn a_link_that_is_cut_in_the_final_pause_loses_nothing() {
+    let lab = Lab::proxied().await;
+    for (number, step) in [Step::FinalPause, Step::Sealed].into_iter().enumerate() {
+        let guest = &lab.create(small(&format!("guest-{number}"))).await.name;
+        let (id, reached) = lab.hold_at(step, unhurried(guest, B)).await;
+        let mut cut = lab.cut_link_after(A, B, 10).unwrap();
+        drop(reached);
+        let host = if lab.outcome_of(&id).await.activated { B } else { A };
+        assert!(cut.has_fired());
+        lab.assert_at(guest, host, GuestState::Running).await;
+        lab.assert_tidy().await;
+    }
+}
+
+#[tokio::test]
+async fn a_links_limit_binds_moves_out_of_one_host_and_into_one() {
+    let rate: Rate = unit("32MiB/s");
+    let lab = Lab::with(|config| config.link = Limit(Some(rate))).await;
+    let mut memory = 0;
+    for guest in ["one", "two"] {
+        memory += lab.create(full(guest, "16MiB")).await.memory_bytes;
+    }
+    for (one, two) in [(B, C), (A, A)] {
+        let both = async { tokio::join!(lab.move_to("one", one), lab.move_to("two", two)) };
+        let took = timed(both).await.1;
+        assert!(took.as_secs_f64() >= 0.99 * memory as f64 / rate.0 as f64, "{took:?}");
+    }
+}
+
+#[tokio::test]
+async fn pages_of_zeros_do_not_cross_the_link() {
+    let lab = Lab::proxied().await;
+    let mut guest = NewGuest { state: Some(GuestState::Paused), ..full("g", "64MiB") };
+    guest.workload.fill = 0.1;
+    let memory = lab.create(guest).await.memory_bytes;
+    lab.move_to("g", B).await;
+    let share = lab.bytes_passed(A, B).unwrap() as f64 / memory as f64;
+    assert!((0.09..0.12).contains(&share), "{share}");
+    lab.assert_at("g", B, GuestState::Paused).await;
+}

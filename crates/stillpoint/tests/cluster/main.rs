@@ -1,0 +1,15 @@
+//! Tests on clusters of real processes. Each starts a lab of its own.
+
+mod aborts;
+mod bad_input;
+mod disks;
+mod drains;
+mod footprint;
+mod harness;
+mod holds;
+mod labs;
+mod links;
+mod moves;
+mod restarts;
+mod silence;
+mod snapshots;
