@@ -4,8 +4,10 @@ use stillpoint_api::Content;
 
 use crate::memory::checksum::mix;
 
-/// Mixed content is made of 16-byte strings. This many in 256 are new, and the others repeat one of
-/// the page's own [`PHRASES`], which makes LZ4 halve it.
+/// Mixed content is made of 16-byte strings.
+pub const STRING_WORDS: usize = 2;
+/// This many strings in 256 are new, and the others repeat one of the page's own [`PHRASES`],
+/// which makes LZ4 halve it.
 const NEW_STRINGS: u64 = 92;
 const PHRASES: u64 = 4;
 
@@ -13,7 +15,7 @@ const PHRASES: u64 = 4;
 /// `page_key` is the same for each write to the page, and `stream` for none.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
 pub fn generate(kind: Content, page_key: u64, stream: u64, offset: usize, words: &mut [u64]) {
-    let (offset, words) = (offset as u64, words.iter_mut().enumerate());
+    let words = words.iter_mut().enumerate();
     match kind {
         Content::Random => {
             for (index, word) in words {
@@ -22,7 +24,8 @@ pub fn generate(kind: Content, page_key: u64, stream: u64, offset: usize, words:
         }
         Content::Mixed => {
             for (index, word) in words {
-                let (string, half) = ((offset + index as u64) / 2, (offset + index as u64) % 2);
+                let at = offset + index;
+                let (string, half) = ((at / STRING_WORDS) as u64, (at % STRING_WORDS) as u64);
                 let draw = mix(stream.wrapping_add(string));
                 let phrase = |number: u64| mix(page_key.wrapping_add(number % PHRASES * 2 + half));
                 let (chosen, next) = (phrase(draw >> 8), phrase((draw >> 8) + 1));

@@ -125,7 +125,9 @@ impl Program {
     /// Changes `write_bytes` bytes of `page`, unless another vCPU is writing to it.
     pub fn try_write(&self, Dice(dice): &mut Dice, page: PageNumber, writer: &mut Writer) -> bool {
         let count = self.write_bytes().div_ceil(8);
-        let offset = dice.random_range(0..=PAGE_WORDS - count);
+        // Mixed content would compress less and less if writes cut its strings in two.
+        let align = count.min(content::STRING_WORDS);
+        let offset = dice.random_range(0..=(PAGE_WORDS - count) / align) * align;
         let changed_in_last = u64::MAX >> (8 * (count * 8 - self.write_bytes()));
         writer.try_write(page, offset..offset + count, |words| {
             let last = words[count - 1];

@@ -1,0 +1,7 @@
+//! Real guest processes, driven through the `machine` interface.
+
+mod commands;
+mod lifetime;
+mod migration;
+mod rig;
+mod workloads;
