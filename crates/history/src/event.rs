@@ -20,6 +20,7 @@ pub enum Event {
     Summed(Sum),
     Migration(MigrationLook),
     Ran(Execution),
+    RanUnbroken(Stretches),
     Fault(Fault),
     /// From this time on, faults have healed or are final, and no migration or snapshot is under
     /// way. A guest's last look after it must show nothing left of the engine.
@@ -174,13 +175,13 @@ pub enum Outcome {
     Aborted,
 }
 
-/// A stretch in which one copy of a guest executed, by its vCPUs' own record. A copy may have one
-/// such stretch or many. It may have stood still inside one, but it stepped at both ends.
+/// A span in which one copy of a guest executed, by its vCPUs' own record. A copy may have one such
+/// span or many. It may have stood still inside one, but it stepped at both ends.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Execution {
     pub guest: String,
     pub host: String,
-    /// The migration that made this copy, or `None` for the guest's first.
+    /// The migration that made this copy, if there was one and it is known.
     pub arrived_by: Option<String>,
     /// How many moves lie behind this copy.
     pub generation: u64,
@@ -188,9 +189,18 @@ pub struct Execution {
     pub clock: String,
     pub first_step: Nanos,
     pub last_step: Nanos,
-    /// All vCPUs' steps in the guest's life, before and after the stretch.
+    /// All vCPUs' steps in the guest's life, before and after the span.
     pub steps_before: u64,
     pub steps_after: u64,
+}
+
+/// Stretches, each from a step to a step, in which a copy's vCPUs found the gate open throughout.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stretches {
+    pub guest: String,
+    pub host: String,
+    pub clock: String,
+    pub stretches: Vec<(Nanos, Nanos)>,
 }
 
 /// A fault that the tester caused. It excuses some delays and losses, and never a wrong answer.

@@ -46,13 +46,13 @@ impl Reply {
             Answer::Held { epoch, .. }
             | Answer::Accepted { epoch }
             | Answer::CapturedBefore { epoch, .. } => Self::Stamped(*epoch),
-            Answer::Released { state, .. } => Self::Released {
+            Answer::Released { state, epoch, .. } => Self::Released {
                 state: match state {
                     runstate::RunState::Running => RunState::Running,
                     runstate::RunState::Paused => RunState::Paused,
                     runstate::RunState::Suspended => RunState::Suspended,
                 },
-                epoch: None,
+                epoch: Some(*epoch),
             },
         }
     }

@@ -36,6 +36,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a small drain under a storm of pauses, on this machine
+    Demo,
     #[command(flatten)]
     Client(client::Command),
     /// Run a host's daemon; or list, cordon and retire hosts
@@ -53,6 +55,10 @@ enum Command {
 enum Lab {
     #[command(flatten)]
     Cluster(stillpoint_lab::Command),
+    /// Play a scenario on a new cluster, check the promises and report
+    Run(stillpoint_scenario::RunArgs),
+    /// Check a recorded history against the promises
+    Check(stillpoint_scenario::CheckArgs),
 }
 
 fn main() -> ExitCode {
@@ -78,6 +84,9 @@ impl Cli {
             Command::Host(HostCommand::Daemon(host)) => host.run()?,
             Command::Controller(controller) => controller.run()?,
             Command::Lab(Lab::Cluster(command)) => on_all_cores(command.run())?,
+            Command::Lab(Lab::Run(run)) => return on_all_cores(run.run(self.json)),
+            Command::Lab(Lab::Check(check)) => return check.run(self.json),
+            Command::Demo => return on_all_cores(stillpoint_scenario::demo(self.json)),
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "stillpoint", &mut script);

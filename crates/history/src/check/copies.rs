@@ -43,15 +43,18 @@ pub fn take_turns(record: &Record) -> Verdict {
 }
 
 pub fn obey_stops(record: &Record, model: &Model, world: &World) -> Verdict {
-    for run in record.executions.iter().filter(|run| run.clock == world.clock) {
-        for step in [run.first_step, run.last_step] {
-            require!(
-                !model.surely_stopped_times.covers(&(step.saturating_sub(1)..=step)),
-                Promise::P1,
-                "a vCPU stepped on {:?} at {step} ns, while it was stopped",
-                run.host
-            );
-        }
+    let ends = record.executions.iter().flat_map(|run| {
+        [run.first_step, run.last_step].map(|step| (&run.clock, &run.host, step..=step))
+    });
+    let stretches = record.stretches.iter().flat_map(|run| {
+        run.stretches.iter().map(|(first, last)| (&run.clock, &run.host, *first..=*last))
+    });
+    for (_, host, times) in ends.chain(stretches).filter(|(clock, ..)| *clock == world.clock) {
+        require!(
+            !model.surely_stopped_times.touches(&times),
+            Promise::P1,
+            "it executed on {host:?} at {times:?} ns, while it was stopped"
+        );
     }
     Ok(())
 }

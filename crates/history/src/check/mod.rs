@@ -52,6 +52,7 @@ struct Record<'a> {
     sums: Vec<&'a Sum>,
     migrations: Vec<&'a MigrationLook>,
     executions: Vec<&'a Execution>,
+    stretches: Vec<&'a Stretches>,
     missing: Option<&'a Missing>,
 }
 
@@ -113,6 +114,7 @@ impl History {
                 Event::Summed(it) => records.entry(&it.guest).or_default().sums.push(it),
                 Event::Migration(it) => records.entry(&it.guest).or_default().migrations.push(it),
                 Event::Ran(it) => records.entry(&it.guest).or_default().executions.push(it),
+                Event::RanUnbroken(it) => records.entry(&it.guest).or_default().stretches.push(it),
                 Event::Missing(it) => records.entry(&it.guest).or_default().missing = Some(it),
                 Event::Fault(fault) => world.faults.push(fault),
                 Event::Settled(at) => world.settled = *at,

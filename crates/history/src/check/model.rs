@@ -65,7 +65,8 @@ impl Stop {
             maybe_from,
             sure_until: NEVER,
             gone_by: NEVER,
-            sure_times: sure_from..NEVER,
+            // Equal times count as overlapping.
+            sure_times: sure_from.saturating_add(1)..NEVER,
             lapses_from: NEVER,
             releases: 0,
         }

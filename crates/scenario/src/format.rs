@@ -1,0 +1,320 @@
+//! The scenario file.
+
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use serde::Deserialize;
+use stillpoint_api::{
+    Content, GuestState, Limit, NewGuest, Problem, Rate, Size, Span, Workload, check_name,
+};
+use stillpoint_lab::{FaultKind, Step};
+use toml::Spanned;
+
+use crate::population::{guest_name, host_name};
+
+const MAX_FILE_BYTES: u64 = 1 << 20;
+const MAX_HOSTS: usize = 100_000;
+const MAX_GUESTS: usize = 1_000_000;
+const MAX_CALLS_PER_SECOND: f64 = 100_000.0;
+
+/// Larger guests get no snapshots from the storm.
+pub const MAX_SNAPSHOT_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    #[serde(default)]
+    pub seed: u64,
+    fleet: Spanned<Fleet>,
+    drain: Spanned<Drain>,
+    guests: Vec<Spanned<Group>>,
+    storm: Option<Spanned<Storm>>,
+    #[serde(default)]
+    faults: Vec<Spanned<Fault>>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fleet {
+    pub hosts: usize,
+    pub link: Limit<Rate>,
+    pub host_memory: Size,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Drain {
+    pub hosts: usize,
+    pub deadline: Option<Span>,
+    pub max_in_flight: Option<u32>,
+    pub per_host: Option<u32>,
+}
+
+/// Like guests. The workload's keys are spelt out, since `flatten` would hide where an error is.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    pub name: String,
+    pub per_host: usize,
+    #[serde(default)]
+    pub on: On,
+    pub vcpus: u16,
+    pub memory: Size,
+    state: Option<GuestState>,
+    fill: Option<f64>,
+    content: Option<Content>,
+    working_set: Option<f64>,
+    skew: Option<f64>,
+    drift: Option<Span>,
+    write_rate: Option<Limit<Rate>>,
+    write_bytes: Option<u16>,
+    reboot_every: Option<Limit<Span>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum On {
+    #[default]
+    Drained,
+    All,
+}
+
+/// Calls a second, over all guests.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Storm {
+    pub pause: f64,
+    pub suspend: f64,
+    pub snapshot: f64,
+    pub late_resume: f64,
+    pub hold_for: Span,
+    pub skew: f64,
+}
+
+impl Default for Storm {
+    fn default() -> Self {
+        let hold_for = Span(Duration::from_millis(10));
+        Self { pause: 0.0, suspend: 0.0, snapshot: 0.0, late_resume: 0.0, hold_for, skew: 0.0 }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at: Span,
+    pub when: Option<Step>,
+    pub kind: FaultKind,
+    pub target: Target,
+    pub duration: Limit<Span>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "String")]
+pub enum Target {
+    Source,
+    Destination,
+    Controller,
+    Ledger,
+    Node(String),
+}
+
+impl From<String> for Target {
+    fn from(text: String) -> Self {
+        match text.as_str() {
+            "source" => Self::Source,
+            "destination" => Self::Destination,
+            "controller" => Self::Controller,
+            "ledger" => Self::Ledger,
+            _ => Self::Node(text),
+        }
+    }
+}
+
+/// What is wrong, and in which bytes of the file.
+type Flaw = (Option<Range<usize>>, String);
+
+fn rule<T>(table: &Spanned<T>, kept: bool, cause: impl std::fmt::Display) -> Result<(), Flaw> {
+    if kept { Ok(()) } else { Err((Some(table.span()), cause.to_string())) }
+}
+
+impl Group {
+    pub fn workload(&self) -> Workload {
+        let default = Workload::default();
+        Workload {
+            seed: None,
+            fill: self.fill.unwrap_or(default.fill),
+            content: self.content.unwrap_or(default.content),
+            working_set: self.working_set.unwrap_or(default.working_set),
+            skew: self.skew.unwrap_or(default.skew),
+            drift: self.drift,
+            write_rate: self.write_rate.unwrap_or(default.write_rate),
+            write_bytes: self.write_bytes.unwrap_or(default.write_bytes),
+            reboot_every: self.reboot_every.unwrap_or(default.reboot_every),
+        }
+    }
+
+    /// The group's guest number `index` on a host.
+    pub fn guest(&self, host: usize, index: usize) -> NewGuest {
+        NewGuest {
+            name: guest_name(&self.name, host, index),
+            vcpus: self.vcpus,
+            memory: self.memory,
+            host: Some(host_name(host)),
+            state: self.state,
+            request_id: None,
+            workload: self.workload(),
+            unknown: Default::default(),
+        }
+    }
+}
+
+impl Scenario {
+    pub fn load(path: &Path) -> Result<Self, Problem> {
+        let refuse = |cause: &dyn std::fmt::Display| {
+            Problem::invalid(format!("the scenario {}: {cause}", path.display()))
+        };
+        let mut text = String::new();
+        std::fs::File::open(path)
+            .map(|file| std::io::Read::take(file, MAX_FILE_BYTES + 1))
+            .and_then(|mut file| std::io::Read::read_to_string(&mut file, &mut text))
+            .map_err(|cause| refuse(&cause))?;
+        if text.len() as u64 > MAX_FILE_BYTES {
+            return Err(refuse(&format!("it is longer than {}", Size(MAX_FILE_BYTES))));
+        }
+        text.parse().map_err(|problem: Problem| refuse(&problem))
+    }
+
+    pub fn fleet(&self) -> &Fleet {
+        self.fleet.as_ref()
+    }
+
+    pub fn drain(&self) -> &Drain {
+        self.drain.as_ref()
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.guests.iter().map(AsRef::as_ref)
+    }
+
+    pub fn storm(&self) -> Storm {
+        self.storm.as_ref().map(|storm| storm.as_ref().clone()).unwrap_or_default()
+    }
+
+    pub fn faults(&self) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().map(AsRef::as_ref)
+    }
+
+    /// How many hosts, from `host-0` on, have this group.
+    pub fn hosts_of(&self, group: &Group) -> usize {
+        match group.on {
+            On::Drained => self.drain().hosts,
+            On::All => self.fleet().hosts,
+        }
+    }
+
+    fn check(&self) -> Result<(), Flaw> {
+        self.check_hosts()?;
+        self.check_guests()?;
+        self.check_storm()?;
+        self.faults.iter().try_for_each(|fault| self.check_fault(fault))
+    }
+
+    fn check_hosts(&self) -> Result<(), Flaw> {
+        let (fleet, drain) = (self.fleet(), self.drain());
+        let size = format!("fleet.hosts is from 2 to {MAX_HOSTS}, not {}", fleet.hosts);
+        rule(&self.fleet, (2..=MAX_HOSTS).contains(&fleet.hosts), size)?;
+        rule(&self.fleet, fleet.link != Limit(Some(Rate(0))), "fleet.link must be above zero")?;
+        let share = format!(
+            "drain.hosts is from 1 to {}, so that a host is left to take the guests, not {}",
+            fleet.hosts - 1,
+            drain.hosts
+        );
+        rule(&self.drain, (1..fleet.hosts).contains(&drain.hosts), share)?;
+        let zero = drain.deadline == Some(Span(Duration::ZERO));
+        rule(&self.drain, !zero, "drain.deadline must be above zero")?;
+        rule(&self.drain, drain.max_in_flight != Some(0), "drain.max_in_flight is at least 1")?;
+        rule(&self.drain, drain.per_host != Some(0), "drain.per_host is at least 1")
+    }
+
+    fn check_guests(&self) -> Result<(), Flaw> {
+        let (mut count, mut bytes_per_host) = (0usize, 0u64);
+        for (index, table) in self.guests.iter().enumerate() {
+            let group = table.as_ref();
+            let about = |cause: &dyn std::fmt::Display| format!("group {:?}: {cause}", group.name);
+            // The last guest has the longest name.
+            check_name("group", &group.name)
+                .and_then(|()| group.guest(self.hosts_of(group), group.per_host).check())
+                .map_err(|problem| (Some(table.span()), about(&problem)))?;
+            let repeated = self.groups().take(index).any(|other| other.name == group.name);
+            rule(table, !repeated, about(&"an earlier group has this name"))?;
+            count = count.saturating_add(group.per_host.saturating_mul(self.hosts_of(group)));
+            let too_many = format!("a scenario has at most {MAX_GUESTS} guests");
+            rule(table, count <= MAX_GUESTS, about(&too_many))?;
+            bytes_per_host += group.memory.0 * group.per_host as u64;
+            let too_large = format!(
+                "a drained host's guests have {} with this group, but fleet.host_memory is {}",
+                Size(bytes_per_host),
+                self.fleet().host_memory
+            );
+            rule(table, bytes_per_host <= self.fleet().host_memory.0, about(&too_large))?;
+        }
+        if count == 0 { Err((None, "it has no guests".into())) } else { Ok(()) }
+    }
+
+    fn check_storm(&self) -> Result<(), Flaw> {
+        let Some(table) = &self.storm else { return Ok(()) };
+        let Storm { pause, suspend, snapshot, late_resume, skew, .. } = *table.as_ref();
+        let rates = [pause, suspend, snapshot, late_resume];
+        for (key, rate) in ["pause", "suspend", "snapshot", "late_resume"].into_iter().zip(rates) {
+            let range = format!("storm.{key} is from 0 to {MAX_CALLS_PER_SECOND}, not {rate}");
+            rule(table, (0.0..=MAX_CALLS_PER_SECOND).contains(&rate), range)?;
+        }
+        rule(
+            table,
+            (0.0..=10.0).contains(&skew),
+            format!("storm.skew is from 0 to 10, not {skew}"),
+        )?;
+        let nothing_to_repeat = "storm.late_resume repeats used resumes and wakes, so it needs \
+                                 storm.pause or storm.suspend";
+        rule(table, late_resume == 0.0 || pause + suspend > 0.0, nothing_to_repeat)?;
+        let small = self.groups().any(|it| it.per_host > 0 && it.memory.0 <= MAX_SNAPSHOT_BYTES);
+        let cause = format!("storm.snapshot needs a guest of at most {}", Size(MAX_SNAPSHOT_BYTES));
+        rule(table, snapshot == 0.0 || small, cause)
+    }
+
+    /// Controllers and ledger members are checked once the lab says how many it has.
+    fn check_fault(&self, table: &Spanned<Fault>) -> Result<(), Flaw> {
+        let Target::Node(name) = &table.as_ref().target else { return Ok(()) };
+        let number = |prefix| name.strip_prefix(prefix)?.parse::<usize>().ok();
+        let known = number("host-").is_some_and(|host| host < self.fleet().hosts)
+            || number("controller-").or(number("etcd-")).is_some();
+        let cause = format!(
+            "the target {name:?} is none of source, destination, controller, ledger, host-0 to {}, \
+             controller-N and etcd-N",
+            host_name(self.fleet().hosts - 1)
+        );
+        rule(table, known, cause)
+    }
+}
+
+impl std::str::FromStr for Scenario {
+    type Err = Problem;
+
+    fn from_str(text: &str) -> Result<Self, Problem> {
+        toml::from_str::<Self>(text)
+            .map_err(|error| (error.span(), error.message().to_owned()))
+            .and_then(|scenario| scenario.check().map(|()| scenario))
+            .map_err(|flaw| Problem::invalid(describe(text, flaw)))
+    }
+}
+
+/// Quotes the line, since a cause seldom names its key.
+fn describe(text: &str, (span, cause): Flaw) -> String {
+    let place = span.filter(|span| span.end > 0).and_then(|span| {
+        let index = text.get(..span.start)?.matches('\n').count();
+        let line: String = text.lines().nth(index).unwrap_or("").trim().chars().take(80).collect();
+        Some(format!("line {} ({line}): ", index + 1))
+    });
+    (place.unwrap_or_default() + &cause).replace(char::is_control, "\u{fffd}")
+}

@@ -1,0 +1,30 @@
+//! Plays a [`Scenario`] on a lab through the public API, records a history, checks the promises
+//! and reports what clients and guests saw.
+
+mod commands;
+mod faults;
+mod format;
+mod inspection;
+mod links;
+mod meters;
+mod narrator;
+mod operator;
+mod play;
+mod population;
+mod recorder;
+mod report;
+mod retry;
+mod seed;
+mod snapshot;
+mod storm;
+mod witness;
+
+pub use commands::{CheckArgs, RunArgs, demo};
+pub use faults::harm_of;
+pub use format::Scenario;
+pub use inspection::steps_often;
+pub use narrator::Narrator;
+pub use play::{Run, Stage, play};
+pub use recorder::{FaultMark, Recorder};
+pub use report::{Impact, LostWork, Report, Spread};
+pub use retry::{persist, persist_for};

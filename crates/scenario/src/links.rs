@@ -1,0 +1,69 @@
+//! What the hosts' links carried, over all lives of their daemons.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use stillpoint_api::HostStats;
+use stillpoint_http::Client;
+use stillpoint_lab::Cluster;
+
+use crate::retry::persist_for;
+
+/// A daemon that is frozen or dead already must not delay its next fault for long.
+const LAST_READ_WITHIN: Duration = Duration::from_millis(100);
+const READ_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Links(Mutex<Vec<HostStats>>);
+
+impl Links {
+    /// A daemon's counts end with it.
+    pub async fn read_before_restart(&self, cluster: &Cluster, host: &str) {
+        let client = cluster.client();
+        if let Ok(Ok(stats)) = tokio::time::timeout(LAST_READ_WITHIN, client.host_stats(host)).await
+        {
+            self.0.lock().push(stats);
+        }
+    }
+
+    pub async fn read_at_end(&self, client: &Client, hosts: Vec<String>) {
+        let read = |host: String| async move {
+            let stats = persist_for(READ_WITHIN, || client.host_stats(&host)).await;
+            self.0.lock().extend(stats);
+        };
+        stream::iter(hosts).for_each_concurrent(64, read).await;
+    }
+
+    pub fn wire_bytes(&self) -> u64 {
+        self.0.lock().iter().map(|stats| stats.wire_bytes).sum()
+    }
+
+    /// The most copies that were sending pages at one instant.
+    pub fn peak_in_flight(&self) -> u64 {
+        let stats = self.0.lock();
+        let copies = stats.iter().flat_map(|stats| &stats.copies);
+        let mut changes: Vec<_> =
+            copies.flat_map(|(start, end)| [(*start, 1), (*end, -1)]).collect();
+        // At equal times an end comes first.
+        changes.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+        let counts = changes.iter().scan(0i64, |count, (_, change)| {
+            *count += change;
+            Some(*count)
+        });
+        counts.max().unwrap_or(0).unsigned_abs()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_that_only_touch_are_not_in_flight_together() {
+        let host = |wire_bytes, copies: &[_]| HostStats { wire_bytes, copies: copies.to_vec() };
+        let hosts = vec![host(5, &[(0.0, 1.0), (1.0, 2.0)]), host(7, &[(0.5, 1.5), (2.0, 3.0)])];
+        let links = Links(Mutex::new(hosts));
+        assert_eq!((links.peak_in_flight(), links.wire_bytes()), (2, 12));
+    }
+}

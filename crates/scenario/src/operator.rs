@@ -1,0 +1,133 @@
+//! Does what an operator does on a patch night: asks for the drain, and waits for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use stillpoint_api::{Blocker, Code, Drain, DrainState, NewDrain};
+use stillpoint_http::{Client, new_request_id};
+use tokio::time::{Instant, sleep};
+
+use crate::Scenario;
+use crate::faults::Damage;
+use crate::retry::persist_for;
+
+/// With the time of one call, this bounds the error of `drain_s`, which only ever adds to it.
+const POLL_EVERY: Duration = Duration::from_millis(1);
+const POLL_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
+const ASK_WITHIN: Duration = Duration::from_secs(30);
+/// A drain that stands still this long, with no fault left to heal, gets its dead hosts retired.
+const RETIRE_AFTER: Duration = Duration::from_secs(3);
+const BLOCKED_FOR: Duration = Duration::from_secs(15);
+
+pub struct Ending {
+    /// `None` if the drain was given up.
+    pub took: Option<Duration>,
+    pub blockers: Vec<Blocker>,
+    /// The hosts that were called safe to reboot.
+    pub emptied: Vec<String>,
+    id: String,
+}
+
+pub struct Operator<'a> {
+    pub client: &'a Client,
+    pub scenario: &'a Scenario,
+    pub damage: &'a Mutex<Damage>,
+}
+
+impl Operator<'_> {
+    /// Ends by itself: only a new low in what is left, or a fault, of which there are finitely
+    /// many, renews its patience.
+    pub async fn drain(&self, start: Instant, watch: impl Fn(&Drain)) -> Result<Ending> {
+        let request = self.request();
+        let ask = persist_for(ASK_WITHIN, || self.client.start_drain(request.clone()));
+        let mut drain = ask.await.context("the drain was refused")?;
+        let mut retired = BTreeSet::new();
+        let (mut least_left, mut stirred) = (u64::MAX, Instant::now());
+        let (mut unblocked, mut last_poll) = (stirred, Duration::ZERO);
+        let took = loop {
+            let now = Instant::now();
+            watch(&drain);
+            let damage = self.damage.lock().clone();
+            let living = drain.hosts.iter().filter(|host| !damage.gone.contains(&host.name));
+            let left: u64 = living
+                .filter(|it| !it.safe_to_reboot)
+                .map(|it| u64::from(it.guests_left) + 1)
+                .sum();
+            if left == 0 {
+                break Some(now - start);
+            }
+            if left < least_left || damage.healing > 0 {
+                (least_left, stirred) = (least_left.min(left), now);
+            }
+            if drain.state != DrainState::Blocked || stirred == now {
+                unblocked = now;
+            }
+            if now - stirred > self.patience() || now - unblocked > BLOCKED_FOR {
+                break None;
+            }
+            if now - stirred > RETIRE_AFTER {
+                self.retire(&damage.dead, &mut retired).await;
+            }
+            // A large drain is costly to show, so polling takes half of the time at most.
+            sleep(last_poll.clamp(POLL_EVERY, POLL_AT_LEAST_EVERY)).await;
+            let asked = Instant::now();
+            if let Some(newer) = self.poll(&drain.id, &request).await {
+                drain = newer;
+            }
+            last_poll = asked.elapsed();
+        };
+        let emptied =
+            drain.hosts.into_iter().filter(|it| it.safe_to_reboot).map(|it| it.name).collect();
+        Ok(Ending { took, blockers: drain.blockers, emptied, id: drain.id })
+    }
+
+    /// Stops a drain that was given up, and has the guests of dead hosts reported lost.
+    pub async fn wind_up(&self, ending: &Ending) {
+        // Whatever fails here shows in the inspection that follows.
+        if ending.took.is_none() {
+            _ = persist_for(ASK_WITHIN, || self.client.cancel_drain(&ending.id)).await;
+        }
+        let dead = self.damage.lock().dead.clone();
+        for host in &dead {
+            _ = persist_for(ASK_WITHIN, || self.client.retire(host)).await;
+        }
+    }
+
+    fn request(&self) -> NewDrain {
+        let drain = self.scenario.drain();
+        NewDrain {
+            hosts: self.scenario.drained_hosts(),
+            deadline: drain.deadline,
+            max_in_flight: drain.max_in_flight,
+            per_host: drain.per_host,
+            request_id: Some(new_request_id()),
+            ..NewDrain::default()
+        }
+    }
+
+    /// Long enough for an attempt to fail at its deadline and another to take all of its own.
+    fn patience(&self) -> Duration {
+        2 * self.scenario.longest_deadline() + BLOCKED_FOR
+    }
+
+    /// Asks again for a drain that the ledger has forgotten.
+    async fn poll(&self, id: &str, request: &NewDrain) -> Option<Drain> {
+        match self.client.drain(id).await {
+            Err(problem) if problem.code == Code::NotFound => {
+                self.client.start_drain(request.clone()).await.ok()
+            }
+            outcome => outcome.ok(),
+        }
+    }
+
+    /// A source keeps its stopped copy for a silent destination until somebody says that it is dead.
+    async fn retire(&self, dead: &BTreeSet<String>, retired: &mut BTreeSet<String>) {
+        for host in dead {
+            if !retired.contains(host) && self.client.retire(host).await.is_ok() {
+                retired.insert(host.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The storm: operators who pause, suspend and snapshot guests while they move.
+//!
+//! It is open-loop. A call is sent when it is due, whatever became of earlier ones, and is timed
+//! from then. Afterwards it ends every hold and suspension of its own, through any fault.
+
+mod calls;
+mod schedule;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+use tokio_util::task::TaskTracker;
+
+use self::calls::Caller;
+use self::schedule::{Kind, Schedule};
+use crate::population::Member;
+use crate::{Recorder, Scenario};
+
+/// A call that is sent later than this does not count as delivered.
+const ON_TIME: Duration = Duration::from_millis(250);
+
+/// What the storm's clients saw.
+#[derive(Default)]
+pub struct Tally {
+    /// Every pause call, refused ones too.
+    pub pause_ms: Vec<f64>,
+    pub pause_executing_ms: Vec<f64>,
+    /// Refused pauses by the API's code.
+    pub refusals: BTreeMap<String, u64>,
+    pub snapshots_checked: u64,
+    /// For each kind of call: how many were due, and how many were sent on time.
+    load: BTreeMap<Kind, (u64, u64)>,
+}
+
+impl Tally {
+    /// The least share of any kind of call that was sent on time.
+    pub fn delivered(&self) -> Option<f64> {
+        self.load.values().map(|(due, sent)| *sent as f64 / *due as f64).reduce(f64::min)
+    }
+}
+
+pub struct Storm {
+    caller: Arc<Caller>,
+    calls: TaskTracker,
+    /// Dropping it stops the schedule too.
+    stop: Option<mpsc::Sender<Instant>>,
+    metronome: JoinHandle<()>,
+}
+
+impl Storm {
+    /// Calls are spread over `recorders`, each of which has connections of its own.
+    pub fn start(scenario: &Scenario, members: &[Member], recorders: Vec<Recorder>) -> Self {
+        let schedule = Schedule::new(&scenario.storm(), members, scenario.seed);
+        let caller = Arc::new(Caller::new(members, recorders));
+        let calls = TaskTracker::new();
+        let (stop, stopped) = mpsc::channel();
+        let metronome = tokio::task::spawn_blocking({
+            let (caller, calls) = (caller.clone(), calls.clone());
+            move || keep_time(schedule, &stopped, &caller, &calls)
+        });
+        Self { caller, calls, stop: Some(stop), metronome }
+    }
+
+    pub fn pause_calls(&self) -> usize {
+        self.caller.tally.lock().pause_ms.len()
+    }
+
+    /// No call falls due from now on.
+    pub fn stop(&mut self) {
+        if let Some(stop) = self.stop.take() {
+            // The metronome has ended already if the scenario has no storm.
+            _ = stop.send(Instant::now());
+        }
+    }
+
+    /// Waits for its last holds to end. Those of guests that stay out of reach are given up after
+    /// `patience`, and the tries under way get as long again.
+    pub async fn finish(mut self, patience: Duration) -> Tally {
+        self.stop();
+        _ = self.metronome.await;
+        self.calls.close();
+        self.caller.winding_down.cancel();
+        _ = tokio::time::timeout(patience, self.calls.wait()).await;
+        self.caller.give_up.cancel();
+        _ = tokio::time::timeout(patience, self.calls.wait()).await;
+        std::mem::take(&mut *self.caller.tally.lock())
+    }
+}
+
+/// A thread of its own, since the runtime's timer would add up to a millisecond to every call.
+fn keep_time(
+    schedule: Schedule,
+    stopped: &mpsc::Receiver<Instant>,
+    caller: &Arc<Caller>,
+    calls: &TaskTracker,
+) {
+    let (start, runtime) = (Instant::now(), Handle::current());
+    let mut end = None;
+    for (number, due) in (0..).zip(schedule) {
+        if end.is_none() {
+            match stopped.recv_timeout(due.at.saturating_sub(start.elapsed())) {
+                Ok(stopped_at) => end = Some(stopped_at - start),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+        // If this thread fell behind, the calls that were due before the end still count.
+        if end.is_some_and(|end| due.at > end) {
+            return;
+        }
+        caller.tally.lock().load.entry(due.kind).or_default().0 += 1;
+        calls.spawn_on(caller.clone().serve(number, due, start + due.at), &runtime);
+    }
+}
