@@ -1,0 +1,128 @@
+//! A host's link, which all its copies share.
+
+mod alarm;
+mod pacer;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+pub use alarm::Timer;
+use pacer::Pacer;
+use parking_lot::Mutex;
+use stillpoint_copy::{Claim, Crowding, HANDSHAKE_BYTES, Packets};
+use tokio::time::Instant;
+
+const COPIES_KEPT: usize = 4096;
+
+/// Keeps the page streams of one host to a rate, each way.
+pub struct Link {
+    bytes_s: Option<u64>,
+    origin: Instant,
+    pub(crate) outgoing: Pacer,
+    incoming: Pacer,
+    crowding: Option<Mutex<Crowding>>,
+    copies: Mutex<VecDeque<Arc<Mutex<Period>>>>,
+}
+
+/// In seconds since 1970. One that goes on has no end.
+type Period = (f64, Option<f64>);
+
+/// An outbound copy is sending pages until this is dropped.
+pub(crate) struct Copying(Arc<Mutex<Period>>);
+
+impl Link {
+    /// `None` is no limit.
+    pub fn new(bytes_s: Option<u64>, timer: Timer) -> Arc<Self> {
+        let origin = Instant::now();
+        Arc::new(Self {
+            bytes_s,
+            origin,
+            outgoing: Pacer::new(bytes_s, origin, timer),
+            incoming: Pacer::new(bytes_s, origin, timer),
+            crowding: bytes_s.map(Crowding::new).map(Mutex::new),
+            copies: Mutex::default(),
+        })
+    }
+
+    /// When each of the latest outbound copies started and stopped sending pages, in seconds since
+    /// 1970. One that is still sending stops now.
+    pub fn copies(&self) -> Vec<(f64, f64)> {
+        let now = wall_clock();
+        let periods = self.copies.lock();
+        periods
+            .iter()
+            .map(|period| *period.lock())
+            .map(|(from, to)| (from, to.unwrap_or(now)))
+            .collect()
+    }
+
+    pub(crate) fn bytes_s(&self) -> Option<u64> {
+        self.bytes_s
+    }
+
+    /// `instant` on the schedule's clock.
+    pub(crate) fn time_of(&self, instant: Instant) -> Duration {
+        instant.saturating_duration_since(self.origin)
+    }
+
+    pub(crate) fn begin_copy(&self) -> Copying {
+        let period = Arc::new(Mutex::new((wall_clock(), None)));
+        let mut periods = self.copies.lock();
+        if periods.len() == COPIES_KEPT {
+            periods.pop_front();
+        }
+        periods.push_back(period.clone());
+        Copying(period)
+    }
+
+    /// Counts what answers an outbound slice: TCP's acknowledgements.
+    pub(crate) fn note_slice_sent(&self, packets: Packets, bytes: usize) {
+        // No host has the empty name. These bytes crowd a sender like any others.
+        self.is_alone("");
+        self.incoming.charge(packets.backward(bytes));
+    }
+
+    /// Waits until a slice from `sender`, whose own link has `sender_bytes_s`, may be read.
+    pub(crate) async fn receive(&self, sender: &str, sender_bytes_s: Option<u64>, claim: Claim) {
+        let is_no_faster = sender_bytes_s.is_some() && sender_bytes_s <= self.bytes_s;
+        if !(self.is_alone(sender) && is_no_faster) {
+            self.incoming.admit(claim).await;
+        }
+    }
+
+    /// Counts a frame that is too small and too urgent to wait.
+    pub(crate) fn note_small_sent(&self, packets: Packets, bytes: usize) {
+        self.outgoing.charge(packets.forward(bytes));
+        self.incoming.charge(packets.backward(bytes));
+    }
+
+    pub(crate) fn note_small_received(&self, packets: Packets, bytes: usize) {
+        self.incoming.charge(packets.forward(bytes));
+        self.outgoing.charge(packets.backward(bytes));
+    }
+
+    /// Counts a handshake that has happened, except for what its source paid beforehand.
+    pub(crate) fn note_handshake(&self, dialled: bool) {
+        self.incoming.charge(HANDSHAKE_BYTES);
+        if !dialled {
+            self.outgoing.charge(HANDSHAKE_BYTES);
+        }
+    }
+
+    fn is_alone(&self, sender: &str) -> bool {
+        let crowding = self.crowding.as_ref();
+        crowding.is_none_or(|crowding| crowding.lock().is_alone(sender, self.origin.elapsed()))
+    }
+}
+
+impl Drop for Copying {
+    fn drop(&mut self) {
+        self.0.lock().1 = Some(wall_clock());
+    }
+}
+
+/// Only for reports: no decision depends on it.
+fn wall_clock() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}

@@ -1,0 +1,117 @@
+//! Makes slices wait until one direction's [`Schedule`] lets them go.
+//!
+//! It has no task of its own. Whoever changes the queue lets go what is due, and then sets the
+//! alarm to wake the best claim that remains. That claim does the same when it wakes or is dropped,
+//! so the queue never waits without an alarm.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::task::{Context, Poll, Waker};
+
+use parking_lot::Mutex;
+use stillpoint_copy::{Claim, ClaimId, Schedule, Turn, Urgency};
+use tokio::time::Instant;
+
+use super::alarm::{Alarm, Timer};
+
+/// Without a limit, nothing waits.
+pub(crate) struct Pacer(Option<Mutex<Queue>>);
+
+struct Queue {
+    schedule: Schedule,
+    origin: Instant,
+    /// A claim has gone when it is no longer here.
+    waiting: BTreeMap<ClaimId, Waker>,
+    timer: Timer,
+    alarm: Option<Alarm>,
+}
+
+/// Withdraws a claim whose wait is dropped.
+struct Place<'a> {
+    queue: &'a Mutex<Queue>,
+    id: Option<ClaimId>,
+}
+
+impl Pacer {
+    pub(super) fn new(bytes_s: Option<u64>, origin: Instant, timer: Timer) -> Self {
+        Self(bytes_s.map(|bytes_s| {
+            let schedule = Schedule::new(bytes_s);
+            Mutex::new(Queue { schedule, origin, waiting: BTreeMap::new(), timer, alarm: None })
+        }))
+    }
+
+    /// Returns when the claim's bytes may be sent.
+    pub async fn admit(&self, claim: Claim) {
+        let Some(queue) = &self.0 else { return };
+        let mut place = Place { queue, id: None };
+        poll_fn(|context| place.poll(claim, context)).await;
+    }
+
+    /// Counts a few bytes that go at once.
+    pub fn charge(&self, bytes: u64) {
+        if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {
+            let now = queue.origin.elapsed();
+            queue.schedule.charge(bytes, now);
+        }
+    }
+
+    pub fn rerank(&self, owner: u128, urgency: Urgency) {
+        if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {
+            queue.schedule.rerank(owner, urgency);
+            queue.advance(None);
+        }
+    }
+}
+
+impl Queue {
+    /// Each pass of the loop removes a claim, returns, or finds that the clock has reached the time
+    /// for the best one. `awake` is being polled and needs no waking.
+    fn advance(&mut self, awake: Option<ClaimId>) {
+        loop {
+            match self.schedule.turn(self.origin.elapsed()) {
+                Turn::Idle => return,
+                Turn::Go(id) => {
+                    if let Some(waker) = self.waiting.remove(&id).filter(|_| Some(id) != awake) {
+                        waker.wake();
+                    }
+                }
+                Turn::Wait(id, due) => {
+                    let alarm = self.alarm.get_or_insert_with(|| Alarm::new(self.timer));
+                    let mut context = Context::from_waker(&self.waiting[&id]);
+                    if alarm.poll_until(self.origin + due, &mut context).is_pending() {
+                        return;
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Place<'_> {
+    fn poll(&mut self, claim: Claim, context: &mut Context<'_>) -> Poll<()> {
+        let mut queue = self.queue.lock();
+        if self.id.is_none_or(|id| queue.waiting.contains_key(&id)) {
+            let id = *self.id.get_or_insert_with(|| queue.schedule.claim(claim));
+            queue.waiting.insert(id, context.waker().clone());
+            queue.advance(Some(id));
+            if queue.waiting.contains_key(&id) {
+                return Poll::Pending;
+            }
+        }
+        self.id = None;
+        Poll::Ready(())
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let Some(id) = self.id else { return };
+        let mut queue = self.queue.lock();
+        queue.schedule.withdraw(id);
+        queue.waiting.remove(&id);
+        // The alarm may have been set to wake this claim, so the next one must set it again.
+        if let Some((_, next)) = queue.waiting.first_key_value() {
+            next.wake_by_ref();
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! What an outbound copy and its streams have in common.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stillpoint_api::{Phase, Progress};
+use stillpoint_copy::{Backlog, Claim, Layout, Page, Urgency};
+use stillpoint_machine::Machine;
+use stillpoint_runstate::AttemptId;
+use stillpoint_wire::{Network, Peer};
+use tokio::sync::Notify;
+
+use crate::frame::Cargo;
+use crate::link::Copying;
+use crate::{Link, TransferError};
+
+pub(super) struct Shared {
+    pub link: Arc<Link>,
+    pub network: Arc<dyn Network>,
+    pub machine: Arc<dyn Machine>,
+    pub destination: Peer,
+    pub attempt: AttemptId,
+    pub layout: Layout,
+    /// The copy's place in the link's queue, unless it shares the link.
+    pub place: Option<Duration>,
+    pub progress: Arc<Mutex<Progress>>,
+    pub state: Mutex<State>,
+    /// Wakes the streams when there may be work.
+    pub work: Notify,
+    /// Wakes the copy when a round or a stream has ended, or the guest runs.
+    pub news: Notify,
+}
+
+pub(super) struct State {
+    pub backlog: Backlog,
+    pub urgency: Urgency,
+    /// Opaque state that is owed. One at a time keeps it in order.
+    parcel: Option<Parcel>,
+    pub confirmed_pages: u64,
+    pub sent_bytes: u64,
+    /// The shortest seen.
+    pub round_trip: Option<Duration>,
+    /// How many of this generation's streams the destination has welcomed.
+    pub welcomed: usize,
+    /// Why a stream of this generation has ended.
+    pub failure: Option<TransferError>,
+    pub runs_there: bool,
+    pub copying: Option<Copying>,
+}
+
+struct Parcel {
+    cargo: Cargo,
+    bytes: Bytes,
+    is_in_flight: bool,
+}
+
+pub(super) enum Work {
+    Pages(Vec<Page>),
+    Parcel(Cargo, Bytes),
+}
+
+impl Shared {
+    pub fn claim(&self, bytes: u64) -> Claim {
+        let urgency = self.state.lock().urgency;
+        Claim { owner: self.attempt.0, urgency, deadline: self.place, bytes }
+    }
+
+    pub fn set_urgency(&self, urgency: Urgency) {
+        self.state.lock().urgency = urgency;
+        // Also when it is unchanged, since a claim may have been made up just before the change.
+        self.link.outgoing.rerank(self.attempt.0, urgency);
+    }
+
+    pub async fn next_work(&self) -> Work {
+        loop {
+            // Made before looking, so that no wakeup is missed.
+            let woken = self.work.notified();
+            if let Some(work) = self.state.lock().take_work(self.layout.batch_pages) {
+                return work;
+            }
+            woken.await;
+        }
+    }
+
+    /// Changes the state, and tells the copy if that ends the round.
+    pub fn settle<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        if state.is_round_over() {
+            self.news.notify_one();
+        }
+        result
+    }
+
+    pub fn note_sent(&self, wire_bytes: u64) {
+        let mut state = self.state.lock();
+        if state.sent_bytes == 0 {
+            state.copying = Some(self.link.begin_copy());
+            let phase = &mut self.progress.lock().phase;
+            if *phase == Phase::Preparing {
+                *phase = Phase::Copying;
+            }
+        }
+        state.sent_bytes += wire_bytes;
+    }
+
+    pub fn note_failure(&self, cause: TransferError) {
+        let failure = &mut self.state.lock().failure;
+        // A lost link is retried, so it must not hide anything worse.
+        let is_lost = |cause: &TransferError| matches!(cause, TransferError::LinkLost(_));
+        if failure.as_ref().is_none_or(|first| is_lost(first) && !is_lost(&cause)) {
+            *failure = Some(cause);
+        }
+        self.news.notify_one();
+    }
+}
+
+impl State {
+    pub fn new(pages: u32) -> Self {
+        Self {
+            backlog: Backlog::new(pages),
+            urgency: Urgency::Bulk,
+            parcel: None,
+            confirmed_pages: 0,
+            sent_bytes: 0,
+            round_trip: None,
+            welcomed: 0,
+            failure: None,
+            runs_there: false,
+            copying: None,
+        }
+    }
+
+    pub fn is_round_over(&self) -> bool {
+        self.backlog.left_in_round() == 0 && self.parcel.is_none()
+    }
+
+    pub fn post(&mut self, cargo: Cargo, bytes: Bytes) {
+        self.parcel = Some(Parcel { cargo, bytes, is_in_flight: false });
+    }
+
+    pub fn confirm(&mut self, cargo: &Cargo, round_trip: Duration) {
+        self.note_round_trip(round_trip);
+        if let Cargo::Pages(batch) = cargo {
+            self.backlog.confirm(batch);
+            self.confirmed_pages += batch.len() as u64;
+        } else {
+            self.parcel = None;
+        }
+    }
+
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(took, |shortest| shortest.min(took)));
+    }
+
+    /// Call it only once every stream has ended.
+    pub fn link_lost(&mut self) {
+        self.backlog.link_lost();
+        if let Some(parcel) = &mut self.parcel {
+            parcel.is_in_flight = false;
+        }
+        (self.welcomed, self.failure) = (0, None);
+    }
+
+    fn take_work(&mut self, batch_pages: usize) -> Option<Work> {
+        if let Some(parcel) = self.parcel.as_mut().filter(|parcel| !parcel.is_in_flight) {
+            parcel.is_in_flight = true;
+            return Some(Work::Parcel(parcel.cargo.clone(), parcel.bytes.clone()));
+        }
+        Some(self.backlog.take(batch_pages)).filter(|pages| !pages.is_empty()).map(Work::Pages)
+    }
+}

@@ -1,0 +1,205 @@
+//! One stream, as the source drives it.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::pin::pin;
+
+use bytes::Buf;
+use parking_lot::Mutex;
+use stillpoint_copy::{Claim, HANDSHAKE_BYTES, Packets, Urgency};
+use stillpoint_machine::{Lane, MachineError};
+use stillpoint_wire::Stream;
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use super::shared::{Shared, Work};
+use crate::error::{Result, TransferError, ask, lane_refused, within};
+use crate::frame::{self, Cargo, Frame, Reply};
+use crate::{Greeting, PING_EVERY, SILENCE};
+
+/// The length of `Landed` or `Alive`.
+const REPLY_BYTES: usize = 3;
+
+/// The cargoes that were sent whole and are not confirmed yet, oldest first.
+#[derive(Default)]
+struct Window {
+    cargoes: Mutex<VecDeque<(Cargo, Instant)>>,
+    shrank: Notify,
+}
+
+struct Sender<'a> {
+    shared: &'a Shared,
+    window: &'a Window,
+    packets: Packets,
+    writer: WriteHalf<Box<dyn Stream>>,
+    wrote_at: Instant,
+}
+
+/// Carries work until something fails or the destination says that the guest runs.
+pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
+    // A handshake that waited behind whole copies would be taken for a dead link.
+    let claim = shared.claim(HANDSHAKE_BYTES);
+    shared
+        .link
+        .outgoing
+        .admit(Claim {
+            owner: 0,
+            urgency: claim.urgency.max(Urgency::Tail),
+            deadline: None,
+            ..claim
+        })
+        .await;
+    let open_lane = async { shared.machine.open_lane().await.map_err(lane_refused) };
+    let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };
+    let ((stream, packets), mut lane) = within(SILENCE * 2, open).await?;
+
+    let (reader, writer) = tokio::io::split(stream);
+    let (window, greeted_at) = (Window::default(), Instant::now());
+    let mut sender = Sender { shared, window: &window, packets, writer, wrote_at: greeted_at };
+    let welcome = Notify::new();
+    let speak = async {
+        welcome.notified().await;
+        shared.state.lock().note_round_trip(greeted_at.elapsed());
+        sender.carry_work(&mut *lane).await
+    };
+    tokio::select! {
+        biased;
+        outcome = listen(shared, reader, packets, &window, &welcome) => outcome,
+        Err(cause) = speak => Err(cause),
+    }
+}
+
+async fn dial(shared: &Shared, generation: u32) -> Result<(Box<dyn Stream>, Packets)> {
+    let mut stream = shared.network.open_stream(&shared.destination).await?;
+    shared.link.note_handshake(true);
+    let greeting = Greeting {
+        attempt: shared.attempt,
+        generation,
+        pages: shared.machine.shape().pages(),
+        mtu: shared.network.packet_bytes(&shared.destination),
+        link_bytes_s: shared.link.bytes_s(),
+    };
+    stream.write_all(&greeting.to_bytes()).await?;
+    stream.flush().await?;
+    Ok((stream, Packets::new(greeting.mtu)))
+}
+
+/// Each pass consumes a reply or fails.
+async fn listen(
+    shared: &Shared,
+    mut reader: ReadHalf<Box<dyn Stream>>,
+    packets: Packets,
+    window: &Window,
+    welcome: &Notify,
+) -> Result<()> {
+    let mut is_welcome = false;
+    loop {
+        let reply = within(SILENCE, frame::read(&mut reader)).await?;
+        shared.link.note_small_received(packets, REPLY_BYTES);
+        let unexpected = || TransferError::Malformed(format!("the reply {reply:?} is out of turn"));
+        match &reply {
+            Reply::Runs => return Ok(()),
+            Reply::Refused(reason) => return Err(TransferError::Refused(reason.clone())),
+            Reply::Welcome if !is_welcome => {
+                is_welcome = true;
+                shared.state.lock().welcomed += 1;
+                welcome.notify_one();
+            }
+            Reply::Welcome => return Err(unexpected()),
+            Reply::Alive => {}
+            Reply::Landed => {
+                let (cargo, sent_at) = window.cargoes.lock().pop_front().ok_or_else(unexpected)?;
+                shared.settle(|state| state.confirm(&cargo, sent_at.elapsed()));
+                window.shrank.notify_one();
+            }
+        }
+    }
+}
+
+impl Window {
+    async fn room(&self, limit: usize) {
+        while self.cargoes.lock().iter().map(|(cargo, _)| cargo.bytes()).sum::<usize>() >= limit {
+            self.shrank.notified().await;
+        }
+    }
+}
+
+impl Sender<'_> {
+    /// Each pass takes work from the round, which nothing refills while this stream lives.
+    async fn carry_work(&mut self, lane: &mut dyn Lane) -> Result<Infallible> {
+        let (shared, window) = (self.shared, self.window);
+        loop {
+            let round_trip = shared.state.lock().round_trip.unwrap_or_default();
+            self.ping_until(window.room(shared.layout.window_bytes(round_trip))).await?;
+            match self.ping_until(shared.next_work()).await? {
+                Work::Parcel(cargo, bytes) => self.send(cargo, &bytes).await?,
+                Work::Pages(pages) => {
+                    let is_zero = self.ping_until(ask(lane.read(&pages))).await??;
+                    if is_zero.len() != pages.len() {
+                        let cause = "the guest answered for other pages than were read";
+                        return Err(MachineError::Failed(cause.into()).into());
+                    }
+                    let batch = shared.settle(|state| state.backlog.note_read(&pages, &is_zero));
+                    if !batch.is_empty() {
+                        let cargo = Cargo::Pages(batch);
+                        let bytes = &lane.buffer()[..cargo.bytes()];
+                        self.send(cargo, bytes).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Each pass sends a slice of `rest`.
+    async fn send(&mut self, cargo: Cargo, mut rest: &[u8]) -> Result<()> {
+        let (shared, mut frames) = (self.shared, Vec::new());
+        frame::append(&mut frames, &Frame::Begin(cargo.clone()));
+        loop {
+            let slice;
+            (slice, rest) = rest.split_at(rest.len().min(shared.layout.slice_bytes));
+            let mut claim = shared.claim(0);
+            if !slice.is_empty() {
+                let data = Frame::Data { bytes: slice.len() as u32, urgency: claim.urgency };
+                frame::append(&mut frames, &data);
+            }
+            claim.bytes = self.packets.forward(frames.len() + slice.len());
+            self.ping_until(shared.link.outgoing.admit(claim)).await?;
+            shared.link.note_slice_sent(self.packets, frames.len() + slice.len());
+            shared.note_sent(claim.bytes);
+            if rest.is_empty() {
+                // Before the write, since the confirmation can come before that returns.
+                self.window.cargoes.lock().push_back((cargo, Instant::now()));
+                return self.write(&frames, slice).await;
+            }
+            self.write(&frames, slice).await?;
+            frames.clear();
+        }
+    }
+
+    /// Shows the destination that the source is there, for as long as it waits for `wait`.
+    async fn ping_until<T>(&mut self, wait: impl Future<Output = T>) -> Result<T> {
+        let mut wait = pin!(wait);
+        loop {
+            if self.wrote_at.elapsed() >= PING_EVERY {
+                let mut ping = Vec::new();
+                frame::append(&mut ping, &Frame::Ping);
+                self.shared.link.note_small_sent(self.packets, ping.len());
+                self.write(&ping, &[]).await?;
+            }
+            tokio::select! {
+                biased;
+                value = &mut wait => return Ok(value),
+                () = sleep_until(self.wrote_at + PING_EVERY) => {}
+            }
+        }
+    }
+
+    /// It needs no time limit: a destination that does not read stops answering too.
+    async fn write(&mut self, frames: &[u8], slice: &[u8]) -> Result<()> {
+        self.writer.write_all_buf(&mut Buf::chain(frames, slice)).await?;
+        self.writer.flush().await?;
+        self.wrote_at = Instant::now();
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! An attempt's streams, which are opened, lost and retried together.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+
+use super::shared::Shared;
+use super::stream;
+use crate::RETRY_FOR;
+use crate::error::{Result, TransferError};
+
+const SHORTEST_BACKOFF: Duration = Duration::from_millis(2);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Streams {
+    tasks: Vec<JoinHandle<()>>,
+    /// How many times they have been opened.
+    generation: u32,
+    /// When the link failed, unless all streams have been welcomed since.
+    down_since: Option<Instant>,
+}
+
+impl Streams {
+    pub fn is_unopened(&self) -> bool {
+        self.generation == 0
+    }
+
+    pub fn retries(&self) -> u32 {
+        self.generation.saturating_sub(1)
+    }
+
+    pub fn open(&mut self, shared: &Arc<Shared>) {
+        self.generation += 1;
+        let generation = self.generation;
+        self.tasks.extend((0..shared.layout.streams).map(|_| {
+            let shared = shared.clone();
+            stillpoint_wire::spawn(async move {
+                match stream::run(&shared, generation).await {
+                    Ok(()) => {
+                        shared.state.lock().runs_there = true;
+                        let early = "the guest runs there before it was sent";
+                        shared.note_failure(TransferError::Malformed(early.into()));
+                    }
+                    Err(cause) => shared.note_failure(cause),
+                }
+            })
+        }));
+    }
+
+    /// Replaces the streams, after one of them lost its link. What they had in flight is owed again.
+    pub async fn retry(&mut self, shared: &Arc<Shared>) -> Result<()> {
+        self.stop();
+        for task in self.tasks.drain(..) {
+            // Until it has ended, it could still take or confirm pages.
+            let _ = task.await;
+        }
+        let cause = {
+            let mut state = shared.state.lock();
+            let cause = match state.failure.take() {
+                Some(TransferError::LinkLost(cause)) => cause,
+                other => return Err(other.unwrap_or(TransferError::Stopped)),
+            };
+            if state.welcomed == shared.layout.streams {
+                self.down_since = None;
+            }
+            state.link_lost();
+            cause
+        };
+        let down_for = self.down_since.get_or_insert_with(Instant::now).elapsed();
+        if down_for >= RETRY_FOR {
+            return Err(TransferError::LinkLost(format!(
+                "{cause}, after {RETRY_FOR:?} of retries"
+            )));
+        }
+        tracing::info!(attempt = %shared.attempt, cause, "retrying the link");
+        sleep(down_for.clamp(SHORTEST_BACKOFF, LONGEST_BACKOFF)).await;
+        self.open(shared);
+        Ok(())
+    }
+
+    pub fn stop(&self) {
+        self.tasks.iter().for_each(JoinHandle::abort);
+    }
+}
+
+impl Drop for Streams {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

@@ -1,0 +1,211 @@
+//! Memory, a dirty log and state that grows. It has no run state.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use stillpoint_machine::{
+    Checksums, LANE_PAGES, Lane, Machine, MachineError, PAGE_BYTES, PageNumber, Result, Saved,
+    SavedAhead, Shape, Status,
+};
+use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Request};
+
+pub struct MemoryMachine {
+    shape: Shape,
+    inner: Arc<Mutex<Inner>>,
+}
+
+#[derive(Default)]
+struct Inner {
+    memory: Vec<u8>,
+    dirty: BTreeSet<PageNumber>,
+    dirty_limit: Option<u32>,
+    log: Vec<u8>,
+    pages_stored: u64,
+    store_delay: Duration,
+}
+
+struct MemoryLane {
+    inner: Arc<Mutex<Inner>>,
+    buffer: Vec<u8>,
+}
+
+impl MemoryMachine {
+    /// Its memory is all zero.
+    pub fn new(shape: Shape) -> Arc<Self> {
+        let inner = Inner { memory: vec![0; shape.memory_bytes as usize], ..Inner::default() };
+        Arc::new(Self { shape, inner: Arc::new(Mutex::new(inner)) })
+    }
+
+    /// Writes a page as the guest would.
+    pub fn write(&self, page: PageNumber, fill: impl FnOnce(&mut [u8])) {
+        let mut inner = self.inner.lock();
+        fill(inner.page(page));
+        inner.dirty.insert(page);
+    }
+
+    /// Adds to the state that can be saved ahead.
+    pub fn append_to_log(&self, bytes: &[u8]) {
+        self.inner.lock().log.extend_from_slice(bytes);
+    }
+
+    pub fn log(&self) -> Vec<u8> {
+        self.inner.lock().log.clone()
+    }
+
+    pub fn checksum(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(&self.inner.lock().memory)
+    }
+
+    /// Obeying it is up to whoever calls [`write`](Self::write).
+    pub fn dirty_limit(&self) -> Option<u32> {
+        self.inner.lock().dirty_limit
+    }
+
+    /// How many pages lanes have written, repeats included.
+    pub fn pages_stored(&self) -> u64 {
+        self.inner.lock().pages_stored
+    }
+
+    /// Makes each later write of a lane wait this long before it takes effect.
+    pub fn delay_stores(&self, delay: Duration) {
+        self.inner.lock().store_delay = delay;
+    }
+}
+
+impl Inner {
+    fn page(&mut self, page: PageNumber) -> &mut [u8] {
+        &mut self.memory[page as usize * PAGE_BYTES..][..PAGE_BYTES]
+    }
+
+    /// The log from `cursor` on, after that offset.
+    fn save_log(&self, cursor: u64) -> Vec<u8> {
+        [&cursor.to_le_bytes(), &self.log[cursor as usize..]].concat()
+    }
+
+    fn load_log(&mut self, bytes: &[u8]) -> Result<()> {
+        let gap = || MachineError::Invalid("the state does not follow what was loaded".into());
+        let (cursor, rest) = bytes.split_first_chunk().ok_or_else(gap)?;
+        let known = (self.log.len() as u64).checked_sub(u64::from_le_bytes(*cursor));
+        self.log.extend(rest.iter().skip(known.ok_or_else(gap)? as usize));
+        Ok(())
+    }
+}
+
+fn unsupported<T>() -> Result<T> {
+    Err(MachineError::Failed("a machine in memory has no run state".into()))
+}
+
+#[async_trait]
+impl Machine for MemoryMachine {
+    fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    fn pid(&self) -> u32 {
+        0
+    }
+
+    async fn submit(&self, _: &Request, _: Duration) -> Result<Answer> {
+        unsupported()
+    }
+
+    async fn order(&self, _: &Order, _: Duration) -> Result<Answer> {
+        unsupported()
+    }
+
+    async fn status(&self) -> Result<Status> {
+        unsupported()
+    }
+
+    async fn checksums(&self) -> Result<Checksums> {
+        Ok(Checksums { running: self.checksum(), memory: self.checksum() })
+    }
+
+    async fn meter(&self, _: bool) -> Result<String> {
+        unsupported()
+    }
+
+    async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
+        Ok(std::mem::take(&mut self.inner.lock().dirty).into_iter().collect())
+    }
+
+    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
+        self.inner.lock().dirty_limit = pages_per_second;
+        Ok(())
+    }
+
+    async fn open_lane(&self) -> Result<Box<dyn Lane>> {
+        let buffer = vec![0; LANE_PAGES * PAGE_BYTES];
+        Ok(Box::new(MemoryLane { inner: self.inner.clone(), buffer }))
+    }
+
+    async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead> {
+        let inner = self.inner.lock();
+        Ok(SavedAhead { bytes: inner.save_log(cursor), next: inner.log.len() as u64 })
+    }
+
+    async fn load_ahead(&self, bytes: &[u8]) -> Result<()> {
+        self.inner.lock().load_log(bytes)
+    }
+
+    async fn seal(&self, _: AttemptId, _: Epoch, cursor: u64) -> Result<Saved> {
+        let bytes = self.inner.lock().save_log(cursor);
+        Ok(Saved { bytes, checksum: self.checksum() })
+    }
+
+    async fn arrive(&self, saved: &Saved) -> Result<u64> {
+        let (expected, found) = (saved.checksum, self.checksum());
+        if expected != found {
+            return Err(MachineError::Mismatch { expected, found });
+        }
+        self.inner.lock().load_log(&saved.bytes).map(|()| found)
+    }
+
+    async fn save_vcpus(&self) -> Result<Saved> {
+        unsupported()
+    }
+
+    async fn destroy(&self) {}
+
+    async fn gone(&self) {
+        std::future::pending().await
+    }
+}
+
+#[async_trait]
+impl Lane for MemoryLane {
+    async fn read(&mut self, pages: &[PageNumber]) -> Result<Vec<bool>> {
+        let (mut inner, mut slots) = (self.inner.lock(), self.buffer.chunks_mut(PAGE_BYTES));
+        let copy_unless_zero = |&page| {
+            let page = inner.page(page);
+            let is_zero = *page == [0; PAGE_BYTES];
+            if !is_zero {
+                slots.next().expect("a read fits the buffer").copy_from_slice(page);
+            }
+            is_zero
+        };
+        Ok(pages.iter().map(copy_unless_zero).collect())
+    }
+
+    async fn write(&mut self, pages: &[PageNumber], zeroed: &[PageNumber]) -> Result<()> {
+        let delay = self.inner.lock().store_delay;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let mut inner = self.inner.lock();
+        for (&page, bytes) in pages.iter().zip(self.buffer.chunks(PAGE_BYTES)) {
+            inner.page(page).copy_from_slice(bytes);
+        }
+        zeroed.iter().for_each(|&page| inner.page(page).fill(0));
+        inner.pages_stored += (pages.len() + zeroed.len()) as u64;
+        Ok(())
+    }
+
+    fn buffer(&mut self) -> &mut [u8] {
+        &mut self.buffer
+    }
+}

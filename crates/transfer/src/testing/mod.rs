@@ -1,0 +1,7 @@
+//! A machine and a network in memory, which run on `tokio::time` alone.
+
+mod machine;
+mod network;
+
+pub use machine::MemoryMachine;
+pub use network::{Fate, MemoryNetwork};

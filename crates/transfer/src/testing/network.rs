@@ -1,0 +1,118 @@
+//! Streams from one source to one [`Inbound`], which fail where a test says.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stillpoint_api::Problem;
+use stillpoint_wire::{Network, Peer, Stream, spawn};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy, duplex, split};
+use tokio::time::{Instant, sleep};
+
+use crate::{Inbound, read_greeting};
+
+const PIPE_BYTES: usize = 1 << 20;
+
+/// What happens to a stream at some bytes from its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Delivered,
+    /// They are lost, and both ends see the stream close.
+    Reset,
+    /// They are lost, and neither end hears anything again.
+    Silenced,
+    /// The source sees the stream close. These bytes and those behind them arrive this much later.
+    Late(Duration),
+}
+
+/// Is given the bytes, and how many all streams have carried before them.
+type Judge = Box<dyn FnMut(&[u8], u64) -> Fate + Send>;
+
+pub struct MemoryNetwork {
+    inbound: Arc<Inbound>,
+    wire: Arc<Mutex<Wire>>,
+}
+
+struct Wire {
+    judge: Judge,
+    carried: u64,
+    log: Vec<(Instant, u64)>,
+}
+
+impl MemoryNetwork {
+    pub fn new(inbound: Arc<Inbound>) -> Arc<Self> {
+        let wire = Wire { judge: Box::new(|_, _| Fate::Delivered), carried: 0, log: Vec::new() };
+        Arc::new(Self { inbound, wire: Arc::new(Mutex::new(wire)) })
+    }
+
+    pub fn decide_fates(&self, judge: impl FnMut(&[u8], u64) -> Fate + Send + 'static) {
+        self.wire.lock().judge = Box::new(judge);
+    }
+
+    /// When bytes left the source, and how many.
+    pub fn log(&self) -> Vec<(Instant, u64)> {
+        self.wire.lock().log.clone()
+    }
+}
+
+#[async_trait]
+impl Network for MemoryNetwork {
+    async fn call(&self, _: &Peer, _: Bytes, _: Duration) -> stillpoint_api::Result<Bytes> {
+        Err(Problem::unreachable("a network in memory carries only streams"))
+    }
+
+    async fn open_stream(&self, _: &Peer) -> std::io::Result<Box<dyn Stream>> {
+        let ((source, near), (far, mut destination)) = (duplex(PIPE_BYTES), duplex(PIPE_BYTES));
+        spawn(relay(near, far, self.wire.clone()));
+        let inbound = self.inbound.clone();
+        spawn(async move {
+            if let Ok(greeting) = read_greeting(&mut destination).await {
+                inbound.serve(greeting, Box::new(destination)).await;
+            }
+        });
+        Ok(Box::new(source))
+    }
+
+    fn stream_bytes(&self) -> u64 {
+        self.wire.lock().carried
+    }
+}
+
+async fn relay(near: DuplexStream, far: DuplexStream, wire: Arc<Mutex<Wire>>) -> Option<()> {
+    let ((mut from_source, mut to_source), (mut from_far, mut to_far)) = (split(near), split(far));
+    let mut bytes = Vec::with_capacity(PIPE_BYTES);
+    let forward = async {
+        while from_source.read_buf(&mut bytes).await.ok()? > 0 {
+            let fate = {
+                let Wire { judge, carried, log } = &mut *wire.lock();
+                log.push((Instant::now(), bytes.len() as u64));
+                judge(&bytes, std::mem::replace(carried, *carried + bytes.len() as u64))
+            };
+            if fate != Fate::Delivered {
+                return Some(fate);
+            }
+            to_far.write_all(&bytes).await.ok()?;
+            bytes.clear();
+        }
+        None
+    };
+    let fate = tokio::select! {
+        biased;
+        _ = copy(&mut from_far, &mut to_source) => None,
+        fate = forward => fate,
+    };
+    match fate? {
+        Fate::Delivered | Fate::Reset => {}
+        Fate::Silenced => sleep(Duration::from_secs(60)).await,
+        Fate::Late(delay) => {
+            to_source.shutdown().await.ok()?;
+            from_source.read_to_end(&mut bytes).await.ok()?;
+            sleep(delay).await;
+            to_far.write_all(&bytes).await.ok()?;
+            copy(&mut from_far, &mut tokio::io::sink()).await.ok()?;
+        }
+    }
+    None
+}

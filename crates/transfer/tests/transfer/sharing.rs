@@ -1,0 +1,96 @@
+//! Several copies on one link.
+
+use std::time::Duration;
+
+use stillpoint_transfer::testing::Fate;
+use tokio::time::{Instant, sleep};
+
+use crate::copying::SLOW;
+use crate::rig::{Rig, Setup, largest_burst, link, ms, noise};
+
+/// What 512 pages take on the slow link, with headers.
+const ALONE: Duration = Duration::from_millis(885);
+
+/// Two copies from one source to two destinations. The first has the earlier deadline.
+fn pair(setup: Setup) -> (Rig, Rig) {
+    let deadline = setup.deadline + ms(1);
+    (setup.clone().rig(), Setup { destination_link: link(Some(SLOW)), deadline, ..setup }.rig())
+}
+
+fn is_about(took: Duration, copies: f64) -> bool {
+    (ALONE.mul_f64(copies - 0.1)..ALONE.mul_f64(copies + 0.05)).contains(&took)
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_copies_at_the_full_rate_and_the_next_follows_without_a_gap() {
+    let (first, second) = pair(Setup::new(512, Some(SLOW)));
+    let (a, b) = tokio::try_join!(first.migrate(), second.migrate()).unwrap();
+    assert!(is_about(a.took, 1.0) && is_about(b.took, 2.0), "{a:?} {b:?}");
+    assert!(largest_burst([first.network.log(), second.network.log()].concat(), SLOW) <= 16 << 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_share_the_link_go_at_once() {
+    let (first, second) = pair(Setup { shares_link: true, ..Setup::new(512, Some(SLOW)) });
+    let (a, b) = tokio::try_join!(first.migrate(), second.migrate()).unwrap();
+    assert!(is_about(a.took, 2.0) && is_about(b.took, 2.0), "{a:?} {b:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_destination_waits_for_a_source_whose_turn_is_long_in_coming() {
+    let (first, second) = pair(Setup::new(8192, Some(SLOW)));
+    let (a, _) = tokio::try_join!(first.migrate(), second.migrate()).unwrap();
+    assert!(a.took > ms(12_000));
+    assert_eq!(second.progress.lock().link_retries, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_copy_leaves_the_link_to_the_next() {
+    let (first, second) = pair(Setup::new(512, Some(SLOW)));
+    first
+        .network
+        .decide_fates(|_, before| if before < 1000 { Fate::Delivered } else { Fate::Silenced });
+    let (stalled, moved) = tokio::join!(first.migrate(), second.migrate());
+    assert!(stalled.is_err());
+    assert!(moved.unwrap().took < ALONE.mul_f64(1.2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hot_guest_that_waits_for_the_ledger_leaves_the_link_to_the_next() {
+    let (mut first, second) = pair(Setup::new(512, Some(SLOW)));
+    first.setup.writes_s = 2000;
+    let ledger = async {
+        sleep(ms(1000)).await;
+        let moved = second.migrate().await.unwrap();
+        assert!(is_about(moved.took, 1.0), "{moved:?}");
+    };
+    first.migrate_after(ledger).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_final_pause_goes_before_a_copy_with_an_earlier_deadline() {
+    let (first, second) = pair(Setup::new(512, Some(SLOW)));
+    let mut outbound = second.outbound();
+    outbound.converge(async {}).await.unwrap();
+    let pause = async {
+        sleep(ms(100)).await;
+        (0..16).for_each(|page| second.source.write(page, noise(1000 + u64::from(page))));
+        let paused = Instant::now();
+        second.finish(&mut outbound).await.unwrap();
+        assert!(paused.elapsed() <= ALONE / 32 + ms(6), "{:?}", paused.elapsed());
+    };
+    tokio::select! {
+        () = pause => {}
+        _ = first.migrate() => unreachable!("the pause waited for the whole copy"),
+        () = second.receive() => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_sources_share_one_destinations_link() {
+    let setup = Setup::new(512, Some(SLOW));
+    let first = setup.clone().rig();
+    let second = Setup { source_link: link(Some(SLOW)), source_name: "b", ..setup }.rig();
+    let (a, b) = tokio::try_join!(first.migrate(), second.migrate()).unwrap();
+    assert!(is_about(a.took.max(b.took), 2.0), "{a:?} {b:?}");
+}
