@@ -2,6 +2,7 @@
 //! watches behind one trait.
 //!
 //! [`Embedded`] keeps it in a file of one controller. [`Memory`] is for tests and the simulator.
+//! A fleet's ledger is in `stillpoint-etcd`.
 
 mod embedded;
 mod memory;
@@ -16,8 +17,7 @@ use futures_util::stream::BoxStream;
 pub use memory::{Backup, Memory};
 use stillpoint_handoff::Incarnation;
 
-/// Orders the ledger's transactions, and may skip numbers. Comparable only within one
-/// [`Incarnation`].
+/// Counts the ledger's transactions, its own included. Comparable only within one [`Incarnation`].
 pub type Revision = u64;
 
 /// The most conditions, and the most writes, in one transaction: etcd's default, less what the
@@ -45,7 +45,7 @@ pub struct Transaction {
 
 impl Transaction {
     /// Every ledger refuses the same transactions, so that none fails only in a fleet.
-    fn check(&self) -> Result<()> {
+    pub fn check(&self) -> Result<()> {
         check_count("conditions", self.conditions.len())?;
         check_count("writes", self.writes.len())?;
         let condition_bytes: usize = self.conditions.iter().map(|(key, _)| key.len()).sum();
@@ -65,7 +65,8 @@ impl Transaction {
     }
 }
 
-fn check_count(what: &str, count: usize) -> Result<()> {
+/// Refuses more than [`MAX_OPERATIONS`] of `what` in one transaction.
+pub fn check_count(what: &str, count: usize) -> Result<()> {
     if count > MAX_OPERATIONS {
         return Err(LedgerError::Invalid(format!(
             "a transaction has at most {MAX_OPERATIONS} {what}, not {count}"
@@ -111,7 +112,8 @@ pub trait Ledger: Send + Sync {
     /// Several keys at one instant, at most [`MAX_OPERATIONS`].
     async fn get(&self, keys: &[String]) -> Result<Vec<Option<Entry>>>;
 
-    /// Every entry under `prefix` in key order, as of the revision that is returned.
+    /// Every entry under `prefix` in key order, as of the revision that is returned. A watch
+    /// from an earlier revision reaches that one.
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)>;
 
     /// Returns the revision once the writes are durable, or `None` if a condition failed. Every
@@ -130,9 +132,9 @@ pub trait LedgerSource: Send + Sync {
 }
 
 /// The version of the layout in which a ledger keeps its entries.
-const FORMAT: u64 = 1;
+pub const FORMAT: u64 = 1;
 
-fn check_format(place: impl std::fmt::Display, format: u64) -> Result<()> {
+pub fn check_format(place: impl std::fmt::Display, format: u64) -> Result<()> {
     if format != FORMAT {
         return Err(LedgerError::Invalid(format!(
             "{place} holds a ledger of format {format}, and this Stillpoint reads format {FORMAT}"

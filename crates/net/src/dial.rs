@@ -8,13 +8,12 @@ use std::time::Duration;
 use rustls::CommonState;
 use rustls::pki_types::ServerName;
 use stillpoint_wire::{Identity, Peer};
-use tokio::net::lookup_host;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::hello::{self, Purpose, malformed};
 use crate::pki::{self, Credentials};
-use crate::socket::Socket;
+use crate::socket::{Socket, connect_tcp};
 
 /// How long the first try may take. A busy peer needs the time.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -59,7 +58,7 @@ impl Dialer {
     }
 
     async fn try_once(&self, to: &Peer, purpose: Purpose, turn: usize) -> io::Result<Connection> {
-        let socket = self.connect(&to.address, turn).await?;
+        let socket = Socket::new(connect_tcp(self.from, &to.address, turn).await?)?;
         let name = ServerName::try_from(pki::NODE_NAME).expect("it is a DNS name");
         let mut connection = self.connector.connect(name, socket).await.map_err(explain)?;
         let found = proven_identity(connection.get_ref().1)?;
@@ -68,19 +67,6 @@ impl Dialer {
         }
         hello::offer(&mut connection, purpose).await?;
         Ok(connection)
-    }
-
-    /// Each turn starts at another of the name's addresses, in case one of them is silent.
-    async fn connect(&self, address: &str, turn: usize) -> io::Result<Socket> {
-        let addresses: Vec<_> = lookup_host(address).await?.collect();
-        let mut failure = io::Error::other("its name has no address");
-        for address in addresses.iter().cycle().skip(turn).take(addresses.len()) {
-            match Socket::connect(self.from, *address).await {
-                Ok(socket) => return Ok(socket),
-                Err(error) => failure = error,
-            }
-        }
-        Err(failure)
     }
 }
 

@@ -16,3 +16,4 @@ mod socket;
 pub use frame::MAX_MESSAGE_BYTES;
 pub use hello::PROTOCOL_VERSION;
 pub use network::TlsNetwork;
+pub use socket::connect_tcp;

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 16_384;
@@ -27,6 +27,33 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+/// Connects to `HOST:PORT`. Each `turn` starts at another of the name's addresses, in case one of
+/// them is silent.
+pub async fn connect_tcp(from: IpAddr, address: &str, turn: usize) -> io::Result<TcpStream> {
+    let addresses: Vec<_> = lookup_host(address).await?.collect();
+    let mut failure = io::Error::other("its name has no address");
+    for to in addresses.iter().cycle().skip(turn).take(addresses.len()) {
+        match connect_from(from, *to).await {
+            Ok(tcp) => return Ok(tcp),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+/// Dials from the node's own address where that can work, so that its traffic keeps to the network
+/// on which it listens.
+async fn connect_from(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = socket_for(to)?;
+    let can_reach =
+        from.is_ipv4() == to.is_ipv4() && (to.ip().is_loopback() || !from.is_loopback());
+    if can_reach && !from.is_unspecified() {
+        choose_port_at_connect(&socket)?;
+        socket.bind(SocketAddr::new(from, 0))?;
+    }
+    socket.connect(to).await
 }
 
 fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -49,19 +76,6 @@ impl Socket {
     pub fn new(tcp: TcpStream) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         Ok(Self { tcp, stream: None })
-    }
-
-    /// Dials from the node's own address where that can work, so that its traffic keeps to the
-    /// network on which it listens.
-    pub async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<Self> {
-        let socket = socket_for(to)?;
-        let can_reach =
-            from.is_ipv4() == to.is_ipv4() && (to.ip().is_loopback() || !from.is_loopback());
-        if can_reach && !from.is_unspecified() {
-            choose_port_at_connect(&socket)?;
-            socket.bind(SocketAddr::new(from, 0))?;
-        }
-        Self::new(socket.connect(to).await?)
     }
 
     /// Makes this the socket of a page stream. Called at most once.

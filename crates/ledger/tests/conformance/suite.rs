@@ -37,6 +37,17 @@ pub async fn next(watch: &mut Watch) -> Option<Result<Change>> {
     tokio::time::timeout(Duration::from_secs(30), watch.next()).await.expect("the watch hangs")
 }
 
+/// Passes over the changes that a ledger makes for itself.
+async fn change_at(watch: &mut Watch, revision: Revision) -> Change {
+    loop {
+        let change = next(watch).await.unwrap().unwrap();
+        if change.revision >= revision {
+            return change;
+        }
+        assert_eq!(change.writes, []);
+    }
+}
+
 pub async fn run(ledger: Arc<dyn Ledger>) {
     conditions_compare_revisions(&*ledger).await;
     a_failed_transaction_writes_nothing(&*ledger).await;
@@ -67,7 +78,7 @@ pub async fn a_compacted_watch_ends(ledger: &dyn Ledger, revision: Revision) {
     assert!(next(&mut watch).await.is_none());
     let mut watch = ledger.watch(ledger.range("none/").await.unwrap().1);
     let revision = commit(ledger, put("after-compaction", "x")).await;
-    assert_eq!(next(&mut watch).await.unwrap().unwrap().revision, revision);
+    assert_eq!(change_at(&mut watch, revision).await.revision, revision);
 }
 
 async fn conditions_compare_revisions(ledger: &dyn Ledger) {
@@ -126,8 +137,8 @@ async fn a_watch_shows_each_transaction_once(ledger: &dyn Ledger) {
     }
     let mut late = ledger.watch(start);
     for change in expected {
-        assert_eq!(next(&mut live).await.unwrap().unwrap(), change);
-        assert_eq!(next(&mut late).await.unwrap().unwrap(), change);
+        assert_eq!(change_at(&mut live, change.revision).await, change);
+        assert_eq!(change_at(&mut late, change.revision).await, change);
     }
 }
 
@@ -181,9 +192,12 @@ async fn racing_writers_lose_no_update(ledger: &dyn Ledger) {
     }))
     .await;
     assert_eq!(number(&read(ledger, "counter").await.unwrap().value), WRITERS * EACH);
-    for count in 1..=WRITERS * EACH {
-        let change = next(&mut watch).await.unwrap().unwrap();
-        assert_eq!(number(change.writes[0].1.as_ref().unwrap()), count);
+    let mut count = 0;
+    while count < WRITERS * EACH {
+        for (_, value) in next(&mut watch).await.unwrap().unwrap().writes {
+            count += 1;
+            assert_eq!(number(&value.unwrap()), count);
+        }
     }
 }
 

@@ -1,0 +1,135 @@
+//! One gRPC connection to one member. It never reconnects, so everything that is heard on it comes
+//! from a single life of that member's process.
+
+use std::future::ready;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream};
+use http::Uri;
+use http::uri::PathAndQuery;
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::ServerName;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tonic::client::Grpc;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Request, Streaming};
+use tonic_prost::ProstCodec;
+
+use crate::identity;
+use crate::proto::{self, Call, StatusReply, Watch, WatchReply};
+
+const CONNECT_TIME: Duration = Duration::from_secs(2);
+
+/// A watch that nobody reads fills only its own window, and leaves the connection's to the others.
+const STREAM_WINDOW: u32 = 4 << 20;
+const CONNECTION_WINDOW: u32 = 1 << 30;
+
+/// Where a member serves clients, and how to reach it.
+#[derive(Clone)]
+pub(crate) struct Route {
+    pub url: String,
+    address: String,
+    name: ServerName<'static>,
+    connector: TlsConnector,
+    from: IpAddr,
+}
+
+impl Route {
+    pub fn new(url: &str, identity: &Path, from: Option<IpAddr>) -> Result<Self> {
+        let parse = || {
+            let uri: Uri = url.parse().ok()?;
+            let (host, port) = (uri.host()?, uri.port_u16()?);
+            let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).ok()?;
+            let is_plain = uri.scheme_str() == Some("https") && uri.path() == "/";
+            is_plain.then(|| (format!("{host}:{port}"), name))
+        };
+        let Some((address, name)) = parse() else {
+            bail!("an etcd member's URL looks like https://HOST:PORT, and {url:?} does not");
+        };
+        let (connector, from) =
+            (identity::connector(identity)?, from.unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
+        Ok(Self { url: url.to_owned(), address, name, connector, from })
+    }
+
+    pub async fn connect(&self) -> Result<Connection> {
+        timeout(CONNECT_TIME, self.handshake()).await.context("it does not answer")?
+    }
+
+    async fn handshake(&self) -> Result<Connection> {
+        let turn = rand::random::<u8>().into();
+        let tcp = stillpoint_net::connect_tcp(self.from, &self.address, turn).await?;
+        tcp.set_nodelay(true)?;
+        let mut only = Some(TokioIo::new(self.connector.connect(self.name.clone(), tcp).await?));
+        let once = tower::service_fn(move |_| {
+            ready(only.take().ok_or_else(|| io::Error::other("the connection has ended")))
+        });
+        let channel = Endpoint::from_shared(self.url.clone())?
+            .initial_stream_window_size(STREAM_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .connect_with_connector(once)
+            .await?;
+        Ok(Connection(Grpc::new(channel).max_decoding_message_size(usize::MAX)))
+    }
+}
+
+/// Clones share the connection. Callers bound their own waits.
+#[derive(Clone)]
+pub(crate) struct Connection(Grpc<Channel>);
+
+impl Connection {
+    pub async fn call<C: Call>(&self, request: C) -> tonic::Result<C::Reply> {
+        let (request, path) = (Request::new(request), PathAndQuery::from_static(C::PATH));
+        Ok(self.ready().await?.unary(request, path, ProstCodec::default()).await?.into_inner())
+    }
+
+    pub async fn watch(&self, request: Watch) -> tonic::Result<Streaming<WatchReply>> {
+        let requests = Request::new(stream::iter([request]).chain(stream::pending()));
+        let path = PathAndQuery::from_static(proto::WATCH_PATH);
+        Ok(self.ready().await?.streaming(requests, path, ProstCodec::default()).await?.into_inner())
+    }
+
+    pub async fn health(&self) -> tonic::Result<Health> {
+        let StatusReply { header, leader, raft_term: term, is_learner } =
+            self.call(proto::Status {}).await?;
+        Ok(Health {
+            is_leader: leader == header.member_id,
+            has_leader: leader != 0,
+            is_learner,
+            term,
+        })
+    }
+
+    async fn ready(&self) -> tonic::Result<Grpc<Channel>> {
+        let mut grpc = self.0.clone();
+        grpc.ready().await.map_err(|error| tonic::Status::from_error(error.into()))?;
+        Ok(grpc)
+    }
+}
+
+/// What a member says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Health {
+    pub is_leader: bool,
+    /// A member that is cut off gives its leader up within an election timeout or two.
+    pub has_leader: bool,
+    pub is_learner: bool,
+    /// Grows with every election.
+    pub term: u64,
+}
+
+impl Health {
+    pub fn can_serve(&self) -> bool {
+        self.has_leader && !self.is_learner
+    }
+}
+
+/// Asks one member, with the identity folder of a controller or a member.
+pub async fn probe(url: &str, identity: &Path) -> Result<Health> {
+    let connection = Route::new(url, identity, None)?.connect().await?;
+    Ok(timeout(CONNECT_TIME, connection.health()).await.context("it does not answer")??)
+}

@@ -1,0 +1,222 @@
+//! The [`Ledger`] calls, as etcd transactions that each check the incarnation first.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures_util::future::join_all;
+use futures_util::stream::BoxStream;
+use stillpoint_handoff::Incarnation;
+use stillpoint_ledger::*;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::connection::Route;
+use crate::layout::{Layout, write_incarnation};
+use crate::proto::{Compare, Operation, Range, Txn, TxnReply};
+use crate::session::{Seat, Session, failure, unavailable};
+use crate::trust::Door;
+use crate::{upkeep, watch};
+
+/// A read is tried this often, which outlasts an election.
+const READ_TRIES: usize = 6;
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// For every page, etcd walks its index over all that is left of the range. Small pages would make a
+/// long range quadratic, so they grow until they hold about [`PAGE_BYTES`].
+const FIRST_PAGE_KEYS: u64 = 1024;
+const PAGE_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug)]
+pub struct EtcdConfig {
+    /// Every member's client URL, as `https://HOST:PORT`.
+    pub urls: Vec<String>,
+    /// The controller's identity folder, which has a [`TLS_FOLDER`](crate::TLS_FOLDER).
+    pub identity: PathBuf,
+    /// Keeps this cluster's keys apart from those of an earlier one.
+    pub cluster_id: String,
+    /// The address to dial from.
+    pub from: Option<IpAddr>,
+    /// How far back a watch can start, at least. Older changes are compacted.
+    pub history: Duration,
+}
+
+impl EtcdConfig {
+    pub const DEFAULT_HISTORY: Duration = Duration::from_secs(60);
+}
+
+/// Stays connected to every member until it and its ledgers are dropped.
+///
+/// The incarnation lasts while some controller keeps some connection to etcd. It changes when all
+/// are lost at once, as they are by any restore from a backup.
+pub struct Etcd {
+    session: Arc<Session>,
+    background: Arc<AbortOnDropHandle<()>>,
+}
+
+impl Etcd {
+    /// Fails only for a bad URL or unusable TLS files. Needs a tokio runtime.
+    pub fn connect(config: &EtcdConfig) -> anyhow::Result<Self> {
+        anyhow::ensure!(!config.urls.is_empty(), "the ledger needs the URL of an etcd member");
+        let routes = config.urls.iter().map(|url| Route::new(url, &config.identity, config.from));
+        let routes = routes.collect::<anyhow::Result<Vec<_>>>()?;
+        let session = Arc::new(Session::new(Layout::new(&config.cluster_id), &routes));
+        let (shared, history) = (session.clone(), config.history);
+        let background = tokio::spawn(async move {
+            let attend = |(member, route)| shared.attend(member, route);
+            tokio::join!(
+                join_all(routes.into_iter().enumerate().map(attend)),
+                upkeep::answer_knocks(&shared),
+                upkeep::compact(&shared, history),
+            );
+        });
+        Ok(Self { session, background: Arc::new(AbortOnDropHandle::new(background)) })
+    }
+}
+
+#[async_trait]
+impl LedgerSource for Etcd {
+    async fn open(&self) -> Result<Arc<dyn Ledger>> {
+        let (seat, layout) = (self.session.choose().await?, &self.session.layout);
+        let incarnation = self.session.while_seated(&seat, async {
+            loop {
+                let door = Door::read(&seat.connection, layout).await?;
+                match door.incarnation {
+                    Some(incarnation) => return Ok(incarnation),
+                    // Somebody has deleted the ledger's keys.
+                    None => door.reincarnate(&seat.connection, layout).await?,
+                };
+            }
+        });
+        let incarnation = incarnation.await?;
+        Ok(Arc::new(EtcdLedger {
+            session: self.session.clone(),
+            incarnation,
+            newest: Arc::default(),
+            _background: self.background.clone(),
+        }))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct EtcdLedger {
+    pub session: Arc<Session>,
+    incarnation: Incarnation,
+    /// The highest revision of any reply.
+    newest: Arc<AtomicU64>,
+    _background: Arc<AbortOnDropHandle<()>>,
+}
+
+impl EtcdLedger {
+    /// Whether this value of the incarnation's key is ours.
+    pub fn is_named_by(&self, value: &[u8]) -> bool {
+        value == write_incarnation(self.incarnation)
+    }
+
+    /// Sends `transaction` once, to take effect only in this incarnation.
+    pub async fn send(&self, seat: &Seat, mut transaction: Txn) -> Result<TxnReply> {
+        let key = &self.session.layout.incarnation;
+        transaction.compare.push(Compare::holds(key.clone(), write_incarnation(self.incarnation)));
+        transaction.failure = vec![Operation::get(key.clone())];
+        let newest = self.newest.load(Ordering::Acquire);
+        let call = async { seat.connection.call(transaction).await.map_err(failure) };
+        let reply = self.session.while_seated(seat, call).await?;
+        let found = reply.responses.first().and_then(|response| response.range.kvs.first());
+        if !reply.succeeded && !found.is_some_and(|stored| self.is_named_by(&stored.value)) {
+            return Err(LedgerError::Reincarnated);
+        }
+        if reply.header.revision < newest {
+            return Err(self.end_incarnation(seat).await);
+        }
+        self.newest.fetch_max(reply.header.revision, Ordering::AcqRel);
+        Ok(reply)
+    }
+
+    /// etcd has gone back in time under a living connection. That takes a member which voted with an
+    /// old disk.
+    async fn end_incarnation(&self, seat: &Seat) -> LedgerError {
+        tracing::error!("etcd has lost writes: beginning a new incarnation");
+        let layout = &self.session.layout;
+        // If this fails, a later reply is too old as well and leads here again.
+        if let Ok(door) = Door::read(&seat.connection, layout).await
+            && door.incarnation == Some(self.incarnation)
+        {
+            let _ = door.reincarnate(&seat.connection, layout).await;
+        }
+        unavailable("etcd has lost writes")
+    }
+
+    async fn read(&self, reads: Vec<Operation>) -> Result<TxnReply> {
+        let mut tries_left = READ_TRIES;
+        loop {
+            tries_left -= 1;
+            match self.send(&self.session.choose().await?, Txn::of(reads.clone())).await {
+                Err(LedgerError::Unavailable(_)) if tries_left > 0 => sleep(RETRY_AFTER).await,
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Ledger for EtcdLedger {
+    fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    async fn get(&self, keys: &[String]) -> Result<Vec<Option<Entry>>> {
+        check_count("reads", keys.len())?;
+        let layout = &self.session.layout;
+        let reads = keys.iter().map(|key| Operation::get(layout.key(key)));
+        Ok(self.read(reads.collect()).await?.found().map(|found| layout.entry(found?)).collect())
+    }
+
+    async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
+        let layout = &self.session.layout;
+        let mut rest = Range { limit: FIRST_PAGE_KEYS, ..layout.range(prefix) };
+        let mut entries = Vec::new();
+        // Every page is as of the first one's revision, so what is left only shrinks.
+        loop {
+            let mut reply = self.read(vec![Operation::range(rest.clone())]).await?;
+            let page = reply.responses.pop().unwrap_or_default().range;
+            if rest.revision == 0 {
+                rest.revision = reply.header.revision;
+            }
+            let next =
+                page.kvs.last().filter(|_| page.more).map(|last| [&last.key, &b"\0"[..]].concat());
+            if prost::Message::encoded_len(&page) < PAGE_BYTES {
+                rest.limit *= 2;
+            }
+            entries.extend(page.kvs.into_iter().filter_map(|stored| layout.entry(stored)));
+            match next {
+                Some(key) => rest.key = key,
+                None => return Ok((entries, rest.revision)),
+            }
+        }
+    }
+
+    /// Never sent twice: a second try could not tell its own success from a rival's.
+    async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>> {
+        transaction.check()?;
+        let layout = &self.session.layout;
+        let Transaction { conditions, writes } = transaction;
+        let has_put = writes.iter().any(|(_, value)| value.is_some());
+        let tick = (!has_put).then(|| Operation::put(layout.tick.clone(), Vec::new()));
+        let writes = writes.into_iter().map(|(key, value)| match value {
+            Some(value) => Operation::put(layout.key(&key), value.into()),
+            None => Operation::delete(layout.key(&key)),
+        });
+        let compare = conditions.iter().map(|(key, at)| Compare::written_at(layout.key(key), *at));
+        let transaction =
+            Txn { compare: compare.collect(), ..Txn::of(writes.chain(tick).collect()) };
+        let reply = self.send(&self.session.choose().await?, transaction).await?;
+        Ok(reply.succeeded.then_some(reply.header.revision))
+    }
+
+    fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>> {
+        watch::changes(self.clone(), revision)
+    }
+}

@@ -1,0 +1,23 @@
+//! A fleet's ledger on etcd, and a safe way to start its members.
+//!
+//! [`Etcd`] is the controllers' side. [`member`] starts etcd so that a member whose disk may be old
+//! or empty catches up before it votes. Stillpoint compacts the whole store's history, so the store
+//! should be its alone.
+
+mod connection;
+mod identity;
+mod layout;
+mod ledger;
+pub mod member;
+mod program;
+mod proto;
+mod session;
+mod trust;
+mod upkeep;
+mod watch;
+
+pub use connection::{Health, probe};
+pub use identity::{TLS_FOLDER, provision};
+pub use ledger::{Etcd, EtcdConfig};
+pub use member::FORMED_FILE;
+pub use program::find_program;

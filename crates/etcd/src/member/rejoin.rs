@@ -1,0 +1,175 @@
+//! Asks the other members to take this one back as a learner, and to promote it.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
+use rustix::process::{Signal, set_parent_process_death_signal};
+use stillpoint_net::pki::write_private;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{FORMED_FILE, LEARNER_FILE, Plan};
+use crate::connection::{Connection, Route};
+use crate::proto::*;
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+const READ_TIME: Duration = Duration::from_secs(1);
+const CHANGE_TIME: Duration = Duration::from_secs(5);
+/// How long members that are up get to elect a leader, before they count as needing this one.
+const ELECTION_TIME: Duration = Duration::from_secs(4);
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+
+pub(super) struct Others<'a> {
+    plan: &'a Plan<'a>,
+    routes: Vec<Route>,
+}
+
+enum Found {
+    /// A connection that has just served a linearizable read, and the members as of that.
+    Quorum(Connection, Vec<Member>),
+    /// Enough members are up for a majority, and they have no leader yet.
+    Electing,
+    TooFew,
+}
+
+impl<'a> Others<'a> {
+    pub fn new(plan: &'a Plan<'a>) -> Result<Self> {
+        let route = |member: &super::Member| {
+            Route::new(&member.client_url, &plan.args.identity, Some(plan.args.listen.ip()))
+        };
+        let mut routes = plan.args.members.iter().map(route).collect::<Result<Vec<_>>>()?;
+        routes.retain(|route| route.url != plan.me.client_url);
+        Ok(Self { plan, routes })
+    }
+
+    async fn ask(&self) -> Found {
+        let ask = async |route: &Route| {
+            let connection = route.connect().await.ok()?;
+            let members = timeout(READ_TIME, async {
+                connection.call(Txn::of(vec![Operation::get(b"stillpoint".into())])).await?;
+                connection.call(ListMembers {}).await
+            });
+            Some(match members.await {
+                Ok(Ok(Members { members })) => Found::Quorum(connection, members),
+                _ => Found::Electing,
+            })
+        };
+        let up: Vec<_> =
+            join_all(self.routes.iter().map(ask)).await.into_iter().flatten().collect();
+        let is_majority = 2 * up.len() > self.plan.args.members.len();
+        let quorum = up.into_iter().find(|found| matches!(found, Found::Quorum(..)));
+        quorum.unwrap_or(if is_majority { Found::Electing } else { Found::TooFew })
+    }
+
+    fn myself<'m>(&self, members: &'m [Member]) -> Option<&'m Member> {
+        members.iter().find(|member| member.peer_urls.contains(&self.plan.me.peer_url))
+    }
+
+    /// Returns when the member is a founder, a new learner, or needed with the disk that it has.
+    pub async fn make_safe(&self) -> Result<()> {
+        let formed_file = self.plan.args.identity.join(FORMED_FILE);
+        let has_run = formed_file.exists() || self.plan.has_log();
+        let (mut quorum_at, mut reporter) = (Instant::now(), Reporter::default());
+        loop {
+            match self.ask().await {
+                Found::Quorum(connection, members) => {
+                    // A member gets its client URLs by running.
+                    let is_unborn = |me: &Member| me.client_urls.is_empty() && !me.is_learner;
+                    if !has_run && self.myself(&members).is_some_and(is_unborn) {
+                        return Ok(());
+                    }
+                    match self.become_learner(&connection, &members).await {
+                        Ok(()) => return Ok(()),
+                        Err(error) => reporter.waiting(format_args!("to rejoin: {error:#}")),
+                    }
+                    quorum_at = Instant::now();
+                }
+                Found::Electing if quorum_at.elapsed() < ELECTION_TIME => {}
+                _ if self.plan.has_log() || !has_run => return Ok(()),
+                _ => reporter.waiting(format_args!(
+                    "for a majority of the others, since this member has lost its disk; to begin \
+                     an empty ledger instead, delete {} and the data folder on every member",
+                    formed_file.display()
+                )),
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn become_learner(&self, connection: &Connection, members: &[Member]) -> Result<()> {
+        if let Some(me) = self.myself(members) {
+            change(connection, RemoveMember { id: me.id }).await?;
+        }
+        // Only now: until its removal, the others may still have needed this disk.
+        match fs::remove_dir_all(self.plan.disk()) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                bail!("cannot empty its disk: {error}")
+            }
+            _ => {}
+        }
+        let me = self.plan.me;
+        change(connection, AddMember { peer_urls: vec![me.peer_url.clone()], is_learner: true })
+            .await?;
+        let others = members
+            .iter()
+            .flat_map(|member| member.peer_urls.iter().map(|url| (&member.name, url)));
+        let everybody =
+            others.filter(|(_, url)| **url != me.peer_url).chain([(&me.name, &me.peer_url)]);
+        let everybody: Vec<_> = everybody.map(|(name, url)| format!("{name}={url}")).collect();
+        Ok(write_private(&self.plan.args.data_dir, LEARNER_FILE, &everybody.join(","))?)
+    }
+
+    /// Runs etcd as a child until it has been promoted, which the leader allows only once it has
+    /// caught up.
+    #[allow(unsafe_code)]
+    pub async fn catch_up(&self) -> Result<()> {
+        let mut command = tokio::process::Command::from(self.plan.command());
+        // SAFETY: the closure makes one system call, and neither allocates nor locks.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let mut learner = command.kill_on_drop(true).spawn().context("cannot run etcd")?;
+        tokio::select! {
+            status = learner.wait() => bail!("etcd ended while it was catching up: {}", status?),
+            () = self.promote() => Ok(learner.kill().await?),
+        }
+    }
+
+    async fn promote(&self) {
+        let mut reporter = Reporter::default();
+        loop {
+            sleep(RETRY_AFTER).await;
+            if let Found::Quorum(connection, members) = self.ask().await
+                && let Some(me) = self.myself(&members)
+                // It publishes these once it has applied the log, so its disk is fit to restart from.
+                && !me.client_urls.is_empty()
+            {
+                if !me.is_learner {
+                    return;
+                }
+                match change(&connection, PromoteMember { id: me.id }).await {
+                    Ok(()) => return,
+                    Err(error) => reporter.waiting(format_args!("to be promoted: {error:#}")),
+                }
+            }
+        }
+    }
+}
+
+async fn change(connection: &Connection, request: impl Call) -> Result<()> {
+    let outcome = timeout(CHANGE_TIME, connection.call(request)).await.context("no answer")?;
+    Ok(outcome.map(drop).map_err(crate::session::failure)?)
+}
+
+/// Says now and then what a member that cannot start yet is waiting for.
+#[derive(Default)]
+struct Reporter(Option<Instant>);
+
+impl Reporter {
+    fn waiting(&mut self, what: std::fmt::Arguments<'_>) {
+        if self.0.is_none_or(|then| then.elapsed() >= REPORT_EVERY) {
+            self.0 = Some(Instant::now());
+            tracing::warn!("waiting {what}");
+        }
+    }
+}

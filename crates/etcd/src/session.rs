@@ -1,0 +1,190 @@
+//! A controller's connections to all members, and the choice among them.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_ledger::{LedgerError, Result};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tonic::Code;
+
+use crate::connection::{Connection, Health, Route};
+use crate::layout::Layout;
+use crate::trust;
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// A member that takes longer to say how it is gets no more requests.
+const CHECK_TIME: Duration = Duration::from_millis(500);
+/// Its connection is kept for this many times as long, because trust is lost with it.
+const MISSED_CHECKS: usize = 12;
+const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+
+/// How long a request waits for some member to be fit to serve.
+const CHOICE_TIME: Duration = Duration::from_secs(10);
+/// How long a request may still take once its member or its leader has been replaced.
+const GRACE: Duration = Duration::from_millis(100);
+
+/// A trusted connection to a member that can serve.
+#[derive(Clone)]
+pub(crate) struct Seat {
+    pub connection: Arc<Connection>,
+    health: Health,
+}
+
+pub(crate) struct Session {
+    pub layout: Layout,
+    /// For each member, its seat or why it has none.
+    seats: watch::Sender<Vec<Result<Seat>>>,
+}
+
+/// The leader of the newest term if it can be had, since that saves a hop.
+fn best(seats: &[Result<Seat>]) -> Option<&Seat> {
+    seats.iter().flatten().max_by_key(|seat| (seat.health.term, seat.health.is_leader))
+}
+
+impl Session {
+    pub fn new(layout: Layout, routes: &[Route]) -> Self {
+        let unseated = |route| Err(at(route, unavailable("not connected yet")));
+        Self { layout, seats: watch::Sender::new(routes.iter().map(unseated).collect()) }
+    }
+
+    pub async fn choose(&self) -> Result<Seat> {
+        let mut seats = self.seats.subscribe();
+        let is_final = |seat: &Result<Seat>| matches!(seat, Ok(_) | Err(LedgerError::Invalid(_)));
+        let _ = timeout(CHOICE_TIME, seats.wait_for(|seats| seats.iter().any(is_final))).await;
+        let seats = seats.borrow();
+        best(&seats).cloned().ok_or_else(|| {
+            let errors = || seats.iter().filter_map(|seat| seat.as_ref().err());
+            let invalid = errors().find(|error| matches!(error, LedgerError::Invalid(_)));
+            let reasons = errors().map(reason).collect::<Vec<_>>().join("; ");
+            invalid.cloned().unwrap_or(LedgerError::Unavailable(reasons))
+        })
+    }
+
+    /// Runs `work` until its seat is replaced. etcd tells nobody when an election has dropped a
+    /// request, and a frozen member closes nothing, so either would otherwise be a long wait.
+    pub async fn while_seated<T>(
+        &self,
+        seat: &Seat,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let is_replaced = |seats: &Vec<Result<Seat>>| {
+            let is_ours = |other: &Seat| Arc::ptr_eq(&other.connection, &seat.connection);
+            best(seats).is_some_and(|best| {
+                best.health.term > seat.health.term || !seats.iter().flatten().any(is_ours)
+            })
+        };
+        let replaced = async {
+            let _ = self.seats.subscribe().wait_for(is_replaced).await;
+            sleep(GRACE).await;
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = replaced => Err(unavailable("etcd changed its leader, or a member fell silent")),
+        }
+    }
+
+    /// Keeps one member connected, for ever.
+    pub async fn attend(&self, member: usize, route: Route) {
+        let publish = |seat: Result<Seat>| self.publish(member, seat.map_err(|e| at(&route, e)));
+        loop {
+            let ended = match route.connect().await {
+                Ok(connection) => self.keep(Arc::new(connection), &publish).await,
+                Err(error) => unavailable(format!("{error:#}")),
+            };
+            publish(Err(ended));
+            sleep(RECONNECT_AFTER).await;
+        }
+    }
+
+    /// Earns trust for a connection, and publishes its health until it ends.
+    async fn keep(
+        &self,
+        connection: Arc<Connection>,
+        publish: &impl Fn(Result<Seat>),
+    ) -> LedgerError {
+        let mut is_trusted = false;
+        loop {
+            let health = match check(&connection, publish).await {
+                Ok(health) => health,
+                Err(error) => return error,
+            };
+            if !health.can_serve() {
+                let lack = if health.is_learner { "it is a learner" } else { "it has no leader" };
+                publish(Err(unavailable(lack)));
+            } else if is_trusted {
+                publish(Ok(Seat { connection: connection.clone(), health }));
+            } else {
+                publish(Err(unavailable("no controller has vouched for it yet")));
+                let can_answer = || best(&self.seats.borrow()).is_some();
+                match timeout(CHOICE_TIME, trust::earn(&connection, &self.layout, can_answer)).await
+                {
+                    Ok(Ok(())) => is_trusted = true,
+                    Ok(Err(error)) => return error,
+                    Err(_) => {}
+                }
+                continue;
+            }
+            sleep(CHECK_EVERY).await;
+        }
+    }
+
+    fn publish(&self, member: usize, new: Result<Seat>) {
+        self.seats.send_if_modified(|seats| {
+            let old = std::mem::replace(&mut seats[member], new);
+            match (&old, &seats[member]) {
+                (Ok(old), Ok(new)) => old.health != new.health,
+                (Ok(_), Err(error)) => {
+                    tracing::warn!("an etcd member cannot serve: {}", reason(error));
+                    true
+                }
+                (Err(_), Ok(_) | Err(LedgerError::Invalid(_))) => true,
+                (Err(_), Err(_)) => false,
+            }
+        });
+    }
+}
+
+async fn check(connection: &Connection, publish: &impl Fn(Result<Seat>)) -> Result<Health> {
+    let silent = || unavailable("it has gone silent");
+    let mut health = std::pin::pin!(connection.health());
+    for _ in 0..MISSED_CHECKS {
+        match timeout(CHECK_TIME, &mut health).await {
+            Ok(health) => return health.map_err(failure),
+            Err(_) => publish(Err(silent())),
+        }
+    }
+    Err(silent())
+}
+
+pub(crate) fn unavailable(reason: impl Into<String>) -> LedgerError {
+    LedgerError::Unavailable(reason.into())
+}
+
+fn reason(error: &LedgerError) -> String {
+    match error {
+        LedgerError::Unavailable(reason) => reason.clone(),
+        other => other.to_string(),
+    }
+}
+
+fn at(route: &Route, error: LedgerError) -> LedgerError {
+    match error {
+        LedgerError::Unavailable(reason) => unavailable(format!("{}: {reason}", route.url)),
+        other => other,
+    }
+}
+
+/// Sorts etcd's errors. Unless it refused the request outright, a write may have happened.
+pub(crate) fn failure(status: tonic::Status) -> LedgerError {
+    let deepest = std::iter::successors(status.source(), |&cause| cause.source()).last();
+    let message = deepest.map_or_else(|| status.message().to_owned(), ToString::to_string);
+    match status.code() {
+        Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated => {
+            LedgerError::Invalid(format!("etcd refuses: {message}"))
+        }
+        _ => unavailable(message),
+    }
+}

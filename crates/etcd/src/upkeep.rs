@@ -1,0 +1,52 @@
+//! What every controller does for the store in the background.
+
+use std::time::Duration;
+
+use stillpoint_ledger::{Result, Revision};
+use tokio::time::{sleep, timeout};
+
+use crate::connection::Connection;
+use crate::proto::{Compact, Txn};
+use crate::session::{Session, failure};
+use crate::trust;
+
+const ANSWER_EVERY: Duration = Duration::from_millis(100);
+
+/// A chore that takes longer is left for the next round.
+const CHORE_TIME: Duration = Duration::from_secs(10);
+
+async fn chore<T>(
+    session: &Session,
+    work: impl AsyncFnOnce(&Connection) -> Result<T>,
+) -> Option<T> {
+    let seat = session.choose().await.ok()?;
+    timeout(CHORE_TIME, session.while_seated(&seat, work(&seat.connection))).await.ok()?.ok()
+}
+
+/// Vouches for new connections, this controller's and the others'.
+pub(crate) async fn answer_knocks(session: &Session) {
+    loop {
+        chore(session, async |connection| trust::answer(connection, &session.layout).await).await;
+        sleep(ANSWER_EVERY).await;
+    }
+}
+
+/// etcd keeps every old value until it is told otherwise, and stops taking writes when it is full.
+/// Each round drops what was already old in the round before.
+pub(crate) async fn compact(session: &Session, history: Duration) {
+    let mut compacted: Revision = 0;
+    loop {
+        let now = chore(session, async |connection| {
+            Ok(connection.call(Txn::default()).await.map_err(failure)?.header.revision)
+        });
+        let now = now.await;
+        sleep(history).await;
+        if let Some(revision) = now.filter(|revision| *revision != compacted) {
+            // This fails harmlessly if another controller has gone further.
+            let request = Compact { revision };
+            chore(session, async |connection| connection.call(request).await.map_err(failure))
+                .await;
+            compacted = revision;
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Members that die, freeze and forget.
+
+use std::cell::Cell;
+use std::fs;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use stillpoint_etcd::{Etcd, FORMED_FILE, member};
+use stillpoint_ledger::{Ledger, LedgerError, Revision};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::*;
+use crate::suite::{self, commit, next, put, read};
+
+/// Writes ever higher numbers while `faults` runs. Then checks that one watch saw every write that
+/// was acknowledged, in order, in the same incarnation.
+async fn under_load(ledger: &dyn Ledger, faults: impl AsyncFnOnce(&Progress)) {
+    let mut watch = ledger.watch(commit(ledger, put("load", "start")).await);
+    let (progress, is_over) = (Progress::default(), Cell::new(false));
+    let writer = async {
+        let mut acknowledged = Vec::new();
+        for number in (0..).map(|number: u64| number.to_string()).take_while(|_| !is_over.get()) {
+            match ledger.commit(put("load", &number)).await {
+                Ok(revision) => {
+                    acknowledged.push((revision.unwrap(), number));
+                    progress.0.set(acknowledged.len());
+                }
+                Err(LedgerError::Unavailable(_)) => {}
+                Err(error) => panic!("{error}"),
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+        commit(ledger, put("load", "end")).await;
+        acknowledged
+    };
+    let watcher = async {
+        let mut seen: Vec<(Revision, String)> = Vec::new();
+        while seen.last().is_none_or(|(_, value)| value != "end") {
+            let change = next(&mut watch).await.unwrap().unwrap();
+            let value = change.writes.first().and_then(|(_, value)| value.as_deref());
+            seen.push((change.revision, String::from_utf8_lossy(value.unwrap_or(b"")).into()));
+        }
+        seen
+    };
+    let faults = async {
+        faults(&progress).await;
+        progress.continues().await;
+        is_over.set(true);
+    };
+    let (acknowledged, seen, ()) = tokio::join!(writer, watcher, faults);
+    assert!(seen.windows(2).all(|pair| pair[0].0 + 1 == pair[1].0));
+    assert!(acknowledged.iter().all(|write| seen.binary_search(write).is_ok()));
+}
+
+#[derive(Default)]
+struct Progress(Cell<usize>);
+
+impl Progress {
+    async fn continues(&self) {
+        let before = self.0.get();
+        eventually(async || (self.0.get() > before + 10).then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn writes_and_watches_outlast_a_frozen_and_a_killed_leader() {
+    let mut cluster = Cluster::start().await;
+    under_load(&*cluster.open().await, async |progress| {
+        let leader = cluster.leader().await;
+        cluster.signal(leader, Signal::STOP);
+        progress.continues().await;
+        cluster.signal(leader, Signal::CONT);
+        let leader = cluster.leader().await;
+        cluster.kill(leader);
+        progress.continues().await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_with_an_old_or_empty_disk_catches_up() {
+    let mut cluster = Cluster::start().await;
+    let ledger = cluster.open().await;
+    let (old_disk, disks) = (cluster.scratch("old"), cluster.members.clone().map(|m| m.data_dir));
+    cluster.signal(0, Signal::STOP);
+    copy_folder(&disks[0], &old_disk);
+    cluster.signal(0, Signal::CONT);
+    eventually(async || ledger.commit(put("recent", "kept")).await.ok()).await;
+    under_load(&*ledger, async |progress| {
+        cluster.kill(0);
+        copy_folder(&old_disk, &disks[0]);
+        cluster.run(0).await;
+        cluster.leader().await;
+        cluster.kill(1);
+        fs::remove_dir_all(&disks[1]).unwrap();
+        cluster.run(1).await;
+        cluster.leader().await;
+        // From here on only the two that forgot are left.
+        progress.continues().await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.kill(2);
+    })
+    .await;
+    assert_eq!(read(&*ledger, "recent").await.unwrap().value, "kept");
+}
+
+#[tokio::test]
+async fn without_a_majority_a_member_with_a_disk_starts_and_one_without_waits() {
+    let mut cluster = Cluster::start().await;
+    let ledger = cluster.open().await;
+    commit(&*ledger, put("key", "kept")).await;
+    // Time to vouch for the connections to all three.
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill(0);
+    cluster.kill(1);
+    fs::remove_dir_all(&cluster.members[0].data_dir).unwrap();
+    timeout(Duration::from_secs(3), member::prepare(&cluster.members[0])).await.unwrap_err();
+    cluster.run(1).await;
+    cluster.run(0).await;
+    cluster.leader().await;
+    assert_eq!(read(&*ledger, "key").await.unwrap().value, "kept");
+}
+
+#[tokio::test]
+async fn a_restored_or_emptied_cluster_is_a_new_incarnation() {
+    let mut cluster = Cluster::start().await;
+    let source = Etcd::connect(&cluster.config()).unwrap();
+    let old = open(&source).await;
+    commit(&*old, put("key", "backed up")).await;
+    let disks = cluster.members.clone().map(|member| member.data_dir);
+    let backups = ALL.map(|member| cluster.scratch(&format!("backup-{member}")));
+    ALL.into_iter().for_each(|member| cluster.signal(member, Signal::STOP));
+    ALL.into_iter().for_each(|member| copy_folder(&disks[member], &backups[member]));
+    ALL.into_iter().for_each(|member| cluster.signal(member, Signal::CONT));
+    let forgotten = eventually(async || old.commit(put("key", "forgotten")).await.ok()?).await;
+
+    // The backup has the same cluster id, member ids and incarnation.
+    ALL.into_iter().for_each(|member| cluster.kill(member));
+    ALL.into_iter().for_each(|member| copy_folder(&backups[member], &disks[member]));
+    cluster.run_all().await;
+    let (new, newcomer) = tokio::join!(open(&source), cluster.open());
+    assert_eq!(new.incarnation(), newcomer.incarnation());
+    assert_eq!(read(&*new, "key").await.unwrap().value, "backed up");
+    suite::the_old_incarnation_is_shut_out(&*old, old.watch(forgotten + 1000), &*new).await;
+
+    let watch = new.watch(new.range("").await.unwrap().1);
+    for member in ALL {
+        cluster.kill(member);
+        fs::remove_dir_all(&disks[member]).unwrap();
+        fs::remove_file(cluster.members[member].identity.join(FORMED_FILE)).unwrap();
+    }
+    cluster.run_all().await;
+    let empty = open(&source).await;
+    assert_eq!(empty.range("").await.unwrap().0, []);
+    suite::the_old_incarnation_is_shut_out(&*new, watch, &*empty).await;
+}
+
+/// Three faults at once: one member lags, one is dead, and the third is needed with its old disk.
+#[tokio::test]
+async fn a_vote_from_an_old_disk_ends_the_incarnation() {
+    let mut cluster = Cluster::start().await;
+    let leader = cluster.leader().await;
+    let (witness, forgetter) = ((leader + 1) % 3, (leader + 2) % 3);
+    let source = Etcd::connect(&cluster.config()).unwrap();
+    let old = open(&source).await;
+    sleep(Duration::from_secs(1)).await;
+    let (disk, backup) = (cluster.members[forgetter].data_dir.clone(), cluster.scratch("backup"));
+    cluster.signal(witness, Signal::STOP);
+    copy_folder(&disk, &backup);
+    // More than the frozen member's sockets hold, so that it cannot learn of them all.
+    for _ in 0..30 {
+        eventually(async || old.commit(put("key", &"x".repeat(1_000_000))).await.ok()).await;
+    }
+    cluster.kill(leader);
+    cluster.kill(forgetter);
+    cluster.signal(witness, Signal::CONT);
+    copy_folder(&backup, &disk);
+    cluster.run(forgetter).await;
+    eventually(async || match old.get(&["key".into()]).await {
+        Ok(_) => panic!("a ledger that lost writes went on in the same incarnation"),
+        Err(error) => matches!(error, LedgerError::Reincarnated).then_some(()),
+    })
+    .await;
+    assert_ne!(open(&source).await.incarnation(), old.incarnation());
+}
