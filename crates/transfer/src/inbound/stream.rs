@@ -22,6 +22,8 @@ const ABANDONED: Duration = SILENCE.saturating_mul(2);
 const ANSWER_EVERY: Duration = PING_EVERY.saturating_sub(Duration::from_millis(50));
 /// About the length of a frame that has no list of pages.
 const FRAME_BYTES: usize = 8;
+/// A stream counts as alive if it carries this much in a second.
+const PIECE_BYTES: usize = 32 << 10;
 
 struct Receiver<'a> {
     inbound: &'a Inbound,
@@ -121,7 +123,25 @@ impl Receiver<'_> {
             })?;
             let headers = FRAME_BYTES + std::mem::take(&mut described_in);
             self.wait_for_link(headers + slice.len(), urgency).await?;
-            within(ABANDONED, self.stream.read_exact(slice)).await?;
+            self.read_slice(slice).await?;
+        }
+        Ok(())
+    }
+
+    /// On a network far slower than the link's limit, a slice takes longer than the source waits.
+    async fn read_slice(&mut self, slice: &mut [u8]) -> Result<()> {
+        for piece in slice.chunks_mut(PIECE_BYTES) {
+            within(ABANDONED, self.stream.read_exact(piece)).await?;
+            self.answer_if_due().await?;
+        }
+        Ok(())
+    }
+
+    /// Call it whenever the source has shown that it is there.
+    async fn answer_if_due(&mut self) -> Result<()> {
+        self.inbound.heard_source();
+        if self.replied_at.elapsed() >= ANSWER_EVERY {
+            self.reply(&Reply::Alive).await?;
         }
         Ok(())
     }
@@ -141,11 +161,8 @@ impl Receiver<'_> {
             tokio::select! {
                 biased;
                 () = &mut turn => return Ok(()),
-                () = sleep_until(self.replied_at + ANSWER_EVERY) => {
-                    // The source's bytes are here. It is this side that does not read them yet.
-                    self.inbound.heard_source();
-                    self.reply(&Reply::Alive).await?;
-                }
+                // The source's bytes are here. It is this side that does not read them yet.
+                () = sleep_until(self.replied_at + ANSWER_EVERY) => self.answer_if_due().await?,
             }
         }
     }
@@ -154,10 +171,7 @@ impl Receiver<'_> {
     async fn next_frame(&mut self) -> Result<Frame> {
         loop {
             let frame = within(ABANDONED, frame::read(&mut self.stream)).await?;
-            self.inbound.heard_source();
-            if self.replied_at.elapsed() >= ANSWER_EVERY {
-                self.reply(&Reply::Alive).await?;
-            }
+            self.answer_if_due().await?;
             match frame {
                 Frame::Ping => self.inbound.link.note_small_received(self.packets, FRAME_BYTES),
                 frame => return Ok(frame),

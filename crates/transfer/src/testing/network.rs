@@ -19,6 +19,8 @@ const PIPE_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     Delivered,
+    /// They are delivered at this many bytes a second.
+    Trickled(u32),
     /// They are lost, and both ends see the stream close.
     Reset,
     /// They are lost, and neither end hears anything again.
@@ -90,10 +92,16 @@ async fn relay(near: DuplexStream, far: DuplexStream, wire: Arc<Mutex<Wire>>) ->
                 log.push((Instant::now(), bytes.len() as u64));
                 judge(&bytes, std::mem::replace(carried, *carried + bytes.len() as u64))
             };
-            if fate != Fate::Delivered {
-                return Some(fate);
+            match fate {
+                Fate::Delivered => to_far.write_all(&bytes).await.ok()?,
+                Fate::Trickled(bytes_s) => {
+                    for packet in bytes.chunks(1448) {
+                        sleep(Duration::from_secs(packet.len() as u64) / bytes_s).await;
+                        to_far.write_all(packet).await.ok()?;
+                    }
+                }
+                _ => return Some(fate),
             }
-            to_far.write_all(&bytes).await.ok()?;
             bytes.clear();
         }
         None
@@ -104,7 +112,7 @@ async fn relay(near: DuplexStream, far: DuplexStream, wire: Arc<Mutex<Wire>>) ->
         fate = forward => fate,
     };
     match fate? {
-        Fate::Delivered | Fate::Reset => {}
+        Fate::Delivered | Fate::Trickled(_) | Fate::Reset => {}
         Fate::Silenced => sleep(Duration::from_secs(60)).await,
         Fate::Late(delay) => {
             to_source.shutdown().await.ok()?;

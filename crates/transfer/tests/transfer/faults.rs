@@ -138,3 +138,11 @@ async fn the_destinations_reason_reaches_the_source_at_once() {
     assert!(matches!(moved, Err(TransferError::Refused(reason)) if reason == "é".repeat(512)));
     assert!(refused_at.elapsed() <= ms(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_network_far_slower_than_the_limit_is_not_taken_for_dead() {
+    let rig = Setup { writes_s: 5, ..Setup::new(512, None) }.rig();
+    rig.network.decide_fates(|_, _| Fate::Trickled(100_000));
+    assert!(rig.migrate().await.unwrap().blackout <= ms(300));
+    assert_eq!(rig.progress.lock().link_retries, 0);
+}

@@ -1,6 +1,8 @@
 //! Whole copies between machines in memory, on a simulated clock.
 
+mod bound;
 mod copying;
 mod faults;
+mod malformed;
 mod rig;
 mod sharing;

@@ -11,7 +11,7 @@ use stillpoint_machine::{Machine, PAGE_BYTES, Shape};
 use stillpoint_runstate::{AttemptId, Epoch, Ticket};
 use stillpoint_transfer::testing::{MemoryMachine, MemoryNetwork};
 use stillpoint_transfer::{Inbound, Link, Outbound, Timer, TransferError};
-use stillpoint_wire::{Attempt, GuestFacts, Identity, Peer, Plan};
+use stillpoint_wire::{Attempt, GuestFacts, Identity, Network, Peer, Plan};
 use tokio::time::{Instant, sleep};
 
 pub const VCPUS: u16 = 2;
@@ -114,10 +114,14 @@ pub struct Moved {
 
 impl Rig {
     pub fn outbound(&self) -> Outbound {
+        self.outbound_over(self.network.clone())
+    }
+
+    pub fn outbound_over(&self, network: Arc<dyn Network>) -> Outbound {
         let peer = Peer { identity: Identity::Host("z".into()), address: String::new() };
         let (link, deadline) =
             (self.setup.source_link.clone(), Instant::now() + self.plan.time_left);
-        let (network, source) = (self.network.clone(), self.source.clone());
+        let source = self.source.clone();
         Outbound::new(link, network, source, peer, &self.plan, deadline, self.progress.clone())
     }
 
@@ -198,4 +202,10 @@ pub fn largest_burst(mut log: Vec<(Instant, u64)>, bytes_s: u64) -> u64 {
         largest = largest.max(queued);
     }
     largest as u64
+}
+
+/// For property tests, which cannot use `tokio::test`.
+pub fn on_a_simulated_clock<T>(test: impl Future<Output = T>) -> T {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_time().start_paused(true).build().unwrap().block_on(test)
 }
