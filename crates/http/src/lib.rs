@@ -6,5 +6,5 @@ mod client;
 mod server;
 
 pub use bodies::*;
-pub use client::{Client, ClientConfig};
-pub use server::{Api, openapi};
+pub use client::{Client, ClientConfig, Download};
+pub use server::{Api, ControllerSide, HostSide, Metrics, Reading, openapi};

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
+pub use stillpoint_http::word;
 use tabwriter::TabWriter;
 
 /// Somebody else's text, with whatever could steer a terminal escaped.
@@ -31,11 +32,6 @@ pub fn note(text: impl Display) {
 
 pub fn print_json(value: &impl Serialize) {
     print(serde_json::to_string(value).expect("replies have only string keys"));
-}
-
-/// How an enum's variant is spelt in the API.
-pub fn word(variant: &impl Serialize) -> String {
-    serde_json::to_value(variant).ok().and_then(|v| v.as_str().map(Into::into)).unwrap_or_default()
 }
 
 pub fn bytes(count: u64) -> String {

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hyper::Response;
+use hyper::body::Incoming;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
@@ -39,6 +41,11 @@ impl Servers {
             .await?;
         serde_json::from_slice(&body)
             .map_err(|cause| Problem::unreachable(format!("the reply is malformed: {cause}")))
+    }
+
+    /// Like `call`, but leaves the body to be read.
+    pub async fn open(&self, call: &Call) -> Result<Response<Incoming>> {
+        self.race(call, |server| server.send(call)).await
     }
 
     /// Each server gets one trip, and a second if its connection broke, so the loop ends even

@@ -7,6 +7,10 @@ mod withdrawal;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
+use http_body_util::BodyExt;
 use hyper::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
@@ -54,6 +58,8 @@ pub struct Client {
     servers: Arc<Servers>,
     withdrawals: Arc<Withdrawals>,
 }
+
+pub type Download = BoxStream<'static, Result<Bytes>>;
 
 /// `/v1/{collection}/{name}{rest}`, in which the name stays one segment whatever it holds.
 fn path(collection: &str, name: &str, rest: &str) -> String {
@@ -187,6 +193,14 @@ impl Client {
 
     pub async fn snapshot(&self, id: &str) -> Result<Snapshot> {
         self.get(Pace::Lengthy, path("snapshots", id, "")).await
+    }
+
+    /// The snapshot's file, as it arrives.
+    pub async fn snapshot_file(&self, id: &str) -> Result<Download> {
+        let call = Call::bare(Method::GET, Pace::Lengthy, path("snapshots", id, "/file"));
+        let response = self.servers.open(&call).await?;
+        let body = response.into_body().into_data_stream();
+        Ok(body.map_err(|cause| Problem::unreachable(format!("the file broke off: {cause}"))).boxed())
     }
 
     pub async fn delete_snapshot(&self, id: &str) -> Result<()> {

@@ -1,13 +1,13 @@
 //! What every request passes before its handler: token, scope, size and room.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use stillpoint_api::{Code, Problem, Size};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -36,13 +36,26 @@ impl Lanes {
     }
 }
 
-pub async fn admit(State(api): Shared, request: Request, next: Next) -> Result<Response, Refusal> {
+pub async fn admit(State(api): Shared, request: Request, next: Next) -> Response {
+    let began = Instant::now();
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let route = route.as_ref().map_or("", MatchedPath::as_str);
+    let response = screen_and_serve(&api, route, request, next).await.into_response();
+    api.metrics.count_call(route, response.extensions().get().copied(), began.elapsed());
+    response
+}
+
+async fn screen_and_serve(
+    api: &Api,
+    route: &str,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
     let (mut parts, body) = request.into_parts();
-    let claims = authenticate(&api, &parts.headers)?;
+    let claims = authenticate(api, &parts.headers)?;
     if let Some(visitor) = parts.extensions.get::<Visitor>() {
         visitor.welcome();
     }
-    let route = parts.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
     let policy = Policy::of(&parts.method, route);
     if claims.scope < policy.scope {
         let (needed, held) = (policy.scope, claims.scope);
@@ -62,11 +75,13 @@ pub async fn admit(State(api): Shared, request: Request, next: Next) -> Result<R
 }
 
 fn authenticate(api: &Api, headers: &HeaderMap) -> Result<Arc<Claims>, Problem> {
+    api.checker.check(bearer_token(headers)?)
+}
+
+fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {
     let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match credentials.and_then(|credentials| credentials.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
-            api.checker.check(token.trim())
-        }
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
         _ => Err(Problem::new(Code::Unauthorized, "send the header Authorization: Bearer TOKEN")),
     }
 }

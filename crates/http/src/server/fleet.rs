@@ -5,11 +5,12 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use stillpoint_api::{
-    Drain, Filter, Guest, Host, HostStats, Migration, NewDrain, NewGuest, NewMigration, Snapshot,
+    Drain, Filter, Guest, Host, HostStats, Migration, NewDrain, NewGuest, NewMigration,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::bulk::Bulky;
 use super::exchange::{Body, Name, Narrowed, Reply, request_id};
 use super::{Api, Shared};
 use crate::*;
@@ -28,8 +29,6 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(uncordon))
         .routes(routes!(retire))
         .routes(routes!(host_stats))
-        .routes(routes!(list_snapshots))
-        .routes(routes!(show_snapshot, delete_snapshot))
 }
 
 /// Create a guest
@@ -46,8 +45,8 @@ async fn create_guest(State(api): Shared, Body(mut guest): Body<NewGuest>) -> Re
 /// List guests
 #[utoipa::path(get, path = "/v1/guests", params(Filter),
     responses((status = OK, body = GuestList)))]
-async fn list_guests(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<GuestList> {
-    Ok(Json(api.fleet()?.guests(filter).await?.into()))
+async fn list_guests(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
+    api.bulk.list::<GuestList, _>(filter.limit, api.fleet()?.guests(filter)).await
 }
 
 /// Start a migration
@@ -61,8 +60,8 @@ async fn migrate(State(api): Shared, Body(mut new): Body<NewMigration>) -> Reply
 /// List migrations
 #[utoipa::path(get, path = "/v1/migrations", params(Filter),
     responses((status = OK, body = MigrationList)))]
-async fn list_migrations(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<MigrationList> {
-    Ok(Json(api.fleet()?.migrations(filter).await?.into()))
+async fn list_migrations(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
+    api.bulk.list::<MigrationList, _>(filter.limit, api.fleet()?.migrations(filter)).await
 }
 
 /// Show a migration
@@ -98,8 +97,8 @@ async fn start_drain(State(api): Shared, Body(mut drain): Body<NewDrain>) -> Rep
 /// List drains
 #[utoipa::path(get, path = "/v1/drains", params(Filter),
     responses((status = OK, body = DrainList)))]
-async fn list_drains(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<DrainList> {
-    Ok(Json(api.fleet()?.drains(filter).await?.into()))
+async fn list_drains(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
+    api.bulk.list::<DrainList, _>(filter.limit, api.fleet()?.drains(filter)).await
 }
 
 /// Show a drain
@@ -120,8 +119,8 @@ async fn cancel_drain(State(api): Shared, Name(id): Name, Body(once): Body<Once>
 
 /// List hosts
 #[utoipa::path(get, path = "/v1/hosts", params(Filter), responses((status = OK, body = HostList)))]
-async fn list_hosts(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<HostList> {
-    Ok(Json(api.fleet()?.hosts(filter).await?.into()))
+async fn list_hosts(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
+    api.bulk.list::<HostList, _>(filter.limit, api.fleet()?.hosts(filter)).await
 }
 
 /// Keep new guests off a host
@@ -150,24 +149,4 @@ async fn retire(State(api): Shared, Name(host): Name, Body(once): Body<Once>) ->
 #[utoipa::path(get, path = "/v1/hosts/{host}/stats", responses((status = OK, body = HostStats)))]
 async fn host_stats(State(api): Shared, Name(host): Name) -> Reply<HostStats> {
     Ok(Json(api.fleet()?.host_stats(&host).await?))
-}
-
-/// List snapshots
-#[utoipa::path(get, path = "/v1/snapshots", params(Filter),
-    responses((status = OK, body = SnapshotList)))]
-async fn list_snapshots(State(api): Shared, Narrowed(filter): Narrowed) -> Reply<SnapshotList> {
-    Ok(Json(api.fleet()?.snapshots(filter).await?.into()))
-}
-
-/// Show a snapshot
-#[utoipa::path(get, path = "/v1/snapshots/{id}", responses((status = OK, body = Snapshot)))]
-async fn show_snapshot(State(api): Shared, Name(id): Name) -> Reply<Snapshot> {
-    Ok(Json(api.fleet()?.snapshot(&id).await?))
-}
-
-/// Delete a snapshot
-#[utoipa::path(delete, path = "/v1/snapshots/{id}", responses((status = OK, body = Deleted)))]
-async fn delete_snapshot(State(api): Shared, Name(id): Name) -> Reply<Deleted> {
-    api.fleet()?.delete_snapshot(&id).await?;
-    Ok(Json(Deleted { deleted: id }))
 }

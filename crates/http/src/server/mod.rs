@@ -1,43 +1,79 @@
 //! The server, which is the same on controllers and hosts but for what stands behind it.
 
 mod admission;
+mod bulk;
 mod connections;
 mod exchange;
 mod fleet;
 mod guests;
+mod health;
+mod metrics;
 mod policy;
+mod snapshots;
 mod spec;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
-use stillpoint_api::{Code, FleetService, GuestService, Problem};
+use stillpoint_api::{Code, FleetService, GuestService, Problem, Result, Snapshot};
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 
 use self::admission::Lanes;
+use self::bulk::Bulk;
 use self::exchange::Refusal;
+pub use self::metrics::{Metrics, Reading};
 pub use self::spec::openapi;
-use crate::access::Checker;
+use crate::access::{Checker, Signer};
+
+/// What a controller's server needs.
+pub struct ControllerSide {
+    pub fleet: Arc<dyn FleetService>,
+    pub signer: Signer,
+    /// The cluster's certificate authority, for fetching snapshots from hosts.
+    pub ca: PathBuf,
+}
+
+/// What a host's server needs beyond the host's guests.
+#[async_trait]
+pub trait HostSide: Send + Sync {
+    /// One of this host's own snapshots.
+    async fn snapshot(&self, id: &str) -> Result<Snapshot>;
+    async fn delete_snapshot(&self, id: &str) -> Result<()>;
+    async fn readings(&self) -> Vec<Reading>;
+}
+
+enum Side {
+    Controller(ControllerSide),
+    Host(Arc<dyn HostSide>),
+}
 
 /// A node's HTTPS API.
 pub struct Api {
     guests: Arc<dyn GuestService>,
-    fleet: Option<Arc<dyn FleetService>>,
+    side: Side,
     checker: Checker,
+    metrics: Arc<Metrics>,
     lanes: Lanes,
+    bulk: Bulk,
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
 
 impl Api {
-    pub fn of_controller(fleet: Arc<dyn FleetService>, checker: Checker) -> Self {
-        Self { fleet: Some(fleet.clone()), ..Self::of_host(fleet, checker) }
+    pub fn of_controller(side: ControllerSide, metrics: Arc<Metrics>) -> Self {
+        Self::new(side.fleet.clone(), side.signer.checker(), metrics, Side::Controller(side))
     }
 
-    pub fn of_host(guests: Arc<dyn GuestService>, checker: Checker) -> Self {
-        Self { guests, fleet: None, checker, lanes: Lanes::new() }
+    pub fn of_host(guests: Arc<dyn GuestService>, side: Arc<dyn HostSide>, keys: Checker) -> Self {
+        Self::new(guests, keys, Arc::default(), Side::Host(side))
+    }
+
+    fn new(guests: Arc<dyn GuestService>, checker: Checker, metrics: Arc<Metrics>, side: Side) -> Self {
+        Self { guests, side, checker, metrics, lanes: Lanes::new(), bulk: Bulk::new() }
     }
 
     /// Serves HTTP/1.1 and HTTP/2 until it is dropped.
@@ -47,23 +83,36 @@ impl Api {
 
     fn into_router(self) -> Router {
         let api = Arc::new(self);
-        Router::from(routes())
+        let guarded = Router::from(guarded_routes())
             .fallback(no_such_route)
             .method_not_allowed_fallback(no_such_method)
             // Admission has read the body already, within its route's own limit.
             .layer(axum::extract::DefaultBodyLimit::disable())
-            .layer(middleware::from_fn_with_state(api.clone(), admission::admit))
-            .with_state(api)
+            .layer(middleware::from_fn_with_state(api.clone(), admission::admit));
+        let open = Router::from(health::routes()).method_not_allowed_fallback(no_such_method);
+        guarded.merge(open).with_state(api)
     }
 
-    fn fleet(&self) -> Result<&dyn FleetService, Problem> {
-        let detail = "a host serves only the routes of its own guests; ask a controller";
-        self.fleet.as_deref().ok_or_else(|| Problem::new(Code::NotHere, detail))
+    fn controller(&self) -> Result<&ControllerSide> {
+        match &self.side {
+            Side::Controller(controller) => Ok(controller),
+            Side::Host(_) => Err(Problem::new(
+                Code::NotHere,
+                "a host serves only its own guests and snapshots; ask a controller",
+            )),
+        }
+    }
+
+    fn fleet(&self) -> Result<&dyn FleetService> {
+        Ok(&*self.controller()?.fleet)
     }
 }
 
-fn routes() -> OpenApiRouter<Arc<Api>> {
-    OpenApiRouter::new().merge(guests::routes()).merge(fleet::routes())
+/// Every route that says or changes anything about the cluster. Each needs a token.
+fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
+    let parts =
+        [guests::routes(), fleet::routes(), snapshots::routes(), metrics::routes(), spec::routes()];
+    parts.into_iter().fold(OpenApiRouter::new(), OpenApiRouter::merge)
 }
 
 async fn no_such_route(uri: Uri) -> Refusal {

@@ -32,8 +32,9 @@ impl Policy {
             "suspend" | "reboot" => (Scope::Admin, Lane::Stop),
             "wake" => (Scope::Admin, Lane::Release),
             "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
+            "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
             _ if reads => (Scope::Read, Lane::Other),
-            "/v1/guests" => (Scope::Admin, Lane::Memory),
+            "/v1/guests" | "/v1/snapshots/{id}/restore" => (Scope::Admin, Lane::Memory),
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),
             _ => (Scope::Admin, Lane::Other),
         };

@@ -1,6 +1,79 @@
-//! The OpenAPI document, made from the routes themselves.
+//! The OpenAPI document, made from the routes and from the policy that guards them.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::http::Method;
+use stillpoint_api::Problem;
+use utoipa::OpenApi as _;
+use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{Content, ObjectBuilder, OpenApi, Ref, Required, ResponseBuilder, Type};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::exchange::PROBLEM_JSON;
+use super::policy::Policy;
+
+#[derive(utoipa::OpenApi)]
+#[openapi(info(title = "Stillpoint", description = "Live migration, holds and drains."))]
+#[openapi(components(schemas(Problem)))]
+struct Preamble;
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new().routes(routes!(describe_api))
+}
+
+/// Read this document
+#[utoipa::path(get, path = "/v1/openapi.json", responses((status = OK, body = Object)))]
+async fn describe_api() -> Json<OpenApi> {
+    Json(openapi())
+}
 
 /// The API's description, as OpenAPI 3.1.
-pub fn openapi() -> utoipa::openapi::OpenApi {
-    super::routes().into_openapi()
+pub fn openapi() -> OpenApi {
+    let mut guarded = super::guarded_routes().into_openapi();
+    for_each_operation(&mut guarded, |method, path, operation| {
+        let scope = Policy::of(method, path).scope.to_string();
+        operation.security = Some(vec![SecurityRequirement::new("token", [scope])]);
+    });
+    let mut document =
+        Preamble::openapi().merge_from(guarded).merge_from(super::health::routes().into_openapi());
+    for_each_operation(&mut document, |_, path, operation| complete(path, operation));
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    document
+}
+
+fn for_each_operation(document: &mut OpenApi, visit: impl Fn(&Method, &str, &mut Operation)) {
+    for (path, item) in &mut document.paths.paths {
+        let (get, post, delete) = (&mut item.get, &mut item.post, &mut item.delete);
+        for (method, slot) in [(Method::GET, get), (Method::POST, post), (Method::DELETE, delete)] {
+            slot.iter_mut().for_each(|operation| visit(&method, path, operation));
+        }
+    }
+}
+
+/// Adds what all routes have alike: a tag, the name in the path, and refusals.
+fn complete(path: &str, operation: &mut Operation) {
+    let collection = path.strip_prefix("/v1/").and_then(|rest| rest.split('/').next());
+    let tag = collection.filter(|name| name.ends_with('s')).unwrap_or("daemon");
+    operation.tags = Some(vec![tag.into()]);
+    if let Some((name, _)) = path.split_once('{').and_then(|(_, rest)| rest.split_once('}')) {
+        let parameter = ParameterBuilder::new()
+            .name(name)
+            .parameter_in(ParameterIn::Path)
+            .required(Required::True)
+            .description((name == "guest").then_some("A name or an id"))
+            .schema(Some(ObjectBuilder::new().schema_type(Type::String).min_length(Some(1))));
+        operation.parameters.get_or_insert_default().push(parameter.build().into());
+    }
+    let refusal = ResponseBuilder::new()
+        .description("A refusal")
+        .content(PROBLEM_JSON, Content::new(Some(Ref::from_schema_name("Problem"))))
+        .build();
+    for statuses in ["4XX", "5XX"] {
+        operation.responses.responses.insert(statuses.into(), refusal.clone().into());
+    }
 }

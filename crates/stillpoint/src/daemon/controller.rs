@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use stillpoint_api::Problem;
 use stillpoint_controller::{Controller, ControllerConfig};
-use stillpoint_http::Api;
+use stillpoint_http::{Api, ControllerSide};
 use stillpoint_http::access::Signer;
 use stillpoint_ledger::{Embedded, LedgerSource};
 use stillpoint_wire::{Entropy, Identity};
@@ -38,7 +38,9 @@ impl Daemon {
             Arc::new(Entropy::from_os()),
         )
         .await;
-        node.serve(controller.clone(), Api::of_controller(controller, signer.checker())).await
+        let ca = self.node.identity.join("ca.pem");
+        let side = ControllerSide { fleet: controller.clone(), signer, ca };
+        node.serve(controller, Api::of_controller(side, Arc::default())).await
     }
 
     fn ledger(&self) -> Result<Arc<dyn LedgerSource>> {

@@ -13,6 +13,7 @@ use stillpoint_process::ProcessHypervisor;
 use stillpoint_transfer::{Link, Timer};
 use stillpoint_wire::{Entropy, HostFacts, Identity};
 
+use super::local::Local;
 use super::{NodeFlags, address};
 
 /// With the main thread, an idle daemon stays under 8 threads.
@@ -89,6 +90,6 @@ impl Daemon {
         let (network, entropy) = (node.network.clone(), Arc::new(Entropy::from_os()));
         let host =
             Host::start(config, network, Arc::new(hypervisor), Arc::new(disk), entropy).await?;
-        node.serve(host.clone(), Api::of_host(host, checker)).await
+        node.serve(host.clone(), Api::of_host(host.clone(), Arc::new(Local(host)), checker)).await
     }
 }

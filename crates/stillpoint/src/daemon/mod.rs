@@ -2,6 +2,7 @@
 
 pub mod controller;
 pub mod host;
+mod local;
 pub mod settings;
 
 use std::fs::DirBuilder;

@@ -1,0 +1,41 @@
+//! The routes for load balancers and supervisors. They need no token, and give only yes or no.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use serde::Serialize;
+use stillpoint_api::{Filter, Problem};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::exchange::Reply;
+use super::{Api, Shared, Side};
+
+#[derive(Serialize, ToSchema)]
+struct Health {
+    ok: bool,
+}
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new().routes(routes!(alive)).routes(routes!(ready))
+}
+
+/// Ask whether the daemon runs
+#[utoipa::path(get, path = "/healthz", responses((status = OK, body = Health)))]
+async fn alive() -> Json<Health> {
+    Json(Health { ok: true })
+}
+
+/// Ask whether the daemon serves calls
+///
+/// A controller does once it has read the ledger, and a host as soon as it listens.
+#[utoipa::path(get, path = "/readyz", responses((status = OK, body = Health)))]
+async fn ready(State(api): Shared) -> Reply<Health> {
+    if let Side::Controller(controller) = &api.side {
+        let first_host = controller.fleet.hosts(Filter { limit: Some(1), ..Filter::default() });
+        first_host.await.map_err(|_| Problem::unreachable("the controller is not ready"))?;
+    }
+    Ok(alive().await)
+}

@@ -1,0 +1,100 @@
+//! Prometheus metrics. No label holds text that a caller chose.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+use stillpoint_api::{Code, Migration};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{Api, Shared, Side};
+use crate::word;
+
+/// They include the default blackout limit and the 2 s of a pause.
+const SECONDS: [f64; 14] =
+    [0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 1.0, 2.0, 5.0];
+
+type Labels<const N: usize> = [(&'static str, String); N];
+
+/// What a daemon has counted since it started.
+pub struct Metrics {
+    calls: Family<Labels<2>, Counter>,
+    pauses: Histogram,
+    migrations: Family<Labels<1>, Counter>,
+    blackouts: Histogram,
+}
+
+/// A gauge's value at a scrape.
+pub struct Reading {
+    pub name: &'static str,
+    pub help: &'static str,
+    pub value: f64,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            calls: Family::default(),
+            pauses: Histogram::new(SECONDS),
+            migrations: Family::default(),
+            blackouts: Histogram::new(SECONDS),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn count_migration(&self, ended: &Migration) {
+        if let Some(outcome) = ended.outcome {
+            self.migrations.get_or_create(&[("outcome", word(&outcome))]).inc();
+        }
+        if let (true, Some(blackout_ms)) = (ended.activated, ended.progress.blackout_ms) {
+            self.blackouts.observe(blackout_ms / 1e3);
+        }
+    }
+
+    pub(super) fn count_call(&self, route: &str, refusal: Option<Code>, took: Duration) {
+        let code = refusal.map_or_else(|| "ok".into(), |code| word(&code));
+        self.calls.get_or_create(&[("route", route.into()), ("code", code)]).inc();
+        if route.ends_with("/pause") && !matches!(refusal, Some(Code::Unauthorized | Code::Invalid)) {
+            self.pauses.observe(took.as_secs_f64());
+        }
+    }
+}
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new().routes(routes!(scrape))
+}
+
+/// Read this daemon's metrics
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+async fn scrape(State(api): Shared) -> impl IntoResponse {
+    let Metrics { calls, pauses, migrations, blackouts } = &*api.metrics;
+    let mut registry = Registry::with_prefix("stillpoint");
+    registry.register("api_calls", "Calls, by route and by `ok` or refusal", calls.clone());
+    registry.register("pause_seconds", "From a pause's arrival to its answer", pauses.clone());
+    let readings = match &api.side {
+        Side::Controller(controller) => {
+            registry.register("migrations", "Migrations that ended here", migrations.clone());
+            let help = "Upper bounds of the blackouts of committed migrations";
+            registry.register("blackout_seconds", help, blackouts.clone());
+            let _ = controller;
+            Vec::new()
+        }
+        Side::Host(host) => host.readings().await,
+    };
+    for Reading { name, help, value } in readings {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let mut text = String::new();
+    prometheus_text::encode(&mut text, &registry).expect("a string takes any text");
+    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], text)
+}

@@ -1,0 +1,97 @@
+//! The routes under `/v1/snapshots`. A file stays on the host that took it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use futures_util::{StreamExt, TryStreamExt};
+use stillpoint_api::{Code, Filter, Problem, Result, Snapshot};
+use tokio_util::io::ReaderStream;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::bulk::{Bulky, CHUNK_BYTES};
+use super::exchange::{Name, Narrowed, Reply};
+use super::{Api, ControllerSide, Shared, Side};
+use crate::access::{Claims, Scope};
+use crate::*;
+
+/// The buffers between a file, or a host, and a client.
+const BYTES_IN_TRANSIT: usize = 8 << 20;
+/// Allows for a host whose clock is ahead.
+const FETCH_WITHIN: Duration = Duration::from_secs(300);
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_snapshots))
+        .routes(routes!(show_snapshot, delete_snapshot))
+        .routes(routes!(fetch_snapshot))
+}
+
+/// List snapshots
+#[utoipa::path(get, path = "/v1/snapshots", params(Filter),
+    responses((status = OK, body = SnapshotList)))]
+async fn list_snapshots(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
+    api.bulk.list::<SnapshotList, _>(filter.limit, api.fleet()?.snapshots(filter)).await
+}
+
+/// Show a snapshot
+#[utoipa::path(get, path = "/v1/snapshots/{id}", responses((status = OK, body = Snapshot)))]
+async fn show_snapshot(State(api): Shared, Name(id): Name) -> Reply<Snapshot> {
+    Ok(Json(api.snapshot(&id).await?))
+}
+
+/// Delete a snapshot
+#[utoipa::path(delete, path = "/v1/snapshots/{id}", responses((status = OK, body = Deleted)))]
+async fn delete_snapshot(State(api): Shared, Name(id): Name) -> Reply<Deleted> {
+    match &api.side {
+        Side::Controller(controller) => controller.fleet.delete_snapshot(&id).await?,
+        Side::Host(host) => host.delete_snapshot(&id).await?,
+    }
+    Ok(Json(Deleted { deleted: id }))
+}
+
+/// Fetch a snapshot's file
+#[utoipa::path(get, path = "/v1/snapshots/{id}/file",
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn fetch_snapshot(State(api): Shared, Name(id): Name) -> Bulky {
+    let snapshot = api.snapshot(&id).await?;
+    let chunks = match &api.side {
+        Side::Controller(controller) => {
+            let file = controller.fetch(&snapshot).await?;
+            file.map_err(io::Error::other).boxed()
+        }
+        Side::Host(_) => {
+            let file = tokio::fs::File::open(&snapshot.path).await.map_err(|cause| {
+                Problem::new(Code::Failed, format!("cannot read {}: {cause}", snapshot.path))
+            })?;
+            ReaderStream::with_capacity(file, CHUNK_BYTES).boxed()
+        }
+    };
+    api.bulk.send("application/octet-stream", snapshot.file_bytes, BYTES_IN_TRANSIT, chunks)
+}
+
+impl Api {
+    async fn snapshot(&self, id: &str) -> Result<Snapshot> {
+        match &self.side {
+            Side::Controller(controller) => controller.fleet.snapshot(id).await,
+            Side::Host(host) => host.snapshot(id).await,
+        }
+    }
+}
+
+impl ControllerSide {
+    /// Asks the snapshot's host, which is shown a short-lived token rather than the caller's.
+    async fn fetch(&self, snapshot: &Snapshot) -> Result<Download> {
+        let filter = Filter { host: Some(snapshot.host.clone()), ..Filter::default() };
+        let hosts = self.fleet.hosts(filter).await?.items;
+        let host = hosts.into_iter().find(|host| host.name == snapshot.host).ok_or_else(|| {
+            Problem::new(Code::NotFound, format!("there is no host {:?}", snapshot.host))
+        })?;
+        let token = self.signer.sign(&Claims::new("controller", Scope::Holds, Some(FETCH_WITHIN)));
+        let config = ClientConfig { api: vec![host.api], ca: self.ca.clone(), token };
+        Client::new(&config)?.snapshot_file(&snapshot.id).await
+    }
+}
