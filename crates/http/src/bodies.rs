@@ -148,6 +148,8 @@ pub struct Accepted {
 pub struct Released {
     pub state: GuestState,
     pub holds_left: u32,
+    /// The guest's epoch afterwards.
+    pub epoch: u64,
     pub guest_id: String,
     pub request_id: String,
 }

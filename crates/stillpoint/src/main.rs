@@ -3,6 +3,7 @@
 mod client;
 mod daemon;
 mod exit;
+mod flags;
 mod host_command;
 mod runtime;
 mod terminal;

@@ -200,7 +200,9 @@ impl Client {
         let call = Call::bare(Method::GET, Pace::Lengthy, path("snapshots", id, "/file"));
         let response = self.servers.open(&call).await?;
         let body = response.into_body().into_data_stream();
-        Ok(body.map_err(|cause| Problem::unreachable(format!("the file broke off: {cause}"))).boxed())
+        Ok(body
+            .map_err(|cause| Problem::unreachable(format!("the file broke off: {cause}")))
+            .boxed())
     }
 
     pub async fn delete_snapshot(&self, id: &str) -> Result<()> {

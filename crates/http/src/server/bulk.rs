@@ -54,7 +54,9 @@ impl Bulk {
     {
         let _turn = match limit {
             Some(limit) if limit as usize <= SHORT_LIST => None,
-            _ => Some(timeout(TURN_WITHIN, self.builders.acquire()).await.map_err(|_| overloaded())?),
+            _ => Some(
+                timeout(TURN_WITHIN, self.builders.acquire()).await.map_err(|_| overloaded())?,
+            ),
         };
         let page = page.await?;
         if page.items.len() <= SHORT_LIST {

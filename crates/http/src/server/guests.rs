@@ -235,11 +235,11 @@ impl Answered {
     }
 
     fn released(self) -> Reply<Released> {
-        let Self { answer: Answer::Released { state, holds_left, .. }, guest_id, request_id } =
+        let Self { answer: Answer::Released { state, holds_left, epoch }, guest_id, request_id } =
             self
         else {
             return Err(mismatch().into());
         };
-        Ok(Json(Released { state: state.into(), holds_left, guest_id, request_id }))
+        Ok(Json(Released { state: state.into(), holds_left, epoch, guest_id, request_id }))
     }
 }

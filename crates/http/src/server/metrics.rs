@@ -64,7 +64,8 @@ impl Metrics {
     pub(super) fn count_call(&self, route: &str, refusal: Option<Code>, took: Duration) {
         let code = refusal.map_or_else(|| "ok".into(), |code| word(&code));
         self.calls.get_or_create(&[("route", route.into()), ("code", code)]).inc();
-        if route.ends_with("/pause") && !matches!(refusal, Some(Code::Unauthorized | Code::Invalid)) {
+        if route.ends_with("/pause") && !matches!(refusal, Some(Code::Unauthorized | Code::Invalid))
+        {
             self.pauses.observe(took.as_secs_f64());
         }
     }

@@ -72,7 +72,12 @@ impl Api {
         Self::new(guests, keys, Arc::default(), Side::Host(side))
     }
 
-    fn new(guests: Arc<dyn GuestService>, checker: Checker, metrics: Arc<Metrics>, side: Side) -> Self {
+    fn new(
+        guests: Arc<dyn GuestService>,
+        checker: Checker,
+        metrics: Arc<Metrics>,
+        side: Side,
+    ) -> Self {
         Self { guests, side, checker, metrics, lanes: Lanes::new(), bulk: Bulk::new() }
     }
 

@@ -2,17 +2,19 @@
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use stillpoint_api::{Drain, DrainState, Limit, NewDrain, Span};
+use stillpoint_api::{Drain, DrainState, Limit, NewDrain, Problem, Span};
 use stillpoint_http::DrainList;
 
 use super::migration::Limits;
 use super::waiting::{follow, how_to_go_on};
 use super::{Narrowing, Repeatable, Session, or_dash};
 use crate::exit::Unfinished;
+use crate::flags::label;
 use crate::terminal::{self, Progress, Table, Tame, bytes, seconds, word};
 
 #[derive(Args)]
@@ -43,13 +45,34 @@ enum Verb {
 #[derive(Args)]
 struct Start {
     /// The hosts to empty
-    #[arg(required = true, value_name = "HOST")]
+    #[arg(value_name = "HOST", required_unless_present_any = ["hosts_file", "label"])]
     hosts: Vec<String>,
+    /// Also the hosts in this file, one a line, with # for comments; - is stdin
+    #[arg(long, value_name = "FILE")]
+    hosts_file: Option<PathBuf>,
+    /// Also every host that has this label. If repeated, all of them
+    #[arg(long, value_name = "KEY=VALUE", value_parser = label)]
+    label: Vec<(String, String)>,
+    /// Empty at most this many hosts at a time
+    #[arg(long, value_name = "N")]
+    max_hosts_at_once: Option<u32>,
+    /// Move guests to these hosts first, such as those already patched
+    #[arg(long, value_name = "HOST|KEY=VALUE", value_delimiter = ',')]
+    prefer: Vec<String>,
+    /// Never move guests to these hosts, such as those to be drained next
+    #[arg(long, value_name = "HOST|KEY=VALUE", value_delimiter = ',')]
+    avoid: Vec<String>,
     #[command(flatten)]
     limits: Limits,
     /// The most migrations at once
     #[arg(long, value_name = "N")]
     max_in_flight: Option<u32>,
+    /// The most migrations at once to any one host
+    #[arg(long, value_name = "N")]
+    per_destination: Option<u32>,
+    /// Force this many copies at once from each host, which then share its link
+    #[arg(long, value_name = "N")]
+    per_host: Option<u32>,
     /// Say what would block the drain and how long it would take, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -90,14 +113,20 @@ impl Command {
 
 impl Start {
     async fn run(self, session: &Session) -> Result<()> {
+        let listed = self.hosts_file.as_deref().map(hosts_in).transpose()?;
         let new = NewDrain {
-            hosts: self.hosts,
+            hosts: [self.hosts, listed.unwrap_or_default()].concat(),
+            labels: self.label.into_iter().collect(),
+            max_hosts_at_once: self.max_hosts_at_once,
+            prefer: self.prefer,
+            avoid: self.avoid,
+            per_destination: self.per_destination,
+            per_host: self.per_host,
             deadline: self.limits.deadline,
             max_blackout: self.limits.max_blackout,
             max_in_flight: self.max_in_flight,
             dry_run: self.dry_run,
             request_id: self.repeatable.request_id,
-            ..NewDrain::default()
         };
         let drain = session.client.start_drain(new).await?;
         if self.dry_run {
@@ -112,6 +141,18 @@ impl Start {
         }
         Ok(())
     }
+}
+
+fn hosts_in(file: &Path) -> Result<Vec<String>, Problem> {
+    let text = match file.to_str() {
+        Some("-") => std::io::read_to_string(std::io::stdin()),
+        _ => std::fs::read_to_string(file),
+    };
+    let text =
+        text.map_err(|cause| Problem::invalid(format!("cannot read {}: {cause}", file.display())))?;
+    let lines = text.trim_start_matches('\u{feff}').lines();
+    let names = lines.filter_map(|line| line.split('#').next()).map(str::trim);
+    Ok(names.filter(|name| !name.is_empty()).map(Into::into).collect())
 }
 
 /// Without `--json`, stdout gets one line for each host, the moment that it is safe, and no other.

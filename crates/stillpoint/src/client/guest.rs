@@ -2,7 +2,6 @@
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use serde::de::{DeserializeOwned, IntoDeserializer};
 use stillpoint_api::{
     Content, Guest, GuestState, GuestSummary, Limit, NewGuest, Rate, Size, Span, Workload,
 };
@@ -10,6 +9,7 @@ use stillpoint_http::{Deleted, GuestList, Once, Plain, Released, Renew, Resume, 
 
 use super::{Narrowing, Repeatable, Session, hold, or_dash, snapshot};
 use crate::exit::Unfinished;
+use crate::flags::variant;
 use crate::terminal::{Table, Tame, bytes, seconds, word};
 
 #[derive(Subcommand)]
@@ -186,11 +186,6 @@ struct WorkloadFlags {
     /// Seeds the content [default: the guest's id]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-}
-
-/// Reads an enum's variant as the API spells it.
-pub fn variant<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Error> {
-    T::deserialize(text.into_deserializer())
 }
 
 impl Create {

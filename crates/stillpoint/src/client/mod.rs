@@ -30,7 +30,7 @@ pub enum Command {
     #[command(subcommand)]
     Migration(migration::Command),
     /// Empty hosts, and say when each is safe to reboot
-    Drain(drain::Command),
+    Drain(Box<drain::Command>),
     /// Manage the snapshots that `guest snapshot` takes
     #[command(subcommand)]
     Snapshot(snapshot::Command),

@@ -1,12 +1,19 @@
 //! `snapshot`.
 
-use anyhow::Result;
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Subcommand;
+use futures_util::TryStreamExt;
 use stillpoint_api::Snapshot;
-use stillpoint_http::{Deleted, SnapshotList};
+use stillpoint_http::{Client, Deleted, SnapshotList};
+use stillpoint_lab::interrupted;
+use tempfile::NamedTempFile;
 
 use super::{Narrowing, Session};
-use crate::terminal::{Table, Tame, bytes};
+use crate::terminal::{Progress, Table, Tame, bytes};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -14,6 +21,13 @@ pub enum Command {
     List(Narrowing),
     /// Show a snapshot
     Show { id: String },
+    /// Copy a snapshot's file to this machine
+    Fetch {
+        id: String,
+        /// Where to put it. It appears only when it is whole and on disk
+        #[arg(long, short, value_name = "FILE")]
+        output: PathBuf,
+    },
     /// Delete a snapshot's file
     Delete { id: String },
 }
@@ -33,6 +47,16 @@ impl Command {
                 );
             }
             Self::Show { id } => session.show(&client.snapshot(&id).await?, describe),
+            Self::Fetch { id, output } => {
+                let snapshot = client.snapshot(&id).await?;
+                tokio::select! {
+                    fetched = fetch(client, &snapshot, &output) => fetched,
+                    () = interrupted() => Err(anyhow!("interrupted")),
+                }
+                .with_context(|| format!("{} was not written", output.display()))?;
+                let size = bytes(snapshot.file_bytes);
+                session.show(&snapshot, |_| format!("wrote {size} to {}", output.display()));
+            }
             Self::Delete { id } => {
                 client.delete_snapshot(&id).await?;
                 session
@@ -41,6 +65,22 @@ impl Command {
         }
         Ok(())
     }
+}
+
+async fn fetch(client: &Client, snapshot: &Snapshot, output: &Path) -> Result<()> {
+    let folder = std::path::absolute(output)?.with_file_name("");
+    let mut file = NamedTempFile::with_prefix_in(".stillpoint-", &folder)?;
+    let mut chunks = client.snapshot_file(&snapshot.id).await?;
+    let (mut bar, mut left) = (Progress::new(), snapshot.file_bytes);
+    while let Some(chunk) = chunks.try_next().await? {
+        file.write_all(&chunk)?;
+        left = left.saturating_sub(chunk.len() as u64);
+        bar.show(snapshot.file_bytes - left, left, &format!("{} to fetch", bytes(left)));
+    }
+    ensure!(left == 0, "the last {left} bytes did not arrive");
+    file.as_file().sync_all()?;
+    file.persist(output)?;
+    Ok(File::open(folder)?.sync_all()?)
 }
 
 pub fn describe(snapshot: &Snapshot) -> Table {

@@ -6,8 +6,8 @@ use anyhow::Result;
 use clap::Args;
 use stillpoint_api::Problem;
 use stillpoint_controller::{Controller, ControllerConfig};
-use stillpoint_http::{Api, ControllerSide};
 use stillpoint_http::access::Signer;
+use stillpoint_http::{Api, ControllerSide};
 use stillpoint_ledger::{Embedded, LedgerSource};
 use stillpoint_wire::{Entropy, Identity};
 
@@ -38,7 +38,7 @@ impl Daemon {
             Arc::new(Entropy::from_os()),
         )
         .await;
-        let ca = self.node.identity.join("ca.pem");
+        let ca = self.node.identity.join(stillpoint_net::pki::CA_FILE);
         let side = ControllerSide { fleet: controller.clone(), signer, ca };
         node.serve(controller, Api::of_controller(side, Arc::default())).await
     }

@@ -13,8 +13,9 @@ use stillpoint_process::ProcessHypervisor;
 use stillpoint_transfer::{Link, Timer};
 use stillpoint_wire::{Entropy, HostFacts, Identity};
 
+use super::NodeFlags;
 use super::local::Local;
-use super::{NodeFlags, address};
+use crate::flags::{address, label};
 
 /// With the main thread, an idle daemon stays under 8 threads.
 const MAX_WORKERS: usize = 6;
@@ -45,13 +46,6 @@ pub struct Daemon {
     witness_dir: Option<PathBuf>,
     #[command(flatten)]
     steps: stillpoint_lab::StepArgs,
-}
-
-fn label(text: &str) -> Result<(String, String), &'static str> {
-    match text.split_once('=') {
-        Some((key, value)) if !key.is_empty() => Ok((key.into(), value.into())),
-        _ => Err("write it as KEY=VALUE"),
-    }
 }
 
 impl Daemon {

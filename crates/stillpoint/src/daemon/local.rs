@@ -28,7 +28,8 @@ impl HostSide for Local {
 
     async fn readings(&self) -> Vec<Reading> {
         let copies = self.0.inventory(within(1)).await.map(|all| all.copies).unwrap_or_default();
-        let guests = join_all(copies.iter().map(|copy| self.0.show(within(1), copy.guest.id))).await;
+        let guests =
+            join_all(copies.iter().map(|copy| self.0.show(within(1), copy.guest.id))).await;
         let ages = guests.iter().flatten().flat_map(|guest| &guest.holds).map(|hold| hold.age_s);
         vec![
             Reading {

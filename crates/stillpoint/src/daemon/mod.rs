@@ -21,6 +21,8 @@ use stillpoint_wire::{Endpoint, Identity};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::flags::address;
+
 /// Room for the clients of a dead controller, who all come at once.
 const BACKLOG: u32 = 4096;
 
@@ -54,13 +56,6 @@ struct NodeFlags {
 enum LogFormat {
     Text,
     Json,
-}
-
-fn address(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
-        _ => Err("write it as HOST:PORT"),
-    }
 }
 
 /// A node that has its identity and its ports, and serves nothing yet.

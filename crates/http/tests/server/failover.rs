@@ -1,0 +1,93 @@
+//! The client against servers that are down, frozen or slow.
+
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use stillpoint_api::Code;
+use stillpoint_http::{Pause, Resume};
+use tokio::io::AsyncWriteExt;
+
+use crate::rig::{Rig, forever, listener, until};
+
+const PROMISE: Duration = Duration::from_secs(2);
+
+#[tokio::test]
+async fn a_pause_gets_past_a_dead_and_a_frozen_server() {
+    let rig = Rig::start().await;
+    let (dead, (_frozen, frozen)) = (listener().await.1, listener().await);
+    // Each client starts at a server of its own choice.
+    for _ in 0..8 {
+        let client = rig.client_of(&[dead, frozen, rig.address]);
+        let began = Instant::now();
+        let paused = client.pause("vm", forever()).await.unwrap();
+        assert!(began.elapsed() < PROMISE);
+        assert_eq!(client.resume("vm", Resume::of(&paused)).await.unwrap().holds_left, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_pause_that_reached_nobody_says_so_and_may_be_repeated() {
+    let rig = Rig::start().await;
+    let client = rig.client_of(&[listener().await.1]);
+    let problem = client.pause("vm", forever()).await.unwrap_err();
+    assert!(problem.retryable && !problem.outcome_unknown(), "{problem:?}");
+    client.withdrawn().await;
+}
+
+#[tokio::test]
+async fn a_pause_at_a_frozen_server_is_refused_in_time_and_cancelled_after_the_thaw() {
+    let rig = Rig::start().await;
+    let (frozen, address) = listener().await;
+    let client = rig.client_of(&[address]);
+    let pause = Pause { request_id: Some("late".into()), ..forever() };
+    let began = Instant::now();
+    let problem = client.pause("vm", pause.clone()).await.unwrap_err();
+    assert!(began.elapsed() < PROMISE);
+    assert!(problem.outcome_unknown() && !problem.retryable, "{problem:?}");
+    rig.serve_on(frozen);
+    client.withdrawn().await;
+    assert_eq!(rig.client().pause("vm", pause).await.unwrap_err().code, Code::TooLate);
+    assert_eq!(rig.guest.holds(), 0);
+}
+
+#[tokio::test]
+async fn a_pause_that_is_served_after_its_caller_gave_up_leaves_no_hold() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    let dropped = tokio::select! {
+        _ = client.pause("slow", forever()) => false,
+        () = until(|| rig.guest.arrived.load(Ordering::SeqCst) == 1) => true,
+    };
+    assert!(dropped && client.pause("slow", forever()).await.unwrap_err().outcome_unknown());
+    rig.guest.gate.send_replace(true);
+    client.withdrawn().await;
+    until(|| rig.guest.gate.receiver_count() == 0).await;
+    assert_eq!(rig.guest.holds(), 0);
+}
+
+#[tokio::test]
+async fn a_pause_that_two_servers_deliver_takes_one_hold() {
+    let rig = Rig::start().await;
+    let (second, address) = listener().await;
+    rig.serve_on(second);
+    let client = rig.client_of(&[rig.address, address]);
+    let open_for_both = async {
+        until(|| rig.guest.arrived.load(Ordering::SeqCst) == 2).await;
+        rig.guest.gate.send_replace(true);
+        until(|| rig.guest.gate.receiver_count() == 0).await;
+    };
+    let (paused, ()) = tokio::join!(client.pause("slow", forever()), open_for_both);
+    assert_eq!((paused.unwrap().epoch, rig.guest.holds()), (1, 1));
+}
+
+#[tokio::test]
+async fn a_call_runs_to_its_end_when_its_client_leaves() {
+    let rig = Rig::start().await;
+    let mut stream = rig.connect().await;
+    stream.write_all(rig.head("POST /v1/guests/slow/suspend", 0).as_bytes()).await.unwrap();
+    until(|| rig.guest.arrived.load(Ordering::SeqCst) == 1).await;
+    drop(stream);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    rig.guest.gate.send_replace(true);
+    until(|| rig.guest.epoch() == 1).await;
+}

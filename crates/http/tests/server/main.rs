@@ -1,0 +1,7 @@
+//! The real server and client, over real sockets, in front of one guest's real authority.
+
+mod failover;
+mod limits;
+mod refusals;
+mod rig;
+mod tokens;

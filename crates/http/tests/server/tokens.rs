@@ -1,0 +1,79 @@
+//! Who gets in, and how far.
+
+use std::os::unix::fs::PermissionsExt;
+
+use stillpoint_api::Code;
+use stillpoint_http::access::{self, Checker, Claims, Scope, Signer};
+use stillpoint_http::{Plain, Resume};
+
+use crate::rig::{Rig, forever};
+
+#[tokio::test]
+async fn every_route_but_health_needs_a_token() {
+    let rig = Rig::start().await;
+    let document = serde_json::to_value(stillpoint_http::openapi()).unwrap();
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys() {
+            let line = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
+            let reply = rig.send(&format!("{line} HTTP/1.1\r\nconnection: close\r\n\r\n")).await;
+            match path.as_str() {
+                "/healthz" | "/readyz" => assert_eq!(reply.json, serde_json::json!({"ok": true})),
+                _ => reply.assert_problem(401, "unauthorized", "Bearer"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_this_clusters_living_tokens_count() {
+    let rig = Rig::start().await;
+    let admin = Claims::new("admin", Scope::Admin, None);
+    let (reader, foreign) = (rig.token("reader", Scope::Read), Signer::generate().sign(&admin));
+    let (claims, signature) = (foreign.rsplit_once('.').unwrap().0, reader.rsplit('.').next());
+    let cases = [
+        (foreign.clone(), "not from this cluster"),
+        (format!("{claims}.{}", signature.unwrap()), "not from this cluster"),
+        (format!("{claims}."), "not from this cluster"),
+        ("letmein".into(), "not from this cluster"),
+        (rig.signer.sign(&Claims { expires_at: Some(1), ..admin }), "expired"),
+    ];
+    for (token, cause) in cases {
+        let client = rig.client_with(token, &[rig.address]);
+        let problem = client.pause("vm", forever()).await.unwrap_err();
+        assert!(problem.code == Code::Unauthorized && problem.detail.contains(cause), "{problem}");
+    }
+    assert_eq!(rig.guest.epoch(), 0);
+}
+
+#[tokio::test]
+async fn a_scope_allows_its_own_calls_and_no_more() {
+    let rig = Rig::start().await;
+    let reader = rig.client_with(rig.token("page", Scope::Read), &[rig.address]);
+    let backup = rig.client_with(rig.token("backup", Scope::Holds), &[rig.address]);
+    reader.meter::<()>("vm").await.unwrap();
+    let refusals = [
+        reader.pause("vm", forever()).await.err(),
+        reader.checksum("vm").await.err(),
+        reader.snapshot_file("any").await.err(),
+        reader.restart_meter::<()>("vm").await.err(),
+        backup.suspend("vm", Plain::default()).await.err(),
+        backup.reboot("vm", Plain::default()).await.err(),
+        backup.delete_guest("vm").await.err(),
+        backup.cordon("any").await.err(),
+    ];
+    assert_eq!(refusals.map(|refusal| refusal.unwrap().code), [Code::Forbidden; 8]);
+    let paused = backup.pause("vm", forever()).await.unwrap();
+    backup.resume("vm", Resume::of(&paused)).await.unwrap();
+}
+
+#[test]
+fn hosts_can_check_tokens_but_not_make_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let (controller, host) = (dir.path().join("controller"), dir.path().join("host"));
+    let token = access::provision([&controller], [&host]).unwrap();
+    assert_eq!(Checker::load(&host).unwrap().check(&token).unwrap().scope, Scope::Admin);
+    assert!(Signer::load(&host).is_err());
+    Signer::load(&controller).unwrap().checker().check(&token).unwrap();
+    let key = controller.join(access::SIGNING_KEY_FILE).metadata().unwrap();
+    assert_eq!(key.permissions().mode() & 0o777, 0o600);
+}
