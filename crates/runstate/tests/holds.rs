@@ -16,7 +16,8 @@ proptest! {
         for (ended, index) in (1..).zip(order) {
             prop_assert!(!guest.runs());
             let state = if ended == 6 { RunState::Running } else { RunState::Paused };
-            let released = Answer::Released { state, holds_left: 6 - ended };
+            let (epoch, holds_left) = (6 + u64::from(ended), 6 - ended);
+let released = Answer::Released { epoch, state, holds_left };
             prop_assert_eq!(guest.resume(holds[index]), Ok(released));
         }
         prop_assert!(guest.runs());
@@ -139,4 +140,41 @@ fn a_guest_full_of_holds_refuses_more_but_can_still_reboot_and_move() {
     guest.resume(holds[0]).unwrap();
     guest.resume(holds[1]).unwrap();
     guest.submit(&one_more).unwrap();
+}
+
+#[test]
+fn only_its_owner_or_an_administrator_ends_a_hold_even_after_a_move() {
+    let by = |caller: &str, id: &str, command| Request {
+        caller: Some(caller.into()),
+        ..Request::new(id, command)
+    };
+    let mut guest = Guest::new();
+    let [epoch, other] =
+        ["one", "two"].map(|id| stamp(guest.submit(&by("backup", id, pause(None)))));
+    guest.migrate();
+    for command in [
+        Command::Resume { epoch },
+        Command::Renew { epoch, ttl: Some(SECOND) },
+        Command::CancelPause { request_id: "one".into() },
+    ] {
+        assert_eq!(guest.submit(&by("cron", "id", command)), Err(Refusal::HeldByAnother(epoch)));
+    }
+    guest.submit(&by("backup", "id", Command::Resume { epoch })).unwrap();
+    guest.resume(other).unwrap();
+    assert!(guest.runs());
+}
+
+#[test]
+fn the_history_keeps_the_latest_changes_and_travels() {
+    let mut guest = Guest::new();
+    for _ in 0..HISTORY_LENGTH {
+        guest.send(pause(Some(SECOND))).unwrap();
+        guest.authority.advance(SECOND);
+    }
+    guest.migrate();
+    let history = guest.authority.history();
+    assert_eq!(history.len(), HISTORY_LENGTH);
+    assert!(history.is_sorted_by(|earlier, later| earlier.epoch < later.epoch));
+    let changes: Vec<_> = history.into_iter().map(|event| event.change).collect();
+    assert!(matches!(changes[..], [.., Change::Lapsed(_), Change::Held(_), Change::MovedFrom(_)]));
 }

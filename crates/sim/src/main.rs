@@ -1,10 +1,12 @@
 //! Runs the checks at larger sizes than the tests do.
 
+use std::io::{Write, stdout};
 use std::process::ExitCode;
 use std::thread::available_parallelism;
 
 use clap::{Parser, Subcommand};
 use stillpoint_sim::model::{self, Findings};
+use stillpoint_sim::simulator::{Records, run_seed, run_seeds};
 
 #[derive(Parser)]
 #[command(about)]
@@ -22,6 +24,17 @@ enum Check {
     Authority(model::authority::Bounds),
     /// Every interleaving of handoffs with faults.
     Handoff(model::handoff::Bounds),
+    /// Simulated clusters under faults. Prints how many seeds reached each case, and the failures.
+    Seeds {
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        /// Stops once this many seeds have failed.
+        #[arg(long, default_value_t = 20)]
+        most_failures: usize,
+    },
+    /// One seed, with its trace.
+    Replay { seed: u64 },
 }
 
 fn main() -> ExitCode {
@@ -34,6 +47,17 @@ fn main() -> ExitCode {
     let passed = match check {
         Check::Authority(bounds) => report(model::explore(bounds, threads)),
         Check::Handoff(bounds) => report(model::explore(bounds, threads)),
+        Check::Seeds { count, first, most_failures } => {
+            let campaign = run_seeds(first..first.saturating_add(count), threads, most_failures);
+            println!("{campaign}");
+            campaign.failures.is_empty()
+        }
+        Check::Replay { seed } => {
+            let Records { trace, failures, .. } = run_seed(seed, true);
+            // A reader that has seen enough may close the pipe.
+            drop(writeln!(stdout(), "{}\n{}", trace.join("\n"), failures.join("\n")));
+            failures.is_empty()
+        }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -25,6 +25,9 @@ pub struct Bounds {
     /// Times that the ledger's disk is copied to the spare one.
     #[arg(long, default_value_t = 1)]
     pub backups: u8,
+    /// Times that a settled record is deleted.
+    #[arg(long, default_value_t = 1)]
+    pub trims: u8,
     /// Times that a host loses power, loses its memory and disk, or is retired while alive.
     #[arg(long, default_value_t = 1)]
     pub host_faults: u8,
@@ -121,6 +124,7 @@ impl Model for Bounds {
                 Action::Arrive { attempt },
                 Action::Propose { attempt, verdict: Verdict::Aborted },
                 Action::Trim { attempt },
+                Action::Answer { attempt, side: Side::Source, ruling: Ruling::Undecided },
             ]);
             actions.extend(SIDES.map(|side| Action::Act {
                 attempt,
@@ -134,8 +138,10 @@ impl Model for Bounds {
                     }
                     Message::Ruling(ruling) => {
                         actions.extend(SIDES.map(|side| Action::Act { attempt, side, ruling }));
+                        actions.extend(SIDES.map(|side| Action::Answer { attempt, side, ruling }));
                     }
-                    Message::Question(side, ruling) => {
+                    Message::Question => {
+                        let (side, ruling) = (Side::Destination, Ruling::Undecided);
                         actions.push(Action::Answer { attempt, side, ruling });
                     }
                     Message::Testimony(side, testimony) => {

@@ -18,7 +18,9 @@ const ROUNDS: usize = 8;
 pub enum Message {
     Commit,
     Ruling(Ruling),
-    Question(Side, Ruling),
+    /// To the destination, while undecided. A source may be questioned at any time, and either
+    /// host with any ruling in the air.
+    Question,
     Testimony(Side, Testimony),
 }
 
@@ -27,7 +29,7 @@ impl Message {
         match self {
             Self::Commit => (0, 0, 0),
             Self::Ruling(ruling) => (1, 0, ruling as u8),
-            Self::Question(side, ruling) => (2, side as u8, ruling as u8),
+            Self::Question => (2, 0, 0),
             Self::Testimony(side, testimony) => (3, side as u8, testimony as u8),
         }
     }
@@ -39,6 +41,7 @@ struct Attempt {
     /// By [`Side`].
     hosts: [u8; 2],
     prepared: bool,
+    is_over: bool,
     parcel: Option<Arc<Parcel>>,
     /// Sorted by rank.
     air: Vec<Message>,
@@ -121,13 +124,14 @@ impl World {
                 self.attempt(attempt).parcel = Some(Arc::new(parcel));
             }
             Action::Arrive { attempt } => {
-                let parcel = self.attempt(attempt).parcel.clone()?;
+                let parcel = self.attempt(attempt).parcel.take()?;
                 let copy = Arc::make_mut(self.party(attempt, Side::Destination)?);
                 copy.arrive((*parcel).clone()).ok()?;
                 self.act(attempt, Side::Destination, Ruling::Undecided);
             }
             Action::Propose { attempt, verdict } => self.propose(attempt, verdict),
             Action::Trim { attempt } => {
+                self.left.trims = self.left.trims.checked_sub(1)?;
                 self.ledger.records.remove(&attempt).filter(Decision::is_settled)?;
             }
             Action::Act { attempt, side, ruling } => self.act(attempt, side, ruling),
@@ -160,7 +164,22 @@ impl World {
                 self.publish();
             }
         }
+        (0..self.attempts.len() as u8).for_each(|attempt| self.clear_air(attempt));
         Some(())
+    }
+
+    /// Once both hosts have given their last word, it no longer matters which rulings may reach
+    /// them. Dropping those lets equal futures meet.
+    fn clear_air(&mut self, attempt: u8) {
+        let made = self.attempt(attempt);
+        if made.remembered[Side::Destination as usize].is_some() {
+            made.parcel = None;
+        }
+        made.is_over |= made.prepared && made.remembered.iter().all(Option::is_some);
+        if made.is_over {
+            made.air.retain(|said| matches!(said, Message::Commit | Message::Testimony(..)));
+            self.say(attempt, Message::Question);
+        }
     }
 
     fn attempt(&mut self, attempt: u8) -> &mut Attempt {
@@ -194,6 +213,7 @@ impl World {
             ticket: Arc::new(ticket),
             hosts: [from, to],
             prepared: false,
+            is_over: false,
             parcel: None,
             air: Vec::new(),
             remembered: [None; 2],
@@ -313,12 +333,13 @@ impl World {
                 self.say(attempt, Message::Ruling(record.ruling()));
             }
             for side in SIDES {
-                if record.may_question(side, self.incarnation()) {
-                    let message = match self.is_retired(attempt, side) {
-                        true => Message::Testimony(side, Testimony::Nothing),
-                        false => Message::Question(side, record.ruling()),
-                    };
-                    self.say(attempt, message);
+                if !record.may_question(side, self.incarnation()) {
+                    continue;
+                }
+                if self.is_retired(attempt, side) {
+                    self.say(attempt, Message::Testimony(side, Testimony::Nothing));
+                } else if side == Side::Destination && record.verdict().is_none() {
+                    self.say(attempt, Message::Question);
                 }
             }
         }

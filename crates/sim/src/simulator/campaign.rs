@@ -1,0 +1,81 @@
+//! Many seeds, on many threads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use super::{Records, run_seed};
+
+/// A seed takes milliseconds. One that takes this long is in a loop that never yields.
+const HUNG_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Campaign {
+    pub seeds: u64,
+    pub elapsed: Duration,
+    /// Each failed seed's first failure.
+    pub failures: BTreeMap<u64, String>,
+    /// How many seeds reached each case.
+    pub marks: BTreeMap<String, u64>,
+}
+
+/// Plays `seeds`, and starts no more once `most_failures` have failed.
+pub fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: usize) -> Campaign {
+    let (started, mut campaign) = (Instant::now(), Campaign::default());
+    let (seeds, (report, reports)) = (Arc::new(Mutex::new(seeds)), channel());
+    for _ in 0..threads {
+        let (seeds, report) = (seeds.clone(), report.clone());
+        thread::spawn(move || {
+            while let Some(seed) = seeds.lock().ok().and_then(|mut seeds| seeds.next()) {
+                report.send((seed, None)).ok()?;
+                report.send((seed, Some(run_seed(seed, false)))).ok()?;
+            }
+            Some(())
+        });
+    }
+    drop(report);
+
+    let mut playing = BTreeSet::new();
+    while campaign.failures.len() < most_failures {
+        match reports.recv_timeout(HUNG_AFTER) {
+            Ok((seed, None)) => drop(playing.insert(seed)),
+            Ok((seed, Some(records))) => {
+                playing.remove(&seed);
+                campaign.add(seed, records);
+            }
+            Err(RecvTimeoutError::Timeout | RecvTimeoutError::Disconnected) => {
+                campaign
+                    .failures
+                    .extend(playing.iter().map(|seed| (*seed, "it never returned".into())));
+                break;
+            }
+        }
+    }
+    Campaign { elapsed: started.elapsed(), ..campaign }
+}
+
+impl Campaign {
+    fn add(&mut self, seed: u64, records: Records) {
+        self.seeds += 1;
+        self.failures.extend(records.failures.into_iter().take(1).map(|failure| (seed, failure)));
+        for case in records.marks {
+            *self.marks.entry(case).or_default() += 1;
+        }
+    }
+}
+
+impl fmt::Display for Campaign {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (case, seeds) in &self.marks {
+            writeln!(f, "{seeds:8} {case}")?;
+        }
+        for (seed, failure) in &self.failures {
+            writeln!(f, "seed {seed}: {failure}")?;
+        }
+        write!(f, "{} seeds in {:.1?}, {} failed", self.seeds, self.elapsed, self.failures.len())
+    }
+}

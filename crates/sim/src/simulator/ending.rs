@@ -1,0 +1,230 @@
+//! After the storm, everything must end by itself.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use stillpoint_api::{Code, DrainState, Filter, GuestState, GuestSummary, Host, Problem};
+use stillpoint_history::Event;
+use stillpoint_runstate::{HoldKind, Tenure};
+use tokio::time::{Instant, sleep};
+
+use super::clients::Client;
+use super::fleet::GUEST_BYTES;
+use super::guest::Copy;
+use super::operator::Operator;
+use super::stage::note;
+
+/// Several times the default deadline of a migration.
+const TIME_TO_SETTLE: Duration = Duration::from_secs(300);
+
+/// What has not ended yet.
+struct Unfinished(String);
+
+impl From<Problem> for Unfinished {
+    fn from(problem: Problem) -> Self {
+        Self(format!("a controller answers {:?}: {problem}", problem.code))
+    }
+}
+
+type Check = Result<(), Unfinished>;
+
+macro_rules! require {
+    ($holds:expr, $($otherwise:tt)+) => {
+        let holds: bool = $holds;
+        if !holds {
+            return Err(Unfinished(format!($($otherwise)+)));
+        }
+    };
+}
+
+impl Operator {
+    pub async fn see_it_end(self: &Arc<Self>) {
+        let stage = &self.fleet.stage;
+        while self.fleet.storm.in_force.load(Relaxed) > 0 {
+            sleep(Duration::from_millis(100)).await;
+        }
+        note!(stage, "HEALED");
+        let (healed, mut rest) = (Instant::now(), Duration::from_millis(100));
+        while let Err(Unfinished(what)) = self.has_ended().await {
+            note!(stage, "unfinished: {what}");
+            if healed.elapsed() > TIME_TO_SETTLE {
+                return stage.fail(format_args!("it never ended: {what}"));
+            }
+            rest = rest.mul_f32(1.5).min(Duration::from_secs(20));
+            sleep(Duration::from_millis(rest.as_millis() as u64)).await;
+        }
+        let seconds = healed.elapsed().as_secs().max(1).next_power_of_two();
+        stage.mark(format_args!("ending: all is over within about {seconds:3} s"));
+        stage.record(Event::Settled(stage.now()));
+        for client in self.all_clients() {
+            client.checksum().await;
+        }
+    }
+
+    fn all_clients(&self) -> Vec<Arc<Client>> {
+        self.clients.lock().clone()
+    }
+
+    async fn has_ended(self: &Arc<Self>) -> Check {
+        self.retire_the_dead().await?;
+        self.clients_have_finished()?;
+        self.copies_are_at_rest()?;
+        let (migrations, hosts) = self.watch().await?;
+        for migration in migrations {
+            require!(migration.outcome.is_some(), "migration {} is undecided", migration.id);
+        }
+        self.drains_are_done().await?;
+        self.room_adds_up(&hosts)?;
+        let listed =
+            self.ask("guests", |api| async move { api.guests(Filter::default()).await }).await?;
+        self.listing_is_true(&listed.items)?;
+        for client in self.all_clients() {
+            self.guest_is_accounted_for(&client).await?;
+        }
+        self.copies_are_at_rest()
+    }
+
+    fn clients_have_finished(&self) -> Check {
+        let habits = &mut *self.habits.lock();
+        habits.retain(|habit| !habit.is_finished());
+        require!(habits.is_empty(), "a client still gets no answer from its guest");
+        for client in self.all_clients().into_iter().filter(|client| client.has_failed_pauses()) {
+            let cancel = async move { client.cancel_orphaned_pauses().await };
+            habits.push(self.fleet.stage.outside.spawn(cancel));
+        }
+        require!(habits.is_empty(), "a client is cancelling its pauses");
+        Ok(())
+    }
+
+    fn copies_are_at_rest(&self) -> Check {
+        let mut processes = self.fleet.living_hosts().flat_map(|host| host.computer.processes());
+        processes.try_for_each(|process| process.inspect(is_at_rest))
+    }
+
+    async fn drains_are_done(&self) -> Check {
+        let drains = self.drains.lock().clone();
+        for id in drains {
+            let drain = match self.ask("drain", |api| async move { api.drain(&id).await }).await {
+                Err(problem) if problem.code == Code::NotFound && self.ledger_forgot() => continue,
+                outcome => outcome?,
+            };
+            let lifted = |name: &String| self.uncordoned.lock().contains(name);
+            if drain.hosts.iter().any(|host| lifted(&host.name)) {
+                continue;
+            }
+            for host in &drain.hosts {
+                let is_excused = self.fleet.host(&host.name).is_written_off();
+                require!(
+                    host.safe_to_reboot || is_excused,
+                    "{host:?} is not empty: {:?}",
+                    drain.blockers
+                );
+            }
+            require!(
+                drain.state == DrainState::Done,
+                "a drain is {:?}: {:?}",
+                drain.state,
+                drain.blockers
+            );
+            self.fleet.stage.mark("drain: done");
+        }
+        Ok(())
+    }
+
+    fn ledger_forgot(&self) -> bool {
+        self.fleet.storm.ledger_forgot.load(Relaxed)
+    }
+
+    fn room_adds_up(&self, listed: &[Host]) -> Check {
+        for host in listed {
+            require!(host.reserved_bytes == 0, "{} still has a reservation", host.name);
+        }
+        for host in self.fleet.living_hosts() {
+            let used = listed.iter().find(|it| it.name == host.name).map(|it| it.used_bytes);
+            let real = host.computer.processes().len() as u64 * GUEST_BYTES;
+            require!(
+                used == Some(real),
+                "{} uses {real} bytes, and is listed with {used:?}",
+                host.name
+            );
+        }
+        Ok(())
+    }
+
+    fn listing_is_true(&self, listed: &[GuestSummary]) -> Check {
+        for guest in listed {
+            require!(guest.migration.is_none(), "{} is listed as moving", guest.name);
+        }
+        let alive = listed.iter().filter(|guest| !guest.lost);
+        let mut listed: Vec<_> =
+            alive.map(|guest| (guest.id.clone(), guest.host.clone())).collect();
+        let mut real = Vec::new();
+        for host in self.fleet.living_hosts() {
+            let guests = host.computer.processes().into_iter().map(|it| it.shape.id.to_string());
+            real.extend(guests.map(|guest| (guest, host.name.clone())));
+        }
+        listed.sort();
+        real.sort();
+        require!(listed == real, "the guests are {real:?}, and are listed as {listed:?}");
+        Ok(())
+    }
+
+    async fn guest_is_accounted_for(&self, client: &Client) -> Check {
+        let (name, fleet) = (&client.created.name, &self.fleet);
+        let shown = client.show().await;
+        if fleet.copies_of(client.guest).next().is_some() {
+            require!(!client.deleted.load(Relaxed), "{name} was deleted, and lives");
+            let (shown, created) = (shown?, &client.created);
+            require!(shown.state != GuestState::Lost, "{name} lives, and is shown as lost");
+            require!(shown.suspended_at == created.suspended_at, "P4: {name} ends as {shown:?}");
+            return Ok(());
+        }
+        let is_forgotten = shown.as_ref().is_err_and(|problem| problem.code == Code::NotFound);
+        if client.tried_to_delete.load(Relaxed) && is_forgotten {
+            return Ok(());
+        }
+        require!(
+            is_forgotten && self.ledger_forgot() || shown?.state == GuestState::Lost,
+            "{name} is gone, and not shown as lost"
+        );
+        let cause = self.cause_of_loss(client);
+        require!(cause.is_some(), "P5: {name} is lost, though no machine that owned it died");
+        fleet.stage.mark(format_args!("lost: {}", cause.unwrap_or_default()));
+        Ok(())
+    }
+
+    fn cause_of_loss(&self, client: &Client) -> Option<&'static str> {
+        let (fleet, storm) = (&self.fleet, &self.fleet.storm);
+        let written_off = fleet.hosts.iter().filter(|host| host.is_written_off());
+        for process in written_off.flat_map(|host| host.computer.processes()) {
+            process.inspect(|copy| fleet.truth.given_up_for_dead(copy));
+        }
+        let host_forgot = storm.host_forgot.load(Relaxed);
+        if fleet.truth.owner_died(client.guest) {
+            Some("its machine died")
+        } else if client.tried_to_delete.load(Relaxed)
+            && (host_forgot || !client.deleted.load(Relaxed))
+        {
+            Some("it was deleted, and its host forgot that")
+        } else if host_forgot
+            && storm.ledger_restarted.load(Relaxed)
+            && fleet.truth.was_salvaged(client.guest)
+        {
+            Some("the ledger restarted and the destination forgot, so the source saved its copy")
+        } else {
+            None
+        }
+    }
+}
+
+/// Whether nothing of the engine or of a client is left on this copy.
+fn is_at_rest(copy: &Copy) -> Check {
+    let state = copy.state();
+    require!(state.tenure == Tenure::Owner, "{copy} is still {:?}", state.tenure);
+    for hold in &state.holds {
+        let stays = hold.kind == HoldKind::Reboot || hold.holder == "creator";
+        require!(stays, "{copy} still has the hold {hold:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,9 @@
+//! Guests: the production `Authority` over a few pages of memory.
+
+mod machine;
+mod process;
+mod vcpus;
+
+pub use machine::{Computer, Driver};
+pub use process::{Copy, Process};
+pub use vcpus::Memory;

@@ -1,0 +1,294 @@
+//! One copy of a guest. It has no task: whoever looks at it first makes up for the time that passed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_history::{Event, Execution};
+use stillpoint_machine::{MachineError, Origin, Result, Saved, Shape, Start};
+use stillpoint_runstate::*;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::vcpus::{Memory, Vcpus};
+use crate::simulator::CLOCK;
+use crate::simulator::stage::{Stage, note};
+use crate::simulator::truth::Truth;
+
+const RESET_TAKES: Duration = Duration::from_millis(2);
+
+type Job = Box<dyn FnOnce(&mut Copy) + Send>;
+
+pub struct Process {
+    pub pid: u32,
+    pub shape: Shape,
+    pub gone: CancellationToken,
+    copy: Mutex<Copy>,
+    /// The freezes in force, and the calls that wait for them to end.
+    frozen: Mutex<(u32, VecDeque<Job>)>,
+}
+
+pub struct Copy {
+    pub pid: u32,
+    pub host: String,
+    pub shape: Shape,
+    pub authority: Authority,
+    pub memory: Memory,
+    pub vcpus: Vcpus,
+    pub dirty_limit: Option<u32>,
+    /// Until then a vCPU stays in guest code.
+    pub wedged_until: Instant,
+    stage: Arc<Stage>,
+    truth: Arc<Truth>,
+    caught_up: Instant,
+    reset_done: Duration,
+    /// The current stretch of execution, and its epoch.
+    stretch: Option<(Epoch, Execution)>,
+}
+
+impl Process {
+    pub fn new(truth: &Arc<Truth>, host: &str, shape: &Shape, origin: Origin) -> Result<Arc<Self>> {
+        let stage = truth.stage.clone();
+        let mut memory = Memory::new(shape.pages());
+        let (authority, vcpus) = match origin {
+            Origin::Incoming(ticket) => (Authority::incoming(ticket), Vcpus::default()),
+            Origin::New { workload, start } => {
+                let workload = serde_json::from_str(&workload).map_err(invalid)?;
+                let mut authority = Authority::owner();
+                let stop = match start {
+                    Start::Running => None,
+                    Start::Paused => Some(Command::Pause { ttl: None, holder: "creator".into() }),
+                    Start::Suspended => Some(Command::Suspend),
+                };
+                stop.map(|stop| authority.submit(&Request::new("start", stop))).transpose()?;
+                (authority, Vcpus::boot(&workload, &mut memory, &stage.dice))
+            }
+        };
+        let (pid, now) = (truth.next_pid(), Instant::now());
+        let copy = Copy {
+            pid,
+            host: host.into(),
+            shape: shape.clone(),
+            authority,
+            memory,
+            vcpus,
+            dirty_limit: None,
+            wedged_until: now,
+            stage,
+            truth: truth.clone(),
+            caught_up: now,
+            reset_done: Duration::ZERO,
+            stretch: None,
+        };
+        note!(copy.stage, "{copy} starts as {:?}", copy.state().tenure);
+        truth.observe(&copy);
+        let (gone, frozen) = Default::default();
+        Ok(Arc::new(Self { pid, shape: shape.clone(), gone, copy: Mutex::new(copy), frozen }))
+    }
+
+    /// Runs `job` now, or when the process thaws, or never if it dies first.
+    pub fn post(&self, job: impl FnOnce(&mut Copy) + Send + 'static) {
+        let (freezes, backlog) = &mut *self.frozen.lock();
+        match (self.gone.is_cancelled(), *freezes) {
+            (true, _) => {}
+            (false, 0) => self.copy.lock().serve(job),
+            (false, _) => backlog.push_back(Box::new(job)),
+        }
+    }
+
+    /// Looks at the copy from outside, even while it is frozen.
+    pub fn inspect<T>(&self, look: impl FnOnce(&Copy) -> T) -> T {
+        self.post(|_| {});
+        look(&self.copy.lock())
+    }
+
+    pub fn freeze(&self) {
+        self.post(|_| {});
+        self.frozen.lock().0 += 1;
+    }
+
+    pub fn thaw(&self) {
+        let (freezes, backlog) = &mut *self.frozen.lock();
+        *freezes -= 1;
+        if *freezes == 0 {
+            let copy = &mut *self.copy.lock();
+            let now = Instant::now();
+            copy.authority.advance(now - std::mem::replace(&mut copy.caught_up, now));
+            backlog.drain(..).for_each(|job| copy.serve(job));
+        }
+    }
+
+    /// `by_fault` tells a machine's death from the engine's own act.
+    pub fn end(&self, by_fault: bool) {
+        if self.gone.is_cancelled() {
+            return;
+        }
+        self.post(|_| {});
+        self.gone.cancel();
+        self.frozen.lock().1.clear();
+        let copy = &mut *self.copy.lock();
+        note!(copy.stage, "{copy} ends as {:?}", copy.state().tenure);
+        copy.end_stretch();
+        copy.truth.ended(copy, by_fault);
+    }
+}
+
+pub(super) fn invalid(cause: impl ToString) -> MachineError {
+    MachineError::Invalid(cause.to_string())
+}
+
+impl std::fmt::Display for Copy {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} (pid {}) on {}", self.shape.name, self.pid, self.host)
+    }
+}
+
+impl Copy {
+    pub fn state(&self) -> &State {
+        self.authority.state()
+    }
+
+    fn serve(&mut self, job: impl FnOnce(&mut Self)) {
+        self.catch_up();
+        job(self);
+        if !matches!(self.state().tenure, Tenure::Leaving(_)) {
+            self.dirty_limit = None;
+        }
+        self.truth.observe(self);
+    }
+
+    /// Each turn ends at the next change that the guest makes by itself.
+    fn catch_up(&mut self) {
+        let now = Instant::now();
+        while self.caught_up < now {
+            let admission = self.state().admission();
+            let own_change = match admission {
+                Admission::Closed => None,
+                Admission::Reset => Some(RESET_TAKES - self.reset_done),
+                Admission::Open => self
+                    .vcpus
+                    .reboots_at_step
+                    .map(|at| Duration::from_millis(at - self.vcpus.steps)),
+            };
+            let changes = own_change.into_iter().chain(self.state().next_lapse());
+            let turn = changes.fold(now - self.caught_up, Duration::min);
+            match admission {
+                Admission::Closed => {}
+                Admission::Reset => self.reset_for(turn),
+                Admission::Open => self.run_for(turn),
+            }
+            self.caught_up += turn;
+            self.authority.advance(turn);
+        }
+    }
+
+    fn reset_for(&mut self, time: Duration) {
+        self.reset_done += time;
+        if self.reset_done == RESET_TAKES {
+            self.reset_done = Duration::ZERO;
+            self.vcpus.reset(&mut self.memory, &self.stage.dice);
+            self.authority.reset_finished();
+        }
+    }
+
+    fn run_for(&mut self, time: Duration) {
+        let (start, steps_before) = (self.stage.nanos(self.caught_up), self.vcpus.steps);
+        let limit = self.dirty_limit.map(|each| u64::from(each) * u64::from(self.shape.vcpus));
+        self.vcpus.run(time, limit, &mut self.memory, &self.stage.dice);
+
+        let state = self.authority.state();
+        if let Some((_, over)) = self.stretch.take_if(|(epoch, _)| *epoch != state.epoch) {
+            self.stage.record(Event::Ran(over));
+        }
+        let (_, stretch) = self.stretch.get_or_insert_with(|| {
+            let execution = Execution {
+                guest: self.shape.id.to_string(),
+                host: self.host.clone(),
+                arrived_by: state.arrived_by.map(|attempt| attempt.to_string()),
+                generation: state.generation,
+                clock: CLOCK.into(),
+                first_step: start + 2,
+                last_step: 0,
+                steps_before,
+                steps_after: 0,
+            };
+            (state.epoch, execution)
+        });
+        stretch.last_step = (start + time.as_nanos() as u64).saturating_sub(2);
+        stretch.steps_after = self.vcpus.steps;
+
+        if self.vcpus.reboots_at_step.take_if(|at| *at == self.vcpus.steps).is_some() {
+            self.authority.order(&Order::Reboot).expect("a running guest can reboot");
+        }
+    }
+
+    fn end_stretch(&mut self) {
+        if let Some((_, over)) = self.stretch.take() {
+            self.stage.record(Event::Ran(over));
+        }
+    }
+
+    /// Refuses a stop that comes after its deadline, or that a vCPU would not honour by then.
+    fn stop_by(&self, deadline: Instant) -> Result<(), Refusal> {
+        let is_wedged = self.wedged_until > deadline && self.state().admission() == Admission::Open;
+        match is_wedged || Instant::now() > deadline {
+            true => Err(Refusal::VcpuUnresponsive),
+            false => Ok(()),
+        }
+    }
+
+    pub fn submit(&mut self, request: &Request, deadline: Instant) -> Result<Answer> {
+        if Instant::now() > deadline || self.authority.stops(request) {
+            self.stop_by(deadline)?;
+        }
+        let outcome = self.authority.submit(request);
+        note!(self.stage, "{self}: {} {:?}: {outcome:?}", request.id, request.command);
+        if request.command == Command::Withdraw {
+            self.stage.mark("guest: a pause is withdrawn");
+        }
+        Ok(outcome?)
+    }
+
+    pub fn order(&mut self, order: &Order, deadline: Instant) -> Result<Answer> {
+        if Authority::order_stops(order) {
+            self.stop_by(deadline)?;
+        }
+        let outcome = self.authority.order(order);
+        note!(self.stage, "{self}: {order:?}: {outcome:?}");
+        let name = format!("{order:?}");
+        let name = name.split([' ', '(']).next().unwrap_or_default();
+        let fate = if outcome.is_ok() { "accepted" } else { "refused" };
+        self.stage.mark(format_args!("guest: {name} is {fate}"));
+        if *order == Order::EngineGone {
+            self.dirty_limit = None;
+        }
+        Ok(outcome?)
+    }
+
+    /// Without a parcel, it is for a snapshot.
+    pub fn save(&self, parcel: Option<Parcel>) -> Saved {
+        if parcel.is_none() && matches!(self.state().tenure, Tenure::Sealed(_)) {
+            self.stage.mark("guest: a sealed copy is salvaged");
+            self.truth.salvaging(self);
+        }
+        let bytes =
+            postcard::to_stdvec(&(&self.vcpus, parcel)).expect("state has no unsized parts");
+        Saved { bytes, checksum: self.memory.checksum }
+    }
+
+    pub fn arrive(&mut self, saved: &Saved) -> Result<u64> {
+        let (vcpus, parcel): (_, Option<_>) =
+            postcard::from_bytes(&saved.bytes).map_err(invalid)?;
+        let (expected, found) = (saved.checksum, self.memory.checksum);
+        if expected != found {
+            // The check would save the guest, and hide the bug.
+            self.stage.fail(format_args!("P3: {self} has other memory than its sealed source"));
+            return Err(MachineError::Mismatch { expected, found });
+        }
+        self.authority.arrive(parcel.ok_or_else(|| invalid("this state was not sealed"))?)?;
+        self.vcpus = vcpus;
+        note!(self.stage, "{self} has arrived");
+        Ok(found)
+    }
+}

@@ -1,0 +1,258 @@
+//! Calls and streams that can be lost, late, repeated, reset or silently held back.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stillpoint_api::{Problem, Result};
+use stillpoint_wire::{Endpoint, Identity, Network, Peer, Stream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex, split};
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+
+use super::dice::pass;
+use super::scheduler::Life;
+use super::stage::{Stage, note};
+
+/// The chances, in percent, of harm to each message while the storm lasts.
+#[derive(Clone, Copy, Debug)]
+pub struct Noise {
+    pub loss: u32,
+    pub delay: u32,
+    pub repeat: u32,
+    /// For each piece of a stream.
+    pub reset: u32,
+    /// The longest ordinary trip, in milliseconds.
+    pub latency: u64,
+}
+
+#[derive(Clone)]
+struct Listener {
+    identity: Identity,
+    life: Arc<Life>,
+    endpoint: Arc<dyn Endpoint>,
+}
+
+/// Drops what `from` sends to `to`. `None` is every node.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cut {
+    pub from: Option<String>,
+    pub to: Option<String>,
+}
+
+pub struct Wires {
+    stage: Arc<Stage>,
+    noise: Noise,
+    listeners: Mutex<BTreeMap<String, Listener>>,
+    cuts: Mutex<Vec<Cut>>,
+    mended: Notify,
+    /// Each stream's two nodes, and the task that carries it.
+    streams: Mutex<Vec<([String; 2], AbortHandle)>>,
+}
+
+impl Wires {
+    pub fn new(stage: Arc<Stage>, noise: Noise) -> Arc<Self> {
+        let (listeners, cuts, mended, streams) = Default::default();
+        Arc::new(Self { stage, noise, listeners, cuts, mended, streams })
+    }
+
+    pub fn plug(self: &Arc<Self>, node: &str, identity: Identity, life: &Arc<Life>) -> Arc<Plug> {
+        Arc::new(Plug { wires: self.clone(), node: node.into(), identity, life: life.clone() })
+    }
+
+    pub fn unplug(&self, node: &str) {
+        let listener = self.listeners.lock().remove(node);
+        drop(listener);
+        self.reset_streams(node);
+    }
+
+    pub fn reset_streams(&self, node: &str) {
+        let streams = &mut *self.streams.lock();
+        let of_node = streams.extract_if(.., |(ends, _)| ends.iter().any(|end| end == node));
+        of_node.for_each(|(_, carrier)| carrier.abort());
+    }
+
+    pub fn cut(&self, cut: Cut) {
+        self.cuts.lock().push(cut);
+    }
+
+    pub fn mend(&self, cut: &Cut) {
+        self.cuts.lock().extract_if(.., |other| other == cut).next();
+        self.mended.notify_waiters();
+    }
+
+    fn is_cut(&self, from: &str, to: &str) -> bool {
+        let covers = |end: &Option<String>, node| end.as_deref().is_none_or(|end| end == node);
+        from != to && self.cuts.lock().iter().any(|it| covers(&it.from, from) && covers(&it.to, to))
+    }
+
+    /// One trip. Like TCP, it waits out a partition.
+    async fn travel(&self, from: &str, to: &str) {
+        let is_late = self.stage.strikes(self.noise.delay);
+        pass(self.stage.dice.millis(if is_late { 4000 } else { self.noise.latency })).await;
+        self.wait_for_link(from, to).await;
+    }
+
+    pub async fn wait_for_link(&self, from: &str, to: &str) {
+        while self.is_cut(from, to) {
+            self.mended.notified().await;
+        }
+    }
+
+    /// Takes a connection's first trip, and finds who listens.
+    async fn reach(&self, from: &str, to: &Peer) -> Option<Listener> {
+        self.travel(from, &to.address).await;
+        self.listeners.lock().get(&to.address).filter(|it| it.identity == to.identity).cloned()
+    }
+
+    async fn lose_by_chance(&self, from: &str, to: &str) -> Result<()> {
+        if self.stage.strikes(self.noise.loss) || self.is_cut(from, to) && self.stage.strikes(50) {
+            note!(self.stage, "{from} -> {to} is lost");
+            if self.stage.dice.percent(50) {
+                std::future::pending::<()>().await;
+            }
+            return Err(Problem::unreachable("the connection was reset"));
+        }
+        Ok(())
+    }
+
+    async fn carry(
+        &self,
+        mut input: ReadHalf<DuplexStream>,
+        mut output: WriteHalf<DuplexStream>,
+        [from, to]: [&str; 2],
+    ) -> io::Result<()> {
+        let mut piece = Vec::new();
+        while input.read_buf(&mut piece).await? > 0 {
+            self.travel(from, to).await;
+            if self.stage.strikes(self.noise.reset) {
+                note!(self.stage, "{from} => {to} is reset");
+                self.stage.mark("network: a stream is reset inside a frame");
+                output.write_all(&piece[..self.stage.dice.range(0..=piece.len())]).await?;
+                return Err(io::ErrorKind::ConnectionReset.into());
+            }
+            output.write_all(&piece).await?;
+            piece.clear();
+            piece.reserve(16 << 10);
+        }
+        self.travel(from, to).await;
+        output.shutdown().await
+    }
+}
+
+/// One daemon's way onto the network.
+#[derive(Clone)]
+pub struct Plug {
+    wires: Arc<Wires>,
+    node: String,
+    identity: Identity,
+    life: Arc<Life>,
+}
+
+impl Plug {
+    pub fn listen(&self, endpoint: Arc<dyn Endpoint>) {
+        let listener =
+            Listener { identity: self.identity.clone(), life: self.life.clone(), endpoint };
+        self.wires.listeners.lock().insert(self.node.clone(), listener);
+    }
+
+    /// Goes on after the caller has given up or died.
+    async fn exchange(self, to: Peer, request: Bytes, budget: Duration) -> Result<Bytes> {
+        let Self { wires, node: from, identity, .. } = self;
+        let stage = &wires.stage;
+        wires.lose_by_chance(&from, &to.address).await?;
+        let refused = || Problem::unsent(format!("{} refused the connection", to.address));
+        let Listener { life, endpoint, .. } = wires.reach(&from, &to).await.ok_or_else(refused)?;
+        note!(stage, "{from} -> {} {}", to.address, String::from_utf8_lossy(&request));
+
+        let serve = |delay: Option<Duration>| {
+            let (endpoint, identity, request) =
+                (endpoint.clone(), identity.clone(), request.clone());
+            life.spawn(async move {
+                if let Some(delay) = delay {
+                    pass(delay).await;
+                }
+                endpoint.serve_call(&identity, request, budget).await
+            })
+        };
+        if stage.strikes(wires.noise.repeat) {
+            let delay = stage.dice.millis(4000);
+            note!(stage, "{from} -> {} will be repeated in {delay:?}", to.address);
+            serve(Some(delay));
+        }
+        let reply = serve(None).await.map_err(|_| Problem::unreachable("the peer died"))?;
+        mark_exchange(stage, &request, &reply);
+
+        wires.lose_by_chance(&to.address, &from).await?;
+        wires.travel(&to.address, &from).await;
+        note!(
+            stage,
+            "{from} <- {} {}: {}",
+            to.address,
+            method(&request),
+            String::from_utf8_lossy(&reply)
+        );
+        Ok(reply)
+    }
+}
+
+fn quoted(json: &[u8]) -> impl Iterator<Item = &str> {
+    json.split(|byte| *byte == b'"').skip(1).step_by(2).flat_map(str::from_utf8)
+}
+
+fn method(request: &[u8]) -> &str {
+    quoted(request).next().unwrap_or_default()
+}
+
+/// Counts the rulings and testimonies that were given.
+fn mark_exchange(stage: &Stage, request: &[u8], reply: &[u8]) {
+    let method = method(request);
+    if ["propose", "question"].contains(&method) {
+        let word = quoted(reply).find(|word| !["Ok", "Err", "code", "testimony"].contains(word));
+        stage.mark(format_args!("handoff: {method} is answered {}", word.unwrap_or_default()));
+    }
+}
+
+#[async_trait]
+impl Network for Plug {
+    async fn call(&self, to: &Peer, request: Bytes, budget: Duration) -> Result<Bytes> {
+        if self.life.is_dead() {
+            return Err(Problem::unsent("this daemon is dead"));
+        }
+        let exchange = self.clone().exchange(to.clone(), request, budget);
+        match timeout(budget, self.wires.stage.outside.spawn(exchange)).await {
+            Ok(Ok(outcome)) => outcome,
+            _ => Err(Problem::unreachable(format!("{} did not answer in time", to.address))),
+        }
+    }
+
+    async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {
+        let Self { wires, node, identity, .. } = self.clone();
+        let listener = wires.reach(&node, to).await.ok_or(io::ErrorKind::ConnectionRefused)?;
+        wires.travel(&to.address, &node).await;
+
+        let buffer = wires.stage.dice.pick(&[5000, 64 << 10]);
+        let ((ours, near), (theirs, far)) = (duplex(buffer), duplex(buffer));
+        let Listener { life, endpoint, .. } = listener;
+        life.spawn(async move { endpoint.serve_stream(&identity, Box::new(theirs)).await });
+        let ends = [node.clone(), to.address.clone()];
+        let peer = to.address.clone();
+        let carrier = self.wires.stage.outside.spawn(async move {
+            let ((near_in, near_out), (far_in, far_out)) = (split(near), split(far));
+            let forth = wires.carry(near_in, far_out, [&node, &peer]);
+            let back = wires.carry(far_in, near_out, [&peer, &node]);
+            tokio::try_join!(forth, back)
+        });
+        self.wires.streams.lock().push((ends, carrier.abort_handle()));
+        Ok(Box::new(ours))
+    }
+
+    fn stream_bytes(&self) -> u64 {
+        0
+    }
+}

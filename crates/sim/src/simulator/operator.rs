@@ -1,0 +1,231 @@
+//! The operator, who creates guests, moves them, drains hosts and retires dead ones.
+
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_api::*;
+use stillpoint_history::{Event, MigrationLook};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::clients::{Client, Habit, PATIENCE, RETRY_AFTER};
+use super::fleet::{Fleet, GUEST_BYTES, Node};
+use super::stage::note;
+
+pub struct Operator {
+    pub fleet: Arc<Fleet>,
+    pub clients: Mutex<Vec<Arc<Client>>>,
+    pub habits: Mutex<Vec<JoinHandle<()>>>,
+    /// The drains that it has not tried to cancel.
+    pub drains: Mutex<Vec<String>>,
+    /// Hosts whose cordon it has tried to lift.
+    pub uncordoned: Mutex<BTreeSet<String>>,
+    names: AtomicU32,
+}
+
+impl Operator {
+    pub fn new(fleet: Arc<Fleet>) -> Arc<Self> {
+        let (clients, habits, drains, uncordoned, names) = Default::default();
+        Arc::new(Self { fleet, clients, habits, drains, uncordoned, names })
+    }
+
+    /// Makes one call to any controller.
+    pub async fn ask<T: Debug + Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        what: &str,
+        call: impl FnOnce(Arc<dyn FleetService>) -> F,
+    ) -> Result<T> {
+        let stage = &self.fleet.stage;
+        let node = stage.dice.pick(&self.fleet.controllers);
+        let (door, started) = (node.fleet_door()?, Instant::now());
+        note!(stage, "operator -> {} {what}", node.name);
+        let Ok(Ok(outcome)) = timeout(PATIENCE, door.life.spawn(call(door.service))).await else {
+            if door.life.has_run_since(started) {
+                stage.fail(format_args!("{} did not answer {what}", node.name));
+            }
+            return Err(Problem::unreachable("no answer"));
+        };
+        note!(stage, "operator <- {} {what}: {outcome:?}", node.name);
+        outcome
+    }
+
+    fn name(&self, prefix: &str) -> String {
+        format!("{prefix}{}", self.names.fetch_add(1, Relaxed))
+    }
+
+    pub async fn create(&self) -> Result<Arc<Client>> {
+        let (stage, dice) = (&self.fleet.stage, &self.fleet.stage.dice);
+        let name = self.name("g");
+        let state = [GuestState::Running, GuestState::Paused, GuestState::Suspended];
+        let guest = NewGuest {
+            request_id: Some(format!("create-{name}")),
+            name,
+            vcpus: 2,
+            memory: Size(GUEST_BYTES),
+            host: dice.percent(70).then(|| self.fleet.hosts[0].name.clone()),
+            state: Some(dice.pick(&[state[0], state[0], dice.pick(&state)])),
+            workload: Workload {
+                fill: dice.pick(&[0.0, 0.02, 0.08]),
+                working_set: dice.pick(&[0.01, 0.04]),
+                write_rate: Limit(dice.pick(&[Some(Rate(40 << 10)), Some(Rate(400 << 10)), None])),
+                reboot_every: Limit(dice.pick(&[None, Some(20), Some(500)]).map(millis)),
+                ..Workload::default()
+            },
+            unknown: Default::default(),
+        };
+        let sent = stage.now();
+        let created = loop {
+            let guest = guest.clone();
+            match self.ask("create", |api| async move { api.create_guest(guest).await }).await {
+                Err(problem) if problem.retryable && dice.percent(80) => sleep(RETRY_AFTER).await,
+                outcome => break outcome?,
+            }
+        };
+        let client = Client::new(self.fleet.clone(), created, stage.since(sent));
+        self.clients.lock().push(client.clone());
+        Ok(client)
+    }
+
+    pub fn set_going(&self, client: &Arc<Client>) {
+        let start = |habit: &Habit| self.fleet.stage.outside.spawn(client.clone().practise(*habit));
+        self.habits.lock().extend(self.fleet.profile.habits.iter().map(start));
+    }
+
+    /// Acts until the storm is over.
+    pub async fn work(self: Arc<Self>) {
+        let (stage, dice) = (&self.fleet.stage, &self.fleet.stage.dice);
+        let drains = dice.pick(&[0, 10, 30]);
+        while stage.is_stormy() {
+            let _ = match dice.range(0..100) {
+                roll if roll < drains => self.drain().await,
+                0..70 => self.migrate().await,
+                70..73 => self.create().await.map(|client| self.set_going(&client)),
+                73..78 => self.uncordon().await,
+                78..88 => self.retire_the_dead().await,
+                _ => self.watch().await.map(drop),
+            };
+            sleep(dice.millis(1000)).await;
+        }
+    }
+
+    fn limits(&self) -> (Option<Span>, Option<Span>) {
+        let dice = &self.fleet.stage.dice;
+        (
+            dice.pick(&[None, Some(10_000), Some(3000)]).map(millis),
+            dice.pick(&[None, None, Some(100)]).map(millis),
+        )
+    }
+
+    fn mortal_host(&self) -> String {
+        let (_haven, others) = self.fleet.hosts.split_last().expect("a fleet has hosts");
+        self.fleet.stage.dice.pick(others).name.clone()
+    }
+
+    async fn migrate(&self) -> Result<()> {
+        let (stage, dice) = (&self.fleet.stage, &self.fleet.stage.dice);
+        let (deadline, max_blackout) = self.limits();
+        let migration = NewMigration {
+            guest: dice.pick(&self.clients.lock()).created.id.clone(),
+            to: dice.percent(50).then(|| dice.pick(&self.fleet.hosts).name.clone()),
+            deadline: if dice.percent(10) { Some(millis(dice.range(50..1500))) } else { deadline },
+            max_blackout: if dice.percent(10) {
+                Some(millis(dice.range(5..50)))
+            } else {
+                max_blackout
+            },
+            request_id: Some(self.name("move")),
+        };
+        let sent = stage.now();
+        let what = format!("{migration:?}");
+        let started = self.ask(&what, |api| async move { api.migrate(migration).await }).await?;
+        self.record(&started, sent);
+        if dice.percent(15) {
+            sleep(dice.millis(300)).await;
+            let sent = stage.now();
+            let cancel =
+                |api: Arc<dyn FleetService>| async move { api.cancel_migration(&started.id).await };
+            self.record(&self.ask("cancel", cancel).await?, sent);
+        }
+        Ok(())
+    }
+
+    fn record(&self, migration: &Migration, sent: u64) {
+        let look = MigrationLook::of(migration, self.fleet.stage.since(sent));
+        let guest = migration.guest_id.clone();
+        self.fleet.stage.record(Event::Migration(MigrationLook { guest, ..look }));
+    }
+
+    async fn drain(&self) -> Result<()> {
+        let dice = &self.fleet.stage.dice;
+        let (deadline, max_blackout) = self.limits();
+        let drain = NewDrain {
+            hosts: BTreeSet::from([self.mortal_host(), self.mortal_host()]).into_iter().collect(),
+            deadline,
+            max_blackout,
+            max_in_flight: dice.pick(&[None, Some(1)]),
+            per_host: dice.pick(&[None, None, Some(2)]),
+            request_id: Some(self.name("drain")),
+            ..NewDrain::default()
+        };
+        let what = format!("drain {:?}", drain.hosts);
+        let id = self.ask(&what, |api| async move { api.start_drain(drain).await }).await?.id;
+        if dice.percent(20) {
+            sleep(dice.millis(500)).await;
+            self.ask("cancel drain", |api| async move { api.cancel_drain(&id).await }).await?;
+        } else {
+            self.drains.lock().push(id);
+        }
+        Ok(())
+    }
+
+    async fn uncordon(&self) -> Result<()> {
+        let (host, request) = (self.mortal_host(), Some(self.name("uncordon")));
+        self.uncordoned.lock().insert(host.clone());
+        let what = format!("uncordon {host}");
+        self.ask(&what, |api| async move { api.set_cordon(&host, false, request).await }).await?;
+        Ok(())
+    }
+
+    pub async fn retire_the_dead(&self) -> Result<()> {
+        for host in self.fleet.hosts.iter().filter(|host| host.is_written_off()) {
+            let name = host.name.clone();
+            let what = format!("retire {name}");
+            match self.ask(&what, |api| async move { api.retire(&name).await }).await {
+                Err(problem) if problem.code != Code::NotFound => return Err(problem),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks at every migration and host, and holds "safe to reboot" against the truth.
+    pub async fn watch(&self) -> Result<(Vec<Migration>, Vec<Host>)> {
+        let sent = self.fleet.stage.now();
+        let all = Filter::default;
+        let migrations =
+            self.ask("migrations", |api| async move { api.migrations(all()).await }).await?;
+        migrations.items.iter().for_each(|migration| self.record(migration, sent));
+        let hosts = self.ask("hosts", |api| async move { api.hosts(all()).await }).await?;
+        for host in hosts.items.iter().filter(|host| host.safe_to_reboot) {
+            self.check_empty(self.fleet.host(&host.name));
+        }
+        Ok((migrations.items, hosts.items))
+    }
+
+    fn check_empty(&self, host: &Node) {
+        self.fleet.stage.mark("drain: a host is safe to reboot");
+        if !host.computer.processes().is_empty() && !self.uncordoned.lock().contains(&host.name) {
+            self.fleet
+                .stage
+                .fail(format_args!("{} is called safe to reboot, and has a guest", host.name));
+        }
+    }
+}
+
+fn millis(time: u64) -> Span {
+    Span(Duration::from_millis(time))
+}

@@ -1,0 +1,63 @@
+//! The shape of one seed's run.
+//!
+//! Each seed turns on only some kinds of fault and of client. A few kinds that strike often reach
+//! deeper states than all kinds striking seldom.
+
+use std::time::Duration;
+
+use super::clients::Habit;
+use super::dice::Dice;
+use super::faults::Kind;
+use super::network::Noise;
+
+#[derive(Debug)]
+pub struct Profile {
+    pub hosts: usize,
+    pub controllers: usize,
+    /// The ledger lives in the one controller, and restarts with it.
+    pub embedded: bool,
+    pub guests: usize,
+    pub link_bytes_s: Option<u64>,
+    pub storm: Duration,
+    pub noise: Noise,
+    pub faults: Vec<Kind>,
+    /// The longest gap, in milliseconds, between faults that strike at random.
+    pub fault_gap: u64,
+    /// The chance, in percent, of a fault at each step of a handoff.
+    pub step_faults: u32,
+    pub habits: Vec<Habit>,
+    /// The longest rest of a client, in milliseconds.
+    pub rest: u64,
+}
+
+impl Profile {
+    pub fn draw(dice: &Dice) -> Self {
+        let embedded = dice.percent(50);
+        let sometimes = |percent| dice.pick(&[0, 0, percent]);
+        Self {
+            hosts: dice.range(2..=4),
+            controllers: if embedded { 1 } else { dice.range(1..=3) },
+            embedded,
+            guests: dice.range(1..=3),
+            link_bytes_s: dice.pick(&[None, Some(512 << 10), Some(4 << 20)]),
+            storm: Duration::from_millis(dice.range(1000..6000)),
+            noise: Noise {
+                loss: sometimes(dice.range(1..15)),
+                delay: sometimes(dice.range(1..20)),
+                repeat: sometimes(dice.range(1..30)),
+                reset: sometimes(dice.range(1..10)),
+                latency: dice.pick(&[0, 1, 3, 10]),
+            },
+            faults: some_of(dice, &Kind::ALL),
+            fault_gap: dice.pick(&[300, 1500, 6000]),
+            step_faults: dice.pick(&[0, 5, 15, 40]),
+            habits: some_of(dice, &Habit::ALL),
+            rest: dice.pick(&[200, 1000]),
+        }
+    }
+}
+
+fn some_of<T: Copy>(dice: &Dice, all: &[T]) -> Vec<T> {
+    let share = dice.pick(&[15, 35, 70]);
+    all.iter().copied().filter(|_| dice.percent(share)).collect()
+}
