@@ -15,10 +15,11 @@ use stillpoint_runstate::{Authority, Command, Request, RunControl};
 use crate::control::Doorbell;
 use crate::memory::Memory;
 use crate::meter::Gauges;
+use crate::snapshot;
 use crate::threads::{self, for_each_chunk};
 use crate::vcpu::{self, AtomicOption, Vcpu};
 use crate::witness::Recorder;
-use crate::workload::Program;
+use crate::workload::{Program, Recipe};
 
 /// First touch can be slower than the link, so several threads run ahead of it.
 const FAULTING_THREADS: usize = 8;
@@ -72,11 +73,17 @@ impl Guest {
         let shape = badge.shape.clone();
         check_shape(&shape)?;
         let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
+        let mut steps = vec![0; shape.vcpus.into()];
         let (authority, program) = match origin {
             Origin::New { workload, start } => {
-                let program = Program::new(&workload, &shape)?;
+                let program = Program::new(Recipe::new(workload, shape.id), shape.pages())?;
                 program.fill(&memory);
                 (first_authority(&shape, start)?, program.into())
+            }
+            Origin::Snapshot { path, start } => {
+                let saved = snapshot::restore(&path, &shape, &memory)?;
+                steps = saved.steps;
+                (first_authority(&shape, start)?, Program::new(saved.recipe, shape.pages())?.into())
             }
             Origin::Incoming(ticket) => (Authority::incoming(ticket), OnceLock::new()),
         };
@@ -87,7 +94,10 @@ impl Guest {
         Ok(Self {
             recorder: recorder.transpose().map_err(cannot("create its witness file"))?,
             doorbell: Doorbell::new().map_err(cannot("create an eventfd"))?,
-            vcpus: (0..shape.vcpus).map(|index| Vcpu::new(index, shape.vcpus)).collect(),
+            vcpus: (0..)
+                .zip(steps)
+                .map(|(index, steps)| Vcpu::new(index, shape.vcpus, steps))
+                .collect(),
             dirty_limit: AtomicOption::default(),
             intake: Intake { open: program.get().is_none().into(), writers: RwLock::new(()) },
             control: RunControl::observed(authority, move |state, admission| {
@@ -121,6 +131,10 @@ impl Guest {
                 self.memory.fault_in(chunk);
             }
         });
+    }
+
+    pub fn steps(&self) -> Vec<u64> {
+        self.vcpus.iter().map(Vcpu::steps).collect()
     }
 
     pub fn writes(&self) -> u64 {

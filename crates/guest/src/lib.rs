@@ -16,6 +16,7 @@ mod lane;
 mod memory;
 mod meter;
 mod saved;
+mod snapshot;
 mod startup;
 mod threads;
 mod vcpu;

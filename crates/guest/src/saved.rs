@@ -9,17 +9,25 @@ use stillpoint_runstate::Parcel;
 use crate::control::RebootTimer;
 use crate::meter::SavedGauges;
 use crate::vcpu::SavedVcpu;
+use crate::workload::Recipe;
 
 const VERSION: u8 = 1;
 
+/// What a migration carries.
 #[derive(Serialize, Deserialize)]
 pub struct SavedGuest {
-    /// Absent in a snapshot, which carries no right to run.
-    pub authority: Option<Parcel>,
-    pub workload: String,
+    pub authority: Parcel,
+    pub recipe: Recipe,
     pub vcpus: Vec<SavedVcpu>,
     pub reboot_timer: RebootTimer,
     pub gauges: SavedGauges,
+}
+
+/// What a snapshot file keeps. Those outlive builds, so it holds as little as it can.
+#[derive(Serialize, Deserialize)]
+pub struct SavedVcpus {
+    pub recipe: Recipe,
+    pub steps: Vec<u64>,
 }
 
 pub fn encode(state: &impl Serialize) -> Vec<u8> {

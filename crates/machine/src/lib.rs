@@ -16,7 +16,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
-use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Refusal, Request, State, Ticket};
+use stillpoint_runstate::{
+    Answer, AttemptId, Epoch, Event, Order, Refusal, Request, State, Ticket,
+};
 
 pub const PAGE_BYTES: usize = 4096;
 
@@ -53,6 +55,9 @@ pub enum Origin {
     New { workload: String, start: Start },
     /// Empty memory, to receive a migration.
     Incoming(Ticket),
+    /// A new guest with the memory and vCPUs of a [`snapshot`] file on this host. It must have the
+    /// snapshot's vCPU count and memory size.
+    Snapshot { path: String, start: Start },
 }
 
 /// A new guest's first run state. It is stopped before its first step.
@@ -143,6 +148,11 @@ pub trait Machine: Send + Sync {
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer>;
 
     async fn status(&self) -> Result<Status>;
+
+    /// The latest changes of run state, oldest first.
+    async fn history(&self) -> Result<Vec<Event>> {
+        Ok(Vec::new())
+    }
 
     /// Sums all memory. The caller keeps a hold meanwhile.
     async fn checksums(&self) -> Result<Checksums>;

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_machine::{
     Checksums, LANE_PAGES, MachineError, Origin, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status,
 };
-use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Request};
+use stillpoint_runstate::{Answer, AttemptId, Epoch, Event, Order, Request};
 
 /// The size of the memory that the two ends of a lane share.
 pub const LANE_BYTES: usize = LANE_PAGES * PAGE_BYTES;
@@ -78,6 +78,7 @@ pub enum Call {
         deadline_ns: u64,
     },
     Status,
+    History,
     Checksums,
     Meter {
         restart: bool,
@@ -104,6 +105,7 @@ pub enum Reply {
     Done,
     Answer(Answer),
     Status(Box<Status>),
+    History(Vec<Event>),
     Checksums(Checksums),
     Meter(String),
     Dirty(Vec<DirtyWord>),

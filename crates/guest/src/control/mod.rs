@@ -2,6 +2,8 @@
 
 mod connection;
 mod doorbell;
+#[cfg(test)]
+mod fuzz;
 mod listener;
 mod monitor;
 mod reboot_timer;

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use serde::Serialize;
 use stillpoint_machine::{MachineError, Result, Saved, SavedAhead, Status};
 use stillpoint_process::protocol::{Call, Reply};
-use stillpoint_runstate::{
-    Admission, AttemptId, Authority, Epoch, Order, Parcel, Refusal, State, Tenure,
-};
+use stillpoint_runstate::{Admission, AttemptId, Authority, Epoch, Order, Refusal, State, Tenure};
 
 use super::RebootTimer;
 use crate::guest::Guest;
 use crate::meter::Counts;
-use crate::saved::{SavedGuest, damaged, decode, encode};
+use crate::saved::{SavedGuest, SavedVcpus, damaged, decode, encode};
 use crate::vcpu::Vcpu;
-use crate::workload::Program;
+use crate::workload::{Program, Recipe};
 use crate::{Meter, monotonic_ns};
 
 /// However large a budget is, the control thread waits no longer than this for a vCPU.
@@ -96,9 +95,9 @@ impl Monitor {
             }
             Call::Order { order, .. } => Reply::Answer(control.with(|a| a.order(&order))?),
             Call::Status => Reply::Status(control.with(|authority| {
-                let steps = guest.vcpus.iter().map(Vcpu::steps).collect();
-                Box::new(Status { state: authority.state().clone(), steps })
+                Box::new(Status { state: authority.state().clone(), steps: guest.steps() })
             })),
+            Call::History => Reply::History(control.with(|authority| authority.history())),
             Call::Meter { restart } => Reply::Meter(self.meter(restart)),
             Call::TakeDirty => Reply::Dirty(guest.gauges.copying(|| guest.memory.dirty.take())),
             Call::LimitDirtying(limit) => self.limit_dirtying(limit).map(|()| Reply::Done)?,
@@ -112,7 +111,9 @@ impl Monitor {
             }
             Call::Seal { attempt, hold, cursor } => Reply::Saved(self.seal(attempt, hold, cursor)?),
             Call::Arrive(saved) => Reply::Arrived(self.arrive(&saved)?),
-            Call::SaveVcpus => Reply::Saved(self.save(None)?),
+            Call::SaveVcpus => {
+                Reply::Saved(self.save(|recipe| SavedVcpus { recipe, steps: guest.steps() })?)
+            }
             Call::Launch { .. } | Call::Checksums | Call::OpenLane => {
                 return Err(MachineError::Invalid("this call is out of place".into()));
             }
@@ -149,33 +150,32 @@ impl Monitor {
             }
             authority.parcel(cursor)
         })?;
-        self.save(Some(parcel))
+        self.save(|recipe| SavedGuest {
+            authority: parcel,
+            recipe,
+            vcpus: self.guest.vcpus.iter().map(Vcpu::save).collect(),
+            reboot_timer: self.reboot_timer,
+            gauges: self.guest.gauges.save(),
+        })
     }
 
-    fn save(&self, authority: Option<Parcel>) -> Result<Saved> {
+    fn save<T: Serialize>(&self, state: impl FnOnce(Recipe) -> T) -> Result<Saved> {
         let guest = &self.guest;
         let stopped = guest.control.with(|a| a.state().admission() == Admission::Closed);
         let Some(program) = guest.program.get().filter(|_| stopped) else {
             return Err(MachineError::Invalid("only a complete, stopped guest is saved".into()));
         };
-        let state = SavedGuest {
-            authority,
-            workload: program.text().into(),
-            vcpus: guest.vcpus.iter().map(Vcpu::save).collect(),
-            reboot_timer: self.reboot_timer,
-            gauges: guest.gauges.save(),
-        };
-        Ok(Saved { bytes: encode(&state), checksum: guest.memory.running_checksum() })
+        let bytes = encode(&state(program.recipe()));
+        Ok(Saved { bytes, checksum: guest.memory.running_checksum() })
     }
 
     fn arrive(&mut self, saved: &Saved) -> Result<u64> {
         let Self { guest, reboot_timer, .. } = self;
         let state: SavedGuest = decode(&saved.bytes)?;
-        let parcel = state.authority.ok_or_else(|| damaged("it has no run state"))?;
         if state.vcpus.len() != guest.vcpus.len() {
             return Err(damaged("it has another number of vCPUs"));
         }
-        let program = Program::new(&state.workload, &guest.shape)?;
+        let program = Program::new(state.recipe, guest.shape.pages())?;
         let verify = || match guest.memory.running_checksum() {
             found if found == saved.checksum => Ok(found),
             found => Err(MachineError::Mismatch { expected: saved.checksum, found }),
@@ -187,7 +187,7 @@ impl Monitor {
                     Tenure::Arrived(_) => return verify(),
                     _ => return Err(Refusal::WrongAttempt.into()),
                 };
-                authority.arrive(parcel)?;
+                authority.arrive(state.authority)?;
                 guest.program.get_or_init(|| program);
                 guest.vcpus.iter().zip(&state.vcpus).for_each(|(vcpu, saved)| vcpu.load(saved));
                 guest.gauges.load(state.gauges);

@@ -34,7 +34,9 @@ pub fn checksum_of_words(page: PageNumber, offset: usize, words: &[u64]) -> u64 
 
 /// What one page adds to a guest's checksum, which is the wrapping sum over all pages.
 pub fn checksum_of_page(page: PageNumber, bytes: &[u8; PAGE_BYTES]) -> u64 {
-    let (chunks, _) = bytes.as_chunks();
-    let words: [u64; PAGE_WORDS] = std::array::from_fn(|index| u64::from_le_bytes(chunks[index]));
-    checksum_of_words(page, 0, &words)
+    checksum_of_words(page, 0, &words_of(bytes))
+}
+
+pub fn words_of(page: &[u8; PAGE_BYTES]) -> [u64; PAGE_WORDS] {
+    std::array::from_fn(|index| u64::from_ne_bytes(page.as_chunks().0[index]))
 }

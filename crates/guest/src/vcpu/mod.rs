@@ -50,9 +50,13 @@ pub struct SavedVcpu {
 
 impl Vcpu {
     /// The vCPUs start out of step with each other, so that a slow guest writes evenly.
-    pub fn new(index: u16, count: u16) -> Self {
+    pub fn new(index: u16, count: u16, steps: u64) -> Self {
         let head_start = f64::from(index) / f64::from(count);
-        Self { pace: Allowance::starting_at(head_start).into(), ..Self::default() }
+        Self {
+            steps: steps.into(),
+            pace: Allowance::starting_at(head_start).into(),
+            ..Self::default()
+        }
     }
 
     pub fn steps(&self) -> u64 {

@@ -12,8 +12,10 @@ use std::time::Duration;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::Zipf;
 use rand_xoshiro::SplitMix64;
+use serde::{Deserialize, Serialize};
 use stillpoint_api::Workload;
-use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Result, Shape};
+use stillpoint_handoff::GuestId;
+use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Result};
 
 use self::permutation::Permutation;
 use crate::clock::nanos;
@@ -34,9 +36,22 @@ enum Purpose {
     Step,
 }
 
+/// All that has to travel for a [`Program`] to be built again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Recipe {
+    /// The JSON of a [`Workload`].
+    workload: String,
+    default_seed: u64,
+}
+
+impl Recipe {
+    pub fn new(workload: String, GuestId(id): GuestId) -> Self {
+        Self { workload, default_seed: id as u64 ^ (id >> 64) as u64 }
+    }
+}
+
 pub struct Program {
-    /// As it was given. This is what travels.
-    text: String,
+    recipe: Recipe,
     workload: Workload,
     seed: u64,
     order: Permutation,
@@ -50,18 +65,17 @@ pub struct Program {
 pub struct Dice(SplitMix64);
 
 impl Program {
-    pub fn new(text: &str, shape: &Shape) -> Result<Self> {
-        let workload: Workload = serde_json::from_str(text)
+    pub fn new(recipe: Recipe, pages: PageNumber) -> Result<Self> {
+        let workload: Workload = serde_json::from_str(&recipe.workload)
             .map_err(|cause| MachineError::Invalid(format!("bad workload: {cause}")))?;
         workload.check().map_err(|problem| MachineError::Invalid(problem.detail))?;
-        let pages = shape.pages();
         let share =
             |share: f64| ((share * f64::from(pages)).round() as u32).max((share > 0.0).into());
         let filled = share(workload.fill);
         let working_set = share(workload.working_set).min(filled);
-        let seed = mix(workload.seed.unwrap_or(shape.id.0 as u64 ^ (shape.id.0 >> 64) as u64));
+        let seed = mix(workload.seed.unwrap_or(recipe.default_seed));
         Ok(Self {
-            text: text.into(),
+            recipe,
             order: Permutation::new(pages, key(seed, Purpose::Order, 0)),
             popularity: Zipf::new(working_set.into(), workload.skew)
                 .ok()
@@ -73,8 +87,8 @@ impl Program {
         })
     }
 
-    pub fn text(&self) -> &str {
-        &self.text
+    pub fn recipe(&self) -> Recipe {
+        self.recipe.clone()
     }
 
     /// For the whole guest. `None` is as many as it can.

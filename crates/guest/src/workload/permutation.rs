@@ -40,3 +40,15 @@ impl Permutation {
         }
     }
 }
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn every_index_has_its_own_value(size in 1..5000u32, seed: u64) {
+        let order = Permutation::new(size, seed);
+        for index in 0..size {
+            let value = order.forward(index);
+            proptest::prop_assert!(value < size && order.inverse(value) == index);
+        }
+    }
+}

@@ -4,4 +4,5 @@ mod commands;
 mod lifetime;
 mod migration;
 mod rig;
+mod snapshots;
 mod workloads;

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use stillpoint_machine::{
     Checksums, Lane, Machine, MachineError, PageNumber, Result, Saved, SavedAhead, Shape, Status,
 };
-use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Request};
+use stillpoint_runstate::{Answer, AttemptId, Epoch, Event, Order, Request};
 use tokio::task::JoinHandle;
 
 use super::calls::Calls;
@@ -87,6 +87,10 @@ impl Machine for ProcessMachine {
 
     async fn status(&self) -> Result<Status> {
         ask!(self, Call::Status, Reply::Status).map(|status| *status)
+    }
+
+    async fn history(&self) -> Result<Vec<Event>> {
+        ask!(self, Call::History, Reply::History)
     }
 
     async fn checksums(&self) -> Result<Checksums> {

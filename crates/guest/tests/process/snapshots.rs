@@ -1,0 +1,48 @@
+//! New guests from snapshot files.
+
+use stillpoint_machine::snapshot::{END, Header, encode_page};
+use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Start};
+
+use crate::rig::*;
+
+#[tokio::test]
+async fn a_snapshot_is_restored_whole_or_refused() {
+    let rig = Rig::new();
+    let guest = rig.busy().await;
+    assert!(matches!(guest.save_vcpus().await, Err(MachineError::Invalid(_))), "it is running");
+    until_every_vcpu_steps(&guest).await;
+    let epoch = pause(&guest).await;
+    let saved = guest.save_vcpus().await.unwrap();
+    let mut file = Header { shape: guest.shape().clone(), epoch, saved: saved.clone() }.encode();
+    for (number, page) in (0..).zip(read_pages(&guest).await) {
+        if page != [0; PAGE_BYTES] {
+            encode_page(&mut file, number, &page);
+        }
+    }
+    file.extend(END);
+
+    let folder = tempfile::tempdir().unwrap();
+    let restore = async |bytes: &[u8], vcpus| {
+        let path = folder.path().join("snapshot").display().to_string();
+        std::fs::write(&path, bytes).unwrap();
+        rig.launch(&shape(vcpus, 16), Origin::Snapshot { path, start: Start::Paused }).await
+    };
+    let restored = restore(&file, 2).await.unwrap();
+    assert_eq!(assert_checksums_agree(&restored).await, saved.checksum);
+    assert_eq!(steps(&restored).await, steps(&guest).await);
+    resume(&restored, 1).await;
+    until_every_vcpu_steps(&restored).await;
+
+    let mut flipped = file.clone();
+    flipped[file.len() - 100] ^= 1;
+    for (bytes, vcpus, cause) in [
+        (&flipped[..], 2, "damaged"),
+        (&file[..file.len() - 1], 2, "cut short"),
+        (&file, 4, "2 vCPUs"),
+    ] {
+        match restore(bytes, vcpus).await.map(drop) {
+            Err(MachineError::Invalid(text)) => assert!(text.contains(cause), "{text}"),
+            other => panic!("{other:?}"),
+        }
+    }
+}
