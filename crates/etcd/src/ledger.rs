@@ -140,7 +140,8 @@ impl EtcdLedger {
     async fn end_incarnation(&self, seat: &Seat) -> LedgerError {
         tracing::error!("etcd has lost writes: beginning a new incarnation");
         let layout = &self.session.layout;
-        // If this fails, a later reply is too old as well and leads here again.
+        // Every later reply leads here again, in case the write below fails.
+        self.newest.store(Revision::MAX, Ordering::Release);
         if let Ok(door) = Door::read(&seat.connection, layout).await
             && door.incarnation == Some(self.incarnation)
         {

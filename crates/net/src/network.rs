@@ -1,5 +1,6 @@
 //! The [`Network`] of a real node.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,7 +9,6 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stillpoint_wire::{Endpoint, Network, Peer, Stream};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -21,6 +21,10 @@ use crate::pki::{Credentials, describe};
 use crate::server::Server;
 use crate::socket::{self, Tally};
 
+/// Ethernet's, for a path that has carried no stream yet.
+const USUAL_PACKET_BYTES: u32 = 1500;
+const MAX_REMEMBERED_PATHS: usize = 4096;
+
 /// Streams hold back part of what is written until they are flushed, and report an end without a
 /// shutdown as an error.
 pub struct TlsNetwork {
@@ -30,21 +34,14 @@ pub struct TlsNetwork {
     acceptor: TlsAcceptor,
     pool: Arc<Pool>,
     tally: Arc<Tally>,
+    packet_bytes: Mutex<HashMap<String, u32>>,
     closed: CancellationToken,
 }
 
 impl TlsNetwork {
-    /// Also raises the process's soft limit on open files to the hard one: a controller keeps up to
-    /// two connections for each host.
+    /// Each peer takes up to two open files, so raise the limit on them first.
     pub async fn bind(listen: SocketAddr, credentials: &Credentials) -> io::Result<Arc<Self>> {
-        let files = getrlimit(Resource::Nofile);
-        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })
-        {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
-        let listener = socket::listen(listen).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}"))
-        })?;
+        let listener = socket::listen(listen)?;
         let closed = CancellationToken::new();
         Ok(Arc::new(Self {
             address: listener.local_addr()?,
@@ -52,6 +49,7 @@ impl TlsNetwork {
             acceptor: Arc::new(credentials.node_server_config()).into(),
             pool: Pool::new(Dialer::new(credentials, listen.ip()), closed.clone()),
             tally: Arc::default(),
+            packet_bytes: Mutex::default(),
             closed,
         }))
     }
@@ -98,8 +96,18 @@ impl Network for TlsNetwork {
         let dialled = self.pool.dialer.dial(to, Purpose::Stream, || true).await;
         let mut connection =
             dialled.map_err(|error| io::Error::new(error.kind(), cannot_reach(to, error)))?;
-        connection.get_mut().0.carry_pages(self.tally.clone())?;
+        let socket = connection.get_mut().0;
+        socket.carry_pages(self.tally.clone())?;
+        let mut paths = self.packet_bytes.lock();
+        if paths.len() >= MAX_REMEMBERED_PATHS {
+            paths.clear();
+        }
+        paths.insert(to.address.clone(), socket.packet_bytes().unwrap_or(USUAL_PACKET_BYTES));
         Ok(Box::new(connection))
+    }
+
+    fn packet_bytes(&self, to: &Peer) -> u32 {
+        self.packet_bytes.lock().get(&to.address).copied().unwrap_or(USUAL_PACKET_BYTES)
     }
 
     fn stream_bytes(&self) -> u64 {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
+use rustix::net::sockopt;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
@@ -76,6 +77,12 @@ impl Socket {
     pub fn new(tcp: TcpStream) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         Ok(Self { tcp, stream: None })
+    }
+
+    /// The path's MTU.
+    pub fn packet_bytes(&self) -> io::Result<u32> {
+        let is_ipv4 = self.tcp.peer_addr()?.is_ipv4();
+        Ok(if is_ipv4 { sockopt::ip_mtu(&self.tcp) } else { sockopt::ipv6_mtu(&self.tcp) }?)
     }
 
     /// Makes this the socket of a page stream. Called at most once.

@@ -45,6 +45,8 @@ enum Command {
     Host(HostCommand),
     /// Run a controller
     Controller(daemon::controller::Daemon),
+    /// Run one member of the etcd cluster that holds a fleet's ledger
+    EtcdMember(stillpoint_etcd::member::Args),
     /// Start clusters on this machine, and play scenarios on them
     #[command(subcommand)]
     Lab(Lab),
@@ -84,6 +86,7 @@ impl Cli {
             Command::Host(HostCommand::Verb(verb)) => on_one_thread(verb.run(&session()?))?,
             Command::Host(HostCommand::Daemon(host)) => host.run()?,
             Command::Controller(controller) => controller.run()?,
+            Command::EtcdMember(member) => daemon::etcd_member::run(member)?,
             Command::Lab(Lab::Cluster(command)) => on_all_cores(command.run())?,
             Command::Lab(Lab::Run(run)) => return on_all_cores(run.run(self.json)),
             Command::Lab(Lab::Check(check)) => return check.run(self.json),

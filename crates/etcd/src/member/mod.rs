@@ -29,7 +29,6 @@ pub const FORMED_FILE: &str = "etcd-formed";
 /// In its data folder, while it is a learner.
 const LEARNER_FILE: &str = "learner";
 
-/// Runs one member of the etcd cluster that holds a fleet's ledger
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// This member's name, as in one --member
@@ -48,7 +47,7 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:2380")]
     pub peer_listen: SocketAddr,
     /// Where controllers and members reach a member; give one for each, this one too
-    #[arg(long = "member", value_name = "NAME=HOST:PORT,HOST:PORT", required = true)]
+    #[arg(id = "member", long, value_name = "NAME=HOST:PORT,HOST:PORT", required = true)]
     pub members: Vec<Member>,
     /// The etcd program [default: etcd on the PATH]
     #[arg(long, value_name = "FILE")]

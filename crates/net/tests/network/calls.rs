@@ -121,6 +121,7 @@ async fn a_stream_carries_bytes_both_ways_and_is_counted() {
     assert_eq!(controller.network.stream_bytes(), 0);
 
     let stream = controller.network.open_stream(&host.peer).await.unwrap();
+    assert!(controller.network.packet_bytes(&host.peer) > 1500, "loopback has large packets");
     let (mut reader, mut writer) = tokio::io::split(stream);
     let sent: Vec<u8> = (0..BYTES).map(|index| (index % 251) as u8).collect();
     let mut echoed = Vec::new();

@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use stillpoint_api::Problem;
 use stillpoint_controller::{Controller, ControllerConfig};
+use stillpoint_etcd::{Etcd, EtcdConfig};
 use stillpoint_http::access::Signer;
 use stillpoint_http::{Api, ControllerSide};
 use stillpoint_ledger::{Embedded, LedgerSource};
@@ -34,7 +35,7 @@ impl Daemon {
         let controller = Controller::start(
             ControllerConfig::new(&node.address),
             node.network.clone(),
-            self.ledger()?,
+            self.ledger(node.credentials.cluster_id())?,
             Arc::new(Entropy::from_os()),
         )
         .await;
@@ -43,10 +44,17 @@ impl Daemon {
         node.serve(controller, Api::of_controller(side, Arc::default())).await
     }
 
-    fn ledger(&self) -> Result<Arc<dyn LedgerSource>> {
+    fn ledger(&self, cluster_id: String) -> Result<Arc<dyn LedgerSource>> {
         if self.ledger == ["embedded"] {
             return Ok(Arc::new(Embedded::at(self.node.data_dir.join("ledger.redb"))));
         }
-        Err(Problem::invalid("this build has only the embedded ledger").into())
+        let etcd = Etcd::connect(&EtcdConfig {
+            urls: self.ledger.clone(),
+            identity: self.node.identity.clone(),
+            cluster_id,
+            from: Some(self.node.listen.ip()),
+            history: EtcdConfig::DEFAULT_HISTORY,
+        });
+        Ok(Arc::new(etcd.map_err(|error| Problem::invalid(format!("{error:#}")))?))
     }
 }

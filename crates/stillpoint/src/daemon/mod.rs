@@ -1,6 +1,7 @@
 //! Wires the daemons to the real world: sockets, disks, processes, logs and signals.
 
 pub mod controller;
+pub mod etcd_member;
 pub mod host;
 mod local;
 pub mod settings;

@@ -14,7 +14,7 @@ pub fn complete(cli: Command, mut arguments: Vec<OsString>) -> Result<Vec<OsStri
     let Ok(given) = cli.clone().ignore_errors(true).try_get_matches_from(&arguments) else {
         return Ok(arguments);
     };
-    if let Some((name @ ("controller" | "host"), given)) = given.subcommand()
+    if let Some((name @ ("controller" | "host" | "etcd-member"), given)) = given.subcommand()
         && given.subcommand().is_none()
         && let Some(path) = given.get_one::<PathBuf>("config")
         && let Some(daemon) = cli.find_subcommand(name)
