@@ -40,6 +40,10 @@ impl GuestCopy {
         self.state.lock().as_ref().is_some_and(|state| state.tenure.has_right())
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.state.lock().as_ref().is_some_and(|state| state.tenure == Tenure::Ended)
+    }
+
     /// How likely this copy is to be the one that takes commands. None if it cannot be.
     pub fn rank(&self) -> Option<u8> {
         match self.state.lock().as_ref().map(|state| &state.tenure) {

@@ -57,7 +57,8 @@ impl Host {
         if testimony == Testimony::ShutOut {
             self.note(|notes| notes.shut_out.insert(part.id(), ()));
         }
-        if matches!(testimony, Testimony::ShutOut | Testimony::Nothing) {
+        // Only the guest process's own word ends it, never an inference from the testimony.
+        if part.copy.has_ended() {
             self.discard(&part.copy).await;
         }
 
@@ -137,7 +138,10 @@ impl Host {
         loop {
             match timeout(COMMAND_BUDGET, self.refresh(&part.copy)).await {
                 Ok(Ok(state)) => return Some(state),
-                Ok(Err(MachineError::Gone)) => return None,
+                Ok(Err(MachineError::Gone)) => {
+                    self.discard(&part.copy).await;
+                    return None;
+                }
                 Ok(Err(_)) => sleep(TRY_AGAIN_AFTER).await,
                 // A frozen copy that can never run need not agree to its end.
                 Err(_)

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
+use stillpoint_handoff::host::is_party;
 use stillpoint_handoff::{Ruling, Side};
 use stillpoint_machine::MachineError;
 use stillpoint_runstate::{Answer, Epoch, Order, Refusal, Tenure};
@@ -39,9 +40,16 @@ impl Host {
             {
                 return Ok(None);
             }
-            let owner = registry.addressee(guest).filter(|copy| copy.has_right());
+            let owner = registry.addressee(guest).filter(|copy| {
+                copy.state().is_some_and(|state| {
+                    state.tenure.has_right() && is_party(Side::Source, &plan.attempt.ticket, &state)
+                })
+            });
             let owner = owner.ok_or_else(|| {
-                Problem::new(Code::NotHere, format!("{} does not run the guest", self.config.name))
+                Problem::new(
+                    Code::NotHere,
+                    format!("{} does not run the copy that the attempt names", self.config.name),
+                )
             })?;
             let part = Part::new(plan.attempt.clone(), Side::Source, owner, None);
             registry.parts.insert(id, part.clone());
