@@ -46,14 +46,9 @@ impl Reply {
             Answer::Held { epoch, .. }
             | Answer::Accepted { epoch }
             | Answer::CapturedBefore { epoch, .. } => Self::Stamped(*epoch),
-            Answer::Released { state, epoch, .. } => Self::Released {
-                state: match state {
-                    runstate::RunState::Running => RunState::Running,
-                    runstate::RunState::Paused => RunState::Paused,
-                    runstate::RunState::Suspended => RunState::Suspended,
-                },
-                epoch: Some(*epoch),
-            },
+            Answer::Released { state, epoch, .. } => {
+                Self::Released { state: RunState::of(*state), epoch: Some(*epoch) }
+            }
         }
     }
 
@@ -67,6 +62,26 @@ impl Reply {
     }
 }
 
+impl RunState {
+    pub fn of(state: runstate::RunState) -> Self {
+        match state {
+            runstate::RunState::Running => Self::Running,
+            runstate::RunState::Paused => Self::Paused,
+            runstate::RunState::Suspended => Self::Suspended,
+        }
+    }
+
+    /// `None` if the guest is lost.
+    pub fn shown(state: GuestState) -> Option<Self> {
+        match state {
+            GuestState::Running => Some(Self::Running),
+            GuestState::Paused => Some(Self::Paused),
+            GuestState::Suspended => Some(Self::Suspended),
+            GuestState::Lost => None,
+        }
+    }
+}
+
 impl Look {
     /// Files the look under the guest's name. `None` if the guest is lost.
     pub fn of(guest: &api::Guest, during: During) -> Option<Self> {
@@ -75,12 +90,7 @@ impl Look {
             during,
             host: guest.host.clone(),
             epoch: guest.epoch,
-            state: match guest.state {
-                GuestState::Running => RunState::Running,
-                GuestState::Paused => RunState::Paused,
-                GuestState::Suspended => RunState::Suspended,
-                GuestState::Lost => return None,
-            },
+            state: RunState::shown(guest.state)?,
             executing: guest.executing,
             holds: guest.holds.iter().map(Hold::of).collect(),
             suspended_at: guest.suspended_at,

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_api::{
-    Filter, Guest, GuestState, Limit, Migration, NewGuest, Result, Snapshot, Span,
-};
+use stillpoint_api::{Filter, Guest, Limit, Migration, NewGuest, Result, Snapshot, Span};
 use stillpoint_guest::{Witness, boot_id, monotonic_ns};
 use stillpoint_history::{
     Call, Command, During, Event, Harm, History, Look, MigrationLook, Missing, Nanos, Reply,
@@ -44,13 +42,8 @@ pub(crate) async fn timed<T>(call: impl Future<Output = T>) -> (During, T) {
 }
 
 fn released(reply: &Released) -> Reply {
-    let state = match reply.state {
-        GuestState::Running => RunState::Running,
-        GuestState::Paused => RunState::Paused,
-        GuestState::Suspended => RunState::Suspended,
-        GuestState::Lost => return Reply::Unknown,
-    };
-    Reply::Released { state, epoch: None }
+    let released = |state| Reply::Released { state, epoch: Some(reply.epoch) };
+    RunState::shown(reply.state).map_or(Reply::Unknown, released)
 }
 
 fn stamped(reply: &Accepted) -> Reply {

@@ -214,7 +214,12 @@ impl<'a> Stops<'a> {
             let Some(index) = self.named_by(request) else { continue };
             match request.command {
                 Command::Pause { .. } => terms.push((index, request)),
-                Command::Renew { .. } if request.may_have_acted() => terms.push((index, request)),
+                // A repeat of a renewal that did act is told if the hold has lapsed since.
+                Command::Renew { .. }
+                    if request.may_have_acted() || request.told_lapsed().is_some() =>
+                {
+                    terms.push((index, request))
+                }
                 Command::Renew { .. } => {}
                 _ => self.all[index].release(request, timeline),
             }
