@@ -56,7 +56,8 @@ pub fn stops_end_once(model: &Model) -> Verdict {
 
 pub fn fit_the_model(requests: &[Request], timeline: &Timeline, model: &Model) -> Verdict {
     for request in requests {
-        let stop = model.named_by(request);
+        // Renewals name a stamp, so the time to live of a hold without one is not known.
+        let stop = model.named_by(request).filter(|stop| stop.stamp.is_some());
         if let (Some(told), Some(stop)) = (request.told_lapsed(), stop) {
             require!(
                 told >= stop.lapses_from,
