@@ -108,6 +108,20 @@ pub struct NewGuest {
 }
 
 impl NewGuest {
+    /// A running guest with the default workload, on any host.
+    pub fn new(name: impl Into<String>, vcpus: u16, memory: Size) -> Self {
+        Self {
+            name: name.into(),
+            vcpus,
+            memory,
+            host: None,
+            state: None,
+            request_id: None,
+            workload: Workload::default(),
+            unknown: BTreeMap::new(),
+        }
+    }
+
     pub fn check(&self) -> Result<(), Problem> {
         if let Some(key) = self.unknown.keys().next() {
             return Err(Problem::invalid(format!("unknown key {key:?}")));
