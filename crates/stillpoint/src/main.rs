@@ -58,6 +58,8 @@ enum Command {
 enum Lab {
     #[command(flatten)]
     Cluster(stillpoint_lab::Command),
+    /// Play each fault on each node at each step of a handoff (needs the failpoints feature)
+    Table(stillpoint_table::TableArgs),
     /// Play a scenario on a new cluster, check the promises and report
     Run(stillpoint_scenario::RunArgs),
     /// Check a recorded history against the promises
@@ -88,6 +90,7 @@ impl Cli {
             Command::Controller(controller) => controller.run()?,
             Command::EtcdMember(member) => daemon::etcd_member::run(member)?,
             Command::Lab(Lab::Cluster(command)) => on_all_cores(command.run())?,
+            Command::Lab(Lab::Table(table)) => return on_all_cores(table.run(self.json)),
             Command::Lab(Lab::Run(run)) => return on_all_cores(run.run(self.json)),
             Command::Lab(Lab::Check(check)) => return check.run(self.json),
             Command::Demo => return on_all_cores(stillpoint_scenario::demo(self.json)),

@@ -1,0 +1,93 @@
+//! One cell of the table.
+
+use std::fmt;
+
+use serde::Serialize;
+use stillpoint_api::{GuestState, Limit, NewGuest, Rate, Size, Span, Workload};
+use stillpoint_http::word;
+use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Step};
+
+pub const SOURCE: &str = "host-0";
+pub const DESTINATION: &str = "host-1";
+
+pub const STEPS: [Step; 5] =
+    [Step::Copying, Step::FinalPause, Step::Sealed, Step::Verified, Step::Committed];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    Source,
+    Destination,
+    /// The one that the host at the step talks to.
+    Controller,
+    /// etcd's leader, or the controller that embeds it.
+    Ledger,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum RunState {
+    /// Left alone, so that no caller's hold hides a stall.
+    Running,
+    Paused,
+    Suspended,
+    /// Running, while it reboots itself and callers pause it.
+    Stormed,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Case {
+    pub step: Step,
+    pub node: Target,
+    pub fault: FaultKind,
+    pub state: RunState,
+}
+
+impl Case {
+    /// Whether the fault comes before commit and leaves the source a working ledger, so that the
+    /// guest may stall for 2 s at most.
+    pub fn has_stall_limit(&self, lab: &LabConfig) -> bool {
+        let spares_the_ledger = match self.node {
+            Target::Source => false,
+            Target::Destination => true,
+            Target::Controller => lab.controllers > 1,
+            Target::Ledger => lab.ledger == LedgerKind::Etcd,
+        };
+        spares_the_ledger && self.step != Step::Committed
+    }
+}
+
+impl RunState {
+    pub fn runs(self) -> bool {
+        matches!(self, Self::Running | Self::Stormed)
+    }
+
+    pub fn guest(self, name: &str, host: &str) -> NewGuest {
+        let reboots = Span(std::time::Duration::from_millis(100));
+        NewGuest {
+            name: name.into(),
+            vcpus: 2,
+            memory: Size(8 << 20),
+            host: Some(host.into()),
+            state: Some(match self {
+                Self::Running | Self::Stormed => GuestState::Running,
+                Self::Paused => GuestState::Paused,
+                Self::Suspended => GuestState::Suspended,
+            }),
+            request_id: None,
+            workload: Workload {
+                write_rate: Limit(Some(Rate(2 << 20))),
+                reboot_every: Limit((self == Self::Stormed).then_some(reboots)),
+                ..Workload::default()
+            },
+            unknown: Default::default(),
+        }
+    }
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { step, node, fault, state } = self;
+        write!(f, "{}-{}-{}-{}", word(step), word(node), word(fault), word(state))
+    }
+}
