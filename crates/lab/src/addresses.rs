@@ -1,12 +1,13 @@
-//! Loopback addresses that no other lab uses.
+//! Addresses that no other lab uses.
 //!
-//! A lab claims a block of 127.0.0.0/8 by listening on its first address, and gives each node one
-//! of the others. The ports lie outside the range from which the kernel numbers outgoing
-//! connections, so a dead node's ports stay free for its restart.
+//! A lab on one machine claims a block of 127.0.0.0/8 by listening on its first address, and
+//! gives each node one of the others. The ports lie outside the range from which the kernel numbers
+//! outgoing connections, so a dead node's ports stay free for its restart.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
 
 const BLOCK_BITS: u32 = 12;
 
@@ -18,41 +19,69 @@ const CLAIM_PORT: u16 = 17399;
 
 const TRIES: usize = 200;
 
+const FIRST_PORT: u16 = CLAIM_PORT + 1;
+const PORTS_EACH: u16 = 4;
+
+/// The most nodes that share one address, with ports below those of outgoing connections.
+pub const MAX_SLOTS: usize = ((32768 - FIRST_PORT) / PORTS_EACH) as usize;
+
+/// One of a node's ports.
+#[derive(Clone, Copy)]
+pub enum Port {
+    /// For clients; for an etcd member, those are the controllers.
+    Api,
+    Peer,
+    ApiProxy,
+    PeerProxy,
+}
+
+impl Port {
+    /// Where a proxy listens in front of this port.
+    pub fn proxy(self) -> Self {
+        match self {
+            Self::Api | Self::ApiProxy => Self::ApiProxy,
+            Self::Peer | Self::PeerProxy => Self::PeerProxy,
+        }
+    }
+}
+
 /// Where one node listens.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Address {
-    pub ip: Ipv4Addr,
+    /// An IPv4 address, or a DNS name.
+    pub machine: String,
     first_port: u16,
 }
 
 impl Address {
-    const PORTS: u16 = 4;
-
-    pub fn api(self) -> SocketAddr {
-        self.port(0)
+    /// The nodes on one machine each take a slot of ports.
+    pub fn in_slot(machine: &str, slot: usize) -> Self {
+        Self { machine: machine.into(), first_port: FIRST_PORT + slot as u16 * PORTS_EACH }
     }
 
-    pub fn peer(self) -> SocketAddr {
-        self.port(1)
+    /// A machine's own name often resolves to loopback there, so a name listens on every address.
+    pub fn ip(&self) -> IpAddr {
+        self.machine.parse().unwrap_or(Ipv4Addr::UNSPECIFIED).into()
     }
 
-    /// Where a proxy listens for the node's [`peer`](Self::peer) port.
-    pub fn peer_proxy(self) -> SocketAddr {
-        self.port(2)
+    /// Where to listen.
+    pub fn socket(&self, port: Port) -> SocketAddr {
+        (self.ip(), self.first_port + port as u16).into()
     }
 
-    fn port(self, offset: u16) -> SocketAddr {
-        (self.ip, self.first_port + offset).into()
+    /// Where to dial, as `HOST:PORT`.
+    pub fn name(&self, port: Port) -> String {
+        format!("{}:{}", self.machine, self.socket(port).port())
     }
 
-    /// Fails if another program listens on one of these ports of every address.
-    fn is_free(self) -> bool {
-        (0..Self::PORTS).all(|offset| TcpListener::bind(self.port(offset)).is_ok())
+    pub fn url(&self) -> String {
+        format!("https://{}", self.name(Port::Api))
     }
 }
 
 pub struct Block {
-    first: Address,
+    base: u32,
+    first_port: u16,
     _claim: TcpListener,
 }
 
@@ -60,19 +89,22 @@ impl Block {
     pub fn claim() -> Result<Self> {
         let (base, claim) = claim_any_block()?;
         let outgoing = outgoing_ports();
-        let first = (CLAIM_PORT + 1..u16::MAX - Address::PORTS)
-            .step_by(Address::PORTS.into())
-            .filter(|port| !outgoing.contains(port) && !outgoing.contains(&(port + Address::PORTS)))
-            .chain([CLAIM_PORT + 1])
-            .map(|first_port| Address { ip: Ipv4Addr::from_bits(base + 1), first_port })
-            .find(|address| address.is_free())
+        // Another program may listen on a port of every address.
+        let is_free = |port| TcpListener::bind((Ipv4Addr::from_bits(base), port)).is_ok();
+        let first_port = (FIRST_PORT..u16::MAX - PORTS_EACH)
+            .step_by(PORTS_EACH.into())
+            .filter(|port| !outgoing.contains(port) && !outgoing.contains(&(port + PORTS_EACH)))
+            .chain([FIRST_PORT])
+            .find(|&port| (port..port + PORTS_EACH).all(is_free))
             .context("no loopback ports are free")?;
-        Ok(Self { first, _claim: claim })
+        Ok(Self { base, first_port, _claim: claim })
     }
 
-    pub fn address(&self, node: usize) -> Address {
-        assert!(node < MAX_NODES);
-        Address { ip: Ipv4Addr::from_bits(self.first.ip.to_bits() + node as u32), ..self.first }
+    pub fn addresses(&self) -> impl Iterator<Item = Address> + use<> {
+        let Self { base, first_port, .. } = *self;
+        let address =
+            move |bits| Address { machine: Ipv4Addr::from_bits(bits).to_string(), first_port };
+        (base + 1..=base + MAX_NODES as u32).map(address)
     }
 }
 
@@ -100,18 +132,14 @@ fn outgoing_ports() -> std::ops::RangeInclusive<u16> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::HashSet;
 
     use super::*;
 
     #[test]
     fn blocks_that_are_held_at_once_never_overlap() {
-        let blocks: Vec<_> = (0..400).map(|_| Block::claim().unwrap()).collect();
-        let firsts: BTreeSet<_> = blocks.iter().map(|block| block.address(0).ip).collect();
-        assert_eq!(firsts.len(), blocks.len());
-        for block in &blocks {
-            let [first, last] = [0, MAX_NODES - 1].map(|node| block.address(node).ip.to_bits());
-            assert_eq!(first >> BLOCK_BITS, last >> BLOCK_BITS);
-        }
+        let blocks: Vec<_> = (0..200).map(|_| Block::claim().unwrap()).collect();
+        let all: HashSet<_> = blocks.iter().flat_map(Block::addresses).map(|it| it.ip()).collect();
+        assert_eq!(all.len(), blocks.len() * MAX_NODES);
     }
 }

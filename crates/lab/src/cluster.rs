@@ -1,23 +1,25 @@
 //! A running lab.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use stillpoint_api::Problem;
 use stillpoint_http::{Client, ClientConfig};
-use stillpoint_net::pki::Authority;
-use stillpoint_wire::Identity;
 
-use crate::addresses::Block;
+use crate::addresses::{Address, Block, Port};
+use crate::config::FIRST_HOST_SLOT;
 use crate::daemon::Daemon;
+use crate::diallers::Diallers;
 use crate::faults::Afflictions;
 use crate::folder::Folder;
-use crate::layout::Layout;
+use crate::layout::{Layout, host_name};
+use crate::plan::Plan;
 use crate::proxy::Proxy;
 use crate::reaper::Reaper;
 use crate::traps::Traps;
-use crate::{LabConfig, LabFile, LedgerKind, Node, Process, Role, processes};
+use crate::{LabConfig, LabFile, Node, Process, Role, processes};
 
 /// A cluster of real processes. Dropping it ends them all, guests included.
 pub struct Cluster {
@@ -29,9 +31,10 @@ pub struct Cluster {
     pub(crate) folder: Folder,
     pub(crate) cluster_id: String,
     pub(crate) config: LabConfig,
+    pub(crate) plan: Plan,
     access: ClientConfig,
     client: Client,
-    _block: Block,
+    _block: Option<Block>,
 }
 
 pub(crate) struct Member {
@@ -43,11 +46,8 @@ impl Cluster {
     /// Returns once every node answers, and `lab.json` is written.
     pub async fn start(config: LabConfig) -> Result<Self> {
         config.check()?;
-        if config.ledger == LedgerKind::Etcd {
-            bail!(Problem::invalid("labs cannot start etcd yet"));
-        }
         let cluster = Self::lay_out(&config).await?;
-        for role in [Role::Controller, Role::Host] {
+        for role in [Role::Ledger, Role::Controller, Role::Host] {
             for daemon in cluster.daemons(role) {
                 daemon.start(&config.env)?;
                 tokio::task::yield_now().await;
@@ -62,32 +62,22 @@ impl Cluster {
         let program = config.program.canonicalize();
         let program =
             program.with_context(|| format!("cannot find {}", config.program.display()))?;
-        let authority = Authority::generate()?;
-        let cluster_id = authority.issue(&Identity::Controller, &[])?.cluster_id();
-        let traps =
-            if config.steps { Some(Traps::listen(&program, &cluster_id).await?) } else { None };
+        let traps = if config.steps { Some(Traps::listen(&program).await?) } else { None };
         let folder = Folder::take(&config.dir).await?;
-        let block = Block::claim()?;
-        let layout = Layout {
-            config,
-            program: &program,
-            folder: &folder,
-            block: &block,
-            authority: &authority,
-            step_socket: traps.as_ref().map(|traps| traps.socket.as_str()),
-        };
-        let (daemons, token) = layout.provision()?;
-        let proxy = config.proxied.then(Proxy::new).transpose()?;
-        if let Some(proxy) = &proxy {
-            for address in daemons.iter().map(|daemon| daemon.address) {
-                proxy.forward(address.peer_proxy(), address.peer())?;
-            }
-        }
-        let controllers = daemons.iter().filter(|daemon| daemon.node.role == Role::Controller);
-        let api = controllers.map(|daemon| daemon.node.api.clone()).collect();
-        let access = ClientConfig { api, ca: folder.ca(), token };
+        let (plan, hosts, block) = find_addresses(config, &folder)?;
+        let step_socket = traps.as_ref().map(|traps| traps.socket.as_str());
+        let layout =
+            Layout { config, program: &program, folder: &folder, plan: &plan, step_socket };
+        let daemons = layout.daemons(hosts.into_iter())?;
+        let proxy = config.proxied.then(|| proxy_for(&daemons)).transpose()?;
+        let planned = plan.client_config()?;
+        std::fs::copy(&planned.ca, folder.ca())?;
+        let access = ClientConfig { ca: folder.ca(), ..planned };
         let member = |daemon| Member { daemon, afflictions: Default::default() };
-        let reaper = Reaper::start(&program, &folder, &cluster_id)?;
+        let cluster_id = plan.cluster_id()?;
+        let own_hosts =
+            config.share.as_ref().map(|_| config.host_numbers().map(host_name).collect());
+        let reaper = Reaper::start(&program, &folder, &cluster_id, own_hosts)?;
         if config.witness {
             folder.keep_witnesses_in(&reaper.scratch())?;
         }
@@ -101,6 +91,7 @@ impl Cluster {
             traps,
             folder,
             cluster_id,
+            plan,
             _block: block,
         })
     }
@@ -127,12 +118,6 @@ impl Cluster {
 
     pub fn node(&self, name: &str) -> Result<Node> {
         Ok(self.member(name)?.daemon.describe())
-    }
-
-    /// etcd's leader, or the controller that embeds the ledger.
-    pub async fn ledger_node(&self) -> Result<String> {
-        let controller = self.daemons(Role::Controller).next().context("there is no controller")?;
-        Ok(controller.node.name.clone())
     }
 
     /// The guest processes of one host or of all, kept and incoming copies included.
@@ -177,4 +162,40 @@ impl Cluster {
         let ClientConfig { api, ca, token } = self.access.clone();
         self.folder.publish(&LabFile { api, ca, token, nodes: self.nodes() })
     }
+}
+
+/// Returns the plan, the addresses of this machine's hosts, and the claim on them if there is one.
+fn find_addresses(
+    config: &LabConfig,
+    folder: &Folder,
+) -> Result<(Plan, Vec<Address>, Option<Block>)> {
+    if let Some(share) = &config.share {
+        let slots = FIRST_HOST_SLOT..FIRST_HOST_SLOT + config.hosts;
+        let hosts = slots.map(|slot| Address::in_slot(&share.machine, slot)).collect();
+        return Ok((Plan::load(&share.plan)?, hosts, None));
+    }
+    let block = Block::claim()?;
+    let mut addresses = block.addresses();
+    let [controllers, ledger, hosts] = [config.controllers, config.ledger.members(), config.hosts]
+        .map(|count| addresses.by_ref().take(count).collect());
+    Ok((Plan::create(&folder.identities(), controllers, ledger)?, hosts, Some(block)))
+}
+
+fn proxy_for(daemons: &[Daemon]) -> Result<Proxy> {
+    let proxy = Proxy::new()?;
+    let members = daemons.iter().filter(|daemon| daemon.node.role == Role::Ledger);
+    let members = members.map(|member| (member.address.ip(), member.node.data_dir.clone()));
+    let diallers = Arc::new(Diallers::new(members.collect()));
+    for Daemon { node, address, .. } in daemons {
+        let forward = |port: Port, diallers| {
+            proxy.forward(address.socket(port.proxy()), address.socket(port), diallers)
+        };
+        if node.role == Role::Ledger {
+            forward(Port::Api, None)?;
+            forward(Port::Peer, Some(diallers.clone()))?;
+        } else {
+            forward(Port::Peer, None)?;
+        }
+    }
+    Ok(proxy)
 }

@@ -1,18 +1,22 @@
-//! `stillpoint lab up`.
+//! `stillpoint lab up` and `stillpoint lab plan`.
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use stillpoint_api::{Limit, Rate, Size};
+use anyhow::{Result, bail};
+use stillpoint_api::{Limit, Problem, Rate, Size};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::addresses::Address;
+use crate::plan::{CLIENT_FILE, Plan};
 use crate::reaper::Marks;
-use crate::{Cluster, LabConfig, LedgerKind};
+use crate::{Cluster, LabConfig, LedgerKind, Share};
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Command {
     /// Start a whole cluster on this machine, and end it on SIGINT or SIGTERM
     Up(Up),
+    /// Make the keys of a lab that spans machines, each of which then runs `lab up --plan`
+    Plan(NewPlan),
     #[command(hide = true)]
     Reap(Marks),
 }
@@ -37,12 +41,61 @@ pub struct Up {
     /// How many controllers to start; more than one needs etcd
     #[arg(long, value_name = "N", default_value_t = 1)]
     controllers: usize,
+    /// Have guests record when they execute, under DIR/witness until the lab ends
+    #[arg(long)]
+    witness: bool,
+    /// Start this machine's share of the lab that `lab plan` made in this folder
+    #[arg(long, value_name = "DIR", requires_all = ["machine", "first_host"])]
+    #[arg(conflicts_with_all = ["ledger", "controllers"], help_heading = ACROSS)]
+    plan: Option<PathBuf>,
+    /// The name or IPv4 address under which the other machines reach this one
+    #[arg(long, value_name = "NAME", requires = "plan", help_heading = ACROSS)]
+    machine: Option<String>,
+    /// The number of this machine's first host
+    #[arg(long, value_name = "N", requires = "plan", help_heading = ACROSS)]
+    first_host: Option<u32>,
+}
+
+const ACROSS: &str = "Across machines";
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NewPlan {
+    /// A new folder for the plan, to copy to every machine; it holds all of the lab's keys
+    #[arg(long)]
+    dir: PathBuf,
+    /// The machine of each controller
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',', required = true)]
+    controllers: Vec<String>,
+    /// The machine of each of three etcd members [default: the embedded ledger]
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    etcd: Vec<String>,
+}
+
+impl NewPlan {
+    fn run(self) -> Result<()> {
+        let Self { dir, controllers, etcd } = self;
+        let ledger = if etcd.is_empty() { LedgerKind::Embedded } else { LedgerKind::Etcd };
+        ledger.check_controllers(controllers.len())?;
+        if etcd.len() != ledger.members() {
+            bail!(Problem::invalid(format!("--etcd names three machines, not {}", etcd.len())));
+        }
+        if dir.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+            bail!(Problem::invalid(format!("{} is not empty", dir.display())));
+        }
+        let machines = etcd.iter().chain(&controllers).enumerate();
+        let mut addresses = machines.map(|(slot, machine)| Address::in_slot(machine, slot));
+        let members = addresses.by_ref().take(etcd.len()).collect();
+        Plan::create(&dir, addresses.collect(), members)?;
+        eprintln!("Clients of this lab use {}", dir.join(CLIENT_FILE).display());
+        Ok(())
+    }
 }
 
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Up(up) => up.run().await,
+            Self::Plan(plan) => plan.run(),
             Self::Reap(marks) => marks.reap_at_end_of_input().await,
         }
     }
@@ -50,9 +103,16 @@ impl Command {
 
 impl Up {
     async fn run(self) -> Result<()> {
-        let Self { dir, hosts, link, host_memory, ledger, controllers } = self;
-        let defaults = LabConfig::new(dir, std::env::current_exe()?);
-        let config = LabConfig { hosts, link, host_memory, ledger, controllers, ..defaults };
+        let Self { hosts, link, host_memory, ledger, controllers, witness, .. } = self;
+        let share = match (self.plan, self.machine, self.first_host) {
+            (Some(plan), Some(machine), Some(first_host)) => {
+                Some(Share { plan, machine, first_host })
+            }
+            _ => None,
+        };
+        let defaults = LabConfig::new(self.dir, std::env::current_exe()?);
+        let config =
+            LabConfig { hosts, link, host_memory, ledger, controllers, witness, share, ..defaults };
         let mut interruption = std::pin::pin!(interrupted());
         let cluster = tokio::select! {
             cluster = Cluster::start(config) => cluster?,

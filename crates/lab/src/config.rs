@@ -1,6 +1,7 @@
 //! What kind of cluster a lab starts.
 
 use std::ffi::OsString;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -8,11 +9,26 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Limit, Problem, Rate, Size};
 
 use crate::Needs;
-use crate::addresses::MAX_NODES;
+use crate::addresses::{MAX_NODES, MAX_SLOTS};
 
+pub const ETCD_MEMBERS: usize = 3;
 const MAX_CONTROLLERS: usize = 16;
-const MAX_HOSTS: usize = 4000;
-const _: () = assert!(MAX_HOSTS + MAX_CONTROLLERS + 3 <= MAX_NODES);
+const MAX_HOSTS: usize = 3800;
+
+/// On each machine of a plan, the slots of ports before this one are for controllers and etcd.
+pub const FIRST_HOST_SLOT: usize = MAX_CONTROLLERS + ETCD_MEMBERS;
+const _: () = assert!(FIRST_HOST_SLOT + MAX_HOSTS <= MAX_SLOTS && MAX_SLOTS <= MAX_NODES);
+
+/// One machine's part of a lab that spans several.
+#[derive(Clone, Debug)]
+pub struct Share {
+    /// A copy of the folder that `lab plan` made. It settles the ledger and the controllers.
+    pub plan: PathBuf,
+    /// The name or IPv4 address under which the others reach this machine.
+    pub machine: String,
+    /// The number of its first host.
+    pub first_host: u32,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -22,6 +38,27 @@ pub enum LedgerKind {
     Embedded,
     /// Three etcd members.
     Etcd,
+}
+
+impl LedgerKind {
+    pub(crate) fn members(self) -> usize {
+        match self {
+            Self::Embedded => 0,
+            Self::Etcd => ETCD_MEMBERS,
+        }
+    }
+
+    pub(crate) fn check_controllers(self, count: usize) -> Result<(), Problem> {
+        match (self, count) {
+            (Self::Embedded, 1) | (Self::Etcd, 1..=MAX_CONTROLLERS) => Ok(()),
+            (Self::Embedded, 2..) => {
+                Err(Problem::invalid("the embedded ledger serves one controller; more need etcd"))
+            }
+            _ => Err(Problem::invalid(format!(
+                "a lab has 1 to {MAX_CONTROLLERS} controllers, not {count}"
+            ))),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +83,7 @@ pub struct LabConfig {
     pub guests: Needs,
     /// Added to the environment of each daemon.
     pub env: Vec<(&'static str, OsString)>,
+    pub share: Option<Share>,
 }
 
 impl LabConfig {
@@ -66,6 +104,7 @@ impl LabConfig {
             witness: false,
             guests: Needs::default(),
             env: Vec::new(),
+            share: None,
         }
     }
 
@@ -75,14 +114,18 @@ impl LabConfig {
         (self.daemon_needs() + self.guests).check()
     }
 
+    pub(crate) fn host_numbers(&self) -> Range<usize> {
+        let first = self.share.as_ref().map_or(0, |share| share.first_host as usize);
+        first..first + self.hosts
+    }
+
     fn check_values(&self) -> Result<(), Problem> {
-        let Self { hosts, controllers, .. } = *self;
+        let hosts = self.hosts;
+        self.ledger.check_controllers(self.controllers)?;
         let cause = if hosts > MAX_HOSTS {
             format!("a lab has at most {MAX_HOSTS} hosts on one machine, not {hosts}")
-        } else if !(1..=MAX_CONTROLLERS).contains(&controllers) {
-            format!("a lab has 1 to {MAX_CONTROLLERS} controllers, not {controllers}")
-        } else if controllers > 1 && self.ledger == LedgerKind::Embedded {
-            "the embedded ledger serves one controller; use --ledger etcd for more".into()
+        } else if self.proxied && self.share.is_some() {
+            "only a lab on one machine can have proxies".into()
         } else if self.link == Limit(Some(Rate(0))) {
             "a link's rate must be above zero".into()
         } else if self.host_memory == Size(0) {
@@ -99,7 +142,6 @@ impl LabConfig {
         let open_files = if self.proxied { 16 } else { 4 };
         let host = Needs { memory_bytes: 8 << 20, threads: 6, open_files };
         let server = Needs { memory_bytes: 64 << 20, threads: cores + 8, open_files: 64 };
-        let members = if self.ledger == LedgerKind::Etcd { 3 } else { 0 };
-        host * self.hosts as u64 + server * (self.controllers as u64 + members)
+        host * self.hosts as u64 + server * (self.controllers + self.ledger.members()) as u64
     }
 }

@@ -178,9 +178,12 @@ impl Cluster {
         let (cluster_id, node) = (self.cluster_id.clone(), daemon.node.clone());
         let freezing = spawn_blocking(move || {
             Process::freeze_all(&stopped)?;
-            if node.role == Role::Host {
-                stopped.extend(processes::guests(&cluster_id, Some(&node.name)));
-            }
+            stopped.extend(match node.role {
+                Role::Host => processes::guests(&cluster_id, Some(&node.name)),
+                Role::Controller => Vec::new(),
+                // While a member catches up, etcd is its child.
+                Role::Ledger => processes::daemons_with_data_in(&node.data_dir),
+            });
             Process::freeze_all(&stopped).map(|()| stopped)
         });
         freezing.await?
@@ -188,7 +191,7 @@ impl Cluster {
 
     fn set_condition(&self, daemon: &Daemon, condition: Condition) {
         if let Some(proxy) = &self.proxy {
-            proxy.set(daemon.address.ip.into(), condition);
+            proxy.set(daemon.address.ip(), condition);
         }
     }
 
@@ -197,7 +200,7 @@ impl Cluster {
     }
 
     fn ip_of(&self, node: &str) -> Result<std::net::IpAddr> {
-        Ok(self.member(node)?.daemon.address.ip.into())
+        Ok(self.member(node)?.daemon.address.ip())
     }
 }
 

@@ -89,8 +89,8 @@ impl Folder {
         self.root.join("ca.pem")
     }
 
-    pub fn identity(&self, node: &str) -> PathBuf {
-        self.root.join("identity").join(node)
+    pub fn identities(&self) -> PathBuf {
+        self.root.join("identity")
     }
 
     pub fn all_data(&self) -> PathBuf {

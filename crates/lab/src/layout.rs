@@ -1,102 +1,126 @@
-//! Gives each node its address, its identity and the command that starts it.
+//! Gives each of this machine's nodes the command that starts it.
 
-use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use stillpoint_http::access;
-use stillpoint_net::pki::Authority;
-use stillpoint_wire::Identity;
 
-use crate::addresses::{Address, Block};
+use crate::addresses::{Address, Port};
 use crate::daemon::Daemon;
 use crate::folder::Folder;
+use crate::plan::{Plan, Seat};
 use crate::{LabConfig, Node, Role};
 
 pub struct Layout<'a> {
     pub config: &'a LabConfig,
     pub program: &'a Path,
     pub folder: &'a Folder,
-    pub block: &'a Block,
-    pub authority: &'a Authority,
+    pub plan: &'a Plan,
     pub step_socket: Option<&'a str>,
 }
 
-/// A command line under construction.
-struct Argv(Vec<String>);
-
-impl Argv {
-    fn flag(&mut self, flag: &str, value: impl ToString) -> &mut Self {
-        self.0.extend([flag.into(), value.to_string()]);
-        self
-    }
+pub fn host_name(number: usize) -> String {
+    format!("host-{number}")
 }
 
 impl Layout<'_> {
-    /// Returns the daemons, hosts first, and an administrator's token.
-    pub fn provision(&self) -> Result<(Vec<Daemon>, String)> {
-        let addresses = |range: std::ops::Range<usize>| range.map(|node| self.block.address(node));
-        let LabConfig { hosts, controllers, .. } = *self.config;
-        let controllers: Vec<_> = addresses(0..controllers)
-            .enumerate()
-            .map(|(number, address)| self.controller(number, address))
-            .collect::<Result<_>>()?;
-        let hosts: Vec<_> = addresses(controllers.len()..controllers.len() + hosts)
-            .enumerate()
-            .map(|(number, address)| self.host(number, address, &controllers))
-            .collect::<Result<_>>()?;
-        let identity = |daemon: &Daemon| self.folder.identity(&daemon.node.name);
-        let token =
-            access::provision(controllers.iter().map(identity), hosts.iter().map(identity))?;
-        std::fs::write(self.folder.ca(), self.authority.ca_pem())?;
-        Ok((hosts.into_iter().chain(controllers).collect(), token))
+    /// Enrols a host at each address, and adds the plan's nodes that belong on this machine.
+    pub fn daemons(&self, hosts: impl Iterator<Item = Address>) -> Result<Vec<Daemon>> {
+        let share = self.config.share.as_ref();
+        let is_here = |seat: &&Seat| share.is_none_or(|it| it.machine == seat.address.machine);
+        let enroller = self.plan.enroller()?;
+        let mut daemons = Vec::new();
+        for (number, address) in self.config.host_numbers().zip(hosts) {
+            let name = host_name(number);
+            let identity = self.folder.identities().join(&name);
+            enroller.enrol_host(&name, &address, &identity)?;
+            daemons.push(self.host(&Seat { name, address }, &identity)?);
+        }
+        for seat in self.plan.controllers.iter().filter(is_here) {
+            daemons.push(self.controller(seat)?);
+        }
+        for seat in self.plan.ledger.iter().filter(is_here) {
+            daemons.push(self.ledger_member(seat)?);
+        }
+        Ok(daemons)
     }
 
-    fn controller(&self, number: usize, address: Address) -> Result<Daemon> {
-        let name = format!("controller-{number}");
-        let argv = self.enrol("controller", &name, &Identity::Controller, address)?;
-        Ok(self.daemon(name, Role::Controller, address, argv))
-    }
-
-    fn host(&self, number: usize, address: Address, controllers: &[Daemon]) -> Result<Daemon> {
-        let name = format!("host-{number}");
-        let mut argv = self.enrol("host", &name, &Identity::Host(name.clone()), address)?;
-        argv.flag("--name", &name)
-            .flag("--memory", self.config.host_memory)
-            .flag("--link", self.config.link);
-        for controller in controllers {
-            argv.flag("--controller", self.advertised(controller.address));
+    fn host(&self, seat: &Seat, identity: &Path) -> Result<Daemon> {
+        let mut flags = self.network_flags(&seat.address);
+        flags.extend([
+            ("--name", seat.name.clone()),
+            ("--memory", self.config.host_memory.to_string()),
+            ("--link", self.config.link.to_string()),
+        ]);
+        for controller in &self.plan.controllers {
+            flags.push(("--controller", self.advertised(&controller.address, Port::Peer)));
         }
         if self.config.witness {
-            argv.flag("--witness-dir", self.folder.witness().display());
+            flags.push(("--witness-dir", text(&self.folder.witness())?));
         }
-        if let Some(socket) = self.step_socket {
-            argv.flag(crate::hook::FLAG, socket);
+        flags.extend(self.step_socket.map(|socket| (crate::hook::FLAG, socket.into())));
+        self.daemon(Role::Host, seat, identity, flags)
+    }
+
+    fn controller(&self, seat: &Seat) -> Result<Daemon> {
+        let mut flags = self.network_flags(&seat.address);
+        let url =
+            |member: &Seat| format!("https://{}", self.advertised(&member.address, Port::Api));
+        let members: Vec<_> = self.plan.ledger.iter().map(url).collect();
+        if !members.is_empty() {
+            flags.push(("--ledger", members.join(",")));
         }
-        Ok(self.daemon(name, Role::Host, address, argv))
+        self.daemon(Role::Controller, seat, &self.plan.identity(&seat.name), flags)
     }
 
-    /// Writes a node's credentials, and returns the flags that hosts and controllers share.
-    fn enrol(&self, verb: &str, name: &str, identity: &Identity, at: Address) -> Result<Argv> {
-        let identity_dir = self.folder.identity(name);
-        self.authority.issue(identity, &[at.ip.to_string()])?.save(&identity_dir)?;
-        let program = self.program.to_str().context("the program's path must be UTF-8")?;
-        let mut argv = Argv(vec![program.into(), verb.into()]);
-        argv.flag("--identity", identity_dir.display())
-            .flag("--data-dir", self.folder.data(name).display())
-            .flag("--listen", at.peer())
-            .flag("--advertise", self.advertised(at))
-            .flag("--api-listen", at.api());
-        Ok(argv)
+    fn ledger_member(&self, seat: &Seat) -> Result<Daemon> {
+        let mut flags = vec![
+            ("--name", seat.name.clone()),
+            ("--etcd", text(&stillpoint_etcd::find_program()?)?),
+            ("--listen", seat.address.socket(Port::Api).to_string()),
+            ("--peer-listen", seat.address.socket(Port::Peer).to_string()),
+        ];
+        for Seat { name, address } in &self.plan.ledger {
+            let [client, peer] = [Port::Api, Port::Peer].map(|port| self.advertised(address, port));
+            flags.push(("--member", format!("{name}={client},{peer}")));
+        }
+        self.daemon(Role::Ledger, seat, &self.plan.identity(&seat.name), flags)
     }
 
-    fn advertised(&self, address: Address) -> SocketAddr {
-        if self.config.proxied { address.peer_proxy() } else { address.peer() }
+    fn network_flags(&self, address: &Address) -> Vec<(&'static str, String)> {
+        vec![
+            ("--listen", address.socket(Port::Peer).to_string()),
+            ("--advertise", self.advertised(address, Port::Peer)),
+            ("--api-listen", address.socket(Port::Api).to_string()),
+        ]
     }
 
-    fn daemon(&self, name: String, role: Role, address: Address, argv: Argv) -> Daemon {
-        let (data_dir, log) = (self.folder.data(&name), self.folder.log(&name));
-        let api = format!("https://{}", address.api());
-        Daemon::new(Node { name, role, pid: None, api, data_dir, argv: argv.0 }, address, log)
+    /// Where other nodes dial.
+    fn advertised(&self, address: &Address, port: Port) -> String {
+        address.name(if self.config.proxied { port.proxy() } else { port })
     }
+
+    fn daemon(
+        &self,
+        role: Role,
+        Seat { name, address }: &Seat,
+        identity: &Path,
+        flags: Vec<(&str, String)>,
+    ) -> Result<Daemon> {
+        let verb = match role {
+            Role::Host => "host",
+            Role::Controller => "controller",
+            Role::Ledger => "etcd-member",
+        };
+        let data_dir = self.folder.data(name);
+        let folders = [("--identity", text(identity)?), ("--data-dir", text(&data_dir)?)];
+        let flags = folders.into_iter().chain(flags).flat_map(|(flag, value)| [flag.into(), value]);
+        let argv = [text(self.program)?, verb.into()].into_iter().chain(flags).collect();
+        let node = Node { name: name.clone(), role, pid: None, api: address.url(), data_dir, argv };
+        Ok(Daemon::new(node, address.clone(), self.folder.log(name)))
+    }
+}
+
+/// `lab.json` can hold only text.
+fn text(path: &Path) -> Result<String> {
+    Ok(path.to_str().with_context(|| format!("the path {path:?} must be UTF-8"))?.into())
 }

@@ -89,15 +89,17 @@ fn wait_until(processes: &[Process], done: fn(Process) -> bool, verb: &str) -> R
 }
 
 /// Every daemon whose `--data-dir` is in `data`, whoever started it.
-pub fn daemons_with_data_in(data: &Path) -> Result<Vec<Process>> {
+pub fn daemons_with_data_in(data: &Path) -> Vec<Process> {
     let is_daemon = |argv: Vec<String>| {
         argv.windows(2).any(|pair| pair[0] == "--data-dir" && Path::new(&pair[1]).starts_with(data))
     };
-    Ok(procfs::process::all_processes()?
+    procfs::process::all_processes()
+        .into_iter()
+        .flatten()
         .flatten()
         .filter(|process| process.cmdline().is_ok_and(is_daemon))
         .filter_map(|process| Process::find(process.pid as u32))
-        .collect())
+        .collect()
 }
 
 /// The guest processes of one host, or of the whole cluster.

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,10 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
+use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
+
+use crate::diallers::Diallers;
 
 const CHUNK_BYTES: usize = 128 << 10;
 const MAX_THREADS: usize = 8;
@@ -73,14 +76,20 @@ impl Proxy {
         Ok(Self { switch: Arc::default(), runtime: Some(runtime) })
     }
 
-    /// Passes connections from `front` on to `back`, which has the same IP address.
-    pub fn forward(&self, front: SocketAddr, back: SocketAddr) -> io::Result<()> {
+    /// Passes connections from `front` on to `back`, which has the same IP address. Those from
+    /// 127.0.0.1 are traced to one of the `diallers`, if there are any.
+    pub fn forward(
+        &self,
+        front: SocketAddr,
+        back: SocketAddr,
+        diallers: Option<Arc<Diallers>>,
+    ) -> io::Result<()> {
         let runtime = self.runtime.as_ref().expect("only drop takes the runtime");
         let _context = runtime.enter();
         let socket = TcpSocket::new_v4()?;
         socket.set_reuseaddr(true)?;
         socket.bind(front)?;
-        runtime.spawn(self.switch.clone().accept(socket.listen(4096)?, back));
+        runtime.spawn(self.switch.clone().accept(socket.listen(4096)?, back, diallers));
         Ok(())
     }
 
@@ -123,14 +132,29 @@ enum Break {
 }
 
 impl Switch {
-    async fn accept(self: Arc<Self>, listener: TcpListener, back: SocketAddr) {
+    async fn accept(
+        self: Arc<Self>,
+        listener: TcpListener,
+        back: SocketAddr,
+        diallers: Option<Arc<Diallers>>,
+    ) {
         loop {
-            match listener.accept().await {
-                Ok((dialler, from)) => {
-                    tokio::spawn(self.clone().connect(dialler, from.ip(), back));
-                }
-                Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
-            }
+            let Ok((dialler, from)) = listener.accept().await else {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                continue;
+            };
+            let switch = self.clone();
+            let diallers = diallers.clone().filter(|_| from.ip() == Ipv4Addr::LOCALHOST);
+            tokio::spawn(async move {
+                let front = dialler.local_addr().ok()?;
+                // One that cannot be traced is closed, lest it cross a partition.
+                let from = match diallers {
+                    Some(it) => spawn_blocking(move || it.trace(from, front)).await.ok()??,
+                    None => from.ip(),
+                };
+                switch.connect(dialler, from, back).await;
+                Some(())
+            });
         }
     }
 

@@ -9,6 +9,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use stillpoint_net::pki::fingerprint;
+use stillpoint_process::Badge;
 
 use crate::folder::{Folder, remove_folder};
 use crate::processes::{self, Process};
@@ -23,6 +25,9 @@ pub struct Marks {
     data: PathBuf,
     #[arg(value_parser = hex_digits)]
     cluster_id: String,
+    /// If other labs have shares of the cluster, the hosts that are this one's.
+    #[arg(long, num_args = 0..)]
+    hosts: Option<Vec<String>>,
 }
 
 /// The id becomes part of a path that is removed.
@@ -32,15 +37,23 @@ fn hex_digits(text: &str) -> Result<String> {
 }
 
 impl Marks {
+    fn owns(&self, guest: Process) -> bool {
+        let is_among = |hosts: &Vec<_>| {
+            Badge::of_process(guest.pid()).is_some_and(|badge| hosts.contains(&badge.host))
+        };
+        self.hosts.as_ref().is_none_or(is_among)
+    }
+
     /// Ends when two passes in a row find nothing. One is not enough, since a process in the middle
     /// of `exec` shows no arguments.
     fn sweep(&self) -> Result<()> {
         let mut was_clean = false;
         for _ in 0..MAX_PASSES {
             // Daemons go first, so that none starts another guest.
-            let daemons = processes::daemons_with_data_in(&self.data)?;
+            let daemons = processes::daemons_with_data_in(&self.data);
             Process::kill_all(&daemons)?;
-            let guests = processes::guests(&self.cluster_id, None);
+            let mut guests = processes::guests(&self.cluster_id, None);
+            guests.retain(|guest| self.owns(*guest));
             Process::kill_all(&guests)?;
             let is_clean = daemons.is_empty() && guests.is_empty();
             if is_clean && was_clean {
@@ -54,7 +67,9 @@ impl Marks {
 
     /// A folder in memory that goes when the lab does.
     fn scratch(&self) -> PathBuf {
-        format!("/dev/shm/stillpoint-lab-{}", self.cluster_id).into()
+        let share = self.hosts.as_ref().map(|hosts| fingerprint(hosts.concat().as_bytes()));
+        format!("/dev/shm/stillpoint-lab-{}{:.8}", self.cluster_id, share.unwrap_or_default())
+            .into()
     }
 
     fn clean_up(&self) -> Result<()> {
@@ -81,12 +96,19 @@ pub struct Reaper {
 }
 
 impl Reaper {
-    pub fn start(program: &Path, folder: &Folder, cluster_id: &str) -> Result<Self> {
-        let marks = Marks { data: folder.all_data(), cluster_id: cluster_id.into() };
+    pub fn start(
+        program: &Path,
+        folder: &Folder,
+        cluster_id: &str,
+        hosts: Option<Vec<String>>,
+    ) -> Result<Self> {
+        let marks = Marks { data: folder.all_data(), cluster_id: cluster_id.into(), hosts };
         let process = Command::new(program)
             .args(["lab", "reap"])
             .arg(&marks.data)
             .arg(&marks.cluster_id)
+            .args(marks.hosts.as_ref().map(|_| "--hosts"))
+            .args(marks.hosts.iter().flatten())
             .env("TOKIO_WORKER_THREADS", "1")
             .process_group(0)
             .stdin(Stdio::piped())

@@ -50,9 +50,9 @@ pub struct Traps {
 }
 
 impl Traps {
-    pub async fn listen(program: &Path, cluster_id: &str) -> Result<Self> {
+    pub async fn listen(program: &Path) -> Result<Self> {
         require_failpoints(program).await?;
-        let socket = format!("stillpoint-lab/{cluster_id}/steps");
+        let socket = format!("stillpoint/steps/{:x}", rand::random::<u128>());
         let listener = UnixListener::bind(format!("\0{socket}"))?;
         let armed = Arc::<Mutex<Vec<Armed>>>::default();
         let server = tokio::spawn(serve(listener, armed.clone()));

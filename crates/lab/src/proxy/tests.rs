@@ -1,7 +1,7 @@
 use tokio::time::timeout;
 
 use super::*;
-use crate::addresses::Block;
+use crate::addresses::{Block, Port};
 
 const QUIET: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -20,12 +20,13 @@ struct Pair {
 impl Pair {
     async fn new() -> Self {
         let block = Block::claim().unwrap();
-        let (a, b) = (block.address(0), block.address(1));
+        let mut addresses = block.addresses();
+        let [a, b] = [(); 2].map(|()| addresses.next().unwrap());
+        let (front, back) = (b.socket(Port::PeerProxy), b.socket(Port::Peer));
         let proxy = Proxy::new().unwrap();
-        proxy.forward(b.peer_proxy(), b.peer()).unwrap();
-        let listener = TcpListener::bind(b.peer()).await.unwrap();
-        let front = b.peer_proxy();
-        Self { proxy, listener, a: a.ip.into(), b: b.ip.into(), front, _block: block }
+        proxy.forward(front, back, None).unwrap();
+        let listener = TcpListener::bind(back).await.unwrap();
+        Self { proxy, listener, a: a.ip(), b: b.ip(), front, _block: block }
     }
 
     async fn dial(&self) -> io::Result<TcpStream> {
