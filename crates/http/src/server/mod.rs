@@ -8,6 +8,7 @@ mod fleet;
 mod guests;
 mod health;
 mod metrics;
+mod page;
 mod policy;
 mod snapshots;
 mod spec;
@@ -94,8 +95,11 @@ impl Api {
             // Admission has read the body already, within its route's own limit.
             .layer(axum::extract::DefaultBodyLimit::disable())
             .layer(middleware::from_fn_with_state(api.clone(), admission::admit));
-        let open = Router::from(health::routes()).method_not_allowed_fallback(no_such_method);
-        guarded.merge(open).with_state(api)
+        let mut open = Router::from(health::routes());
+        if let Side::Controller(_) = api.side {
+            open = open.merge(page::routes());
+        }
+        guarded.merge(open.method_not_allowed_fallback(no_such_method)).with_state(api)
     }
 
     fn controller(&self) -> Result<&ControllerSide> {

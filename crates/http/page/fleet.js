@@ -1,0 +1,90 @@
+// The fleet's figures, drains, blockers and moves.
+
+import { byId, bytes, count, counted, duration, fill, linkGuest, setText, showAll } from "./view.js";
+
+// However large the fleet, the page draws one square a host and at most this many rows a list.
+export const MAX_ROWS = 25;
+const MAX_NAMED_HOSTS = 48;
+
+export function showCensus(census) {
+  const figures = [
+    ["hosts up", census.hosts_up],
+    ["silent", census.hosts_silent, "alarming"],
+    ["cordoned", census.hosts_cordoned],
+    ["guests", census.guests],
+    ["lost", census.guests_lost, "alarming"],
+    ["in flight", census.in_flight],
+  ];
+  showAll(byId("census"), "figure", figures, ([name]) => name, (element, [name, value, tone]) => {
+    fill(element, { dt: name, dd: count(value) });
+    element.className = (value && tone) || "";
+  });
+}
+
+export function showDrains(drains) {
+  showAll(byId("drains"), "drain", drains, (drain) => drain.id, showDrain);
+  const blockers = drains.filter(isActive).flatMap((drain) => drain.blockers);
+  setText(byId("blockers-note"), shownOf(blockers.length));
+  showAll(byId("blockers"), "blocker", blockers.slice(0, MAX_ROWS), (it) => it.guest, (row, it) => {
+    linkGuest(row.querySelector("a"), it.guest);
+    fill(row, { ".where": `on ${it.host}`, ".reason": it.reason });
+  });
+}
+
+export const isActive = (drain) => drain.state === "running" || drain.state === "blocked";
+
+const shownOf = (total) => (total > MAX_ROWS ? `${MAX_ROWS} of ${count(total)}` : "");
+
+function showDrain(card, drain) {
+  const safe = drain.hosts.filter((host) => host.safe_to_reboot).length;
+  const left = drain.hosts.reduce((sum, host) => sum + host.guests_left, 0);
+  const timeLeft = drain.state === "running" && drain.time_left_s !== null;
+  card.dataset.state = drain.state;
+  fill(card, {
+    ".state": drain.state,
+    ".headline": `${count(safe)} of ${counted(drain.hosts.length, "host")} safe to reboot`,
+    ".time": timeLeft ? `about ${duration(drain.time_left_s)} left` : "",
+    ".id": drain.id,
+    ".detail": [
+      `${counted(drain.moved_guests, "guest")} moved in ${duration(drain.elapsed_s)}`,
+      `${count(left)} left (${bytes(drain.remaining_bytes)})`,
+      `${count(drain.in_flight)} in flight`,
+    ].join(" · "),
+  });
+  const total = drain.moved_bytes + drain.remaining_bytes;
+  card.querySelector("progress").value = total ? drain.moved_bytes / total : 1;
+  showHosts(card.querySelector(".hosts"), drain);
+}
+
+function showHosts(grid, drain) {
+  const blocked = new Set(drain.blockers.map((blocker) => blocker.host));
+  const named = drain.hosts.length <= MAX_NAMED_HOSTS;
+  grid.classList.toggle("named", named);
+  showAll(grid, "host", drain.hosts, (host) => host.name, (square, host) => {
+    const status = host.safe_to_reboot ? "safe to reboot" : `${counted(host.guests_left, "guest")} left`;
+    square.classList.toggle("safe", host.safe_to_reboot);
+    square.classList.toggle("blocked", blocked.has(host.name));
+    square.title = `${host.name}: ${status}`;
+    if (named) setText(square, `${host.name} · ${host.safe_to_reboot ? "safe" : host.guests_left}`);
+  });
+}
+
+export function showMoves(moves, total) {
+  setText(byId("moves-note"), shownOf(total));
+  showAll(byId("moves"), "move", moves, (move) => move.id, (row, move) => {
+    linkGuest(row.querySelector("a"), move.guest);
+    fill(row, { ".where": `${move.from} → ${move.to}`, ".figures": figuresOf(move) });
+    const total = move.sent_bytes + move.remaining_bytes;
+    row.querySelector("progress").value = total ? move.sent_bytes / total : 0;
+  });
+}
+
+function figuresOf(move) {
+  if (move.phase !== "copying") return move.reason ?? move.phase.replace("_", " ");
+  return [
+    `${bytes(move.rate_bytes_s)}/s`,
+    `dirties ${bytes(move.dirty_bytes_s)}/s`,
+    move.throttle_bytes_s !== null && "throttled",
+    move.time_left_s !== null && `${duration(move.time_left_s)} left`,
+  ].filter(Boolean).join(" · ");
+}

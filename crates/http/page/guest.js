@@ -1,0 +1,84 @@
+// One guest: why it is not running, and a timeline of its hosts and holds.
+
+import { byId, bytes, counted, duration, setText, showAll } from "./view.js";
+
+const MAX_LANES = 12;
+const MAX_REASONS = 12;
+
+export function showNoGuest(message) {
+  setText(byId("guest-summary"), message);
+  byId("guest-reasons").replaceChildren();
+  byId("timeline").replaceChildren();
+}
+
+export function showGuest(guest, events) {
+  setText(byId("guest-summary"), [
+    `${guest.state} on ${guest.host}`,
+    `${guest.vcpus} vCPUs, ${bytes(guest.memory_bytes)}`,
+    `epoch ${guest.epoch}`,
+    counted(guest.moves, "move"),
+  ].join(" · "));
+  showAll(byId("guest-reasons"), "reason", reasonsOf(guest), ([key]) => key, (item, [, text]) =>
+    setText(item, text));
+  showTimeline(stretchesOf(guest, events));
+}
+
+function reasonsOf(guest) {
+  const reasons = guest.holds.slice(0, MAX_REASONS).map((hold) => {
+    const until = hold.ttl_left_s === null ? "" : `, and lapses in ${duration(hold.ttl_left_s)}`;
+    const since = `has lasted ${duration(hold.age_s)}${until}`;
+    return [hold.epoch, `The ${hold.kind} hold of ${hold.holder}, at epoch ${hold.epoch}, ${since}.`];
+  });
+  const more = guest.holds.length - reasons.length;
+  if (more) reasons.push(["more", `There are ${more} more holds.`]);
+  if (guest.suspended_at !== null) reasons.unshift(["asleep", `Suspended at epoch ${guest.suspended_at}.`]);
+  return reasons;
+}
+
+// Stretches of time, each from `from` to `to` seconds ago. Events come oldest first, and a stretch
+// whose start has been forgotten begins where the history does.
+function stretchesOf(guest, events) {
+  const span = Math.max(1, events[0]?.age_s ?? 0, ...guest.holds.map((hold) => hold.age_s)) * 1.04;
+  const stretches = new Map();
+  const note = (key, lane, kind, known) =>
+    stretches.set(key, { key, lane, kind, from: span, to: 0, ...stretches.get(key), ...known });
+  const laneOf = (hold) => (hold.kind === "pause" ? hold.holder : hold.kind);
+  let stay = "first host";
+  let sleep = "first sleep";
+  note(stay, "host", "host", { label: events[0]?.what === "arrived" ? "" : (events[0] ?? guest).host });
+  for (const event of events) {
+    const ago = event.age_s;
+    if (event.what === "arrived") {
+      note(stay, "host", "host", { to: ago });
+      note((stay = `host ${event.epoch}`), "host", "host", { from: ago, label: event.host });
+    } else if (event.what === "suspended") {
+      note((sleep = `sleep ${event.epoch}`), "suspended", "suspended", { from: ago });
+    } else if (event.what === "woken") {
+      note(sleep, "suspended", "suspended", { to: ago });
+    }
+    if (event.hold !== null) {
+      const known = event.what === "held" ? { from: ago } : { to: ago, ending: event.what };
+      note(event.hold, laneOf(event), event.kind, known);
+    }
+  }
+  for (const hold of guest.holds) note(hold.epoch, laneOf(hold), hold.kind, { from: hold.age_s });
+  if (guest.suspended_at !== null) note(sleep, "suspended", "suspended", {});
+  return { span, stretches: [...stretches.values()] };
+}
+
+function showTimeline({ span, stretches }) {
+  // A holder may call itself "host", so the kind is part of a lane's key.
+  const lanes = [...Map.groupBy(stretches, (it) => `${it.kind} ${it.lane}`)].slice(0, MAX_LANES);
+  const axis = { key: "axis", lane: "", kind: "axis", from: span, to: 0, label: `${duration(span)} ago` };
+  showAll(byId("timeline"), "lane", [...lanes, ["axis", [axis]]], ([key]) => key, (lane, [, all]) => {
+    setText(lane.querySelector(".name"), all[0].lane);
+    showAll(lane.querySelector(".track"), "stretch", all, (it) => it.key, (bar, it) => {
+      bar.dataset.kind = it.kind;
+      bar.dataset.ending = it.ending ?? "";
+      bar.style.right = `${(100 * it.to) / span}%`;
+      bar.style.width = `${(100 * (it.from - it.to)) / span}%`;
+      bar.title = `${it.label ?? it.lane}: ${duration(it.from - it.to)}, ${it.ending ?? (it.to ? "over" : "so far")}`;
+      setText(bar, it.label ?? "");
+    });
+  });
+}
