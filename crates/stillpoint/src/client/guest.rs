@@ -202,8 +202,8 @@ impl Create {
             write_bytes: flags.write_bytes,
             reboot_every: flags.reboot_every,
         };
-        let (request_id, unknown) = (repeatable.request_id, Default::default());
-        NewGuest { name, vcpus, memory, host, state, request_id, workload, unknown }
+        let request_id = repeatable.request_id;
+        NewGuest { host, state, request_id, workload, ..NewGuest::new(name, vcpus, memory) }
     }
 }
 
