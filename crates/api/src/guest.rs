@@ -254,6 +254,8 @@ pub struct Snapshot {
     pub host: String,
     pub epoch: u64,
     pub checksum: String,
+    pub vcpus: u16,
+    pub memory_bytes: u64,
     pub file_bytes: u64,
     /// Where the file is on its host.
     pub path: String,

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Code, Guest, Hold, Problem, Result};
+use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_machine::{MachineError, Shape, Status};
-use stillpoint_runstate::{Admission, Answer, Refusal, Request};
+use stillpoint_machine::MachineError;
+use stillpoint_runstate::{Answer, Refusal, Request};
 use stillpoint_wire::Deliver;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -56,34 +56,6 @@ impl Host {
         };
         Problem { moved_to, ..Problem::new(Code::NotHere, detail) }
     }
-
-    pub(crate) async fn show_guest(&self, guest: GuestId, deadline: Instant) -> Result<Guest> {
-        self.at_owner(guest, deadline, |copy| async move {
-            let status = copy.machine.status().await?;
-            if !status.state.tenure.has_right() {
-                return Err(Refusal::SwitchingOver.into());
-            }
-            Ok(describe(&self.config.name, copy.machine.shape(), copy.machine.pid(), status))
-        })
-        .await
-    }
-
-    pub(crate) async fn read_meter(
-        &self,
-        guest: GuestId,
-        restart: bool,
-        deadline: Instant,
-    ) -> Result<serde_json::Value> {
-        let json = self.at_owner(guest, deadline, |copy| async move {
-            // A sealed copy's meter has already left.
-            let _changing = copy.changing_tenure.lock().await;
-            match copy.has_right() {
-                true => copy.machine.meter(restart).await,
-                false => Err(Refusal::SwitchingOver.into()),
-            }
-        });
-        serde_json::from_str(&json.await?).map_err(|cause| Problem::new(Code::Failed, cause))
-    }
 }
 
 #[async_trait]
@@ -98,33 +70,5 @@ impl Deliver for Host {
             copy.machine.submit(request, deadline.saturating_duration_since(Instant::now())).await
         })
         .await
-    }
-}
-
-fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status) -> Guest {
-    let holds = state.holds.iter().map(|hold| Hold {
-        epoch: hold.epoch,
-        holder: hold.holder.clone(),
-        owner: hold.owner.clone(),
-        kind: hold.kind,
-        request_id: hold.request_id.clone(),
-        age_s: state.clock.saturating_sub(hold.since).as_secs_f64(),
-        ttl_left_s: hold.until.map(|until| until.saturating_sub(state.clock).as_secs_f64()),
-    });
-    Guest {
-        id: shape.id.to_string(),
-        name: shape.name.clone(),
-        host: host.to_owned(),
-        pid: Some(pid),
-        vcpus: shape.vcpus,
-        memory_bytes: shape.memory_bytes,
-        state: state.run_state().into(),
-        executing: state.admission() != Admission::Closed,
-        epoch: state.epoch,
-        holds: holds.collect(),
-        suspended_at: state.suspended_at,
-        steps,
-        reboots: state.reboots,
-        moves: state.generation,
     }
 }

@@ -58,6 +58,10 @@ impl Registry {
         best(named).map(|copy| copy.machine.shape().id)
     }
 
+    pub fn owners(&self) -> impl Iterator<Item = &Arc<GuestCopy>> {
+        self.copies.values().flatten().filter(|copy| copy.has_right())
+    }
+
     pub fn is_launching(&self, guest: GuestId) -> bool {
         self.launching.iter().any(|launch| launch.guest.id == guest)
     }

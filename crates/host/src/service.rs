@@ -5,8 +5,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use stillpoint_api::{
-    Checksums, Code, Guest, GuestCall, GuestReply, GuestService, HostStats, NewGuest, Problem,
-    Progress, Result, Snapshot,
+    Checksums, Code, Event, Guest, GuestCall, GuestReply, GuestService, HostStats, NewGuest,
+    Problem, Progress, Result, Snapshot,
 };
 use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side};
 use stillpoint_runstate::{Answer, Request};
@@ -87,6 +87,10 @@ impl HostService for Host {
 
     async fn show(&self, context: Context, guest: GuestId) -> Result<Guest> {
         self.show_guest(guest, deadline(&context)).await
+    }
+
+    async fn history(&self, context: Context, guest: GuestId) -> Result<Vec<Event>> {
+        self.guest_history(guest, deadline(&context)).await
     }
 
     async fn command(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {

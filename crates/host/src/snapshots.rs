@@ -141,6 +141,8 @@ fn describe(disk: &dyn Disk, id: &str, header: &Header, file_bytes: u64) -> Snap
         host: snapshot_host(id).unwrap_or_default().to_owned(),
         epoch: header.epoch,
         checksum: checksum_text(header.saved.checksum),
+        vcpus: header.shape.vcpus,
+        memory_bytes: header.shape.memory_bytes,
         file_bytes,
         path: disk.path(&file_name(id)),
     }

@@ -6,7 +6,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Checksums, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot};
+use stillpoint_api::{
+    Checksums, Event, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot,
+};
 use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side, Testimony, Verdict};
 use stillpoint_runstate::{Answer, Request};
 
@@ -83,9 +85,10 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Returns once the guest's memory is filled. A repeat waits for the same guest.
     fn create(id: GuestId, guest: NewGuest) -> Guest;
 
-    /// This and the next five wait briefly for a guest that is switching over. For one that has
+    /// This and the next six wait briefly for a guest that is switching over. For one that has
     /// left they answer `not_here`, with `moved_to` if the host still knows.
     fn show(guest: GuestId) -> Guest;
+    fn history(guest: GuestId) -> Vec<Event>;
     fn command(guest: GuestId, request: Request) -> Answer;
     fn delete(guest: GuestId) -> ();
     fn checksum(guest: GuestId) -> Checksums;

@@ -1,0 +1,144 @@
+//! Reads a guest's state, history and meter for callers.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use stillpoint_api::{Code, Event, Guest, Hold, Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_machine::{MachineError, Shape, Status};
+use stillpoint_runstate::{self as runstate, Admission, Change, Refusal};
+use tokio::time::{Instant, timeout};
+
+use crate::Host;
+use crate::copy::GuestCopy;
+
+/// A frozen guest must not hold up the figures of the others.
+const CENSUS_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Only the copy with the right to run speaks for the guest.
+async fn owners_status(copy: &GuestCopy) -> Result<Status, MachineError> {
+    let status = copy.machine.status().await?;
+    if status.state.tenure.has_right() { Ok(status) } else { Err(Refusal::SwitchingOver.into()) }
+}
+
+impl Host {
+    pub(crate) async fn show_guest(&self, guest: GuestId, deadline: Instant) -> Result<Guest> {
+        self.at_owner(guest, deadline, |copy| async move {
+            let status = owners_status(&copy).await?;
+            Ok(describe(&self.config.name, copy.machine.shape(), copy.machine.pid(), status))
+        })
+        .await
+    }
+
+    pub(crate) async fn guest_history(
+        &self,
+        guest: GuestId,
+        deadline: Instant,
+    ) -> Result<Vec<Event>> {
+        self.at_owner(guest, deadline, |copy| async move {
+            let events = copy.machine.history().await?;
+            Ok(narrate(&self.config.name, owners_status(&copy).await?.state.clock, events))
+        })
+        .await
+    }
+
+    pub(crate) async fn read_meter(
+        &self,
+        guest: GuestId,
+        restart: bool,
+        deadline: Instant,
+    ) -> Result<serde_json::Value> {
+        let json = self.at_owner(guest, deadline, |copy| async move {
+            // A sealed copy's meter has already left.
+            let _changing = copy.changing_tenure.lock().await;
+            match copy.has_right() {
+                true => copy.machine.meter(restart).await,
+                false => Err(Refusal::SwitchingOver.into()),
+            }
+        });
+        serde_json::from_str(&json.await?).map_err(|cause| Problem::new(Code::Failed, cause))
+    }
+
+    /// Every guest that runs here and answers promptly.
+    pub async fn guests(&self) -> Vec<Guest> {
+        let owners: Vec<_> = self.registry.lock().owners().cloned().collect();
+        let guests = owners.iter().map(|copy| async {
+            let status = timeout(CENSUS_PATIENCE, owners_status(copy)).await.ok()?.ok()?;
+            Some(describe(&self.config.name, copy.machine.shape(), copy.machine.pid(), status))
+        });
+        join_all(guests).await.into_iter().flatten().collect()
+    }
+}
+
+fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status) -> Guest {
+    let holds = state.holds.iter().map(|hold| Hold {
+        epoch: hold.epoch,
+        holder: hold.holder.clone(),
+        owner: hold.owner.clone(),
+        kind: hold.kind,
+        request_id: hold.request_id.clone(),
+        age_s: state.clock.saturating_sub(hold.since).as_secs_f64(),
+        ttl_left_s: hold.until.map(|until| until.saturating_sub(state.clock).as_secs_f64()),
+    });
+    Guest {
+        id: shape.id.to_string(),
+        name: shape.name.clone(),
+        host: host.to_owned(),
+        pid: Some(pid),
+        vcpus: shape.vcpus,
+        memory_bytes: shape.memory_bytes,
+        state: state.run_state().into(),
+        executing: state.admission() != Admission::Closed,
+        epoch: state.epoch,
+        holds: holds.collect(),
+        suspended_at: state.suspended_at,
+        steps,
+        reboots: state.reboots,
+        moves: state.generation,
+    }
+}
+
+/// Goes from the newest event back, since each move names the host before it.
+fn narrate(host: &str, now: Duration, events: Vec<runstate::Event>) -> Vec<Event> {
+    let mut host = host.to_owned();
+    let told = events.into_iter().rev().map(|event| {
+        let host_afterwards = host.clone();
+        let (what, hold) = match event.change {
+            Change::Held(hold) => ("held", Some(hold)),
+            Change::Released(hold) => ("released", Some(hold)),
+            Change::Lapsed(hold) => ("lapsed", Some(hold)),
+            Change::Suspended => ("suspended", None),
+            Change::Woken => ("woken", None),
+            Change::MovedFrom(from) => {
+                host = from;
+                ("arrived", None)
+            }
+        };
+        Event {
+            epoch: event.epoch,
+            what: what.to_owned(),
+            hold: hold.as_ref().map(|hold| hold.epoch),
+            kind: hold.as_ref().map(|hold| hold.kind),
+            holder: hold.map(|hold| hold.holder),
+            host: host_afterwards,
+            age_s: now.saturating_sub(event.at).as_secs_f64(),
+        }
+    });
+    let mut told: Vec<_> = told.collect();
+    told.reverse();
+    told
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_event_names_the_host_that_the_guest_was_on() {
+        let moved = |from: &str| Change::MovedFrom(from.into());
+        let changes = [Change::Suspended, moved("a"), Change::Woken, moved("b")];
+        let events = changes.map(|change| runstate::Event { epoch: 0, at: Duration::ZERO, change });
+        let told = narrate("c", Duration::ZERO, events.into());
+        assert_eq!(told.iter().map(|event| &event.host).collect::<Vec<_>>(), ["a", "b", "b", "c"]);
+    }
+}
