@@ -171,3 +171,45 @@ async fn a_lab_says_up_front_that_the_machine_is_too_small() {
     assert_fails(lab_up(dir.path(), arguments).output().await.unwrap(), 2, "etcd");
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }
+
+#[tokio::test]
+async fn shares_of_one_plan_form_one_cluster_and_each_ends_only_its_own_processes() {
+    let dir = scratch();
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let machines = [0, 0x80].map(|half| format!("127.255.{}.{low}", high % 0x7f + half));
+    let mut plan = Command::new(PROGRAM);
+    plan.args(["lab", "plan", "--dir", "plan", "--controllers", &machines[0]]).current_dir(&dir);
+    assert!(plan.output().await.unwrap().status.success());
+
+    let mut shares = Vec::new();
+    for (number, machine) in machines.iter().enumerate() {
+        let arguments = format!("--plan plan --machine {machine} --first-host {number} --hosts 1");
+        let mut command = lab_up(machine.as_ref(), &arguments);
+        shares.push(command.current_dir(&dir).stderr(Stdio::null()).spawn().unwrap());
+    }
+    for machine in &machines {
+        let file = dir.path().join(machine).join("lab.json");
+        eventually("the share is ready", async || Ok(file.metadata()?)).await;
+    }
+    let api = Client::new(&ClientConfig::load(&dir.path().join("plan/client.json")).unwrap());
+    let api = api.unwrap();
+    let stays = api.create_guest(small("stays")).await.unwrap();
+    api.create_guest(small("moves")).await.unwrap();
+    let id = api.migrate(moving("moves", B)).await.unwrap().id;
+    let moved = eventually("the guest has moved", async || {
+        anyhow::ensure!(api.migration(&id).await?.activated);
+        Ok(Process::find(api.guest("moves").await?.pid.unwrap()).unwrap())
+    })
+    .await;
+
+    Process::find(shares[1].id().unwrap()).unwrap().signal(Signal::KILL);
+    eventually("the second share is gone", async || {
+        anyhow::ensure!(processes_naming(&dir.path().join(&machines[1])).is_empty());
+        Ok(())
+    })
+    .await;
+    assert!(moved.is_gone());
+    assert_eq!(api.guest("stays").await.unwrap().pid, stays.pid);
+    Process::find(shares[0].id().unwrap()).unwrap().signal(Signal::TERM);
+    assert!(shares[0].wait().await.unwrap().success());
+}

@@ -1,0 +1,114 @@
+//! Three etcd members and three controllers, of which any one may fail.
+
+use std::time::Duration;
+
+use stillpoint_lab::LedgerKind;
+
+use crate::harness::*;
+
+const MEMBERS: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];
+const CONTROLLERS: [&str; 3] = [CONTROLLER, "controller-1", "controller-2"];
+
+async fn start() -> Lab {
+    Lab::with(|config| {
+        (config.ledger, config.controllers, config.proxied) = (LedgerKind::Etcd, 3, true);
+    })
+    .await
+}
+
+/// A call can fall into an election, so this retries as an operator's tool would.
+async fn move_somehow(lab: &Lab, guest: &str, to: &str) {
+    let migration = NewMigration { request_id: Some(new_request_id()), ..moving(guest, to) };
+    let started = async || Ok(lab.api.migrate(migration.clone()).await?);
+    lab.assert_commits(&eventually("the move starts", started).await.id).await;
+}
+
+#[tokio::test]
+async fn guests_move_while_etcds_leader_is_dead_frozen_or_cut_off() {
+    let lab = start().await;
+    lab.create(small("g")).await;
+    for (kind, to) in [(FaultKind::Kill, B), (FaultKind::Freeze, C), (FaultKind::Partition, A)] {
+        let leader = lab.ledger_node().await.unwrap();
+        let fault = lab.fault(kind, &leader).await;
+        assert_ne!(lab.ledger_node().await.unwrap(), leader);
+        move_somehow(&lab, "g", to).await;
+        lab.assert_at("g", to, GuestState::Running).await;
+        lab.recover(fault).await;
+    }
+    lab.assert_tidy().await;
+}
+
+#[tokio::test]
+async fn nothing_is_forgotten_when_each_member_in_turn_has_an_old_or_empty_disk() {
+    let lab = start().await;
+    let old = lab.copy_disk(MEMBERS[0]).await.unwrap();
+    lab.create(small("g")).await;
+    let moved = lab.move_to("g", B).await;
+    lab.recover(lab.roll_back(&old).await.unwrap()).await;
+    for member in &MEMBERS[1..] {
+        lab.bounce(FaultKind::Wipe, member).await;
+    }
+    // Only the ledger remembers a finished migration, and a restarted controller has to ask it.
+    lab.bounce(FaultKind::Kill, CONTROLLER).await;
+    assert!(lab.host_client(CONTROLLER).unwrap().migration(&moved.id).await.unwrap().activated);
+    move_somehow(&lab, "g", C).await;
+}
+
+#[tokio::test]
+async fn pauses_go_on_while_all_of_etcd_is_down() {
+    let lab = start().await;
+    lab.create(small("g")).await;
+    let mut outages = Vec::new();
+    for member in MEMBERS {
+        outages.push(lab.fault(FaultKind::Kill, member).await);
+    }
+    for _ in 0..20 {
+        let hold = lab.pause("g").await;
+        sleep(Duration::from_millis(300)).await;
+        lab.resume("g", hold.epoch).await;
+    }
+    for outage in outages {
+        lab.undo(outage).await.unwrap();
+    }
+    lab.ready().await.unwrap();
+    move_somehow(&lab, "g", B).await;
+    lab.assert_tidy().await;
+}
+
+/// Two of the three fail in each turn, so one turn or another hits the one in charge.
+async fn drains_outlive_controllers(kind: FaultKind) {
+    let lab = start().await;
+    for number in 0..6 {
+        lab.create(small(&format!("guest-{number}"))).await;
+    }
+    for (host, survivor) in [A, B, C].into_iter().zip(CONTROLLERS) {
+        let trap = lab.trap(Step::Copying, |_| true).unwrap();
+        let id = lab.drain(&[host]).await;
+        let reached = patiently("the first attempt", trap.sprung()).await;
+        let mut faults = Vec::new();
+        for controller in CONTROLLERS.into_iter().filter(|controller| *controller != survivor) {
+            faults.push(lab.fault(kind, controller).await);
+        }
+        drop(reached);
+        lab.wait_for_drain(&id, DrainState::Done).await;
+        lab.api.uncordon(host).await.unwrap();
+        for fault in faults {
+            lab.recover(fault).await;
+        }
+        lab.assert_tidy().await;
+        assert_eq!(lab.host(host).await.guests, 0, "a controller that came back did harm");
+    }
+    for number in 0..6 {
+        lab.assert_runs(&format!("guest-{number}")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_drain_outlives_the_death_of_its_controller() {
+    drains_outlive_controllers(FaultKind::Kill).await;
+}
+
+#[tokio::test]
+async fn a_frozen_controller_is_replaced_and_does_no_harm_when_it_thaws() {
+    drains_outlive_controllers(FaultKind::Freeze).await;
+}
