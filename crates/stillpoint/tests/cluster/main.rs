@@ -2,6 +2,8 @@
 
 mod aborts;
 mod bad_input;
+mod cli;
+mod cli_holds;
 mod disks;
 mod drains;
 mod etcd;
@@ -12,6 +14,7 @@ mod labs;
 mod links;
 mod moves;
 mod restarts;
+mod settings;
 mod silence;
 mod snapshots;
 mod table;

@@ -1,0 +1,66 @@
+//! `guest pause`, alone and around a command.
+
+use rustix::process::Signal;
+
+use crate::harness::*;
+
+async fn with_guest() -> Lab {
+    let lab = Lab::start().await;
+    lab.create(small("vm")).await;
+    lab
+}
+
+/// Runs a script under a hold. In it, `$0` is the binary.
+fn under_hold(lab: &Lab, flags: &str, script: &str) -> tokio::process::Command {
+    let mut command = lab.command(&format!("guest pause vm {flags} -- sh -c"));
+    command.args([script, PROGRAM]);
+    command
+}
+
+#[tokio::test]
+async fn a_pause_outlasts_its_command_and_show_says_who_holds_it() {
+    let lab = with_guest().await;
+    let paused = lab.cli("guest pause vm --holder \u{1b}[2Jback\nup").await;
+    let epoch = paused.done().strip_prefix("paused at epoch ").unwrap();
+    lab.assert_still("vm").await;
+    let shown = lab.cli("guest show vm").await;
+    let reason = format!("\\u{{1b}}[2Jback\\nup took a pause hold at epoch {epoch}");
+    assert!(shown.done().contains(&reason) && !shown.stdout.contains('\u{1b}'), "{shown:?}");
+    assert_eq!(lab.cli(&format!("guest resume vm --epoch {epoch}")).await.done(), "running");
+}
+
+#[tokio::test]
+async fn a_hold_is_renewed_while_its_command_runs_even_across_a_move() {
+    let lab = with_guest().await;
+    let script = "$0 migrate vm --to host-1 >&2 && sleep 4 && $0 guest show vm --json";
+    let ran = run(&mut under_hold(&lab, "--ttl 3s", script)).await;
+    assert_eq!((ran.code, &ran.json()["state"]), (0, &"paused".into()), "{ran:?}");
+    assert_eq!(lab.assert_runs("vm").await.host, B);
+}
+
+#[tokio::test]
+async fn a_command_that_fails_or_cannot_start_still_ends_its_hold() {
+    let lab = with_guest().await;
+    run(&mut under_hold(&lab, "--ttl forever", "exit 7")).await.assert_fails(1, "exit status: 7");
+    lab.cli("guest pause vm -- /no/such/program").await.assert_fails(1, "/no/such/program");
+    assert_eq!(lab.show("vm").await.holds, []);
+}
+
+#[tokio::test]
+async fn it_fails_if_the_hold_lapsed_or_was_broken() {
+    let lab = with_guest().await;
+    let frozen = "kill -STOP $PPID; sleep 1; kill -CONT $PPID";
+    run(&mut under_hold(&lab, "--ttl 300ms", frozen)).await.assert_fails(1, "lapsed");
+    let broken = "$0 guest resume $STILLPOINT_GUEST_ID --epoch $STILLPOINT_EPOCH";
+    run(&mut under_hold(&lab, "--ttl 1h", broken)).await.assert_fails(1, "may not have lasted");
+}
+
+#[tokio::test]
+async fn a_signal_ends_the_command_and_then_the_hold() {
+    let lab = with_guest().await;
+    let holding = under_hold(&lab, "--ttl forever", "exec sleep 600").spawn().unwrap();
+    lab.assert_at("vm", A, GuestState::Paused).await;
+    Process::find(holding.id().unwrap()).unwrap().signal(Signal::TERM);
+    finish(holding).await.assert_fails(1, "the hold has ended");
+    assert_eq!(lab.show("vm").await.holds, []);
+}
