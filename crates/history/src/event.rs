@@ -26,6 +26,11 @@ pub enum Event {
     /// way. A guest's last look after it must show nothing left of the engine.
     Settled(Nanos),
     Missing(Missing),
+    /// A guest's id, by which the vCPUs' records of other machines are matched to it later.
+    Identified {
+        guest: String,
+        id: String,
+    },
 }
 
 /// When a call was sent, and when it returned.

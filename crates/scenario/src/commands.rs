@@ -2,17 +2,23 @@
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use stillpoint_api::Problem;
+use stillpoint_guest::Witness;
 use stillpoint_history::History;
+use stillpoint_http::ClientConfig;
 use stillpoint_lab::{LedgerKind, interrupted};
 use tempfile::TempDir;
 
+use crate::attached::Attached;
+use crate::play::{Run, play, play_attached};
 use crate::report::Verdict;
-use crate::{Narrator, Run, Scenario, Stage, play};
+use crate::venue::Stage;
+use crate::witness::executions;
+use crate::{Narrator, Scenario};
 
 /// The options that shape a lab.
 #[derive(Clone, Debug, clap::Args)]
@@ -38,6 +44,12 @@ pub struct RunArgs {
     /// Save all that was sent and seen, for `lab check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Play on the running, unused cluster that this client config names, and start none
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["ledger", "controllers", "dir"])]
+    attach: Option<PathBuf>,
+    /// The file in which you declare the faults that you cause in an attached cluster
+    #[arg(long, value_name = "FILE", requires = "attach")]
+    outside_faults: Option<PathBuf>,
     #[command(flatten)]
     stage: StageArgs,
 }
@@ -46,6 +58,15 @@ pub struct RunArgs {
 pub struct CheckArgs {
     /// A file that `lab run --history` wrote
     history: PathBuf,
+    /// Add the vCPUs' records from other machines, as `lab witness` printed them
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    witness: Vec<PathBuf>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct WitnessArgs {
+    /// The witness folder of `lab up --witness`
+    dir: PathBuf,
 }
 
 impl StageArgs {
@@ -102,8 +123,19 @@ impl RunArgs {
             })
         };
         self.history.as_ref().map(open).transpose()?;
-        let narrator = if json { Narrator::silent() } else { Narrator::aloud() };
-        let Run { report, history } = self.stage.play(&scenario, &narrator).await?;
+        // Whoever causes outside faults needs to hear when the drain begins.
+        let narrator =
+            if json && self.attach.is_none() { Narrator::silent() } else { Narrator::aloud() };
+        let Run { report, history } = match &self.attach {
+            Some(config) => {
+                let cluster = Attached {
+                    access: ClientConfig::load(config)?,
+                    faults_file: self.outside_faults,
+                };
+                play_attached(&scenario, &cluster, &narrator).await?
+            }
+            None => self.stage.play(&scenario, &narrator).await?,
+        };
         narrator.say("");
         print(json, &report, &report)?;
         if let Some(path) = &self.history {
@@ -121,11 +153,38 @@ impl CheckArgs {
             Problem::invalid(format!("the history {}: {cause}", self.history.display()))
         };
         let file = File::open(&self.history).map_err(|cause| refuse(&cause))?;
-        let history = History::read(BufReader::new(file)).map_err(|cause| refuse(&cause))?;
+        let mut history = History::read(BufReader::new(file)).map_err(|cause| refuse(&cause))?;
+        let mut witnesses = Vec::new();
+        for path in &self.witness {
+            witnesses.extend(read_witnesses(path).map_err(|cause| {
+                Problem::invalid(format!("the witness file {}: {cause}", path.display()))
+            })?);
+        }
+        history.events.extend(executions(witnesses, &history.events));
         let (broken, events) = (history.check(), history.events.len());
         let value = serde_json::json!({ "promises_broken": broken, "events": events });
         print(json, &value, format_args!("Checked {events} events.\n{}", Verdict(&broken)))?;
         Ok(exit_code(broken.is_empty()))
+    }
+}
+
+fn read_witnesses(path: &Path) -> Result<Vec<Witness>> {
+    let values = serde_json::Deserializer::from_reader(BufReader::new(File::open(path)?));
+    Ok(values.into_iter().collect::<Result<_, _>>()?)
+}
+
+impl WitnessArgs {
+    pub fn run(self) -> Result<()> {
+        let witnesses = Witness::read_all(&self.dir).map_err(|cause| {
+            Problem::invalid(format!("the witness folder {}: {cause}", self.dir.display()))
+        })?;
+        let mut output = BufWriter::new(std::io::stdout().lock());
+        for witness in witnesses {
+            // They are most of its size, and say nothing to a client on another clock.
+            serde_json::to_writer(&mut output, &Witness { stretches: Vec::new(), ..witness })?;
+            writeln!(output)?;
+        }
+        Ok(output.flush()?)
     }
 }
 

@@ -157,14 +157,10 @@ impl Group {
     /// The group's guest number `index` on a host.
     pub fn guest(&self, host: usize, index: usize) -> NewGuest {
         NewGuest {
-            name: guest_name(&self.name, host, index),
-            vcpus: self.vcpus,
-            memory: self.memory,
             host: Some(host_name(host)),
             state: self.state,
-            request_id: None,
             workload: self.workload(),
-            unknown: Default::default(),
+            ..NewGuest::new(guest_name(&self.name, host, index), self.vcpus, self.memory)
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Plays a [`Scenario`] on a lab through the public API, records a history, checks the promises
 //! and reports what clients and guests saw.
 
+mod attached;
+mod campaign;
 mod commands;
 mod faults;
 mod format;
@@ -17,14 +19,15 @@ mod retry;
 mod seed;
 mod snapshot;
 mod storm;
+mod venue;
 mod witness;
 
-pub use commands::{CheckArgs, RunArgs, demo};
+pub use campaign::CampaignArgs;
+pub use commands::{CheckArgs, RunArgs, WitnessArgs, demo};
 pub use faults::harm_of;
 pub use format::Scenario;
 pub use inspection::steps_often;
 pub use narrator::Narrator;
-pub use play::{Run, Stage, play};
 pub use recorder::{FaultMark, Recorder};
 pub use report::{Impact, LostWork, Report, Spread};
 pub use retry::{persist, persist_for};

@@ -1,22 +1,19 @@
 //! One run of a scenario, from an empty folder to its report.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_api::{Drain, Filter, Migration, Outcome, Size};
-use stillpoint_guest::Witness;
-use stillpoint_history::History;
+use stillpoint_history::{Event, History};
 use stillpoint_http::{Client, new_request_id};
-use stillpoint_lab::{Cluster, LabConfig, LedgerKind};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::attached::Attached;
 use crate::faults::{Damage, Saboteur};
-use crate::format::Target;
 use crate::inspection::{CALLS_AT_ONCE, steps_often};
 use crate::links::Links;
 use crate::operator::{Ending, Operator};
@@ -24,6 +21,7 @@ use crate::population::{Member, host_name};
 use crate::report::Evidence;
 use crate::retry::persist_for;
 use crate::storm::Storm;
+use crate::venue::{Stage, Venue};
 use crate::{Narrator, Recorder, Report, Scenario, meters};
 
 const CREATE_WITHIN: Duration = Duration::from_secs(30);
@@ -31,18 +29,6 @@ const STORM_ENDS_WITHIN: Duration = Duration::from_secs(30);
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// One connection carries this many storm calls a second with room to spare.
 const CALLS_PER_CONNECTION: f64 = 1500.0;
-/// Each costs a walk over all processes, so a large fleet is sampled.
-const HOSTS_SEARCHED: usize = 8;
-
-/// The lab on which a scenario is played.
-#[derive(Clone, Debug)]
-pub struct Stage {
-    pub dir: PathBuf,
-    /// The `stillpoint` binary.
-    pub program: PathBuf,
-    pub ledger: LedgerKind,
-    pub controllers: usize,
-}
 
 pub struct Run {
     pub report: Report,
@@ -52,45 +38,30 @@ pub struct Run {
 /// Starts a lab, plays the scenario and ends the lab. Dropping the future ends it too.
 pub async fn play(scenario: &Scenario, stage: &Stage, narrator: &Narrator) -> Result<Run> {
     let members = scenario.population();
-    let config = lab_config(scenario, &members, stage);
-    config.check()?;
-    narrator.say(format!("Starting {} hosts", config.hosts));
-    let cluster = Cluster::start(config).await?;
-    let performance = Performance {
-        scenario,
-        members: &members,
-        cluster: &cluster,
-        narrator,
-        recorder: Recorder::new(cluster.client()),
-        links: Links::default(),
-        damage: Mutex::default(),
-        migrations: Mutex::default(),
-    };
-    let run = performance.run().await;
+    narrator.say(format!("Starting {} hosts", scenario.fleet().hosts));
+    let cluster = stage.start(scenario, &members).await?;
+    let run = Performance::new(scenario, &members, Venue::Own(&cluster), narrator)?.run().await;
     cluster.shutdown().await?;
     run
 }
 
-fn lab_config(scenario: &Scenario, members: &[Member], stage: &Stage) -> LabConfig {
-    let fleet = scenario.fleet();
-    LabConfig {
-        hosts: fleet.hosts,
-        link: fleet.link,
-        host_memory: fleet.host_memory,
-        ledger: stage.ledger,
-        controllers: stage.controllers,
-        proxied: scenario.faults().any(|fault| fault.kind.needs_proxy()),
-        steps: scenario.faults().any(|fault| fault.when.is_some()),
-        witness: true,
-        guests: scenario.needs(members),
-        ..LabConfig::new(&stage.dir, &stage.program)
-    }
+/// Plays the scenario on a running cluster, and leaves its guests there.
+pub async fn play_attached(
+    scenario: &Scenario,
+    cluster: &Attached,
+    narrator: &Narrator,
+) -> Result<Run> {
+    let members = scenario.population();
+    let performance = Performance::new(scenario, &members, Venue::Attached(cluster), narrator)?;
+    narrator.say(format!("Waiting for {} hosts", scenario.fleet().hosts));
+    cluster.await_fleet(scenario, performance.recorder.client()).await?;
+    performance.run().await
 }
 
 struct Performance<'a> {
     scenario: &'a Scenario,
     members: &'a [Member],
-    cluster: &'a Cluster,
+    venue: Venue<'a>,
     narrator: &'a Narrator,
     recorder: Recorder,
     links: Links,
@@ -99,14 +70,20 @@ struct Performance<'a> {
     migrations: Mutex<BTreeMap<String, Migration>>,
 }
 
-impl Performance<'_> {
+impl<'a> Performance<'a> {
+    fn new(
+        scenario: &'a Scenario,
+        members: &'a [Member],
+        venue: Venue<'a>,
+        narrator: &'a Narrator,
+    ) -> Result<Self> {
+        let recorder = Recorder::new(Client::new(venue.access())?);
+        let (links, damage, migrations) = Default::default();
+        Ok(Self { scenario, members, venue, narrator, recorder, links, damage, migrations })
+    }
+
     async fn run(&self) -> Result<Run> {
-        let Self { scenario, members, cluster, narrator, .. } = *self;
-        for fault in scenario.faults() {
-            if let Target::Node(name) = &fault.target {
-                cluster.node(name)?;
-            }
-        }
+        let Self { scenario, members, venue, narrator, .. } = *self;
         self.populate().await?;
         let client = self.recorder.client();
         let callers = self.storm_callers()?;
@@ -117,12 +94,12 @@ impl Performance<'_> {
             scenario.drain().hosts,
             scenario.fleet().hosts
         ));
-        let cpu_before = cluster.engine_cpu();
-        let mut storm = Storm::start(scenario, members, callers);
+        let cpu_before = venue.daemon_cpu();
+        let mut storm = Storm::start(scenario, members, callers, venue.own().is_some());
         let (ending, cpu_after) = self.drain(&mut storm).await?;
         narrator.say("Checking every guest");
         let metered = meters::after_drain(client, members, &calm).await;
-        self.expect_no_process_left(&ending)?;
+        venue.expect_no_process_on(&ending.emptied)?;
         let storm = storm.finish(STORM_ENDS_WITHIN).await;
         self.await_last_migrations().await;
         let dead = self.damage.lock().dead.clone();
@@ -132,9 +109,10 @@ impl Performance<'_> {
             members.iter().map(|it| (it.name(), steps_often(&it.spec.workload))).collect();
         let last_looks = self.recorder.inspect(&subjects).await;
 
-        let witnesses =
-            Witness::read_all(&cluster.witness_dir()).context("cannot read the vCPUs' record")?;
-        let history = self.recorder.finish(witnesses);
+        if let Venue::Attached(cluster) = venue {
+            cluster.faults()?.into_iter().for_each(|fault| self.recorder.push(Event::Fault(fault)));
+        }
+        let history = self.recorder.finish(venue.witnesses()?);
         let report = Report::new(Evidence {
             scenario,
             members,
@@ -146,7 +124,9 @@ impl Performance<'_> {
             migrations: std::mem::take(&mut *self.migrations.lock()).into_values().collect(),
             storm,
             links: &self.links,
-            daemon_cpu: cpu_after.saturating_sub(cpu_before),
+            daemon_cpu: cpu_after
+                .zip(cpu_before)
+                .map(|(after, before)| after.saturating_sub(before)),
             faults_fired: self.damage.lock().fired,
         });
         Ok(Run { report, history })
@@ -175,16 +155,15 @@ impl Performance<'_> {
         let calls = 2.0 * (storm.pause + storm.suspend) + storm.late_resume;
         let connections = (calls / CALLS_PER_CONNECTION).ceil().max(1.0) as usize;
         (0..connections)
-            .map(|_| Ok(self.recorder.through(Client::new(self.cluster.client_config())?)))
+            .map(|_| Ok(self.recorder.through(Client::new(self.venue.access())?)))
             .collect()
     }
 
     /// Returns with the daemons' CPU time at the drain's end, once its faults have healed.
-    async fn drain(&self, storm: &mut Storm) -> Result<(Ending, Duration)> {
-        let Self { scenario, cluster, narrator, recorder, links, damage, .. } = self;
+    async fn drain(&self, storm: &mut Storm) -> Result<(Ending, Option<Duration>)> {
+        let Self { scenario, venue, narrator, recorder, damage, .. } = self;
         let operator = Operator { client: recorder.client(), scenario, damage };
         let over = CancellationToken::new();
-        let saboteur = Saboteur { cluster, recorder, links, narrator, damage, over: &over };
         let guests_each = scenario.groups().map(|group| group.per_host as u64).sum();
         let start = Instant::now();
         let operate = async {
@@ -192,19 +171,44 @@ impl Performance<'_> {
                 |drain: &Drain| narrator.show(&drain.hosts, guests_each, storm.pause_calls());
             let ending = operator.drain(start, show).await;
             storm.stop();
-            let cpu = cluster.engine_cpu();
+            let cpu = venue.daemon_cpu();
             over.cancel();
             narrator.end_bars();
             Ok((ending?, cpu))
         };
         let watch = async { Ok(over.run_until_cancelled(self.watch_migrations()).await) };
         let ((ending, cpu), (), _) =
-            tokio::try_join!(operate, saboteur.play(scenario, start), watch)?;
-        if damage.lock().fired > 0 {
-            cluster.ready().await?;
-        }
+            tokio::try_join!(operate, self.suffer_faults(start, &over), watch)?;
         operator.wind_up(&ending).await;
         Ok((ending, cpu))
+    }
+
+    /// Returns once the drain is `over` and all faults that heal have done so.
+    async fn suffer_faults(&self, start: Instant, over: &CancellationToken) -> Result<()> {
+        let Self { scenario, narrator, recorder, links, damage, .. } = self;
+        match self.venue {
+            Venue::Own(cluster) if scenario.faults().next().is_some() => {
+                Saboteur { cluster, recorder, links, narrator, damage, over }
+                    .play(scenario, start)
+                    .await?;
+                over.cancelled().await;
+                cluster.ready().await?;
+            }
+            Venue::Own(_) => {}
+            Venue::Attached(cluster) => {
+                let healed = async {
+                    over.cancelled().await;
+                    while damage.lock().healing > 0 {
+                        sleep(WATCH_EVERY).await;
+                    }
+                };
+                tokio::select! {
+                    () = cluster.follow_faults(damage) => {}
+                    () = healed => {}
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn look_at_migrations(&self) -> Option<Vec<Migration>> {
@@ -235,14 +239,5 @@ impl Performance<'_> {
         {
             sleep(WATCH_EVERY).await;
         }
-    }
-
-    /// `drain_s` rests on the engine's word that a host is safe to reboot, so that word is tested.
-    fn expect_no_process_left(&self, ending: &Ending) -> Result<()> {
-        for host in ending.emptied.iter().take(HOSTS_SEARCHED) {
-            let left = self.cluster.guest_processes(Some(host)).len();
-            ensure!(left == 0, "{host} was called safe to reboot, but has {left} guest processes");
-        }
-        Ok(())
     }
 }

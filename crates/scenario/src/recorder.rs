@@ -26,7 +26,6 @@ pub struct Recorder {
 #[derive(Default)]
 struct Log {
     events: Vec<Event>,
-    names_by_id: HashMap<String, String>,
     /// The first look at each migration, the last that found it undecided, and each outcome.
     migrations: HashMap<String, Vec<MigrationLook>>,
     faults: Vec<stillpoint_history::Fault>,
@@ -91,7 +90,7 @@ impl Recorder {
         let (during, guest) = timed(self.client.create_guest(guest)).await;
         let guest = guest?;
         let mut log = self.log.lock();
-        log.names_by_id.insert(guest.id.clone(), guest.name.clone());
+        log.events.push(Event::Identified { guest: guest.name.clone(), id: guest.id.clone() });
         log.events.extend(Look::of(&guest, during).map(Event::Created));
         Ok(guest)
     }
@@ -199,11 +198,10 @@ impl Recorder {
 
     /// Takes out all that was recorded, and adds the vCPUs' own record.
     pub fn finish(&self, witnesses: Vec<Witness>) -> History {
-        let Log { mut events, names_by_id, migrations, faults } =
-            std::mem::take(&mut *self.log.lock());
+        let Log { mut events, migrations, faults } = std::mem::take(&mut *self.log.lock());
         events.extend(migrations.into_values().flatten().map(Event::Migration));
         events.extend(faults.into_iter().map(Event::Fault));
-        events.extend(executions(witnesses, &names_by_id));
+        events.extend(executions(witnesses, &events));
         History { clock: boot_id().into(), events }
     }
 }

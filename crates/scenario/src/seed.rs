@@ -14,6 +14,7 @@ pub enum Purpose {
     Snapshots,
     LateResumes,
     Faults,
+    Campaign,
 }
 
 pub fn stream(seed: u64, purpose: Purpose) -> Dice {

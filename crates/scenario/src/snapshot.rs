@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 
+use futures_util::TryStreamExt;
 use stillpoint_api::{Snapshot, checksum_text};
 use stillpoint_guest::{checksum_of_page, monotonic_ns};
 use stillpoint_history::{During, Event, Sum};
@@ -20,18 +21,32 @@ fn recompute(file: impl Read) -> io::Result<u64> {
     Ok(sum)
 }
 
-/// Records what the file sums to. Returns false if a fault may have taken the file away.
-pub async fn check(recorder: &Recorder, snapshot: &Snapshot) -> bool {
-    let path = snapshot.path.clone();
-    let sum = tokio::task::spawn_blocking(|| recompute(File::open(path)?)).await;
-    let recomputed = match sum.map_err(io::Error::other).flatten() {
+/// A local file is read in place, so that checking it does not load the engine.
+async fn open(
+    recorder: &Recorder,
+    snapshot: &Snapshot,
+    is_local: bool,
+) -> io::Result<Box<dyn Read + Send>> {
+    if is_local {
+        return Ok(Box::new(File::open(&snapshot.path)?));
+    }
+    let download = recorder.client().snapshot_file(&snapshot.id).await.map_err(io::Error::other)?;
+    let chunks: Vec<_> = download.try_collect().await.map_err(io::Error::other)?;
+    Ok(Box::new(io::Cursor::new(chunks.concat())))
+}
+
+/// Records what the file sums to. Returns false if a fault may have kept the file away.
+pub async fn check(recorder: &Recorder, snapshot: &Snapshot, is_local: bool) -> bool {
+    let sum = match open(recorder, snapshot, is_local).await {
+        Ok(file) => tokio::task::spawn_blocking(|| recompute(file))
+            .await
+            .map_err(io::Error::other)
+            .flatten(),
+        Err(_) if !is_local || recorder.has_had_fault(&snapshot.host) => return false,
+        Err(error) => Err(error),
+    };
+    let recomputed = match sum {
         Ok(sum) => checksum_text(sum),
-        Err(error)
-            if error.kind() != io::ErrorKind::InvalidData
-                && recorder.has_had_fault(&snapshot.host) =>
-        {
-            return false;
-        }
         Err(error) => format!("nothing, since {} cannot be read: {error}", snapshot.id),
     };
     recorder.push(Event::Summed(Sum {

@@ -5,15 +5,18 @@ use std::collections::HashMap;
 use stillpoint_guest::Witness;
 use stillpoint_history::{Event, Execution, Stretches};
 
-/// Guests that are not in `names_by_id` are left out.
-pub fn executions(
-    mut witnesses: Vec<Witness>,
-    names_by_id: &HashMap<String, String>,
-) -> Vec<Event> {
+/// Guests that `recorded` has not identified are left out.
+pub fn executions(mut witnesses: Vec<Witness>, recorded: &[Event]) -> Vec<Event> {
+    let names_by_id: HashMap<&String, &String> = (recorded.iter())
+        .filter_map(|event| match event {
+            Event::Identified { guest, id } => Some((id, guest)),
+            _ => None,
+        })
+        .collect();
     witnesses.sort_by_key(|copy| (copy.guest, copy.generation));
     let mut events = Vec::new();
     for copies in witnesses.chunk_by(|a, b| a.guest == b.guest) {
-        let Some(guest) = names_by_id.get(&copies[0].guest.to_string()) else { continue };
+        let Some(&guest) = names_by_id.get(&copies[0].guest.to_string()) else { continue };
         // A vCPU that did not step in a copy stays at its count from the copies before.
         let mut counts = vec![0; copies[0].vcpus.len()];
         for copy in copies {

@@ -64,6 +64,10 @@ enum Lab {
     Run(stillpoint_scenario::RunArgs),
     /// Check a recorded history against the promises
     Check(stillpoint_scenario::CheckArgs),
+    /// Play scenarios with random faults until enough guests have moved
+    Campaign(stillpoint_scenario::CampaignArgs),
+    /// Print when this machine's guests executed, for `lab check --witness`
+    Witness(stillpoint_scenario::WitnessArgs),
 }
 
 fn main() -> ExitCode {
@@ -93,6 +97,8 @@ impl Cli {
             Command::Lab(Lab::Table(table)) => return on_all_cores(table.run(self.json)),
             Command::Lab(Lab::Run(run)) => return on_all_cores(run.run(self.json)),
             Command::Lab(Lab::Check(check)) => return check.run(self.json),
+            Command::Lab(Lab::Campaign(campaign)) => return on_all_cores(campaign.run(self.json)),
+            Command::Lab(Lab::Witness(witness)) => witness.run()?,
             Command::Demo => return on_all_cores(stillpoint_scenario::demo(self.json)),
             Command::Completions { shell } => {
                 let mut script = Vec::new();

@@ -117,6 +117,7 @@ impl History {
                 Event::RanUnbroken(it) => records.entry(&it.guest).or_default().stretches.push(it),
                 Event::Missing(it) => records.entry(&it.guest).or_default().missing = Some(it),
                 Event::Fault(fault) => world.faults.push(fault),
+                Event::Identified { .. } => {}
                 Event::Settled(at) => world.settled = *at,
             }
         }

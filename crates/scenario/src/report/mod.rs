@@ -48,7 +48,8 @@ pub struct Report {
     pub load_delivered: f64,
     pub gbit_s: Option<f64>,
     pub wire_bytes: u64,
-    pub engine_cpu_s: f64,
+    /// Null if the daemons are on other machines.
+    pub engine_cpu_s: Option<f64>,
     pub groups: BTreeMap<String, Impact>,
 
     pub seed: u64,
@@ -76,7 +77,7 @@ pub(crate) struct Evidence<'a> {
     pub migrations: Vec<Migration>,
     pub storm: Tally,
     pub links: &'a Links,
-    pub daemon_cpu: Duration,
+    pub daemon_cpu: Option<Duration>,
     pub faults_fired: usize,
 }
 
@@ -174,7 +175,7 @@ impl Report {
             committed: evidence.ended(Outcome::Committed).count(),
             aborted: evidence.ended(Outcome::Aborted).count(),
             peak_in_flight: links.peak_in_flight(),
-            faults_unfired: scenario.faults().count() - evidence.faults_fired,
+            faults_unfired: scenario.faults().count().saturating_sub(evidence.faults_fired),
             impact: impact_on(None),
             pause_ms: storm.pause_ms.iter().copied().collect(),
             pause_executing_ms: storm.pause_executing_ms.iter().copied().collect(),
@@ -183,7 +184,7 @@ impl Report {
             load_delivered: load.values().copied().fold(1.0, f64::min),
             gbit_s: drain_s.map(|drain_s| moved_bits / 1e9 / drain_s),
             wire_bytes: links.wire_bytes(),
-            engine_cpu_s: evidence.daemon_cpu.as_secs_f64() + copy_cpu_s,
+            engine_cpu_s: evidence.daemon_cpu.map(|cpu| cpu.as_secs_f64() + copy_cpu_s),
             groups: scenario
                 .groups()
                 .map(|it| (it.name.clone(), impact_on(Some(&it.name))))

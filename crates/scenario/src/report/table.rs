@@ -70,8 +70,9 @@ impl Report {
         let in_flight = format!("at most {peak_in_flight} in flight");
         row(f, "Migrations", format!("{committed} committed, {aborted} aborted, {in_flight}"))?;
         counted(f, &self.abort_reasons)?;
-        let (rate, mib, cpu) = (figure(self.gbit_s, 2), self.wire_bytes >> 20, self.engine_cpu_s);
-        row(f, "Copy", format!("{rate} Gb/s, {mib} MiB on the wire, {cpu:.2} s of CPU"))
+        let (rate, mib, cpu) =
+            (figure(self.gbit_s, 2), self.wire_bytes >> 20, figure(self.engine_cpu_s, 2));
+        row(f, "Copy", format!("{rate} Gb/s, {mib} MiB on the wire, {cpu} s of CPU"))
     }
 
     fn write_disturbances(&self, f: &mut Formatter<'_>) -> fmt::Result {

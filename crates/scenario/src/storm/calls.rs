@@ -32,6 +32,8 @@ struct Used {
 pub struct Caller {
     names: Vec<String>,
     recorders: Vec<Recorder>,
+    /// Whether the hosts' disks are on this machine.
+    files_are_local: bool,
     /// Each guest's last resume and last wake.
     used: Vec<Mutex<[Option<Used>; 2]>>,
     last_used: watch::Sender<Option<Used>>,
@@ -52,11 +54,12 @@ struct Errand<'a> {
 }
 
 impl Caller {
-    pub fn new(members: &[Member], recorders: Vec<Recorder>) -> Self {
+    pub fn new(members: &[Member], recorders: Vec<Recorder>, files_are_local: bool) -> Self {
         Self {
             names: members.iter().map(|member| member.name().into()).collect(),
             used: members.iter().map(|_| Mutex::default()).collect(),
             recorders,
+            files_are_local,
             last_used: Default::default(),
             tally: Mutex::default(),
             winding_down: CancellationToken::new(),
@@ -177,7 +180,7 @@ impl Errand<'_> {
         let Self { recorder, guest, .. } = *self;
         let request = self.request("snapshot");
         let snapshot = self.resolve(|| recorder.snapshot(guest, &request)).await?;
-        if crate::snapshot::check(recorder, &snapshot).await {
+        if crate::snapshot::check(recorder, &snapshot, self.caller.files_are_local).await {
             self.caller.tally.lock().snapshots_checked += 1;
         }
         self.persist(|| async {

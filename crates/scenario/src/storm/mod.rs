@@ -53,9 +53,14 @@ pub struct Storm {
 
 impl Storm {
     /// Calls are spread over `recorders`, each of which has connections of its own.
-    pub fn start(scenario: &Scenario, members: &[Member], recorders: Vec<Recorder>) -> Self {
+    pub fn start(
+        scenario: &Scenario,
+        members: &[Member],
+        recorders: Vec<Recorder>,
+        files_are_local: bool,
+    ) -> Self {
         let schedule = Schedule::new(&scenario.storm(), members, scenario.seed);
-        let caller = Arc::new(Caller::new(members, recorders));
+        let caller = Arc::new(Caller::new(members, recorders, files_are_local));
         let calls = TaskTracker::new();
         let (stop, stopped) = mpsc::channel();
         let metronome = tokio::task::spawn_blocking({
