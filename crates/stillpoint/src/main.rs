@@ -50,6 +50,8 @@ enum Command {
     /// Start clusters on this machine, and play scenarios on them
     #[command(subcommand)]
     Lab(Lab),
+    /// Pause and resume contended guests on real threads, and watch for hangs and stray steps
+    Soak(stillpoint_soak::Args),
     /// Print completions for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -100,6 +102,7 @@ impl Cli {
             Command::Lab(Lab::Campaign(campaign)) => return on_all_cores(campaign.run(self.json)),
             Command::Lab(Lab::Witness(witness)) => witness.run()?,
             Command::Demo => return on_all_cores(stillpoint_scenario::demo(self.json)),
+            Command::Soak(args) => return Ok(stillpoint_soak::run(&args, self.json)),
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "stillpoint", &mut script);
