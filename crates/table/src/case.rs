@@ -65,22 +65,18 @@ impl RunState {
     pub fn guest(self, name: &str, host: &str) -> NewGuest {
         let reboots = Span(std::time::Duration::from_millis(100));
         NewGuest {
-            name: name.into(),
-            vcpus: 2,
-            memory: Size(8 << 20),
             host: Some(host.into()),
             state: Some(match self {
                 Self::Running | Self::Stormed => GuestState::Running,
                 Self::Paused => GuestState::Paused,
                 Self::Suspended => GuestState::Suspended,
             }),
-            request_id: None,
             workload: Workload {
                 write_rate: Limit(Some(Rate(2 << 20))),
                 reboot_every: Limit((self == Self::Stormed).then_some(reboots)),
                 ..Workload::default()
             },
-            unknown: Default::default(),
+            ..NewGuest::new(name, 2, Size(8 << 20))
         }
     }
 }

@@ -10,14 +10,9 @@ pub const RUN_STATES: [GuestState; 3] =
 /// A small running guest on host A.
 pub fn small(name: &str) -> NewGuest {
     NewGuest {
-        name: name.into(),
-        vcpus: 2,
-        memory: unit("8MiB"),
         host: Some(A.into()),
-        state: None,
-        request_id: None,
         workload: Workload { write_rate: unit("2MiB/s"), ..Workload::default() },
-        unknown: Default::default(),
+        ..NewGuest::new(name, 2, unit("8MiB"))
     }
 }
 
