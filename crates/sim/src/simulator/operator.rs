@@ -63,9 +63,6 @@ impl Operator {
         let state = [GuestState::Running, GuestState::Paused, GuestState::Suspended];
         let guest = NewGuest {
             request_id: Some(format!("create-{name}")),
-            name,
-            vcpus: 2,
-            memory: Size(GUEST_BYTES),
             host: dice.percent(70).then(|| self.fleet.hosts[0].name.clone()),
             state: Some(dice.pick(&[state[0], state[0], dice.pick(&state)])),
             workload: Workload {
@@ -75,7 +72,7 @@ impl Operator {
                 reboot_every: Limit(dice.pick(&[None, Some(20), Some(500)]).map(millis)),
                 ..Workload::default()
             },
-            unknown: Default::default(),
+            ..NewGuest::new(name, 2, Size(GUEST_BYTES))
         };
         let sent = stage.now();
         let created = loop {

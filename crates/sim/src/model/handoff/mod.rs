@@ -19,6 +19,10 @@ pub struct Bounds {
     /// Attempts to move the one guest: on, back, or again after an abort.
     #[arg(long, default_value_t = 2)]
     pub attempts: u8,
+    /// How many of them, from the first on, go through the ledger and the air. The others are
+    /// orderly: they only move the guest on beneath these.
+    #[arg(long, default_value_t = 1)]
+    pub unruly: u8,
     /// Restarts of the ledger, each on its own disk, the spare one or an empty one.
     #[arg(long, default_value_t = 1)]
     pub restarts: u8,
@@ -56,6 +60,11 @@ pub enum Action {
     },
     /// A proposal reaches the ledger, which rebuilds the record if it has none.
     Propose {
+        attempt: u8,
+        verdict: Verdict,
+    },
+    /// An orderly attempt ends.
+    Decide {
         attempt: u8,
         verdict: Verdict,
     },
@@ -116,7 +125,23 @@ impl Model for Bounds {
         if world.left.attempts > 0 {
             actions.extend((0..self.hosts).map(|to| Action::Start { to }));
         }
-        for attempt in 0..self.attempts - world.left.attempts {
+        for attempt in world.open_attempts() {
+            if attempt >= self.unruly {
+                actions.push(Action::Seal { attempt });
+                actions.extend(
+                    [Verdict::Committed, Verdict::Aborted]
+                        .map(|verdict| Action::Decide { attempt, verdict }),
+                );
+                if world.in_the_air(attempt).any(|said| said == Message::Ruling(Ruling::Activated))
+                {
+                    actions.push(Action::Act {
+                        attempt,
+                        side: Side::Source,
+                        ruling: Ruling::Activated,
+                    });
+                }
+                continue;
+            }
             actions.extend([
                 Action::Prepare { attempt },
                 Action::Begin { attempt },

@@ -130,6 +130,7 @@ impl World {
                 self.act(attempt, Side::Destination, Ruling::Undecided);
             }
             Action::Propose { attempt, verdict } => self.propose(attempt, verdict),
+            Action::Decide { attempt, verdict } => self.decide(attempt, verdict)?,
             Action::Trim { attempt } => {
                 self.left.trims = self.left.trims.checked_sub(1)?;
                 self.ledger.records.remove(&attempt).filter(Decision::is_settled)?;
@@ -164,22 +165,29 @@ impl World {
                 self.publish();
             }
         }
-        (0..self.attempts.len() as u8).for_each(|attempt| self.clear_air(attempt));
+        self.forget_the_past();
         Some(())
     }
 
-    /// Once both hosts have given their last word, it no longer matters which rulings may reach
-    /// them. Dropping those lets equal futures meet.
-    fn clear_air(&mut self, attempt: u8) {
-        let made = self.attempt(attempt);
-        if made.remembered[Side::Destination as usize].is_some() {
-            made.parcel = None;
+    /// Drops what can no longer matter, so that equal futures meet. Once both hosts have given
+    /// their last word on an attempt, it cannot touch another. What may still happen to its record
+    /// is checked on the last unruly attempt, which stays to the end.
+    fn forget_the_past(&mut self) {
+        for (attempt, made) in (0..).zip(&mut self.attempts) {
+            if made.remembered[Side::Destination as usize].is_some() {
+                made.parcel = None;
+            }
+            if made.remembered.iter().all(Option::is_some) && attempt + 1 != self.left.unruly {
+                (made.is_over, made.prepared) = (true, false);
+                (made.air, made.remembered) = Default::default();
+                self.ledger.records.remove(&attempt);
+                self.spare.records.remove(&attempt);
+            }
         }
-        made.is_over |= made.prepared && made.remembered.iter().all(Option::is_some);
-        if made.is_over {
-            made.air.retain(|said| matches!(said, Message::Commit | Message::Testimony(..)));
-            self.say(attempt, Message::Question);
-        }
+    }
+
+    pub fn open_attempts(&self) -> impl Iterator<Item = u8> {
+        (0..).zip(&self.attempts).filter(|(_, made)| !made.is_over).map(|(attempt, _)| attempt)
     }
 
     fn attempt(&mut self, attempt: u8) -> &mut Attempt {
@@ -219,6 +227,24 @@ impl World {
             remembered: [None; 2],
         });
         self.ledger.records.insert(attempt, Decision::pending(self.ledger.incarnation?));
+        if attempt >= self.left.unruly {
+            self.apply(Action::Prepare { attempt })?;
+            return self.apply(Action::Begin { attempt });
+        }
+        Some(())
+    }
+
+    /// Decides an orderly attempt, unless it is decided. Only the source's copy may linger.
+    fn decide(&mut self, attempt: u8, verdict: Verdict) -> Option<()> {
+        self.party(attempt, Side::Destination)?.state().tenure.ticket()?;
+        self.ledger.records.remove(&attempt);
+        if verdict == Verdict::Aborted {
+            SIDES.into_iter().for_each(|side| self.act(attempt, side, Ruling::Aborted));
+        } else {
+            self.apply(Action::Arrive { attempt })?;
+            self.act(attempt, Side::Destination, Ruling::Committed);
+            self.say(attempt, Message::Ruling(Ruling::Activated));
+        }
         Some(())
     }
 
