@@ -51,8 +51,12 @@ pub struct Drain {
     pub blockers: Vec<Blocker>,
     /// Attempts that are recorded and not yet decided.
     pub in_flight: u32,
+    /// The guests that it has moved so far, and their memory.
+    pub moved_guests: u32,
+    pub moved_bytes: u64,
     /// The memory of the guests that are left.
     pub remaining_bytes: u64,
+    pub elapsed_s: f64,
     /// As if every page had to be sent once. Null if a link has no limit.
     pub time_left_s: Option<f64>,
 }

@@ -1,21 +1,51 @@
 //! What a controller is started with.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-/// Dates records for people to read. No decision rests on it, so it may jump.
+use stillpoint_api::Migration;
+
+/// Dates records for people to read. No deadline rests on it, so it may jump.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
+
+pub type MigrationObserver = Arc<dyn Fn(&Migration) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct ControllerConfig {
     /// Where hosts and other controllers reach this one, as `HOST:PORT`.
     pub address: String,
     pub wall_clock: WallClock,
+    pub limits: Limits,
+    /// How long finished migrations and drains, and deleted guests, are remembered.
+    pub keep_finished: Duration,
+    /// Called by one controller when both hosts have confirmed a migration's outcome. It must be
+    /// quick, and must not call the controller.
+    pub on_migration_end: Option<MigrationObserver>,
+}
+
+/// The most undecided migrations, whoever asked for them. Give every controller the same.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub fleet: u32,
+    pub per_source: u32,
+    pub per_destination: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { fleet: 10_000, per_source: 64, per_destination: 64 }
+    }
 }
 
 impl ControllerConfig {
     /// The defaults, with the system's clock.
     pub fn new(address: impl Into<String>) -> Self {
-        Self { address: address.into(), wall_clock: Arc::new(SystemTime::now) }
+        Self {
+            address: address.into(),
+            wall_clock: Arc::new(SystemTime::now),
+            limits: Limits::default(),
+            keep_finished: Duration::from_secs(12 * 3600),
+            on_migration_end: None,
+        }
     }
 }

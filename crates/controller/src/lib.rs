@@ -1,19 +1,72 @@
-//! The controller.
-#![allow(unused_variables)]
+//! The controller: plans drains, places guests, decides handoffs and routes commands.
+//!
+//! ```text
+//!            watch                 events
+//!  ledger ──────────► view ───────────────────► chores, planner ──► hosts
+//!    ▲                 │                              │               │
+//!    │                 ▼                              ▼               ▼
+//!    └──────────── edit (compare-and-swap) ◄──── decisions ◄──── reports
+//! ```
+//!
+//! Any number of controllers run, and none holds anything that the ledger and the hosts cannot
+//! restore. Each has the whole ledger in memory (`view`) and serves every call. A change wakes only
+//! the work that it concerns (`dispatch`), and every decision is a function from the view to one
+//! conditional transaction (`store`), so a stale or thawed controller is refused, not obeyed.
 
+mod admission;
+mod attempts;
+mod catch_up;
+mod chores;
 mod config;
+mod dispatch;
+mod drains;
+mod guests;
+mod hosts;
+mod key;
+mod members;
+mod paging;
+mod placement;
+mod records;
+mod request;
+mod service;
+mod store;
+mod trim;
+mod view;
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, UNIX_EPOCH};
 
-use async_trait::async_trait;
-use bytes::Bytes;
-pub use config::{ControllerConfig, WallClock};
-use stillpoint_api::*;
+pub use config::{ControllerConfig, Limits, MigrationObserver, WallClock};
+use parking_lot::Mutex;
 use stillpoint_ledger::LedgerSource;
-use stillpoint_wire::{Endpoint, Entropy, Identity, Network, Stream, refusal};
+use stillpoint_wire::{Courier, Entropy, HostClient, Network, Peer, spawn};
+use tokio::sync::Semaphore;
 
-pub struct Controller {}
+/// Audits that may be writing to the ledger at once.
+const MAX_AUDITS: usize = 64;
+
+/// The year 2248. A stamp must fit the upper bits of a standing's version.
+const LATEST_WALL_MS: u128 = 1 << 43;
+
+/// A lock that is taken under another is taken under the view's.
+pub struct Controller {
+    me: Weak<Self>,
+    config: ControllerConfig,
+    /// Tells this run of the controller from any other at its address.
+    boot: u64,
+    network: Arc<dyn Network>,
+    entropy: Arc<Entropy>,
+    store: Arc<store::Store>,
+    courier: Courier,
+    admission: admission::Admission,
+    chores: chores::Chores,
+    planner: drains::Mailbox,
+    presence: Mutex<BTreeMap<String, hosts::Presence>>,
+    audits: Semaphore,
+    vigil: Mutex<members::Vigil>,
+    catch_up: Mutex<catch_up::CatchUp>,
+}
 
 impl Controller {
     /// Returns at once. Calls are refused as `unreachable` until the ledger has been read.
@@ -23,90 +76,54 @@ impl Controller {
         ledger: Arc<dyn LedgerSource>,
         entropy: Arc<Entropy>,
     ) -> Arc<Self> {
-        Arc::new(Self {})
+        let controller = Arc::new_cyclic(|me| Self {
+            me: me.clone(),
+            config,
+            boot: entropy.draw(),
+            network,
+            courier: Courier::new(entropy.clone()),
+            entropy,
+            store: Arc::default(),
+            admission: admission::Admission::new(),
+            chores: chores::Chores::default(),
+            planner: drains::Mailbox::default(),
+            presence: Mutex::default(),
+            audits: Semaphore::new(MAX_AUDITS),
+            vigil: Mutex::new(members::Vigil::new()),
+            catch_up: Mutex::new(catch_up::CatchUp::new()),
+        });
+        spawn(controller.clone().follow_ledger(ledger));
+        spawn(controller.clone().keep_vigil());
+        spawn(controller.clone().stay_a_member());
+        spawn(controller.clone().plan());
+        controller
     }
 
     /// Whether it has read the ledger and serves calls.
     pub fn is_ready(&self) -> bool {
-        false
+        self.store.check_loaded().is_ok()
     }
-}
 
-fn starting() -> Problem {
-    Problem::unsent("the controller is starting")
-}
+    /// The addresses of the controllers that are alive.
+    pub fn live_controllers(&self) -> Vec<String> {
+        self.store.view().members.keys().cloned().collect()
+    }
 
-#[async_trait]
-impl Endpoint for Controller {
-    async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
-        refusal(starting())
+    async fn follow_ledger(self: Arc<Self>, ledger: Arc<dyn LedgerSource>) {
+        let on_load = |view: &view::View| self.catch_up.lock().on_load(view);
+        self.store.follow(ledger, on_load, |view, events| self.dispatch(view, events)).await;
     }
-    async fn serve_stream(&self, from: &Identity, stream: Box<dyn Stream>) {}
-}
 
-#[async_trait]
-impl GuestService for Controller {
-    async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
-        Err(starting())
+    fn shared(&self) -> Arc<Self> {
+        self.me.upgrade().expect("a controller exists only in its Arc")
     }
-}
 
-#[async_trait]
-impl FleetService for Controller {
-    async fn create_guest(&self, guest: NewGuest) -> Result<Guest> {
-        Err(starting())
+    fn host_client<'a>(&'a self, peer: &'a Peer, budget: Duration) -> HostClient<'a> {
+        HostClient { network: &*self.network, peer, budget }
     }
-    async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
-        Err(starting())
-    }
-    async fn migrate(&self, migration: NewMigration) -> Result<Migration> {
-        Err(starting())
-    }
-    async fn migration(&self, id: &str) -> Result<Migration> {
-        Err(starting())
-    }
-    async fn cancel_migration(&self, id: &str) -> Result<Migration> {
-        Err(starting())
-    }
-    async fn migrations(&self, filter: Filter) -> Result<Page<Migration>> {
-        Err(starting())
-    }
-    async fn start_drain(&self, drain: NewDrain) -> Result<Drain> {
-        Err(starting())
-    }
-    async fn drain(&self, id: &str) -> Result<Drain> {
-        Err(starting())
-    }
-    async fn cancel_drain(&self, id: &str) -> Result<Drain> {
-        Err(starting())
-    }
-    async fn drains(&self, filter: Filter) -> Result<Page<Drain>> {
-        Err(starting())
-    }
-    async fn hosts(&self, filter: Filter) -> Result<Page<Host>> {
-        Err(starting())
-    }
-    async fn set_cordon(
-        &self,
-        host: &str,
-        cordoned: bool,
-        request_id: Option<String>,
-    ) -> Result<Host> {
-        Err(starting())
-    }
-    async fn retire(&self, host: &str) -> Result<Host> {
-        Err(starting())
-    }
-    async fn host_stats(&self, host: &str) -> Result<HostStats> {
-        Err(starting())
-    }
-    async fn snapshots(&self, filter: Filter) -> Result<Page<Snapshot>> {
-        Err(starting())
-    }
-    async fn snapshot(&self, id: &str) -> Result<Snapshot> {
-        Err(starting())
-    }
-    async fn delete_snapshot(&self, id: &str) -> Result<()> {
-        Err(starting())
+
+    fn wall_ms(&self) -> u64 {
+        let since_1970 = (self.config.wall_clock)().duration_since(UNIX_EPOCH).unwrap_or_default();
+        since_1970.as_millis().min(LATEST_WALL_MS) as u64
     }
 }

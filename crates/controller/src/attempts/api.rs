@@ -1,0 +1,318 @@
+//! Migrations, as clients start, read and cancel them.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use stillpoint_api::{
+    Code, Filter, Migration, NewMigration, Outcome, Page, Phase, Problem, Result, Size,
+};
+use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side, Verdict};
+use tokio::time::{Instant, sleep};
+
+use super::rules::{Move, check_times, is_movable, record};
+use crate::Controller;
+use crate::key::{Key, Pool};
+use crate::paging::{is_called, split_cursor, wanted_state};
+use crate::placement::{Place, Wish, check_takes};
+use crate::records::{AttemptRecord, Life};
+use crate::request::{FreshId, reused};
+use crate::store::Edit;
+use crate::view::{Stored, View};
+
+const PROGRESS_BUDGET: Duration = Duration::from_millis(500);
+
+/// How long a call waits for hosts to act on a verdict.
+const SETTLING: Duration = Duration::from_secs(1);
+
+/// A longer page of a list asks no source, and shows every undecided attempt as `preparing`.
+const MAX_ASKED: usize = 200;
+
+/// The first five are of migrations that are under way.
+const STATES: [&str; 8] = [
+    "in_flight",
+    "preparing",
+    "copying",
+    "final_pause",
+    "switching_over",
+    "done",
+    "committed",
+    "aborted",
+];
+
+/// Whether nothing more can be expected soon: each host has finished its part, or is silent and
+/// does not hold the guest.
+fn is_done(view: &View, record: &AttemptRecord) -> bool {
+    let at_rest = |side| {
+        record.decision.has_finished(side) || !view.host_is(record.host(side), |host| host.is_up())
+    };
+    !matches!(record.decision.ruling(), Ruling::Undecided | Ruling::Committed)
+        && at_rest(Side::Source)
+        && at_rest(Side::Destination)
+}
+
+/// A migration as the ledger knows it.
+pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
+    let (ticket, ruling) = (record.ticket(), record.decision.ruling());
+    let mut progress = record.progress.clone().unwrap_or_default();
+    if is_done(view, record) {
+        progress.phase = Phase::Done;
+        (progress.time_left_s, progress.throttle_bytes_s) = (None, None);
+    } else if !record.is_undecided() {
+        progress.phase = match ruling {
+            Ruling::Aborted if progress.phase != Phase::Done => progress.phase,
+            _ => Phase::SwitchingOver,
+        };
+    } else {
+        progress.phase = Phase::Preparing;
+    }
+    let reason = match ruling {
+        Ruling::Undecided if record.decision.is_orphan(view.incarnation) => {
+            Some("the ledger restarted, so the outcome waits for both hosts' answers".to_owned())
+        }
+        Ruling::Undecided | Ruling::Activated => None,
+        Ruling::Aborted => record.reason.clone().or(Some("the ledger restarted during it".into())),
+        Ruling::Committed => Some(format!("{} has not yet reported that it took over", ticket.to)),
+        Ruling::Stranded if record.decision.verdict() == Some(Verdict::Aborted) => {
+            Some("the ledger restarted, and neither host has a trace of it".to_owned())
+        }
+        Ruling::Stranded => Some(format!("{} no longer has the guest", ticket.to)),
+    };
+    Migration {
+        id: ticket.attempt.to_string(),
+        guest: record.attempt.guest.name.clone(),
+        guest_id: record.attempt.guest.id.to_string(),
+        from: ticket.from.clone(),
+        to: ticket.to.clone(),
+        drain: record.drain().map(|id| id.to_string()),
+        deadline_s: record.terms.as_ref().map_or(0.0, |terms| terms.deadline.as_secs_f64()),
+        elapsed_s: record.elapsed.unwrap_or_else(|| record.since.elapsed()).as_secs_f64(),
+        outcome: record.decision.verdict().map(|verdict| match verdict {
+            Verdict::Committed => Outcome::Committed,
+            Verdict::Aborted => Outcome::Aborted,
+        }),
+        reason,
+        activated: ruling == Ruling::Activated,
+        progress,
+    }
+}
+
+impl Controller {
+    pub(crate) async fn start_migration(&self, order: NewMigration) -> Result<Migration> {
+        check_times(order.deadline.map(|span| span.0), order.max_blackout.map(|span| span.0))?;
+        self.caught_up().await?;
+        let fresh = FreshId::new(order.request_id.as_deref(), &self.entropy);
+        let patience = Instant::now() + SETTLING;
+        loop {
+            match self.store.transact(|edit| self.record_order(edit, &order, fresh)).await {
+                Ok(id) => return self.find(&id.to_string(), describe),
+                // The caller may have seen the last verdict before the hosts have acted on it.
+                Err(problem)
+                    if problem.code == Code::SwitchingOver && Instant::now() < patience =>
+                {
+                    sleep(Duration::from_millis(5)).await;
+                }
+                Err(problem) => return Err(problem),
+            }
+        }
+    }
+
+    fn record_order(
+        &self,
+        edit: &mut Edit,
+        order: &NewMigration,
+        fresh: FreshId,
+    ) -> Result<AttemptId> {
+        let view = edit.view;
+        if let Some((id, first)) = view.attempts.range(fresh.siblings(AttemptId)).next() {
+            let guest = &first.attempt.guest;
+            let same_guest = guest.name == order.guest || order.guest.parse() == Ok(guest.id);
+            let same = same_guest && order.to.as_ref().is_none_or(|to| *to == first.ticket().to);
+            return if same { Ok(*id) } else { Err(reused()) };
+        }
+        let guest = self.guest_named(view, &order.guest)?;
+        let (name, bytes, from) =
+            (&guest.facts.name, guest.facts.memory_bytes, &view.hosts[&guest.host]);
+        if guest.life == Life::Lost {
+            return Err(crate::guests::lost(guest));
+        }
+        if let Some(other) = view.open_attempts(guest.facts.id).find(|other| other.is_undecided()) {
+            let detail =
+                format!("{name} is already moving, as migration {}", other.ticket().attempt);
+            return Err(Problem::new(Code::AlreadyMigrating, detail));
+        }
+        if order.to.as_ref() == Some(&from.name) {
+            return Err(Problem::invalid(format!("{name} is already on {}", from.name)));
+        }
+        if !from.is_usable() {
+            return Err(Problem::unsent(format!("{name} is on {}, which is silent", from.name)));
+        }
+        if !is_movable(view, guest) {
+            let detail = format!("{name} is still starting, or finishing its last move");
+            return Err(Problem::new(Code::SwitchingOver, detail));
+        }
+
+        let limits = self.config.limits;
+        let at_limit = |what: &str| {
+            Problem::new(
+                Code::Overloaded,
+                format!("{what} has as many migrations as its limit allows"),
+            )
+        };
+        let to = match &order.to {
+            Some(to) => check_takes(self.host_named(view, to)?, bytes)?,
+            None => match Wish::new(bytes, self.entropy.draw())
+                .leaving(from, limits.per_destination)
+                .place(view)
+            {
+                Place::At(host) => host,
+                Place::Busy => return Err(at_limit("every host with room")),
+                Place::NoRoom => {
+                    let detail = format!("no other host has {} free for {name}", Size(bytes));
+                    return Err(Problem::new(Code::NoCapacity, detail));
+                }
+            },
+        };
+        for (host, count, limit) in
+            [(from, from.outbound, limits.per_source), (to, to.inbound, limits.per_destination)]
+        {
+            if count >= limit {
+                return Err(at_limit(&host.name));
+            }
+        }
+        let seat = edit.free_seat(Pool::Fleet, limits.fleet, self.entropy.draw());
+        let step = Move {
+            id: AttemptId(fresh.value),
+            guest,
+            to,
+            drain: None,
+            deadline: order.deadline.map(|span| span.0),
+            max_blackout: order.max_blackout.map(|span| span.0),
+            shares_link: false,
+            seats: vec![seat.ok_or_else(|| at_limit("the fleet"))?],
+        };
+        fresh.guard(edit);
+        record(edit, step, self.boot, self.wall_ms());
+        Ok(AttemptId(fresh.value))
+    }
+
+    fn find<T>(
+        &self,
+        id: &str,
+        read: impl FnOnce(&View, &Stored<AttemptRecord>) -> T,
+    ) -> Result<T> {
+        let view = self.store.view();
+        let record = id.parse().ok().and_then(|id| view.attempts.get(&id));
+        Ok(read(&view, record.ok_or_else(|| self.absent(&view, "migration", id))?))
+    }
+
+    pub(crate) async fn show_migration(&self, id: &str) -> Result<Migration> {
+        self.store.sync().await?;
+        Ok(self.with_live_figures(self.find(id, describe)?).await)
+    }
+
+    /// The ledger gets figures only with a verdict. Until then the source has them.
+    async fn with_live_figures(&self, mut migration: Migration) -> Migration {
+        if migration.progress.phase == Phase::Done {
+            return migration;
+        }
+        let source = self
+            .store
+            .view()
+            .hosts
+            .get(&migration.from)
+            .filter(|host| host.is_up())
+            .and_then(|host| host.peer());
+        if let (Some(source), Ok(id)) = (source, migration.id.parse())
+            && let Ok(live) = self.host_client(&source, PROGRESS_BUDGET).progress(id).await
+        {
+            let known = std::mem::replace(&mut migration.progress, live);
+            let figures = &mut migration.progress;
+            figures.source_checksum = figures.source_checksum.take().or(known.source_checksum);
+            figures.destination_checksum =
+                figures.destination_checksum.take().or(known.destination_checksum);
+            // Only the ledger says when it is done.
+            if figures.phase == Phase::Done || migration.outcome == Some(Outcome::Committed) {
+                figures.phase = Phase::SwitchingOver;
+            }
+        }
+        migration
+    }
+
+    pub(crate) async fn call_off_migration(&self, id: &str) -> Result<Migration> {
+        self.store.sync().await?;
+        let attempt = self.find(id, |_, record| record.ticket().attempt)?;
+        self.abort(attempt, &("it was cancelled".to_owned(), None)).await?;
+        let is_over = |view: &View| {
+            view.attempts.get(&attempt).is_none_or(|record| {
+                record.decision.verdict() == Some(Verdict::Committed) || is_done(view, record)
+            })
+        };
+        self.store.wait_for(Key::Attempt(attempt), Instant::now() + SETTLING, is_over).await;
+        let migration = self.find(id, describe)?;
+        match migration.outcome {
+            Some(Outcome::Aborted) => Ok(migration),
+            Some(Outcome::Committed) => Err(Problem::new(
+                Code::TooLate,
+                format!("{} has already moved to {}", migration.guest, migration.to),
+            )),
+            None => Err(Problem::unreachable(migration.reason.unwrap_or_default())),
+        }
+    }
+
+    /// Newest first.
+    pub(crate) async fn list_migrations(&self, mut filter: Filter) -> Result<Page<Migration>> {
+        let state = wanted_state(&filter, &STATES)?.map(str::to_owned);
+        let wants_live = state.as_ref().is_some_and(|state| STATES[..5].contains(&state.as_str()));
+        if wants_live {
+            filter.limit = Some(filter.limit.unwrap_or(u32::MAX).min(MAX_ASKED as u32));
+        }
+        let has_state = |migration: &Migration| {
+            state.as_ref().is_none_or(|state| match state.as_str() {
+                "in_flight" => migration.outcome.is_none(),
+                state => {
+                    is_called(migration.progress.phase, state)
+                        || is_called(migration.outcome, state)
+                }
+            })
+        };
+        let guest_id = filter.guest.as_ref().and_then(|guest| guest.parse::<GuestId>().ok());
+        let concerns = |record: &AttemptRecord| {
+            let (ticket, guest) = (record.ticket(), &record.attempt.guest);
+            filter.host.as_ref().is_none_or(|host| *host == ticket.from || *host == ticket.to)
+                && filter
+                    .guest
+                    .as_ref()
+                    .is_none_or(|name| *name == guest.name || guest_id == Some(guest.id))
+                && filter
+                    .drain
+                    .as_ref()
+                    .is_none_or(|id| id.parse().is_ok_and(|id| record.drain() == Some(id)))
+        };
+        let mut page = self
+            .page(&filter, |view, after, pager| {
+                let end =
+                    after.map(split_cursor).transpose()?.map_or(Bound::Unbounded, Bound::Excluded);
+                let entries = view.chronicle.range((Bound::Unbounded, end)).rev();
+                pager.fill(
+                    entries,
+                    |(ms, id)| format!("{ms}.{id}"),
+                    |(_, id)| {
+                        let record = &view.attempts[id];
+                        let wanted = concerns(record) && !(wants_live && is_done(view, record));
+                        wanted
+                            .then(|| describe(view, record))
+                            .filter(|m| wants_live || has_state(m))
+                    },
+                );
+                Ok(())
+            })
+            .await?;
+        if page.items.len() <= MAX_ASKED {
+            page.items =
+                join_all(page.items.into_iter().map(|item| self.with_live_figures(item))).await;
+        }
+        page.items.retain(has_state);
+        Ok(page)
+    }
+}

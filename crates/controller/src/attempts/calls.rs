@@ -1,0 +1,139 @@
+//! What hosts ask of a controller.
+
+use async_trait::async_trait;
+use stillpoint_api::{Code, Problem, Progress, Result};
+use stillpoint_handoff::{Ruling, Side, Testimony, Verdict};
+use stillpoint_wire::{Attempt, Context, ControllerService, Heartbeat, Identity, Pulse, Report};
+use tokio::time::Instant;
+
+use super::rules::{amend, rebuild};
+use crate::Controller;
+use crate::key::Key;
+use crate::records::AttemptRecord;
+
+fn forbidden(detail: impl std::fmt::Display) -> Problem {
+    Problem::new(Code::Forbidden, detail)
+}
+
+impl Controller {
+    /// The calling host, unless it has been retired.
+    fn caller<'a>(&self, context: &'a Context) -> Result<&'a str> {
+        let Identity::Host(name) = &context.from else {
+            return Err(forbidden("only hosts make this call"));
+        };
+        if self.store.view().host_is(name, |host| host.mark.retired) {
+            return Err(forbidden(format!("{name} has been retired")));
+        }
+        Ok(name)
+    }
+
+    fn side_of_caller(&self, context: &Context, attempt: &Attempt) -> Result<Side> {
+        match self.caller(context)? {
+            name if name == attempt.ticket.from => Ok(Side::Source),
+            name if name == attempt.ticket.to => Ok(Side::Destination),
+            name => Err(forbidden(format!("{name} has no part in this attempt"))),
+        }
+    }
+
+    /// The first ruling that `suffices`, or else `known`.
+    async fn await_ruling(
+        &self,
+        attempt: &Attempt,
+        known: Ruling,
+        until: Instant,
+        suffices: fn(Ruling) -> bool,
+    ) -> Ruling {
+        let id = attempt.ticket.attempt;
+        let ruling = |view: &crate::view::View| {
+            view.attempts.get(&id).map(|record| record.decision.ruling()).filter(|r| suffices(*r))
+        };
+        if suffices(known) {
+            return known;
+        }
+        self.store.wait_for(Key::Attempt(id), until, |view| ruling(view).is_some()).await;
+        ruling(&self.store.view()).unwrap_or(known)
+    }
+}
+
+fn is_decided(ruling: Ruling) -> bool {
+    ruling != Ruling::Undecided
+}
+
+#[async_trait]
+impl ControllerService for Controller {
+    async fn heartbeat(&self, context: Context, beat: Heartbeat) -> Result<Pulse> {
+        if self.store.check_loaded().is_err() {
+            self.store.wait_for(Key::Format, Instant::now() + context.budget / 2, |_| true).await;
+            self.store.check_loaded()?;
+        }
+        Ok(self.on_heartbeat(self.caller(&context)?, beat))
+    }
+
+    async fn probe(&self, context: Context, attempt: Attempt) -> Result<Ruling> {
+        let until = Instant::now() + context.budget / 2;
+        self.side_of_caller(&context, &attempt)?;
+        let (entry, ledger) = self.store.get(&Key::Attempt(attempt.ticket.attempt)).await?;
+        match entry.and_then(|entry| serde_json::from_slice::<AttemptRecord>(&entry.value).ok()) {
+            Some(record) if !record.decision.is_orphan(ledger.incarnation()) => {
+                return Ok(record.decision.ruling());
+            }
+            _ => self.store.transact(|edit| rebuild(edit, &attempt, self.wall_ms())).await?,
+        }
+        let ruling = self.await_ruling(&attempt, Ruling::Undecided, until, is_decided).await;
+        let forgotten =
+            || Problem::unreachable("the ledger restarted, and must question the hosts");
+        is_decided(ruling).then_some(ruling).ok_or_else(forgotten)
+    }
+
+    async fn propose(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        verdict: Verdict,
+        reason: Option<String>,
+        progress: Progress,
+    ) -> Result<Ruling> {
+        let until = Instant::now() + context.budget / 2;
+        let side = self.side_of_caller(&context, &attempt)?;
+        if (side, verdict) == (Side::Source, Verdict::Committed) {
+            return Err(forbidden("only the destination proposes a commit"));
+        }
+        let decision = self.store.transact_urgently(|edit| {
+            let incarnation = edit.view.incarnation;
+            amend(edit, &attempt, self.wall_ms(), |record| {
+                if record.is_undecided() && !record.decision.is_orphan(incarnation) {
+                    record.decision.propose(verdict, incarnation);
+                    record.explain(reason.as_deref());
+                    record.absorb(side, &progress);
+                }
+            })
+        });
+        let known = decision.await?.ruling();
+        let suffices = match side {
+            Side::Source => |ruling| is_decided(ruling) && ruling != Ruling::Committed,
+            Side::Destination => is_decided,
+        };
+        Ok(self.await_ruling(&attempt, known, until, suffices).await)
+    }
+
+    async fn testify(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        side: Side,
+        report: Report,
+    ) -> Result<()> {
+        if self.side_of_caller(&context, &attempt)? != side {
+            return Err(forbidden("a host testifies for its own side only"));
+        }
+        let possible = match report.testimony {
+            Testimony::Kept | Testimony::Nothing => side == Side::Source,
+            Testimony::TookOver | Testimony::ShutOut => side == Side::Destination,
+            Testimony::Sealed => false,
+        };
+        if !possible {
+            return Err(Problem::invalid("that testimony cannot be volunteered by this side"));
+        }
+        self.hear(&attempt, side, &report, None).await
+    }
+}

@@ -1,0 +1,9 @@
+//! Attempts to move a guest, from their recording until both hosts have confirmed the verdict.
+
+mod api;
+mod calls;
+mod oversee;
+mod rules;
+
+pub use api::describe;
+pub use rules::{Move, check_times, is_in_transit, is_movable, rebuild, record};

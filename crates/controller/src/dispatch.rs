@@ -1,0 +1,125 @@
+//! Turns changes of the view into work for this controller.
+//!
+//! Sharing only spreads the work. If two controllers both think that something is theirs, the
+//! ledger's conditions still let only one of them act.
+
+use stillpoint_handoff::{AttemptId, Side, Verdict};
+
+use crate::Controller;
+use crate::attempts::describe;
+use crate::chores::Chore;
+use crate::records::{AttemptRecord, DrainId};
+use crate::view::{Event, View};
+
+impl Controller {
+    pub(crate) fn keeps_host(&self, view: &View, name: &str) -> bool {
+        view.keeper(name) == Some(&self.config.address)
+    }
+
+    pub(crate) fn inherits(&self, view: &View, subject: &str) -> bool {
+        view.heir(subject) == Some(&self.config.address)
+    }
+
+    pub(crate) fn started(&self, record: &AttemptRecord) -> bool {
+        record.terms.as_ref().is_some_and(|terms| terms.starter == self.boot)
+    }
+
+    /// An attempt is its starter's while that lives, and then goes with its source.
+    pub(crate) fn oversees(&self, view: &View, record: &AttemptRecord) -> bool {
+        let starter = record.terms.as_ref().map(|terms| terms.starter);
+        let starter_lives = view.members.values().any(|member| Some(member.boot) == starter);
+        self.started(record) || !starter_lives && self.keeps_host(view, &record.ticket().from)
+    }
+
+    pub(crate) fn dispatch(&self, view: &View, mut events: Vec<Event>) {
+        events.dedup();
+        for event in events {
+            match event {
+                Event::Members => self.reshare(view),
+                Event::Host(name) => {
+                    let Some(host) = view.hosts.get(&name) else { continue };
+                    host.attempts.iter().for_each(|id| self.attend_attempt(view, *id));
+                    self.attend_host(view, &name, true);
+                }
+                Event::Load(name) => self.attend_host(view, &name, false),
+                Event::Attempt { id, recorded, decided, settled } => {
+                    let Some(record) = view.attempts.get(&id) else { continue };
+                    if recorded && self.started(record) {
+                        self.launch(view, record);
+                    }
+                    if decided {
+                        let aborted = record.decision.verdict() == Some(Verdict::Aborted);
+                        self.planner.note_verdict(aborted.then_some(id));
+                    }
+                    if let Some(observer) = &self.config.on_migration_end
+                        && settled
+                        && self.oversees(view, record)
+                    {
+                        observer(&describe(view, record));
+                    }
+                    self.attend_attempt(view, id);
+                }
+                Event::Drain(id) => {
+                    let in_flight = view.in_flight.get(&id).into_iter().flatten();
+                    in_flight.for_each(|id| self.attend_attempt(view, *id));
+                    self.planner.note_new_orders();
+                    self.attend_drain(view, id);
+                }
+                Event::Finished => self.attend_trimming(view),
+            }
+        }
+    }
+
+    /// The only walk over the fleet, made when a controller comes or goes.
+    fn reshare(&self, view: &View) {
+        self.vigil.lock().restart();
+        self.planner.note_new_orders();
+        view.hosts.keys().for_each(|name| self.attend_host(view, name, true));
+        view.open.iter().for_each(|(_, id)| self.attend_attempt(view, *id));
+        view.running_drains().for_each(|(id, _)| self.attend_drain(view, id));
+        self.attend_trimming(view);
+    }
+
+    fn attend_host(&self, view: &View, name: &str, health_changed: bool) {
+        let Some(host) = view.hosts.get(name) else { return };
+        let is_emptying = host.mark.retired || host.mark.cordoned && host.is_vacant();
+        let has_plans = host.drain().is_some() || !host.status.blockers.is_empty();
+        if (health_changed || is_emptying || has_plans) && self.keeps_host(view, name) {
+            if health_changed || is_emptying {
+                self.wake(Chore::Host(name.to_owned()));
+            }
+            if has_plans {
+                self.planner.note_source(name);
+            }
+        }
+        if health_changed || host.outbound == 0 {
+            host.drains.keys().for_each(|id| self.attend_drain(view, *id));
+        }
+    }
+
+    fn attend_attempt(&self, view: &View, id: AttemptId) {
+        let Some(record) = view.attempts.get(&id).filter(|record| self.oversees(view, record))
+        else {
+            return;
+        };
+        self.wake(Chore::Oversee(id));
+        if record.decision.may_question(Side::Source, view.incarnation) {
+            self.wake(Chore::QuestionSource(id));
+        }
+        if record.decision.may_question(Side::Destination, view.incarnation) {
+            self.wake(Chore::QuestionDestination(id));
+        }
+    }
+
+    fn attend_drain(&self, view: &View, id: DrainId) {
+        if self.inherits(view, &id.to_string()) {
+            self.wake(Chore::Drain(id));
+        }
+    }
+
+    fn attend_trimming(&self, view: &View) {
+        if self.inherits(view, crate::trim::SUBJECT) {
+            self.wake(Chore::Trim);
+        }
+    }
+}

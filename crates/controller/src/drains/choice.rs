@@ -1,0 +1,144 @@
+//! What one draining host should send next.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stillpoint_api::{Size, default_deadline};
+use stillpoint_handoff::GuestId;
+use tokio::time::Instant;
+
+use super::outlook::Outlook;
+use super::setbacks::Setbacks;
+use crate::Limits;
+use crate::attempts::is_movable;
+use crate::placement::{Place, Wish};
+use crate::records::{DrainId, DrainRecord, GuestRecord};
+use crate::view::{HostEntry, View};
+
+/// Attempts kept recorded for each source: one that copies, and two that are ready for their turn,
+/// since a small guest crosses faster than the next is prepared.
+const DEPTH: u32 = 3;
+
+/// A guest may take this many times its memory to send, when it is asked whether a queue fits.
+const COPY_FACTOR: f64 = 2.0;
+
+/// Assumed of a link without a limit, for the same question.
+const UNLIMITED_BYTES_S: u64 = 1 << 30;
+
+pub enum Choice<'v> {
+    Move {
+        guest: &'v GuestRecord,
+        to: &'v HostEntry,
+    },
+    /// It has as many attempts as it should. The end of one is the time to look again.
+    Full,
+    /// A destination will be free shortly.
+    Busy,
+    /// None of its guests can be started now.
+    Idle {
+        blockers: BTreeMap<GuestId, String>,
+        retry_at: Option<Instant>,
+    },
+}
+
+pub struct Chooser<'a> {
+    pub view: &'a View,
+    pub outlook: &'a Outlook,
+    pub setbacks: &'a Setbacks,
+    pub limits: Limits,
+    pub is_claimed: &'a dyn Fn(&str) -> bool,
+    pub now: Instant,
+    pub dice: u64,
+}
+
+impl<'a> Chooser<'a> {
+    /// Largest guest first: it has the fewest holes to choose from, and the small ones at the end
+    /// leave the least time in which the wire waits for a last handoff.
+    pub fn choose(&self, drain: DrainId, source: &'a HostEntry) -> Choice<'a> {
+        let (view, order) = (self.view, &self.view.drains[&drain].record);
+        if source.outbound >= self.depth(drain, order) {
+            return Choice::Full;
+        }
+        let mut retry_at = self.setbacks.rests_until(&source.name, self.now);
+        let is_resting = retry_at.is_some();
+        let (mut blockers, mut is_busy) = (BTreeMap::new(), false);
+        for guest in source.guests.iter().rev().map(|(_, id)| &view.guests[id].record) {
+            let (id, bytes) = (guest.facts.id, guest.facts.memory_bytes);
+            let setback = self.setbacks.of(view, id);
+            blockers.extend(
+                setback.and_then(|setback| setback.blocker(self.now)).map(|reason| (id, reason)),
+            );
+            if let Some(due) = setback.map(|setback| setback.retry_at).filter(|due| *due > self.now)
+            {
+                retry_at = Some(retry_at.map_or(due, |other| other.min(due)));
+                continue;
+            }
+            if is_resting || !is_movable(view, guest) {
+                continue;
+            }
+            match self.place(drain, source, guest) {
+                Place::At(_) if !self.queue_fits(order, source, bytes) => return Choice::Full,
+                Place::At(to) => return Choice::Move { guest, to },
+                // With a plan, a smaller guest has another destination and cannot take this one's.
+                Place::Busy if self.outlook.plan.is_empty() => return Choice::Busy,
+                Place::Busy => is_busy = true,
+                Place::NoRoom => {
+                    blockers.insert(id, no_room(bytes, order));
+                }
+            }
+        }
+        if is_busy { Choice::Busy } else { Choice::Idle { blockers, retry_at } }
+    }
+
+    fn depth(&self, drain: DrainId, order: &DrainRecord) -> u32 {
+        // When seats are few, each should go to a link that is idle, not to a queue.
+        let sources = self.outlook.drains.get(&drain).map_or(1, |prospects| prospects.sources);
+        let sources = sources.min(order.max_hosts_at_once.unwrap_or(u32::MAX)).max(1);
+        let seats = order.max_in_flight.unwrap_or(u32::MAX).min(self.limits.fleet);
+        order.per_host.unwrap_or(DEPTH.min(seats.div_ceil(sources))).min(self.limits.per_source)
+    }
+
+    /// An attempt's deadline runs from its recording, so it must not wait too long for its turn.
+    fn queue_fits(&self, order: &DrainRecord, source: &HostEntry, bytes: u64) -> bool {
+        let undecided = self.view.attempts_of(source).filter(|record| record.is_undecided());
+        let ahead: u64 = undecided.map(|record| record.attempt.guest.memory_bytes).sum();
+        let rate = source.link_bytes_s().unwrap_or(UNLIMITED_BYTES_S).max(1);
+        let needed = (ahead + bytes) as f64 * COPY_FACTOR / rate as f64;
+        let deadline: Duration = order.deadline.unwrap_or_else(|| default_deadline(bytes));
+        ahead == 0 || order.per_host.is_some() || needed <= deadline.as_secs_f64()
+    }
+
+    fn place(&self, drain: DrainId, source: &'a HostEntry, guest: &GuestRecord) -> Place<'a> {
+        let (view, order) = (self.view, &self.view.drains[&drain].record);
+        let tried =
+            self.setbacks.of(view, guest.facts.id).map_or(&[][..], |setback| &setback.tried);
+        let is_shunned = |name: &str| {
+            tried.iter().any(|other| other == name)
+                || self.setbacks.rests_until(name, self.now).is_some()
+        };
+        let preferred =
+            self.outlook.drains.get(&drain).map_or(&[][..], |prospects| &prospects.preferred);
+        let max_inbound = order.per_destination.unwrap_or(order.per_host.unwrap_or(DEPTH));
+        let wish = Wish::new(guest.facts.memory_bytes, self.dice)
+            .leaving(source, max_inbound.min(self.limits.per_destination))
+            .choosing(preferred, &order.avoid)
+            .shunning(&is_shunned)
+            .beside(self.is_claimed);
+        match self.outlook.plan.get(&guest.facts.id) {
+            Some(Some(planned)) if !is_shunned(planned) => {
+                match wish.place_on(&view.hosts[planned]) {
+                    // The plan is out of date, and is about to be made again.
+                    Place::NoRoom => Place::Busy,
+                    place => place,
+                }
+            }
+            Some(None) => Place::NoRoom,
+            _ => wish.place(view),
+        }
+    }
+}
+
+pub fn no_room(bytes: u64, order: &DrainRecord) -> String {
+    let allowed = if order.avoid.is_empty() { "" } else { " and is not avoided" };
+    format!("no room: no host that takes guests{allowed} has {} to spare", Size(bytes))
+}

@@ -1,0 +1,13 @@
+//! Drains. The order is one record; everything else about a drain is derived from the view, so any
+//! controller can report it, and each moves the guests of the hosts that it keeps.
+
+mod api;
+pub(crate) mod choice;
+mod forecast;
+pub(crate) mod outlook;
+mod planner;
+pub(crate) mod report;
+pub(crate) mod setbacks;
+pub(crate) mod tend;
+
+pub use planner::Mailbox;

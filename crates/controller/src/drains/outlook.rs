@@ -1,0 +1,112 @@
+//! What planning needs to know of the fleet as a whole. It takes a walk over the hosts, so it is
+//! made once for many moves.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stillpoint_handoff::GuestId;
+use stillpoint_ledger::Revision;
+use tokio::time::Instant;
+
+use super::setbacks::Setbacks;
+use crate::placement::packing::{is_scarce, pack};
+use crate::records::{DrainId, DrainRecord};
+use crate::view::{HostEntry, View};
+
+const LIFETIME: Duration = Duration::from_secs(1);
+
+/// It serves one move for this many entries that it had to look at.
+const ENTRIES_A_MOVE: usize = 100;
+
+#[derive(Default)]
+pub struct Prospects {
+    /// The hosts that could be sending.
+    pub sources: u32,
+    /// Sorted.
+    pub preferred: Vec<String>,
+}
+
+pub struct Outlook {
+    made: Instant,
+    revision: Revision,
+    moves_left: usize,
+    pub drains: BTreeMap<DrainId, Prospects>,
+    /// Where each guest must go, if it fits anywhere. Empty while room is plentiful.
+    pub plan: BTreeMap<GuestId, Option<String>>,
+}
+
+struct Leaver<'a> {
+    id: GuestId,
+    bytes: u64,
+    order: &'a DrainRecord,
+}
+
+impl Outlook {
+    pub fn new(view: &View, setbacks: &Setbacks, now: Instant) -> Self {
+        let open: Vec<&HostEntry> =
+            view.hosts.values().filter(|host| host.takes_guests()).collect();
+        let largest_room = open.iter().map(|host| host.free_bytes()).max().unwrap_or(0);
+        let (mut drains, mut leavers) = (BTreeMap::new(), Vec::new());
+        for (id, order) in view.running_drains() {
+            let preferred = open.iter().filter(|host| order.prefer.matches(host));
+            let mut prospects = Prospects {
+                sources: 0,
+                preferred: preferred.map(|host| host.name.clone()).collect(),
+            };
+            let hosts = order.hosts.iter().map(|name| &view.hosts[name]);
+            for host in hosts.filter(|host| host.drain() == Some(id) && host.is_usable()) {
+                prospects.sources += u32::from(!host.guests.is_empty() && !host.status.stalled);
+                // Room is not kept for a guest that has its own reserved, or that will not come.
+                let needs_room = |(bytes, guest): &&(u64, GuestId)| {
+                    *bytes <= largest_room
+                        && !(host.outbound > 0
+                            && view.open_attempts(*guest).any(|record| record.is_undecided()))
+                        && setbacks
+                            .of(view, *guest)
+                            .is_none_or(|setback| setback.blocker(now).is_none())
+                };
+                leavers.extend(host.guests.iter().filter(needs_room).map(|&(bytes, id)| Leaver {
+                    id,
+                    bytes,
+                    order,
+                }));
+            }
+            drains.insert(id, prospects);
+        }
+        Self {
+            made: now,
+            revision: view.revision,
+            moves_left: leavers.len().max(view.hosts.len()) / ENTRIES_A_MOVE,
+            plan: plan(view, &leavers, &open),
+            drains,
+        }
+    }
+
+    pub fn is_stale(&self, view: &View, now: Instant) -> bool {
+        view.revision != self.revision && (self.moves_left == 0 || now >= self.made + LIFETIME)
+    }
+
+    pub fn note_move(&mut self) {
+        self.moves_left = self.moves_left.saturating_sub(1);
+    }
+}
+
+fn plan(view: &View, leavers: &[Leaver], open: &[&HostEntry]) -> BTreeMap<GuestId, Option<String>> {
+    let avoided: Vec<_> = view.running_drains().map(|(_, order)| &order.avoid).collect();
+    let open_to_all = open.iter().filter(|host| !avoided.iter().any(|avoid| avoid.matches(host)));
+    let sure_rooms: Vec<u64> = open_to_all.map(|host| host.free_bytes()).collect();
+    if !is_scarce(leavers.iter().map(|leaver| leaver.bytes), &sure_rooms) {
+        return BTreeMap::new();
+    }
+    let open: Vec<_> =
+        open.iter().filter(|host| !avoided.iter().all(|avoid| avoid.matches(host))).collect();
+    let sizes: Vec<u64> = leavers.iter().map(|leaver| leaver.bytes).collect();
+    let rooms: Vec<u64> = open.iter().map(|host| host.free_bytes()).collect();
+    let places =
+        pack(&sizes, &rooms, |guest, room| !leavers[guest].order.avoid.matches(open[room]));
+    leavers
+        .iter()
+        .zip(places)
+        .map(|(leaver, room)| (leaver.id, room.map(|room| open[room].name.clone())))
+        .collect()
+}

@@ -1,0 +1,305 @@
+//! Starts the drains' attempts, for the hosts that this controller keeps.
+//!
+//! It looks at a source only when something about that source has changed, or a wait has ended.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_wire::spawn;
+use tokio::time::{Instant, sleep};
+
+use super::choice::{Choice, Chooser};
+use super::outlook::Outlook;
+use super::setbacks::Setbacks;
+use crate::Controller;
+use crate::attempts::{Move, record};
+use crate::chores::Alarm;
+use crate::key::{Key, Pool};
+use crate::records::{DrainId, Status};
+use crate::store::{Begun, Edit, Pending};
+
+/// Transactions of the planner at the ledger at once. More would only queue before handoffs' own.
+const MAX_WRITES: usize = 128;
+
+/// When a source whose destinations were busy, or that was blocked, is looked at again anyway.
+const BUSY_RETRY: Duration = Duration::from_millis(250);
+const BLOCKED_RETRY: Duration = Duration::from_secs(1);
+
+/// Blockers are published only if they last this long. Room is often freed a moment later.
+const DEBOUNCE: Duration = Duration::from_millis(500);
+
+/// How many waiting sources are offered a destination that has become free.
+const OFFERS: usize = 16;
+
+#[derive(Default)]
+struct News {
+    sources: BTreeSet<String>,
+    aborted: Vec<AttemptId>,
+    /// Verdicts, and writes that ended: each may have freed a seat or a destination.
+    vacancies: usize,
+    writes_ended: usize,
+    new_orders: bool,
+}
+
+/// How the rest of the controller reaches the planner.
+#[derive(Default)]
+pub struct Mailbox {
+    news: Mutex<News>,
+    alarm: Alarm,
+}
+
+impl Mailbox {
+    fn post(&self, write: impl FnOnce(&mut News)) {
+        write(&mut self.news.lock());
+        self.alarm.ring();
+    }
+
+    pub fn note_source(&self, name: &str) {
+        self.post(|news| news.sources.extend([name.to_owned()]));
+    }
+
+    pub fn note_verdict(&self, aborted: Option<AttemptId>) {
+        self.post(|news| {
+            news.aborted.extend(aborted);
+            news.vacancies += 1;
+        });
+    }
+
+    pub fn note_new_orders(&self) {
+        self.post(|news| news.new_orders = true);
+    }
+}
+
+/// What came of looking at a source.
+enum Next {
+    /// It will be heard of when there is a reason.
+    Nothing,
+    NoSeat,
+    Busy,
+    LookAt(Instant),
+}
+
+#[derive(Default)]
+struct Planner {
+    /// Sources to look at, those with the fewest attempts first. None is for hosts that have left
+    /// their drain and still show blockers.
+    queues: BTreeMap<Option<DrainId>, BTreeSet<(u32, String)>>,
+    busy: VecDeque<String>,
+    timers: BTreeSet<(Instant, String)>,
+    timer_of: BTreeMap<String, Instant>,
+    blocked_since: BTreeMap<String, Instant>,
+    setbacks: Setbacks,
+    outlook: Option<Outlook>,
+    writes: usize,
+}
+
+impl Controller {
+    pub(crate) async fn plan(self: Arc<Self>) {
+        let mut planner = Planner::default();
+        loop {
+            planner.read_news(&self);
+            let mut has_more = false;
+            for drain in planner.queues.keys().copied().collect::<Vec<_>>() {
+                has_more |= planner.serve(&self, drain);
+            }
+            match planner.timers.first() {
+                _ if has_more => tokio::task::yield_now().await,
+                Some((due, _)) => self.planner.alarm.sleep_until(*due).await,
+                None => self.planner.alarm.wait().await,
+            }
+        }
+    }
+
+    async fn finish_write(self: Arc<Self>, pending: Pending, source: String) {
+        if pending.commit(true).await.is_err() {
+            sleep(BUSY_RETRY).await;
+        }
+        self.planner.post(|news| {
+            news.sources.insert(source);
+            news.writes_ended += 1;
+            news.vacancies += 1;
+        });
+    }
+}
+
+impl Planner {
+    fn read_news(&mut self, controller: &Controller) {
+        let view = controller.store.view();
+        let mut news = std::mem::take(&mut *controller.planner.news.lock());
+        let now = Instant::now();
+        self.writes -= news.writes_ended;
+        if news.new_orders {
+            self.outlook = None;
+            self.setbacks.forget_the_past(&view, now);
+        }
+        for record in news.aborted.iter().filter_map(|id| view.attempts.get(id)) {
+            self.setbacks.note_abort(&view, record, now);
+        }
+        let offers = self.busy.len().min(news.vacancies * OFFERS);
+        news.sources.extend(self.busy.drain(..offers));
+        while self.timers.first().is_some_and(|(due, _)| *due <= now) {
+            let Some((_, name)) = self.timers.pop_first() else { break };
+            self.timer_of.remove(&name);
+            news.sources.insert(name);
+        }
+        for host in news.sources.iter().filter_map(|name| view.hosts.get(name)) {
+            self.queues.entry(host.drain()).or_default().insert((host.outbound, host.name.clone()));
+        }
+    }
+
+    /// Looks at a few sources of one drain, so that drains take turns. True if more could be.
+    fn serve(&mut self, controller: &Controller, drain: Option<DrainId>) -> bool {
+        for _ in 0..OFFERS {
+            let Some(queue) = self.queues.get_mut(&drain).filter(|_| self.writes < MAX_WRITES)
+            else {
+                return false;
+            };
+            let Some((rank, name)) = queue.pop_first() else {
+                self.queues.remove(&drain);
+                return false;
+            };
+            let begun = controller.store.begin(|edit| Ok(self.look_at(controller, edit, &name)));
+            match begun {
+                Ok((_, Begun::Ready(pending))) => {
+                    self.writes += 1;
+                    spawn(controller.shared().finish_write(pending, name));
+                }
+                Ok((Next::NoSeat, _)) => {
+                    self.set_timer(name.clone(), Instant::now() + BLOCKED_RETRY);
+                    self.queues.entry(drain).or_default().insert((rank, name));
+                    return false;
+                }
+                Ok((Next::Busy, _) | (_, Begun::Blocked(_))) | Err(_) => {
+                    if !self.busy.contains(&name) {
+                        self.busy.push_back(name.clone());
+                    }
+                    self.set_timer(name, Instant::now() + BUSY_RETRY);
+                }
+                Ok((Next::LookAt(due), _)) => self.set_timer(name, due),
+                Ok((Next::Nothing, _)) => {}
+            }
+        }
+        true
+    }
+
+    fn set_timer(&mut self, name: String, due: Instant) {
+        if self.timer_of.get(&name).is_none_or(|old| due < *old) {
+            if let Some(old) = self.timer_of.insert(name.clone(), due) {
+                self.timers.remove(&(old, name.clone()));
+            }
+            self.timers.insert((due, name));
+        }
+    }
+
+    fn look_at(&mut self, controller: &Controller, edit: &mut Edit, name: &str) -> Next {
+        let (view, now) = (edit.view, Instant::now());
+        let Some(source) = view.hosts.get(name).filter(|_| controller.keeps_host(view, name))
+        else {
+            return Next::Nothing;
+        };
+        let Some(drain) = source.drain().filter(|_| !source.guests.is_empty()) else {
+            return self.publish(edit, name, BTreeMap::new(), false);
+        };
+        if !source.is_usable() {
+            return Next::Nothing;
+        }
+        if edit.is_claimed(&Key::HostGuard(name.to_owned())) {
+            return Next::Busy;
+        }
+        let order = &view.drains[&drain];
+        let has_turn = order.max_hosts_at_once.is_none()
+            || view.turns.get(&drain).is_some_and(|turns| turns.contains(name));
+        if !has_turn && !source.status.stalled {
+            return Next::Nothing;
+        }
+
+        let outlook = match &mut self.outlook {
+            Some(outlook) if !outlook.is_stale(view, now) => outlook,
+            stale => stale.insert(Outlook::new(view, &self.setbacks, now)),
+        };
+        let (limits, dice) = (controller.config.limits, controller.entropy.draw());
+        let is_claimed = |name: &str| edit.is_claimed(&Key::HostGuard(name.to_owned()));
+        let chooser = Chooser {
+            view,
+            outlook,
+            setbacks: &self.setbacks,
+            limits,
+            is_claimed: &is_claimed,
+            now,
+            dice,
+        };
+        let (guest, to) = match chooser.choose(drain, source) {
+            Choice::Move { .. } | Choice::Busy if !has_turn => {
+                return self.publish(edit, name, source.status.blockers.clone(), false);
+            }
+            Choice::Move { guest, to } => (guest.facts.id, to.name.clone()),
+            Choice::Full => return Next::Nothing,
+            Choice::Busy => return Next::Busy,
+            Choice::Idle { blockers, retry_at } => {
+                let blockers = if controller.is_behind(view) { BTreeMap::new() } else { blockers };
+                let stalled = source.outbound == 0 && blockers.len() == source.guests.len();
+                let again = retry_at.unwrap_or(now + BLOCKED_RETRY).min(now + BLOCKED_RETRY);
+                return match self.publish(edit, name, blockers, stalled) {
+                    Next::LookAt(due) => Next::LookAt(due.min(again)),
+                    _ => Next::LookAt(again),
+                };
+            }
+        };
+
+        let own_limit = order.max_in_flight.filter(|limit| *limit < limits.fleet);
+        let pools = own_limit
+            .map(|limit| (Pool::Drain(drain), limit))
+            .into_iter()
+            .chain([(Pool::Fleet, limits.fleet)]);
+        let Some(seats) = pools.map(|(pool, limit)| edit.free_seat(pool, limit, dice)).collect()
+        else {
+            return Next::NoSeat;
+        };
+        outlook.note_move();
+        let step = Move {
+            id: AttemptId(controller.entropy.draw()),
+            guest: &view.guests[&guest],
+            to: &view.hosts[&to],
+            drain: Some(drain),
+            deadline: order.deadline,
+            max_blackout: order.max_blackout,
+            shares_link: order.per_host.is_some_and(|copies| copies > 1),
+            seats,
+        };
+        record(edit, step, controller.boot, controller.wall_ms());
+        // One that keeps failing stays a blocker while it is tried again.
+        let mut blockers = source.status.blockers.clone();
+        if self.setbacks.of(view, guest).is_none() {
+            blockers.remove(&guest);
+        }
+        self.publish(edit, name, blockers, false)
+    }
+
+    /// Writes the source's blockers, where every controller can report them.
+    fn publish(
+        &mut self,
+        edit: &mut Edit,
+        name: &str,
+        blockers: BTreeMap<GuestId, String>,
+        stalled: bool,
+    ) -> Next {
+        let old = &edit.view.hosts[name].status;
+        if blockers.is_empty() {
+            self.blocked_since.remove(name);
+        } else if old.blockers.is_empty() {
+            let due =
+                *self.blocked_since.entry(name.to_owned()).or_insert_with(Instant::now) + DEBOUNCE;
+            if Instant::now() < due {
+                return Next::LookAt(due);
+            }
+        }
+        let status = Status { emptied: old.emptied, blockers, stalled };
+        if status != *old {
+            edit.put(Key::Status(name.to_owned()), &status);
+        }
+        Next::Nothing
+    }
+}

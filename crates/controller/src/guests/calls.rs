@@ -1,0 +1,142 @@
+//! The calls on one guest.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stillpoint_api::{
+    Code, Guest, GuestCall, GuestReply, GuestService, GuestState, Problem, Result,
+};
+use stillpoint_handoff::GuestId;
+use stillpoint_wire::{COMMAND_BUDGET, GuestFacts, SnapshotTaken};
+use tokio::time::{Instant, timeout};
+
+use super::time_to_fill;
+use crate::Controller;
+use crate::hosts::repair::set_life;
+use crate::records::Life;
+
+/// How long a call waits for the ledger, to be sure that a guest does not exist.
+const DOUBLE_CHECK: Duration = Duration::from_millis(500);
+
+#[async_trait]
+impl GuestService for Controller {
+    async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
+        let deadline = Instant::now() + COMMAND_BUDGET;
+        let _admitted = match call {
+            GuestCall::Command { .. } => self.admission.command()?,
+            _ => self.admission.other()?,
+        };
+        self.store.check_loaded()?;
+        let look_up =
+            || self.guest_named(&self.store.view(), guest).map(|found| found.facts.clone());
+        let outcome = match look_up() {
+            Ok(facts) => self.call_guest(&facts, call.clone(), deadline).await,
+            Err(problem) => Err(problem),
+        };
+        if !outcome.as_ref().is_err_and(|problem| problem.code == Code::NotFound) {
+            return outcome;
+        }
+        // Another controller may have just given the name to a new guest.
+        let unsure =
+            |_| Problem::unsent(format!("the ledger does not answer, so {guest:?} may exist"));
+        timeout(DOUBLE_CHECK, self.store.sync()).await.map_err(unsure)??;
+        if deadline.saturating_duration_since(Instant::now()) < DOUBLE_CHECK {
+            return look_up().and(Err(Problem::unsent("the guest was found too late")));
+        }
+        self.call_guest(&look_up()?, call, deadline).await
+    }
+}
+
+impl Controller {
+    async fn call_guest(
+        &self,
+        guest: &GuestFacts,
+        call: GuestCall,
+        deadline: Instant,
+    ) -> Result<GuestReply> {
+        let id = guest.id;
+        let long = Instant::now() + time_to_fill(guest.memory_bytes);
+        Ok(match call {
+            GuestCall::Show => GuestReply::Guest(Box::new(self.show_guest(id, deadline).await?)),
+            GuestCall::Command { command, request_id, seen_epoch } => {
+                let answer = self
+                    .courier
+                    .send(&self.shared(), id, (request_id, command, seen_epoch), deadline)
+                    .await?;
+                GuestReply::Answer { guest_id: id.to_string(), answer }
+            }
+            GuestCall::Delete => {
+                self.delete_guest(id, long).await?;
+                GuestReply::Deleted
+            }
+            GuestCall::Checksum => {
+                let call = |peer, budget| async move {
+                    self.host_client(&peer, budget).checksum(id).await
+                };
+                GuestReply::Checksums(self.follow(id, long, call).await?)
+            }
+            GuestCall::Meter { restart } => {
+                let call = |peer, budget| async move {
+                    self.host_client(&peer, budget).meter(id, restart).await
+                };
+                GuestReply::Meter(self.follow(id, deadline, call).await?)
+            }
+            GuestCall::Snapshot { request_id } => {
+                let request_id = &request_id;
+                let call = |peer, budget| async move {
+                    self.host_client(&peer, budget).take_snapshot(id, request_id.clone()).await
+                };
+                GuestReply::Snapshot(match self.follow(id, long, call).await? {
+                    SnapshotTaken::Here(snapshot) => snapshot,
+                    SnapshotTaken::Elsewhere(snapshot) => self.show_snapshot(&snapshot).await?,
+                })
+            }
+        })
+    }
+
+    pub(super) async fn show_guest(&self, id: GuestId, deadline: Instant) -> Result<Guest> {
+        let call = |peer, budget| async move { self.host_client(&peer, budget).show(id).await };
+        let problem = match self.follow(id, deadline, call).await {
+            Err(problem) if problem.code == Code::Lost => problem,
+            outcome => return outcome,
+        };
+        let view = self.store.view();
+        let guest = view.guests.get(&id).ok_or(problem)?;
+        Ok(Guest {
+            id: id.to_string(),
+            name: guest.facts.name.clone(),
+            host: guest.host.clone(),
+            pid: None,
+            vcpus: guest.facts.vcpus,
+            memory_bytes: guest.facts.memory_bytes,
+            state: GuestState::Lost,
+            executing: false,
+            epoch: 0,
+            holds: Vec::new(),
+            suspended_at: None,
+            steps: Vec::new(),
+            reboots: 0,
+            moves: guest.generation,
+        })
+    }
+
+    async fn delete_guest(&self, id: GuestId, deadline: Instant) -> Result<()> {
+        let call = |peer, budget| async move { self.host_client(&peer, budget).delete(id).await };
+        let was_lost = match self.follow(id, deadline, call).await {
+            Err(problem) if problem.code == Code::Lost => true,
+            outcome => outcome.map(|()| false)?,
+        };
+        let noted = self.store.transact(|edit| {
+            match edit.view.guests.get(&id).filter(|guest| guest.life != Life::Deleted) {
+                Some(guest) if was_lost && guest.life != Life::Lost => {
+                    return Err(Problem::unsent("the guest has just been found again"));
+                }
+                Some(guest) => set_life(edit, guest, Life::Deleted),
+                None => {}
+            }
+            Ok(())
+        });
+        // A host reports its deletions until the ledger has noted them.
+        noted.await.or_else(|problem| if was_lost { Err(problem) } else { Ok(()) })
+    }
+}

@@ -1,0 +1,151 @@
+//! Creates a guest: takes its name and its room in the ledger, and then tells its host.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Guest, NewGuest, Problem, Result, Size};
+use stillpoint_handoff::GuestId;
+use stillpoint_wire::{COMMAND_BUDGET, GuestFacts};
+use tokio::time::Instant;
+
+use super::time_to_fill;
+use crate::Controller;
+use crate::hosts::repair::set_life;
+use crate::key::{Key, hash};
+use crate::placement::{Place, Wish, check_takes};
+use crate::records::{GuestRecord, Life};
+use crate::request::{FreshId, reused};
+use crate::store::Edit;
+use crate::view::View;
+
+/// How many hosts are tried when the caller named none.
+const MAX_HOSTS: usize = 3;
+
+enum Claim {
+    Taken(GuestRecord),
+    /// An earlier delivery of the request has done so.
+    Repeat(GuestId),
+}
+
+impl Controller {
+    pub(crate) async fn create(&self, new: NewGuest) -> Result<Guest> {
+        new.check()?;
+        self.caught_up().await?;
+        let deadline = Instant::now() + time_to_fill(new.memory.0);
+        let mut refusers = Vec::new();
+        loop {
+            let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
+            let record =
+                match self.store.transact(|edit| self.claim(edit, &new, fresh, &refusers)).await? {
+                    Claim::Taken(record) => record,
+                    Claim::Repeat(id) if self.await_creation(id, deadline).await? => {
+                        return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
+                    }
+                    Claim::Repeat(_) => continue,
+                };
+            match self.start_on_host(&record, &new, deadline).await {
+                Err(problem) if problem.unsent || problem.code == Code::NoCapacity => {
+                    refusers.push(record.host);
+                    if new.host.is_some() || refusers.len() == MAX_HOSTS {
+                        return Err(problem);
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn claim(
+        &self,
+        edit: &mut Edit,
+        new: &NewGuest,
+        fresh: FreshId,
+        refusers: &[String],
+    ) -> Result<Claim> {
+        let view = edit.view;
+        if let Some((id, first)) = view.guests.range(fresh.siblings(GuestId)).next() {
+            let facts = &first.facts;
+            let same = (&facts.name, facts.vcpus, facts.memory_bytes)
+                == (&new.name, new.vcpus, new.memory.0);
+            return if same { Ok(Claim::Repeat(*id)) } else { Err(reused()) };
+        }
+        if let Some(other) = view.guests_named(&new.name).next() {
+            let detail =
+                format!("there is already a guest named {:?}, on {}", new.name, other.host);
+            return Err(Problem::new(Code::AlreadyExists, detail));
+        }
+        let host = match &new.host {
+            Some(name) => check_takes(self.host_named(view, name)?, new.memory.0)?,
+            None => {
+                let has_refused = |name: &str| refusers.iter().any(|refuser| refuser == name);
+                match Wish::new(new.memory.0, self.entropy.draw())
+                    .shunning(&has_refused)
+                    .place(view)
+                {
+                    Place::At(host) => host,
+                    Place::Busy | Place::NoRoom => {
+                        let detail =
+                            format!("no host that takes guests has {} free", Size(new.memory.0));
+                        return Err(Problem::new(Code::NoCapacity, detail));
+                    }
+                }
+            }
+        };
+        let id = GuestId(fresh.value);
+        let facts =
+            GuestFacts { id, name: new.name.clone(), vcpus: new.vcpus, memory_bytes: new.memory.0 };
+        let record =
+            GuestRecord { facts, host: host.name.clone(), generation: 0, life: Life::Starting };
+        fresh.guard(edit);
+        edit.touch(Key::name_guard(hash(&new.name)));
+        edit.touch(Key::HostGuard(host.name.clone()));
+        edit.require(Key::Mark(host.name.clone()));
+        edit.put(Key::Guest(id), &record);
+        Ok(Claim::Taken(record))
+    }
+
+    /// Sends `create`, once for each id: a second could start a guest again that has since moved on.
+    /// If its outcome is unknown, the host's audits settle the record.
+    async fn start_on_host(
+        &self,
+        record: &GuestRecord,
+        new: &NewGuest,
+        deadline: Instant,
+    ) -> Result<Guest> {
+        let (id, peer) = (record.facts.id, self.peer_named(&record.host)?);
+        let budget = deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
+        let call = self.host_client(&peer, budget).create(id, new.clone());
+        let outcome = self.unless_silent(&record.host, budget, call).await;
+        if outcome.as_ref().is_err_and(Problem::outcome_unknown) {
+            return outcome;
+        }
+        let noted = self.store.transact(|edit| {
+            match (edit.view.guests.get(&id).map(|known| known.life), &outcome) {
+                (None | Some(Life::Starting), Ok(_)) => set_life(edit, record, Life::Live),
+                (Some(Life::Starting), Err(_)) => edit.delete(Key::Guest(id)),
+                _ => {}
+            }
+            Ok(())
+        });
+        if let Err(problem) = noted.await {
+            tracing::warn!(guest = new.name, %problem, "the creation's outcome is left to an audit");
+        }
+        outcome
+    }
+
+    /// False if the earlier delivery came to nothing, and its record is gone.
+    async fn await_creation(&self, id: GuestId, deadline: Instant) -> Result<bool> {
+        let host = self.store.view().guests.get(&id).map(|guest| guest.host.clone());
+        let Some(host) = host else { return Ok(false) };
+        let is_over =
+            |view: &View| view.guests.get(&id).is_none_or(|guest| guest.life != Life::Starting);
+        let wait = async {
+            if !self.store.wait_for(Key::Guest(id), deadline, is_over).await {
+                return Err(Problem::unreachable(format!(
+                    "{host} has not finished creating the guest"
+                )));
+            }
+            Ok(self.store.view().guests.contains_key(&id))
+        };
+        self.unless_silent(&host, deadline.saturating_duration_since(Instant::now()), wait).await
+    }
+}

@@ -1,0 +1,75 @@
+//! The list of guests, by name.
+
+use std::ops::Bound;
+
+use stillpoint_api::{Filter, GuestSummary, Page, Result};
+use stillpoint_handoff::GuestId;
+
+use crate::Controller;
+use crate::paging::{split_cursor, wanted_state};
+use crate::records::{GuestRecord, Life};
+use crate::view::View;
+
+/// Run states are the guests' own business, and a list asks no host.
+const STATES: [&str; 2] = ["lost", "migrating"];
+
+fn summarize(view: &View, guest: &GuestRecord) -> GuestSummary {
+    let under_way = view.open_attempts(guest.facts.id).find(|record| record.is_undecided());
+    GuestSummary {
+        id: guest.facts.id.to_string(),
+        name: guest.facts.name.clone(),
+        host: guest.host.clone(),
+        vcpus: guest.facts.vcpus,
+        memory_bytes: guest.facts.memory_bytes,
+        lost: guest.life == Life::Lost,
+        migration: under_way.map(|record| record.ticket().attempt.to_string()),
+    }
+}
+
+/// The few guests that the filter can concern, if it names a guest or a host.
+fn shortlist(view: &View, filter: &Filter) -> Option<Vec<GuestId>> {
+    Some(match (&filter.guest, &filter.host) {
+        (Some(guest), _) => match guest.parse() {
+            Ok(id) => vec![id],
+            Err(_) => view.guests_named(guest).map(|guest| guest.facts.id).collect(),
+        },
+        (None, Some(host)) => {
+            let host = view.hosts.get(host).into_iter();
+            host.flat_map(|host| host.guests.iter().map(|(_, id)| id).chain(&host.lost))
+                .copied()
+                .collect()
+        }
+        (None, None) => return None,
+    })
+}
+
+impl Controller {
+    pub(crate) async fn list_guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
+        let state = wanted_state(&filter, &STATES)?;
+        self.caught_up().await?;
+        let is_wanted = |guest: &GuestSummary| {
+            filter.host.as_ref().is_none_or(|host| *host == guest.host)
+                && state.is_none_or(|state| {
+                    if state == "lost" { guest.lost } else { guest.migration.is_some() }
+                })
+        };
+        let page = self.page(&filter, |view, after, pager| {
+            let few = shortlist(view, &filter).map(|ids| {
+                let guests = ids
+                    .iter()
+                    .filter_map(|id| view.guests.get(id))
+                    .filter(|g| g.life != Life::Deleted);
+                guests.map(|guest| (guest.facts.name.clone(), guest.facts.id)).collect()
+            });
+            let start =
+                after.map(split_cursor).transpose()?.map_or(Bound::Unbounded, Bound::Excluded);
+            pager.fill(
+                few.as_ref().unwrap_or(&view.names).range((start, Bound::Unbounded)),
+                |(name, id)| format!("{name}.{id}"),
+                |(_, id)| Some(summarize(view, &view.guests[id])).filter(is_wanted),
+            );
+            Ok(())
+        });
+        page.await
+    }
+}

@@ -1,0 +1,175 @@
+//! Finds a guest's host, and follows the guest if it moves. It reads only the view, so it works
+//! while the ledger is down.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_runstate::{Answer, Request};
+use stillpoint_wire::{COMMAND_BUDGET, Deliver, Peer};
+use tokio::time::{Instant, sleep};
+
+use crate::Controller;
+use crate::catch_up::behind;
+use crate::key::Key;
+use crate::records::{GuestRecord, Life};
+use crate::view::{Stored, View};
+
+/// How many `moved_to` hints are followed in a row. Stale ones can form a ring.
+const MAX_HOPS: u32 = 4;
+
+/// A call with less time than this would only turn a clear refusal into an unknown outcome.
+const LEAST_BUDGET: Duration = Duration::from_millis(100);
+
+/// How long a call that may take long looks for a guest that is between hosts.
+const LONGEST_SEARCH: Duration = Duration::from_secs(3);
+
+fn as_sent(problem: Problem, has_left: bool) -> Problem {
+    Problem { unsent: problem.unsent && !has_left, ..problem }
+}
+
+impl Controller {
+    /// By name or id.
+    pub(crate) fn guest_named<'a>(
+        &self,
+        view: &'a View,
+        name: &str,
+    ) -> Result<&'a Stored<GuestRecord>> {
+        let found = match name.parse::<GuestId>() {
+            Ok(id) => view.guests.get(&id).filter(|guest| guest.life != Life::Deleted),
+            Err(_) => {
+                let mut alive = view.guests_named(name).filter(|guest| guest.life != Life::Lost);
+                match (alive.next(), alive.next()) {
+                    (Some(one), Some(other)) => {
+                        let (one, other) = (one.facts.id, other.facts.id);
+                        return Err(Problem::invalid(format!(
+                            "both {one} and {other} are named {name:?}; use an id"
+                        )));
+                    }
+                    (only, _) => only.or_else(|| view.guests_named(name).next()),
+                }
+            }
+        };
+        found.ok_or_else(|| self.absent(view, "guest", name))
+    }
+
+    /// The guest's host, and the other host of its attempt, if it has one.
+    fn whereabouts(&self, id: GuestId) -> Result<(String, Option<String>)> {
+        let view = self.store.view();
+        match view.guests.get(&id) {
+            Some(guest) if guest.life == Life::Deleted => {
+                Err(Problem::new(Code::NotFound, format!("{} has been deleted", guest.facts.name)))
+            }
+            Some(guest) if guest.life == Life::Lost => {
+                Err(if self.is_behind(&view) { behind() } else { super::lost(guest) })
+            }
+            Some(guest) => {
+                let mut tickets = view.open_attempts(id).filter(|record| record.is_undecided());
+                Ok((guest.host.clone(), tickets.next().map(|record| record.ticket().to.clone())))
+            }
+            None => Err(self.absent(&view, "guest", &id.to_string())),
+        }
+    }
+
+    /// Makes `call` on the host that has the guest. It tries again only after an answer that shows
+    /// that the call did nothing, and never answers `not_here`.
+    pub(super) async fn follow<T, F: Future<Output = Result<T>>>(
+        &self,
+        id: GuestId,
+        deadline: Instant,
+        call: impl Fn(Peer, Duration) -> F,
+    ) -> Result<T> {
+        let search_ends = (deadline - LEAST_BUDGET).min(Instant::now() + LONGEST_SEARCH);
+        let (mut hint, mut hops, mut pause) = (None, 0, Duration::from_millis(1));
+        // The network may serve a refused call a second time, so only a call that never left is unsent.
+        let mut has_left = false;
+        loop {
+            let (placed, heading) =
+                self.whereabouts(id).map_err(|problem| as_sent(problem, has_left))?;
+            let host: String = hint.take().unwrap_or_else(|| placed.clone());
+            let outcome = match self.peer_named(&host) {
+                Ok(peer) => {
+                    let budget = deadline.saturating_duration_since(Instant::now());
+                    self.unless_silent(&host, budget, call(peer, budget)).await
+                }
+                Err(problem) => Err(Problem::unsent(problem)),
+            };
+            has_left |= !outcome.as_ref().is_err_and(|problem| problem.unsent);
+            let refusal = match outcome {
+                Err(problem) if matches!(problem.code, Code::NotHere | Code::NotFound) => {
+                    hint = problem.moved_to.or(heading).filter(|next| *next != host);
+                    if host == placed && (hint.is_none() || pause > Duration::from_millis(50)) {
+                        self.suspect(&host);
+                    }
+                    Problem::unreachable(format!(
+                        "the guest is not on {placed}, and has not been found elsewhere yet"
+                    ))
+                }
+                Err(problem) if problem.code == Code::SwitchingOver => problem,
+                Err(problem)
+                    if problem.unsent
+                        && !self.whereabouts(id).is_ok_and(|(now, _)| now == host) =>
+                {
+                    problem
+                }
+                outcome => return outcome.map_err(|problem| as_sent(problem, has_left)),
+            };
+            hops += 1;
+            if hint.is_none() || hops > MAX_HOPS {
+                (hint, hops) = (None, 0);
+                let has_news = |view: &View| {
+                    view.guests.get(&id).is_none_or(|guest| {
+                        guest.host != placed || matches!(guest.life, Life::Lost | Life::Deleted)
+                    })
+                };
+                self.store
+                    .wait_for(Key::Guest(id), search_ends.min(Instant::now() + pause), has_news)
+                    .await;
+                pause = (pause * 2).min(Duration::from_millis(200));
+            }
+            if Instant::now() >= search_ends {
+                return Err(as_sent(refusal, has_left));
+            }
+        }
+    }
+
+    /// Cuts a long call short if its host is, or falls, silent.
+    pub(super) async fn unless_silent<T>(
+        &self,
+        host: &str,
+        budget: Duration,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if budget <= COMMAND_BUDGET {
+            return call.await;
+        }
+        let silence = async {
+            let is_silent = |view: &View| !view.host_is(host, |host| host.is_up());
+            self.store
+                .wait_for(Key::Host(host.to_owned()), Instant::now() + budget, is_silent)
+                .await;
+            sleep(COMMAND_BUDGET).await;
+        };
+        tokio::select! {
+            biased;
+            outcome = call => outcome,
+            () = silence => Err(Problem::unreachable(format!("{host} is silent"))),
+        }
+    }
+}
+
+#[async_trait]
+impl Deliver for Controller {
+    async fn deliver(
+        &self,
+        guest: GuestId,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Answer> {
+        let call = |peer, budget| async move {
+            self.host_client(&peer, budget).command(guest, request.clone()).await
+        };
+        self.follow(guest, deadline, call).await
+    }
+}

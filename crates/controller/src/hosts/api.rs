@@ -1,0 +1,151 @@
+//! What operators ask about hosts, and say of them.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use stillpoint_api::{Filter, Host, HostStats, Page, Problem, Result};
+use stillpoint_wire::Role;
+
+use crate::Controller;
+use crate::key::{Key, hash};
+use crate::paging::{is_called, wanted_state};
+use crate::records::Mark;
+use crate::view::{HostEntry, View};
+
+const CALL_BUDGET: Duration = Duration::from_millis(1500);
+
+/// How many cordons and uncordons of one host can be told from their repeats.
+const REMEMBERED_REQUESTS: usize = 8;
+
+const STATES: [&str; 5] = ["up", "silent", "retired", "cordoned", "safe_to_reboot"];
+
+fn describe(view: &View, host: &HostEntry) -> Host {
+    let facts = host.record.as_ref().map(|record| &record.facts);
+    Host {
+        name: host.name.clone(),
+        state: host.state(),
+        cordoned: host.is_cordoned(),
+        safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
+        memory_bytes: host.memory_bytes(),
+        used_bytes: host.used_bytes,
+        reserved_bytes: host.reserved_bytes,
+        guests: host.guests.len() as u32,
+        link_bytes_s: host.link_bytes_s(),
+        labels: facts.map(|facts| facts.labels.clone()).unwrap_or_default(),
+        api: facts.map(|facts| facts.api.clone()).unwrap_or_default(),
+    }
+}
+
+impl Controller {
+    pub(crate) fn host_named<'a>(&self, view: &'a View, name: &str) -> Result<&'a HostEntry> {
+        view.hosts.get(name).ok_or_else(|| self.absent(view, "host", name))
+    }
+
+    fn show_host(&self, name: &str) -> Result<Host> {
+        let view = self.store.view();
+        Ok(describe(&view, self.host_named(&view, name)?))
+    }
+
+    pub(crate) async fn list_hosts(&self, filter: Filter) -> Result<Page<Host>> {
+        let state = wanted_state(&filter, &STATES)?;
+        let has_state = |view: &View, host: &HostEntry| match state {
+            None => true,
+            Some("cordoned") => host.is_cordoned(),
+            Some("safe_to_reboot") => host.is_safe_to_reboot(view.incarnation),
+            Some(state) => is_called(host.state(), state),
+        };
+        let page = self.page(&filter, |view, after, pager| {
+            let range = match filter.host.as_deref() {
+                Some(only) => (Bound::Included(only), Bound::Included(only)),
+                None => (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded),
+            };
+            let hosts = view.hosts.range::<str, _>(range).map(|(_, host)| host);
+            pager.fill(
+                hosts,
+                |host| host.name.clone(),
+                |host| has_state(view, host).then(|| describe(view, host)),
+            );
+            Ok(())
+        });
+        page.await
+    }
+
+    pub(crate) async fn cordon(
+        &self,
+        name: &str,
+        cordoned: bool,
+        request_id: Option<&str>,
+    ) -> Result<Host> {
+        self.caught_up().await?;
+        let request = request_id.map(|id| hash(id) ^ u64::from(cordoned));
+        let write = self.store.transact(|edit| {
+            let host = self.host_named(edit.view, name)?;
+            let mut mark = host.mark.clone();
+            if request.is_some_and(|request| mark.requests.contains(&request)) {
+                return Ok(());
+            }
+            if mark.retired {
+                return Err(Problem::invalid(format!("{name} has been retired for good")));
+            }
+            (mark.stamp, mark.cordoned) = (edit.view.next_stamp(self.wall_ms()), cordoned);
+            if !cordoned {
+                (mark.lifted, mark.emptied) = (mark.stamp, host.emptied());
+            }
+            mark.requests.extend(request);
+            mark.requests.drain(..mark.requests.len().saturating_sub(REMEMBERED_REQUESTS));
+            edit.put(Key::Mark(name.to_owned()), &mark);
+            Ok(())
+        });
+        write.await?;
+        // A forgotten uncordon is the safe mistake, and a night has thousands, so the archivists
+        // learn of those with their next heartbeat.
+        self.publish(&[name.to_owned()], cordoned).await;
+        Ok(Host { cordoned, ..self.show_host(name)? })
+    }
+
+    pub(crate) async fn retire_host(&self, name: &str) -> Result<Host> {
+        self.caught_up().await?;
+        let peer = {
+            let view = self.store.view();
+            let host = self.host_named(&view, name)?;
+            host.peer().filter(|_| !host.mark.retired)
+        };
+        if let Some(peer) = peer
+            && let Ok(inventory) = self.host_client(&peer, CALL_BUDGET).inventory().await
+            && inventory.copies.iter().any(|copy| !matches!(copy.role, Role::Incoming(_)))
+        {
+            return Err(Problem::invalid(format!(
+                "{name} is alive and has guests; drain it first"
+            )));
+        }
+        let write = self.store.transact(|edit| {
+            let old = &self.host_named(edit.view, name)?.mark;
+            if !old.retired {
+                let stamp = edit.view.next_stamp(self.wall_ms());
+                edit.put(
+                    Key::Mark(name.to_owned()),
+                    &Mark { stamp, cordoned: true, retired: true, ..old.clone() },
+                );
+            }
+            Ok(())
+        });
+        write.await?;
+        self.store.transact_in_batches(|edit| super::repair::bury(edit, name)).await?;
+        self.publish(&[], true).await;
+        self.show_host(name)
+    }
+
+    pub(crate) async fn stats_of(&self, name: &str) -> Result<HostStats> {
+        self.host_client(&self.peer_named(name)?, CALL_BUDGET * 4).stats().await
+    }
+
+    /// For a call that needs no ledger.
+    pub(crate) fn peer_named(&self, name: &str) -> Result<stillpoint_wire::Peer> {
+        self.store.check_loaded()?;
+        let view = self.store.view();
+        let host = self.host_named(&view, name)?;
+        host.peer().ok_or_else(|| {
+            Problem::unsent(format!("{name} has not reported since the ledger started"))
+        })
+    }
+}

@@ -1,0 +1,13 @@
+//! Hosts: their health, what they hold, and what operators have said of them.
+//!
+//! Hosts are the truth. A heartbeat is only a hint that the ledger may be wrong; an audit asks for a
+//! fresh inventory and puts the ledger right.
+
+mod api;
+mod audit;
+mod presence;
+pub(crate) mod repair;
+pub(crate) mod standing;
+mod tend;
+
+pub use presence::{Presence, heartbeat_interval};

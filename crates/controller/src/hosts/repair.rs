@@ -1,0 +1,129 @@
+//! Puts the ledger's guests and attempts right from one host's inventory.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stillpoint_handoff::{GuestId, Incarnation};
+use stillpoint_ledger::Revision;
+use stillpoint_wire::{Attempt, CopyReport, Inventory, Role};
+use tokio::time::Instant;
+
+use crate::attempts::{is_in_transit, rebuild};
+use crate::key::Key;
+use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
+use crate::view::{Stored, View};
+
+/// A guest whose process has not appeared by then was never created.
+const CREATION_GRACE: Duration = Duration::from_secs(10);
+
+/// An inventory, and how the view stood just before it was asked for. It says nothing about a
+/// record that was written later.
+#[derive(Clone, Copy)]
+pub struct Evidence<'a> {
+    pub host: &'a str,
+    pub inventory: &'a Inventory,
+    pub incarnation: Incarnation,
+    pub revision: Revision,
+    pub asked: Instant,
+}
+
+/// Adds repairs until the edit is full. `trusts_absence` is false while a missing guest may have
+/// made a move that the ledger forgot.
+pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_ms: u64) {
+    let (view, inventory) = (edit.view, evidence.inventory);
+    for copy in &inventory.copies {
+        if !edit.is_full() {
+            adopt(edit, evidence, copy);
+        }
+    }
+    for copy in &inventory.copies {
+        if let Role::Owner(Some(ticket)) | Role::Sealed(ticket) | Role::Incoming(ticket) =
+            &copy.role
+            && (ticket.from == evidence.host || ticket.to == evidence.host)
+            && !edit.is_full()
+        {
+            let _ = rebuild(
+                edit,
+                &Attempt { guest: copy.guest.clone(), ticket: ticket.clone() },
+                wall_ms,
+            );
+        }
+    }
+    for guest in inventory.deleted.iter().filter_map(|id| view.guests.get(id)) {
+        if guest.life != Life::Deleted && !edit.is_full() {
+            set_life(edit, guest, Life::Deleted);
+        }
+    }
+
+    let present: BTreeSet<GuestId> = inventory.copies.iter().map(|copy| copy.guest.id).collect();
+    let placed = view.hosts.get(evidence.host).into_iter().flat_map(|host| &host.guests);
+    for (_, id) in placed.filter(|(_, id)| !present.contains(id)) {
+        let guest = &view.guests[id];
+        if !trusts_absence
+            || guest.revision > evidence.revision
+            || edit.is_full()
+            || edit.has_written(&Key::Guest(*id))
+        {
+            continue;
+        }
+        if guest.life == Life::Live || evidence.asked >= guest.since + CREATION_GRACE {
+            give_up(edit, guest);
+        }
+    }
+}
+
+/// A copy that has the right to run is where the guest is, whatever the ledger says.
+fn adopt(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
+    let (view, id) = (edit.view, copy.guest.id);
+    let found = GuestRecord {
+        facts: copy.guest.clone(),
+        host: evidence.host.to_owned(),
+        generation: copy.generation,
+        life: Life::Live,
+    };
+    let wins = match (&copy.role, view.guests.get(&id)) {
+        (Role::Owner(_) | Role::Starting, None) => true,
+        (Role::Owner(_), Some(known)) => {
+            // A recorded commit is overturned by the attempt's own questions, not from here.
+            let is_overtaken = known.generation > copy.generation && is_in_transit(view, id);
+            known.revision <= evidence.revision && known.record != found && !is_overtaken
+        }
+        _ => false,
+    };
+    if wins {
+        edit.put(Key::Guest(id), &found);
+        edit.touch(Key::HostGuard(found.host));
+    }
+}
+
+/// Gives up the guests of a retired host.
+pub fn bury(edit: &mut Edit, name: &str) {
+    let view = edit.view;
+    for (_, id) in view.hosts.get(name).into_iter().flat_map(|host| &host.guests) {
+        if !edit.is_full() {
+            give_up(edit, &view.guests[id]);
+        }
+    }
+}
+
+/// The guest is not on its host. It is lost, unless an attempt may have taken it elsewhere.
+fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>) {
+    if guest.life == Life::Starting {
+        edit.delete(Key::Guest(guest.facts.id));
+    } else if !is_in_transit(edit.view, guest.facts.id) {
+        tracing::warn!(guest = guest.facts.name, host = guest.host, "the guest's process is gone");
+        set_life(edit, guest, Life::Lost);
+    }
+}
+
+pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
+    edit.put(Key::Guest(guest.facts.id), &GuestRecord { life, ..guest.clone() });
+}
+
+/// Those of a host's deletions that it need not report again.
+pub fn noted_deletions(view: &View, deleted: &[GuestId]) -> Vec<GuestId> {
+    let is_noted =
+        |id: &GuestId| view.guests.get(id).is_none_or(|guest| guest.life == Life::Deleted);
+    deleted.iter().copied().filter(is_noted).collect()
+}

@@ -1,0 +1,112 @@
+//! The chore that looks after one host.
+
+use std::time::Duration;
+
+use stillpoint_api::Result;
+use tokio::time::Instant;
+
+use super::audit::AuditError;
+use super::{heartbeat_interval, repair, standing};
+use crate::Controller;
+use crate::chores::Alarm;
+use crate::key::Key;
+use crate::records::HostRecord;
+use crate::view::{HostEntry, View};
+
+/// A host that misses this many heartbeats is called, and is silent if it does not answer.
+const MISSED_HEARTBEATS: u32 = 3;
+
+/// Between audits of a host that should be empty by now. It doubles, up to a second.
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+
+enum Need {
+    Audit,
+    /// It is retired, and the ledger still has guests there.
+    Burial,
+    ListenUntil(Instant),
+}
+
+impl Controller {
+    pub(crate) async fn tend_host(&self, name: &str, alarm: &Alarm) {
+        let mut pause = FIRST_PAUSE;
+        while let Some(need) = self.need_of(name) {
+            match need {
+                Need::ListenUntil(due) => {
+                    pause = FIRST_PAUSE;
+                    alarm.sleep_until(due).await;
+                    continue;
+                }
+                Need::Burial => {
+                    let _ = self.store.transact_in_batches(|edit| repair::bury(edit, name)).await;
+                }
+                Need::Audit => match Box::pin(self.audit(name)).await {
+                    Err(AuditError::Unanswered) => drop(self.mark_silent_if_overdue(name).await),
+                    Err(AuditError::Unfinished(problem)) => {
+                        tracing::debug!(host = name, %problem, "audit failed")
+                    }
+                    Ok(()) => {}
+                },
+            }
+            alarm.sleep(pause).await;
+            pause = (pause * 2).min(Duration::from_secs(1));
+        }
+    }
+
+    fn need_of(&self, name: &str) -> Option<Need> {
+        let view = self.store.view();
+        let (wants_audit, told) = self.with_presence(name, |presence| {
+            (std::mem::take(&mut presence.wants_audit), presence.standing_version)
+        });
+        let kept = view.hosts.get(name).filter(|_| self.keeps_host(&view, name));
+        if view.host_is(name, |host| host.mark.retired) {
+            return kept.filter(|host| !host.guests.is_empty()).map(|_| Need::Burial);
+        }
+        if wants_audit {
+            return Some(Need::Audit);
+        }
+        let host = kept.filter(|host| host.is_up())?;
+        let due = self.due(&view, host);
+        let is_proven_empty =
+            host.is_safe_to_reboot(view.incarnation) && host.emptied() >= host.mark.stamp;
+        let may_be_empty =
+            host.audited && host.mark.cordoned && host.is_vacant() && !is_proven_empty;
+        let is_untold = told.is_some_and(|version| {
+            host.mark.stamp > 0 && !standing::is_current(&view, name, version)
+        });
+        Some(if may_be_empty || is_untold || due <= Instant::now() {
+            Need::Audit
+        } else {
+            Need::ListenUntil(due)
+        })
+    }
+
+    /// When the host will have missed too many heartbeats.
+    fn due(&self, view: &View, host: &HostEntry) -> Instant {
+        let heard = self.with_presence(&host.name, |presence| presence.heard);
+        let filed = host.record.as_ref().map(|record| record.written);
+        let listening = self.vigil.lock().since();
+        heard.max(filed).map_or(listening, |last| last.max(listening))
+            + heartbeat_interval(view) * MISSED_HEARTBEATS
+    }
+
+    async fn mark_silent_if_overdue(&self, name: &str) -> Result<()> {
+        let marked = self.store.transact(|edit| {
+            let view = edit.view;
+            let host = view.hosts.get(name).filter(|host| {
+                host.is_up()
+                    && self.keeps_host(view, name)
+                    && self.due(view, host) <= Instant::now()
+            });
+            let Some(record) = host.and_then(|host| host.record.as_ref()) else { return Ok(false) };
+            edit.put(
+                Key::Host(name.to_owned()),
+                &HostRecord { silent: true, ..record.record.clone() },
+            );
+            Ok(true)
+        });
+        if marked.await? {
+            tracing::warn!(host = name, "the host is silent");
+        }
+        Ok(())
+    }
+}

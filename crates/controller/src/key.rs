@@ -1,0 +1,105 @@
+//! The ledger's keys.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_handoff::{AttemptId, GuestId};
+use twox_hash::XxHash3_64;
+
+use crate::records::DrainId;
+
+/// Names and request ids share this many guards.
+const NAME_GUARDS: u64 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    Format,
+    Member(String),
+    Host(String),
+    Mark(String),
+    Status(String),
+    Guest(GuestId),
+    Attempt(AttemptId),
+    Drain(DrainId),
+    Turns(DrainId),
+    Seat(Seat),
+    /// Has no value. Whatever adds load to the host rewrites it, so two decisions that each counted
+    /// the host's room or attempts cannot both be made.
+    HostGuard(String),
+    /// The same, for decisions that a name or a request id is unused.
+    NameGuard(u64),
+}
+
+/// One of a limited number of keys. An attempt takes one from each pool that limits it, so a limit
+/// holds exactly without a counter on which all attempts would conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seat {
+    pub pool: Pool,
+    pub number: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pool {
+    Fleet,
+    Drain(DrainId),
+}
+
+/// The same on every controller and in every version.
+pub fn hash(text: &str) -> u64 {
+    XxHash3_64::oneshot(text.as_bytes())
+}
+
+pub fn hash_with(seed: u64, text: &str) -> u64 {
+    XxHash3_64::oneshot_with_seed(seed, text.as_bytes())
+}
+
+impl Key {
+    pub fn name_guard(hash: u64) -> Self {
+        Self::NameGuard(hash % NAME_GUARDS)
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let (kind, rest) = text.split_once('/').unwrap_or((text, ""));
+        Some(match kind {
+            "format" => Self::Format,
+            "member" => Self::Member(rest.into()),
+            "host" => Self::Host(rest.into()),
+            "mark" => Self::Mark(rest.into()),
+            "status" => Self::Status(rest.into()),
+            "guest" => Self::Guest(rest.parse().ok()?),
+            "attempt" => Self::Attempt(rest.parse().ok()?),
+            "drain" => Self::Drain(rest.parse().ok()?),
+            "turns" => Self::Turns(rest.parse().ok()?),
+            "seat" => {
+                let (pool, number) = rest.split_once('/')?;
+                let pool =
+                    if pool == "fleet" { Pool::Fleet } else { Pool::Drain(pool.parse().ok()?) };
+                Self::Seat(Seat { pool, number: number.parse().ok()? })
+            }
+            "host-guard" => Self::HostGuard(rest.into()),
+            "name-guard" => Self::NameGuard(rest.parse().ok()?),
+            _ => return None,
+        })
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Format => f.write_str("format"),
+            Self::Member(address) => write!(f, "member/{address}"),
+            Self::Host(name) => write!(f, "host/{name}"),
+            Self::Mark(name) => write!(f, "mark/{name}"),
+            Self::Status(name) => write!(f, "status/{name}"),
+            Self::Guest(id) => write!(f, "guest/{id}"),
+            Self::Attempt(id) => write!(f, "attempt/{id}"),
+            Self::Drain(id) => write!(f, "drain/{id}"),
+            Self::Turns(id) => write!(f, "turns/{id}"),
+            Self::Seat(Seat { pool: Pool::Fleet, number }) => write!(f, "seat/fleet/{number}"),
+            Self::Seat(Seat { pool: Pool::Drain(id), number }) => write!(f, "seat/{id}/{number}"),
+            Self::HostGuard(name) => write!(f, "host-guard/{name}"),
+            Self::NameGuard(bucket) => write!(f, "name-guard/{bucket}"),
+        }
+    }
+}

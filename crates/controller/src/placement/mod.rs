@@ -1,0 +1,175 @@
+//! Chooses destinations. Everything here is a function of the view.
+//!
+//! While there is plenty of room, what matters is that no two sources share an inbound link, and a
+//! [`Wish`] finds such a host without looking at the others. When room is scarce, small guests must
+//! not take the last holes that large ones fit, and [`packing`] plans them all together.
+
+pub mod packing;
+mod selector;
+
+pub use selector::Selector;
+use stillpoint_api::{Code, HostState, Problem, Result, Size};
+
+use crate::view::{HostEntry, Shelf, View};
+
+/// Of this many hosts that would do, the one with the most room is taken.
+const SAMPLES: usize = 4;
+
+/// The same, among preferred hosts, which are not ordered by how busy they are.
+const PREFERRED_SAMPLES: usize = 32;
+
+pub enum Place<'v> {
+    At(&'v HostEntry),
+    /// A host has room, and will be able to take the guest shortly.
+    Busy,
+    NoRoom,
+}
+
+type Test<'a> = &'a dyn Fn(&str) -> bool;
+
+/// What a guest's next host must be like.
+#[derive(Clone, Copy)]
+pub struct Wish<'a> {
+    bytes: u64,
+    dice: u64,
+    source: Option<&'a HostEntry>,
+    max_inbound: u32,
+    preferred: &'a [String],
+    avoid: Option<&'a Selector>,
+    /// Hosts to take only if no other has room.
+    is_shunned: Test<'a>,
+    /// Hosts whose load is being changed now.
+    is_claimed: Test<'a>,
+}
+
+impl<'a> Wish<'a> {
+    pub fn new(bytes: u64, dice: u64) -> Self {
+        let none = &|_: &str| false;
+        Self {
+            bytes,
+            dice,
+            source: None,
+            max_inbound: u32::MAX,
+            preferred: &[],
+            avoid: None,
+            is_shunned: none,
+            is_claimed: none,
+        }
+    }
+
+    pub fn leaving(self, source: &'a HostEntry, max_inbound: u32) -> Self {
+        Self { source: Some(source), max_inbound, ..self }
+    }
+
+    pub fn choosing(self, preferred: &'a [String], avoid: &'a Selector) -> Self {
+        Self { preferred, avoid: Some(avoid), ..self }
+    }
+
+    pub fn shunning(self, is_shunned: Test<'a>) -> Self {
+        Self { is_shunned, ..self }
+    }
+
+    pub fn beside(self, is_claimed: Test<'a>) -> Self {
+        Self { is_claimed, ..self }
+    }
+
+    pub fn place<'v>(&self, view: &'v View) -> Place<'v> {
+        match self.place_unshunned(view) {
+            Place::NoRoom => self.shunning(&|_| false).place_unshunned(view),
+            place => place,
+        }
+    }
+
+    /// For a host that was chosen beforehand.
+    pub fn place_on<'v>(&self, host: &'v HostEntry) -> Place<'v> {
+        self.best_of(std::iter::once(host), 1)
+    }
+
+    fn place_unshunned<'v>(&self, view: &'v View) -> Place<'v> {
+        let (before, after) =
+            self.preferred.split_at(self.dice as usize % self.preferred.len().max(1));
+        let preferred = after.iter().chain(before).filter_map(|name| view.hosts.get(name));
+        let first_choice = self.best_of(preferred, PREFERRED_SAMPLES);
+        let is_eligible = |host: &&HostEntry| {
+            matches!(first_choice, Place::NoRoom)
+                || self.preferred.binary_search(&host.name).is_ok()
+        };
+        match (self.best_of(self.fed_alone(view).filter(is_eligible), 1), first_choice) {
+            (Place::At(host), _) => Place::At(host),
+            (_, Place::NoRoom) => self.best_of(self.openings(view), SAMPLES),
+            (_, first_choice) => first_choice,
+        }
+    }
+
+    /// The hosts that only this source is sending to. Its attempts take turns at its own link, so
+    /// they can share one destination, which leaves the other links to the other sources.
+    fn fed_alone<'v>(&self, view: &'v View) -> impl Iterator<Item = &'v HostEntry> {
+        let attempts = self
+            .source
+            .into_iter()
+            .flat_map(|source| &source.attempts)
+            .map(|id| &view.attempts[id]);
+        let fed: Vec<&str> = attempts
+            .filter(|record| record.is_undecided())
+            .map(|r| r.ticket().to.as_str())
+            .collect();
+        fed.clone().into_iter().map(|name| &view.hosts[name]).filter(move |host| {
+            host.inbound as usize == fed.iter().filter(|name| **name == host.name).count()
+        })
+    }
+
+    /// The hosts that may have room, idlest and emptiest first. Each shelf is entered at a random
+    /// place, so that controllers which choose at the same moment do not choose the same host.
+    fn openings<'v>(&self, view: &'v View) -> impl Iterator<Item = &'v HostEntry> {
+        let (fullest, dice) = (self.bytes.leading_zeros(), self.dice);
+        let at = |shelf, place| (shelf, place, String::new());
+        let above = |shelf: Shelf| Shelf { fullness: shelf.fullness + 1, ..shelf };
+        let first = view.openings.first().map(|(shelf, ..)| *shelf);
+        std::iter::successors(first, move |shelf| {
+            Some(view.openings.range(at(above(*shelf), 0)..).next()?.0)
+        })
+        .filter(move |shelf| shelf.fullness <= fullest)
+        .flat_map(move |shelf| {
+            let later = view.openings.range(at(shelf, dice)..at(above(shelf), 0));
+            later.chain(view.openings.range(at(shelf, 0)..at(shelf, dice)))
+        })
+        .map(|(.., name)| &view.hosts[name])
+    }
+
+    fn best_of<'v>(&self, hosts: impl Iterator<Item = &'v HostEntry>, samples: usize) -> Place<'v> {
+        let mut with_room = hosts.filter(|host| self.suits(host)).peekable();
+        if with_room.peek().is_none() {
+            return Place::NoRoom;
+        }
+        let sampled = with_room.filter(|host| !(self.is_claimed)(&host.name)).take(samples);
+        let best = sampled.min_by_key(|host| (host.inbound, std::cmp::Reverse(host.free_bytes())));
+        best.filter(|host| host.inbound < self.max_inbound).map_or(Place::Busy, Place::At)
+    }
+
+    fn suits(&self, host: &HostEntry) -> bool {
+        host.takes_guests()
+            && host.free_bytes() >= self.bytes
+            && self.source.is_none_or(|source| source.name != host.name)
+            && self.avoid.is_none_or(|avoid| !avoid.matches(host))
+            && !(self.is_shunned)(&host.name)
+    }
+}
+
+/// Says why a host that the caller named cannot take `bytes`.
+pub fn check_takes(host: &HostEntry, bytes: u64) -> Result<&HostEntry> {
+    let name = &host.name;
+    let detail = match host.state() {
+        HostState::Retired => format!("{name} has been retired"),
+        _ if host.is_cordoned() => format!("{name} is cordoned"),
+        _ if !host.is_usable() => return Err(Problem::unsent(format!("{name} is silent"))),
+        _ if host.free_bytes() < bytes => {
+            format!(
+                "{name} has {} free, and the guest needs {}",
+                Size(host.free_bytes()),
+                Size(bytes)
+            )
+        }
+        _ => return Ok(host),
+    };
+    Err(Problem::new(Code::NoCapacity, detail))
+}

@@ -1,0 +1,182 @@
+//! The ledger's values, which are stored as JSON.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::Progress;
+use stillpoint_handoff::ledger::Decision;
+use stillpoint_handoff::{GuestId, Incarnation, Side, Ticket};
+use stillpoint_wire::{Attempt, GuestFacts, HostFacts};
+
+use crate::key::Seat;
+use crate::placement::Selector;
+
+/// The version of everything in this file.
+pub const FORMAT: u32 = 1;
+
+stillpoint_runstate::opaque_id! {
+    /// Names a drain.
+    DrainId
+}
+
+/// Orders operators' wishes, also across a ledger that forgot: the higher one wins. It is the time
+/// in milliseconds, or one more than the highest known stamp if the clock is behind that.
+pub type Stamp = u64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Format {
+    pub version: u32,
+    /// Drains up to this version were trimmed, so a host's memory of one must not bring it back.
+    #[serde(default)]
+    pub trimmed: Stamp,
+}
+
+/// A live controller.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub boot: u64,
+}
+
+/// What a host has said of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostRecord {
+    pub facts: HostFacts,
+    pub boot: u64,
+    pub silent: bool,
+    /// The incarnation in which the ledger was last put right from this host's inventory.
+    pub audited: Incarnation,
+    /// The controller that hears this host, if the one that it hashes to does not.
+    pub keeper: Option<String>,
+}
+
+/// What operators have said of a host.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Mark {
+    pub stamp: Stamp,
+    pub cordoned: bool,
+    pub retired: bool,
+    /// The last uncordon, which took the host out of every earlier drain.
+    pub lifted: Stamp,
+    /// The last mark under which the host was found empty before that uncordon.
+    pub emptied: Stamp,
+    /// Hashes of the last few request ids.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub requests: Vec<u64>,
+}
+
+/// How a host's emptying stands.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub emptied: Option<Emptied>,
+    /// Why these guests cannot be moved.
+    pub blockers: BTreeMap<GuestId, String>,
+    /// Nothing can be started now, so another host may have this one's turn.
+    pub stalled: bool,
+}
+
+/// An inventory that showed nothing, from a host that knew of its cordon.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Emptied {
+    pub mark: Stamp,
+    pub boot: u64,
+    pub incarnation: Incarnation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GuestRecord {
+    pub facts: GuestFacts,
+    pub host: String,
+    pub generation: u64,
+    pub life: Life,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Life {
+    /// Has its name and its room, and may not exist yet.
+    Starting,
+    Live,
+    Lost,
+    /// Kept for a while, so that an older report cannot bring the guest back.
+    Deleted,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AttemptRecord {
+    pub attempt: Attempt,
+    pub decision: Decision,
+    /// None if the record was rebuilt from a host's word.
+    pub terms: Option<Terms>,
+    pub seats: Vec<Seat>,
+    /// On the recorder's wall clock, for lists.
+    pub recorded_ms: u64,
+    /// From the recording to the verdict.
+    pub elapsed: Option<Duration>,
+    pub reason: Option<String>,
+    /// The host that made it fail, if that is known.
+    pub blame: Option<Side>,
+    pub progress: Option<Progress>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub drain: Option<DrainId>,
+    pub deadline: Duration,
+    pub max_blackout: Duration,
+    pub shares_link: bool,
+    /// The boot of the controller that sends `prepare` and `send`.
+    pub starter: u64,
+    pub source_boot: u64,
+    pub destination_boot: u64,
+}
+
+impl AttemptRecord {
+    pub fn ticket(&self) -> &Ticket {
+        &self.attempt.ticket
+    }
+
+    pub fn host(&self, side: Side) -> &str {
+        match side {
+            Side::Source => &self.ticket().from,
+            Side::Destination => &self.ticket().to,
+        }
+    }
+
+    pub fn drain(&self) -> Option<DrainId> {
+        self.terms.as_ref()?.drain
+    }
+
+    pub fn is_undecided(&self) -> bool {
+        self.decision.verdict().is_none()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DrainRecord {
+    /// When it was ordered.
+    pub stamp: Stamp,
+    /// When this record last changed.
+    pub version: Stamp,
+    pub ended: Option<Ending>,
+    pub hosts: Vec<String>,
+    pub deadline: Option<Duration>,
+    pub max_blackout: Option<Duration>,
+    pub max_in_flight: Option<u32>,
+    pub per_host: Option<u32>,
+    pub per_destination: Option<u32>,
+    pub max_hosts_at_once: Option<u32>,
+    pub prefer: Selector,
+    pub avoid: Selector,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    Done,
+    Cancelled,
+}
+
+/// The hosts that a drain with `max_hosts_at_once` may be emptying now.
+pub type Turns = BTreeSet<String>;

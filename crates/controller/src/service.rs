@@ -1,0 +1,104 @@
+//! The controller as the HTTP server and the network see it.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use stillpoint_api::*;
+use stillpoint_wire::{Context, Endpoint, Identity, Stream, serve_controller};
+
+use crate::Controller;
+
+#[async_trait]
+impl Endpoint for Controller {
+    async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
+        serve_controller(self, Context { from: from.clone(), budget }, &request).await
+    }
+
+    /// Pages never pass through a controller.
+    async fn serve_stream(&self, _: &Identity, _: Box<dyn Stream>) {}
+}
+
+impl Controller {
+    async fn admitted<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let _admitted = self.admission.other()?;
+        self.store.check_loaded()?;
+        call.await
+    }
+}
+
+#[async_trait]
+impl FleetService for Controller {
+    async fn create_guest(&self, guest: NewGuest) -> Result<Guest> {
+        self.admitted(self.create(guest)).await
+    }
+
+    async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
+        self.admitted(self.list_guests(filter)).await
+    }
+
+    async fn migrate(&self, migration: NewMigration) -> Result<Migration> {
+        self.admitted(self.start_migration(migration)).await
+    }
+
+    async fn migration(&self, id: &str) -> Result<Migration> {
+        self.admitted(self.show_migration(id)).await
+    }
+
+    async fn cancel_migration(&self, id: &str) -> Result<Migration> {
+        self.admitted(self.call_off_migration(id)).await
+    }
+
+    async fn migrations(&self, filter: Filter) -> Result<Page<Migration>> {
+        self.admitted(self.list_migrations(filter)).await
+    }
+
+    async fn start_drain(&self, drain: NewDrain) -> Result<Drain> {
+        self.admitted(self.order_drain(drain)).await
+    }
+
+    async fn drain(&self, id: &str) -> Result<Drain> {
+        self.admitted(self.show_drain(id)).await
+    }
+
+    async fn cancel_drain(&self, id: &str) -> Result<Drain> {
+        self.admitted(self.call_off_drain(id)).await
+    }
+
+    async fn drains(&self, filter: Filter) -> Result<Page<Drain>> {
+        self.admitted(self.list_drains(filter)).await
+    }
+
+    async fn hosts(&self, filter: Filter) -> Result<Page<Host>> {
+        self.admitted(self.list_hosts(filter)).await
+    }
+
+    async fn set_cordon(
+        &self,
+        host: &str,
+        cordoned: bool,
+        request_id: Option<String>,
+    ) -> Result<Host> {
+        self.admitted(self.cordon(host, cordoned, request_id.as_deref())).await
+    }
+
+    async fn retire(&self, host: &str) -> Result<Host> {
+        self.admitted(self.retire_host(host)).await
+    }
+
+    async fn host_stats(&self, host: &str) -> Result<HostStats> {
+        self.admitted(self.stats_of(host)).await
+    }
+
+    async fn snapshots(&self, filter: Filter) -> Result<Page<Snapshot>> {
+        self.admitted(self.list_snapshots(filter)).await
+    }
+
+    async fn snapshot(&self, id: &str) -> Result<Snapshot> {
+        self.admitted(self.show_snapshot(id)).await
+    }
+
+    async fn delete_snapshot(&self, id: &str) -> Result<()> {
+        self.admitted(self.remove_snapshot(id)).await
+    }
+}

@@ -1,0 +1,78 @@
+//! Deletes finished records, so that the ledger does not grow night after night.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::Controller;
+use crate::chores::Alarm;
+use crate::key::Key;
+use crate::records::{FORMAT, Format};
+use crate::store::Edit;
+
+/// Hashed to pick the controller that trims.
+pub const SUBJECT: &str = "trim";
+
+/// Beyond these, the oldest go early.
+const MAX_FINISHED: usize = 100_000;
+const MAX_ENDED_DRAINS: usize = 256;
+
+/// Longer than any report is in transit, so that none can bring a deleted guest back.
+const KEEP_AT_LEAST: Duration = Duration::from_secs(60);
+
+/// Lets work gather into full transactions.
+const REST: Duration = Duration::from_secs(5);
+
+impl Controller {
+    pub(crate) async fn trim(&self, alarm: &Alarm) {
+        let keep = self.config.keep_finished.max(KEEP_AT_LEAST);
+        loop {
+            sleep(REST).await;
+            if !self.inherits(&self.store.view(), SUBJECT) {
+                return;
+            }
+            let mut next = None;
+            match self
+                .store
+                .transact_in_batches(|edit| next = trim(edit, keep, Instant::now()))
+                .await
+            {
+                Ok(()) if next.is_none() => return,
+                Ok(()) => alarm.sleep_until(next.unwrap_or_else(Instant::now)).await,
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+/// Returns when the next record is due, if any is left.
+pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
+    let view = edit.view;
+    let due =
+        |seen: Instant, is_surplus: bool| seen + if is_surplus { KEEP_AT_LEAST } else { keep };
+    let mut next = None;
+
+    let mut ended: Vec<_> = view.drains.iter().filter(|(_, drain)| drain.ended.is_some()).collect();
+    ended.sort_by_key(|(_, drain)| drain.version);
+    let mut trimmed = view.format.as_ref().map_or(0, |format| format.trimmed);
+    for (index, (id, drain)) in ended.iter().enumerate() {
+        let due = due(drain.written, ended.len() - index > MAX_ENDED_DRAINS);
+        if due > now || edit.is_full() {
+            next = Some(due);
+            break;
+        }
+        trimmed = trimmed.max(drain.version);
+        edit.put(Key::Format, &Format { version: FORMAT, trimmed });
+        edit.delete(Key::Drain(**id));
+        edit.delete(Key::Turns(**id));
+    }
+
+    for (index, ((_, key), seen)) in view.finished.iter().enumerate() {
+        let due = due(*seen, view.finished.len() - index > MAX_FINISHED);
+        if due > now || edit.is_full() {
+            return Some(next.map_or(due, |next| due.min(next)));
+        }
+        edit.delete(key.clone());
+    }
+    next
+}

@@ -1,0 +1,379 @@
+//! Applies the ledger's writes to the view, and keeps its indexes in step.
+
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use stillpoint_api::HostState;
+use stillpoint_handoff::{AttemptId, GuestId, Side, Verdict};
+use stillpoint_ledger::Revision;
+use stillpoint_wire::digest;
+use tokio::time::Instant;
+
+use super::{HostEntry, Shelf, Stored, View};
+use crate::key::{Key, hash};
+use crate::records::*;
+
+/// What a write means for those who act on the view.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A controller joined or left.
+    Members,
+    /// The host's record or mark changed.
+    Host(String),
+    /// Its guests, its attempts, its status or its turn changed.
+    Load(String),
+    Attempt {
+        id: AttemptId,
+        recorded: bool,
+        decided: bool,
+        settled: bool,
+    },
+    Drain(DrainId),
+    /// A record can be trimmed in time.
+    Finished,
+}
+
+/// One write, and when it was seen.
+struct Write<'a> {
+    value: Option<&'a [u8]>,
+    revision: Revision,
+    now: Instant,
+    inherited: bool,
+}
+
+impl Write<'_> {
+    fn decode<T: DeserializeOwned>(&self) -> serde_json::Result<Option<T>> {
+        self.value.map(serde_json::from_slice).transpose()
+    }
+
+    fn store<T>(&self, record: T, old: Option<&Stored<T>>) -> Stored<T> {
+        let (since, inherited) = old.map_or((self.now, self.inherited), |o| (o.since, o.inherited));
+        Stored { record, revision: self.revision, since, written: self.now, inherited }
+    }
+
+    /// Puts the new record in `map`, and returns the old one.
+    fn replace<K: Ord, T: DeserializeOwned>(
+        &self,
+        map: &mut BTreeMap<K, Stored<T>>,
+        key: K,
+    ) -> serde_json::Result<Option<Stored<T>>> {
+        Ok(match self.decode()? {
+            Some(record) => {
+                let stored = self.store(record, map.get(&key));
+                map.insert(key, stored)
+            }
+            None => map.remove(&key),
+        })
+    }
+}
+
+impl View {
+    /// Adds an entry that was read when the ledger was opened.
+    pub fn load(
+        &mut self,
+        key: &Key,
+        value: &[u8],
+        revision: Revision,
+        now: Instant,
+    ) -> serde_json::Result<()> {
+        self.write(key, &Write { value: Some(value), revision, now, inherited: true }, &mut vec![])
+    }
+
+    /// Applies a write of the transaction at `self.revision`. On an error nothing has changed.
+    pub fn apply(
+        &mut self,
+        key: &Key,
+        value: Option<&[u8]>,
+        now: Instant,
+        events: &mut Vec<Event>,
+    ) -> serde_json::Result<()> {
+        self.write(key, &Write { value, revision: self.revision, now, inherited: false }, events)
+    }
+
+    fn write(
+        &mut self,
+        key: &Key,
+        write: &Write,
+        events: &mut Vec<Event>,
+    ) -> serde_json::Result<()> {
+        match key {
+            Key::Guest(id) => return self.write_guest(*id, write, events),
+            Key::Attempt(id) => return self.write_attempt(*id, write, events),
+            Key::Drain(id) => self.write_drain(*id, write, events)?,
+            Key::Format => self.format = write.decode()?,
+            Key::Member(address) => {
+                let old = write.replace(&mut self.members, address.clone())?;
+                if old.map(|old| old.boot) != self.members.get(address).map(|new| new.boot) {
+                    events.push(Event::Members);
+                }
+            }
+            Key::Host(name) => {
+                let (record, incarnation) = (write.decode::<HostRecord>()?, self.incarnation);
+                self.change_host(name, |host| {
+                    host.audited = record.as_ref().is_some_and(|new| new.audited == incarnation);
+                    host.record = record.map(|new| write.store(new, host.record.as_ref()));
+                });
+                events.push(Event::Host(name.clone()));
+            }
+            Key::Mark(name) => {
+                let mark: Mark = write.decode()?.unwrap_or_default();
+                let stamp = mark.stamp;
+                let old = self.change_host(name, |host| std::mem::replace(&mut host.mark, mark));
+                self.marked.remove(&(old.stamp, name.clone()));
+                self.marked.insert((stamp, name.clone()));
+                self.latest_stamp = self.latest_stamp.max(stamp);
+                events.push(Event::Host(name.clone()));
+            }
+            Key::Status(name) => {
+                let status = write.decode()?.unwrap_or_default();
+                self.change_host(name, |host| host.status = status);
+                events.push(Event::Load(name.clone()));
+            }
+            Key::Turns(id) => {
+                let new: Option<Turns> = write.decode()?;
+                let old = self.turns.remove(id).unwrap_or_default();
+                if let Some(new) = new {
+                    events.extend(new.difference(&old).cloned().map(Event::Load));
+                    self.turns.insert(*id, new);
+                }
+            }
+            Key::Seat(seat) => self.seats.set(*seat, write.value.is_some()),
+            Key::HostGuard(_) | Key::NameGuard(_) => {}
+        }
+        match write.value {
+            Some(_) => self.revisions.insert(key.clone(), write.revision),
+            None => self.revisions.remove(key),
+        };
+        Ok(())
+    }
+
+    fn write_guest(
+        &mut self,
+        id: GuestId,
+        write: &Write,
+        events: &mut Vec<Event>,
+    ) -> serde_json::Result<()> {
+        let record = write.decode()?;
+        let old = self.guests.remove(&id);
+        if let Some(old) = &old {
+            self.count_guest(old, false, events);
+        }
+        if let Some(record) = record {
+            let new = write.store(record, old.as_ref());
+            self.count_guest(&new, true, events);
+            self.guests.insert(id, new);
+        }
+        Ok(())
+    }
+
+    fn count_guest(&mut self, guest: &Stored<GuestRecord>, add: bool, events: &mut Vec<Event>) {
+        let (id, bytes) = (guest.facts.id, guest.facts.memory_bytes);
+        if guest.life == Life::Deleted {
+            return self.count_finished(Key::Guest(id), guest, add, events);
+        }
+        toggle(&mut self.names, (guest.facts.name.clone(), id), add);
+        if guest.life == Life::Lost {
+            shift(&mut self.tally.lost_guests, 1, add);
+        }
+        self.change_host(&guest.host, |host| {
+            match guest.life {
+                Life::Starting => shift(&mut host.starting, 1, add),
+                Life::Live => {
+                    let part = digest([(id, guest.generation)]);
+                    host.digest =
+                        host.digest.wrapping_add(if add { part } else { part.wrapping_neg() });
+                }
+                Life::Lost | Life::Deleted => return toggle(&mut host.lost, id, add),
+            }
+            toggle(&mut host.guests, (bytes, id), add);
+            shift(&mut host.used_bytes, bytes, add);
+        });
+        events.push(Event::Load(guest.host.clone()));
+    }
+
+    fn write_attempt(
+        &mut self,
+        id: AttemptId,
+        write: &Write,
+        events: &mut Vec<Event>,
+    ) -> serde_json::Result<()> {
+        let record = write.decode()?;
+        let old = self.attempts.remove(&id);
+        if let Some(old) = &old {
+            self.count_attempt(old, false, events);
+        }
+        if let Some(record) = record {
+            let new = write.store(record, old.as_ref());
+            self.count_attempt(&new, true, events);
+            events.push(Event::Attempt {
+                id,
+                recorded: old.is_none(),
+                decided: !new.is_undecided() && old.as_ref().is_none_or(|old| old.is_undecided()),
+                settled: new.decision.is_settled()
+                    && old.is_none_or(|old| !old.decision.is_settled()),
+            });
+            self.attempts.insert(id, new);
+        }
+        Ok(())
+    }
+
+    fn count_attempt(
+        &mut self,
+        record: &Stored<AttemptRecord>,
+        add: bool,
+        events: &mut Vec<Event>,
+    ) {
+        let (id, guest) = (record.ticket().attempt, &record.attempt.guest);
+        toggle(&mut self.chronicle, (record.recorded_ms, id), add);
+        let committed = record.decision.verdict() == Some(Verdict::Committed);
+        if let Some(drain) = record.drain().filter(|_| committed) {
+            let (guests, bytes) = self.moved.entry(drain).or_default();
+            shift(guests, 1, add);
+            shift(bytes, guest.memory_bytes, add);
+            if *guests == 0 {
+                self.moved.remove(&drain);
+            }
+        }
+        if record.decision.is_settled() {
+            return self.count_finished(Key::Attempt(id), record, add, events);
+        }
+        toggle(&mut self.open, (guest.id, id), add);
+        let undecided = record.is_undecided();
+        if undecided {
+            shift(&mut self.tally.undecided, 1, add);
+            if let Some(drain) = record.drain() {
+                let in_flight = self.in_flight.entry(drain).or_default();
+                toggle(in_flight, id, add);
+                if in_flight.is_empty() {
+                    self.in_flight.remove(&drain);
+                }
+            }
+        }
+        // The guest itself is counted where it is placed. This is its other copy.
+        let spare = if committed { Side::Source } else { Side::Destination };
+        for side in [Side::Source, Side::Destination] {
+            if !undecided && record.decision.has_finished(side) {
+                continue;
+            }
+            self.change_host(record.host(side), |host| {
+                toggle(&mut host.attempts, id, add);
+                if side == spare {
+                    shift(&mut host.reserved_bytes, guest.memory_bytes, add);
+                }
+                match side {
+                    Side::Source => shift(&mut host.outbound, undecided.into(), add),
+                    Side::Destination => shift(&mut host.inbound, undecided.into(), add),
+                }
+            });
+            events.push(Event::Load(record.host(side).to_owned()));
+        }
+    }
+
+    fn count_finished<T>(
+        &mut self,
+        key: Key,
+        stored: &Stored<T>,
+        add: bool,
+        events: &mut Vec<Event>,
+    ) {
+        if add {
+            self.finished.insert((stored.revision, key), stored.written);
+            events.push(Event::Finished);
+        } else {
+            self.finished.remove(&(stored.revision, key));
+        }
+    }
+
+    fn write_drain(
+        &mut self,
+        id: DrainId,
+        write: &Write,
+        events: &mut Vec<Event>,
+    ) -> serde_json::Result<()> {
+        let old = write.replace(&mut self.drains, id)?;
+        for name in old.iter().filter(|old| old.ended.is_none()).flat_map(|old| &old.hosts) {
+            self.change_host(name, |host| host.drains.remove(&id));
+        }
+        let Some(new) = self.drains.get(&id).map(|new| new.record.clone()) else { return Ok(()) };
+        self.latest_stamp = self.latest_stamp.max(new.version);
+        for name in &new.hosts {
+            self.change_host(name, |host| {
+                host.drains.extend(new.ended.is_none().then_some((id, new.stamp)))
+            });
+        }
+        events.push(Event::Drain(id));
+        events.extend(new.ended.map(|_| Event::Finished));
+        events.extend(new.hosts.into_iter().map(Event::Load));
+        Ok(())
+    }
+
+    /// The only way to change a host, so that the indexes over hosts cannot fall out of step.
+    fn change_host<T>(&mut self, name: &str, change: impl FnOnce(&mut HostEntry) -> T) -> T {
+        let host = match self.hosts.get_mut(name) {
+            Some(host) => host,
+            None => (self.hosts.entry(name.to_owned()))
+                .or_insert(HostEntry { name: name.to_owned(), ..HostEntry::default() }),
+        };
+        let before = Filing::of(host);
+        let result = change(host);
+        let after = Filing::of(host);
+        if before != after {
+            self.file_host(name, before, false);
+            self.file_host(name, after, true);
+        }
+        result
+    }
+
+    fn file_host(&mut self, name: &str, filing: Filing, add: bool) {
+        if let Some(shelf) = filing.shelf {
+            toggle(&mut self.openings, (shelf, hash(name), name.to_owned()), add);
+        }
+        let Some(state) = filing.state else { return };
+        if state == HostState::Retired {
+            return shift(&mut self.tally.retired, 1, add);
+        }
+        shift(&mut self.tally.hosts, 1, add);
+        shift(&mut self.tally.audited, filing.audited.into(), add);
+        if state == HostState::Silent {
+            shift(&mut self.tally.silent, 1, add);
+        } else if filing.audited {
+            shift(&mut self.tally.usable, 1, add);
+            toggle(&mut self.ring, (hash(name), name.to_owned()), add);
+        }
+    }
+}
+
+/// What the indexes know of a host.
+#[derive(Clone, Copy, PartialEq)]
+struct Filing {
+    state: Option<HostState>,
+    audited: bool,
+    shelf: Option<Shelf>,
+}
+
+impl Filing {
+    fn of(host: &HostEntry) -> Self {
+        let shelf = Shelf { inbound: host.inbound, fullness: host.free_bytes().leading_zeros() };
+        Self {
+            state: (host.record.is_some() || host.mark.retired).then(|| host.state()),
+            audited: host.audited,
+            shelf: host.takes_guests().then_some(shelf),
+        }
+    }
+}
+
+fn toggle<T: Ord>(set: &mut std::collections::BTreeSet<T>, item: T, add: bool) {
+    if add {
+        set.insert(item);
+    } else {
+        set.remove(&item);
+    }
+}
+
+fn shift<T: std::ops::AddAssign + std::ops::SubAssign>(total: &mut T, amount: T, add: bool) {
+    if add {
+        *total += amount;
+    } else {
+        *total -= amount;
+    }
+}
