@@ -31,6 +31,8 @@ const MAX_REMEMBERED: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
+    /// An invitation: fetching one host's certificate.
+    Join,
     /// Looking, without stopping a guest or reading its memory.
     Read,
     /// Holds of its own, checksums and snapshots: what a backup job needs.
@@ -56,12 +58,21 @@ pub struct Claims {
     /// In seconds since 1970.
     #[serde(rename = "exp", default, skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<u64>,
+    /// In an invitation: what the host's certificate will name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addresses: Vec<String>,
 }
 
 impl Claims {
     pub fn new(name: &str, scope: Scope, ttl: Option<Duration>) -> Self {
         let expires_at = ttl.map(|ttl| jsonwebtoken::get_current_timestamp() + ttl.as_secs());
-        Self { id: crate::new_request_id(), name: name.into(), scope, expires_at }
+        Self {
+            id: crate::new_request_id(),
+            name: name.into(),
+            scope,
+            expires_at,
+            addresses: Vec::new(),
+        }
     }
 }
 
@@ -107,6 +118,11 @@ impl Signer {
 
     pub fn save_for_host(&self, identity: &Path) -> io::Result<()> {
         write_private(identity, CHECKING_KEY_FILE, &self.public)
+    }
+
+    /// What a host keeps as [`CHECKING_KEY_FILE`].
+    pub fn checking_key(&self) -> &[u8] {
+        &self.public
     }
 
     pub fn checker(&self) -> Checker {

@@ -191,3 +191,48 @@ lists! {
     DrainList { drains: Drain }
     SnapshotList { snapshots: Snapshot }
 }
+
+/// Asks for an invitation.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Invite {
+    /// The host's IP addresses and DNS names. Other nodes dial the first.
+    #[schema(min_items = 1, max_items = 8)]
+    pub addresses: Vec<String>,
+    /// How long the invitation lasts: an hour by default, 7 days at most.
+    #[schema(value_type = Option<String>, example = "1h")]
+    pub ttl: Option<Span>,
+    /// Accepted as everywhere. Inviting changes nothing, so a repeat just gets another token.
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Invitation {
+    /// The bearer token for `POST /v1/join`.
+    pub token: String,
+    /// The token's id, by which it can be revoked.
+    pub id: String,
+    pub expires_in_s: u64,
+}
+
+/// Asks for a host's certificate.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Join {
+    /// A P-256 public key, in PEM.
+    pub public_key: String,
+    /// Accepted as everywhere. A repeat gets an equivalent certificate.
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Joined {
+    pub name: String,
+    pub addresses: Vec<String>,
+    /// In PEM.
+    pub certificate: String,
+    /// The bytes of the Ed25519 public key that checks this cluster's tokens.
+    pub token_key: Vec<u8>,
+    /// Where to report, each as `HOST:PORT`.
+    pub controllers: Vec<String>,
+}

@@ -7,4 +7,4 @@ mod server;
 
 pub use bodies::*;
 pub use client::{Client, ClientConfig, Download};
-pub use server::{Api, ControllerSide, HostSide, Metrics, Reading, openapi};
+pub use server::{Api, ControllerSide, HostSide, Metrics, Reading, Registrar, openapi};

@@ -6,6 +6,7 @@ mod exit;
 mod flags;
 mod host_command;
 mod runtime;
+mod setup;
 mod terminal;
 
 use std::path::PathBuf;
@@ -41,6 +42,8 @@ enum Command {
     Demo,
     #[command(flatten)]
     Client(client::Command),
+    #[command(flatten)]
+    Setup(setup::Command),
     /// Run a host's daemon; or list, cordon and retire hosts
     Host(HostCommand),
     /// Run a controller
@@ -91,6 +94,7 @@ impl Cli {
         let session = || Session::open(self.config.clone(), self.json);
         match self.command {
             Command::Client(command) => on_one_thread(command.run(&session()?))?,
+            Command::Setup(command) => command.run(self.json, session)?,
             Command::Host(HostCommand::Verb(verb)) => on_one_thread(verb.run(&session()?))?,
             Command::Host(HostCommand::Daemon(host)) => host.run()?,
             Command::Controller(controller) => controller.run()?,

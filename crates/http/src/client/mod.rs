@@ -115,6 +115,15 @@ impl Client {
         self.post(Pace::Lengthy, "/v1/guests".into(), &guest).await
     }
 
+    pub async fn invite(&self, host: &str, invite: Invite) -> Result<Invitation> {
+        self.post(Pace::Ordinary, path("hosts", host, "/invite"), &invite).await
+    }
+
+    /// The client's token must be an invitation.
+    pub async fn join(&self, public_key: String) -> Result<Joined> {
+        self.post(Pace::Ordinary, "/v1/join".into(), &Join { public_key, request_id: None }).await
+    }
+
     pub async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
         self.list::<GuestList, _>("guests", &filter).await
     }

@@ -7,6 +7,7 @@ mod exchange;
 mod fleet;
 mod guests;
 mod health;
+mod joining;
 mod metrics;
 mod page;
 mod policy;
@@ -26,6 +27,7 @@ use utoipa_axum::router::OpenApiRouter;
 use self::admission::Lanes;
 use self::bulk::Bulk;
 use self::exchange::Refusal;
+pub use self::joining::Registrar;
 pub use self::metrics::{Metrics, Reading};
 pub use self::spec::openapi;
 use crate::access::{Checker, Signer};
@@ -36,6 +38,8 @@ pub struct ControllerSide {
     pub signer: Signer,
     /// The cluster's certificate authority, for fetching snapshots from hosts.
     pub ca: PathBuf,
+    /// None if this controller does not hold the authority's key.
+    pub registrar: Option<Registrar>,
 }
 
 /// What a host's server needs beyond the host's guests.
@@ -119,8 +123,14 @@ impl Api {
 
 /// Every route that says or changes anything about the cluster. Each needs a token.
 fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
-    let parts =
-        [guests::routes(), fleet::routes(), snapshots::routes(), metrics::routes(), spec::routes()];
+    let parts = [
+        guests::routes(),
+        fleet::routes(),
+        joining::routes(),
+        snapshots::routes(),
+        metrics::routes(),
+        spec::routes(),
+    ];
     parts.into_iter().fold(OpenApiRouter::new(), OpenApiRouter::merge)
 }
 

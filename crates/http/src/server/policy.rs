@@ -33,6 +33,7 @@ impl Policy {
             "wake" => (Scope::Admin, Lane::Release),
             "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
             "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
+            "/v1/join" => (Scope::Join, Lane::Other),
             _ if reads => (Scope::Read, Lane::Other),
             "/v1/guests" | "/v1/snapshots/{id}/restore" => (Scope::Admin, Lane::Memory),
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),

@@ -4,12 +4,13 @@ use std::path::Path;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType, date_time_ymd,
+    Issuer, KeyPair, KeyUsagePurpose, SanType, date_time_ymd,
 };
 use rustls::pki_types::ServerName;
 use stillpoint_wire::Identity;
 
 use super::files::{read, write_private};
+use super::key::PublicKey;
 use super::*;
 
 pub struct Authority {
@@ -19,7 +20,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self> {
-        let key = new_key()?;
+        let NewKey(key) = NewKey::generate()?;
         let params = authority_params(&key);
         let certificate = params.self_signed(&key).map_err(invalid("cannot sign the authority"))?;
         Ok(Self { certificate_pem: certificate.pem(), issuer: Issuer::new(params, key) })
@@ -50,17 +51,19 @@ impl Authority {
     /// A new key and its certificate. `extra_names` are the IP addresses and DNS names under which
     /// clients reach the node's API.
     pub fn issue(&self, identity: &Identity, extra_names: &[String]) -> Result<Credentials> {
-        let key = new_key()?;
-        let certificate = self.certify(identity, extra_names, &key)?;
-        Credentials::from_pem(self.certificate_pem.clone(), certificate, key.serialize_pem())
+        let key = NewKey::generate()?;
+        let certificate = self.certify(identity, extra_names, &key.public_pem())?;
+        key.into_credentials(self.certificate_pem.clone(), certificate)
     }
 
-    fn certify(
+    /// The certificate, in PEM, for a [`NewKey`] that stays with its node.
+    pub fn certify(
         &self,
         identity: &Identity,
         extra_names: &[String],
-        key: &impl PublicKeyData,
+        public_key_pem: &str,
     ) -> Result<String> {
+        let key = PublicKey::from_pem(public_key_pem)?;
         let common_name = match identity {
             Identity::Controller => "controller",
             Identity::Host(name) => {
@@ -81,13 +84,14 @@ impl Authority {
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         // Python's strict verification wants it.
         params.use_authority_key_identifier_extension = true;
-        let certificate = params.signed_by(key, &self.issuer).map_err(invalid("cannot sign"))?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(invalid("cannot sign"))?;
         Ok(certificate.pem())
     }
 }
 
-fn new_key() -> Result<KeyPair> {
-    KeyPair::generate().map_err(invalid("cannot make a key"))
+/// Whether a certificate can name this.
+pub fn check_address(name: &str) -> Result<()> {
+    alternative_name(name).map(drop)
 }
 
 fn alternative_name(name: &str) -> Result<SanType> {

@@ -3,13 +3,15 @@
 mod authority;
 mod credentials;
 mod files;
+mod key;
 
 use std::io;
 use std::path::PathBuf;
 
-pub use authority::Authority;
+pub use authority::{Authority, check_address};
 pub use credentials::Credentials;
 pub use files::write_private;
+pub use key::NewKey;
 use rustls::pki_types::CertificateDer;
 use stillpoint_wire::Identity;
 

@@ -50,7 +50,8 @@ impl Command {
 
 /// A cluster to call, and how to print what it answers.
 pub struct Session {
-    client: Client,
+    pub client: Client,
+    pub config: ClientConfig,
     json: bool,
 }
 
@@ -60,10 +61,11 @@ impl Session {
         let path = path.ok_or_else(|| {
             Problem::invalid("name the cluster's config file with --config or STILLPOINT_CONFIG")
         })?;
-        Ok(Self { client: Client::new(&ClientConfig::load(&path)?)?, json })
+        let config = ClientConfig::load(&path)?;
+        Ok(Self { client: Client::new(&config)?, config, json })
     }
 
-    fn show<T: Serialize, D: Display>(&self, reply: &T, for_people: impl FnOnce(&T) -> D) {
+    pub fn show<T: Serialize, D: Display>(&self, reply: &T, for_people: impl FnOnce(&T) -> D) {
         if self.json { terminal::print_json(reply) } else { terminal::print(for_people(reply)) }
     }
 

@@ -8,8 +8,9 @@ use stillpoint_api::Problem;
 use stillpoint_controller::{Controller, ControllerConfig};
 use stillpoint_etcd::{Etcd, EtcdConfig};
 use stillpoint_http::access::Signer;
-use stillpoint_http::{Api, ControllerSide};
+use stillpoint_http::{Api, ControllerSide, Registrar};
 use stillpoint_ledger::{Embedded, LedgerSource};
+use stillpoint_net::pki::{Authority, CA_FILE, CA_KEY_FILE};
 use stillpoint_wire::{Entropy, Identity};
 
 use super::NodeFlags;
@@ -32,6 +33,7 @@ impl Daemon {
     async fn serve(self) -> Result<()> {
         let node = self.node.open(&Identity::Controller).await?;
         let signer = Signer::load(&self.node.identity).map_err(Problem::invalid)?;
+        let authority = self.authority()?;
         let controller = Controller::start(
             ControllerConfig::new(&node.address),
             node.network.clone(),
@@ -39,9 +41,19 @@ impl Daemon {
             Arc::new(Entropy::from_os()),
         )
         .await;
-        let ca = self.node.identity.join(stillpoint_net::pki::CA_FILE);
-        let side = ControllerSide { fleet: controller.clone(), signer, ca };
+        let address = node.address.clone();
+        let controllers = Box::new(move || vec![address.clone()]);
+        let registrar = authority.map(|authority| Registrar { authority, controllers });
+        let ca = self.node.identity.join(CA_FILE);
+        let side = ControllerSide { fleet: controller.clone(), signer, ca, registrar };
         node.serve(controller, Api::of_controller(side, Arc::default())).await
+    }
+
+    /// A controller that was not given the authority's key does all but let hosts join.
+    fn authority(&self) -> Result<Option<Authority>, Problem> {
+        let identity = &self.node.identity;
+        let has_key = identity.join(CA_KEY_FILE).exists();
+        has_key.then(|| Authority::load(identity)).transpose().map_err(Problem::invalid)
     }
 
     fn ledger(&self, cluster_id: String) -> Result<Arc<dyn LedgerSource>> {

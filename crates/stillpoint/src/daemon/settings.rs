@@ -1,5 +1,6 @@
 //! A daemon's TOML file. Its keys are the daemon's flags, so each setting is defined once.
 
+use std::any::TypeId;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
@@ -39,7 +40,13 @@ fn flags_in(path: &Path, daemon: &Command, given: &ArgMatches) -> anyhow::Result
             anyhow::anyhow!("{key} must be a string in quotes, or a list or table of such")
         })?;
         if given.value_source(&key).is_none_or(|source| source == ValueSource::DefaultValue) {
-            flags.extend(texts.iter().map(|text| format!("--{long}={text}").into()));
+            // A relative path starts at the config file, wherever the daemon is started from.
+            let is_path = flag
+                .is_some_and(|flag| flag.get_value_parser().type_id() == TypeId::of::<PathBuf>());
+            let base = path.parent().filter(|_| is_path).unwrap_or(Path::new(""));
+            flags.extend(
+                texts.iter().map(|text| format!("--{long}={}", base.join(text).display()).into()),
+            );
         }
     }
     Ok(flags)

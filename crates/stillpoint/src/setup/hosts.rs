@@ -1,0 +1,129 @@
+//! `stillpoint invite` and `stillpoint join`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use clap::Args;
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Limit, Problem, Rate, Size, Span};
+use stillpoint_http::access::CHECKING_KEY_FILE;
+use stillpoint_http::{Client, ClientConfig};
+use stillpoint_net::pki::{CA_FILE, NewKey, write_private};
+
+use super::Outcome;
+use super::folder::*;
+use crate::client::Session;
+use crate::terminal;
+
+/// Names the format and its version.
+const PREFIX: &str = "stillpoint1-";
+
+/// All that a new host needs, as one word. It carries the authority's certificate, so the host
+/// shows its token to this cluster's controllers alone.
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    api: Vec<String>,
+    ca_pem: String,
+    token: String,
+}
+
+impl Envelope {
+    fn seal(&self) -> Result<String> {
+        Ok(format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(serde_json::to_vec(self)?)))
+    }
+
+    fn open(word: &str) -> Result<Self, Problem> {
+        let encoded = word.trim().strip_prefix(PREFIX).ok_or_else(|| {
+            Problem::invalid(format!("an invitation for this release starts with {PREFIX}"))
+        })?;
+        let json = URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
+        serde_json::from_slice(&json)
+            .map_err(|_| Problem::invalid("the invitation is damaged or cut short"))
+    }
+}
+
+#[derive(Args)]
+pub struct Invite {
+    /// The new host's name
+    host: String,
+    /// Its IP address or DNS name. Repeat it for more; nodes dial the first
+    #[arg(long, required = true, value_delimiter = ',', value_parser = address)]
+    address: Vec<String>,
+    /// How long the invitation lasts [default: 1h]
+    #[arg(long, value_name = "DURATION")]
+    ttl: Option<Span>,
+}
+
+impl Invite {
+    pub(super) async fn run(self, session: &Session) -> Result<()> {
+        let ClientConfig { api, ca, .. } = session.config.clone();
+        let request =
+            stillpoint_http::Invite { addresses: self.address, ttl: self.ttl, request_id: None };
+        let invitation = session.client.invite(&self.host, request).await?;
+        let word = Envelope { api, ca_pem: std::fs::read_to_string(ca)?, token: invitation.token }
+            .seal()?;
+        let (id, lasts) = (invitation.id, invitation.expires_in_s);
+        let reply = serde_json::json!({ "invitation": word, "id": id, "expires_in_s": lasts });
+        session.show(&reply, |_| &word);
+        let lasts = terminal::seconds(lasts as f64);
+        terminal::note(format!("Within {lasts}, give this to `stillpoint join` on {}.", self.host));
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Join {
+    /// What `stillpoint invite` printed, or - to read it from stdin
+    invitation: String,
+    /// The memory to offer to guests [default: 90% of this machine's]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<Size>,
+    /// The most that migrations may send, and receive, such as 10Gbit
+    #[arg(long, value_name = "RATE", default_value = "unlimited")]
+    link: Limit<Rate>,
+    /// Where to write the keys and the config file
+    #[arg(long, default_value = SYSTEM_DIR)]
+    dir: PathBuf,
+}
+
+impl Join {
+    pub(super) async fn run(self) -> Result<Outcome> {
+        let word = match self.invitation.as_str() {
+            "-" => {
+                std::io::read_to_string(std::io::stdin()).context("cannot read the invitation")?
+            }
+            _ => self.invitation,
+        };
+        let Envelope { api, ca_pem, token } = Envelope::open(&word)?;
+        let (draft, key) = (Draft::begin(HOST, &self.dir)?, NewKey::generate()?);
+        write_private(draft.identity(), CA_FILE, &ca_pem)?;
+        let client = Client::new(&ClientConfig { api, ca: draft.identity().join(CA_FILE), token })?;
+        let joined = client.join(key.public_pem()).await.context("cannot join")?;
+        key.into_credentials(ca_pem, joined.certificate)?.save(draft.identity())?;
+        write_private(draft.identity(), CHECKING_KEY_FILE, joined.token_key)?;
+
+        let address = joined.addresses.first().context("the invitation names no address")?;
+        let memory = self.memory.unwrap_or_else(most_of_the_memory);
+        let mut settings = HOST.node_settings(address);
+        settings.extend([
+            ("name".to_owned(), joined.name.as_str().into()),
+            ("controller".to_owned(), joined.controllers.into()),
+            ("memory".to_owned(), memory.to_string().into()),
+            ("link".to_owned(), self.link.to_string().into()),
+        ]);
+        let config = draft.finish(settings, is_system(&self.dir))?;
+        let (name, start) = (joined.name, HOST.how_to_start(&self.dir));
+        Ok(Outcome {
+            config,
+            advice: format!("Joined as {name}, offering {memory}. Next:\n  {start}"),
+        })
+    }
+}
+
+/// In whole MiB. The rest is for the system and the daemon.
+fn most_of_the_memory() -> Size {
+    let machine = rustix::system::sysinfo();
+    Size((machine.totalram * u64::from(machine.mem_unit) / 10 * 9) & !((1 << 20) - 1))
+}
