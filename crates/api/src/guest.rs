@@ -99,6 +99,10 @@ pub struct NewGuest {
     /// `running` by default. A guest that starts `paused` has one hold, which never lapses.
     pub state: Option<GuestState>,
     pub request_id: Option<String>,
+    /// Set by a restore: the snapshot on `host` that supplies memory and workload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
+    pub snapshot: Option<String>,
     #[serde(flatten)]
     pub workload: Workload,
     /// Catches misspelt keys, which `deny_unknown_fields` cannot do beside `flatten`.
@@ -117,6 +121,7 @@ impl NewGuest {
             host: None,
             state: None,
             request_id: None,
+            snapshot: None,
             workload: Workload::default(),
             unknown: BTreeMap::new(),
         }

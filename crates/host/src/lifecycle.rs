@@ -27,7 +27,15 @@ impl Host {
             Some(GuestState::Suspended) => Start::Suspended,
             _ => Start::Running,
         };
-        let workload = serde_json::to_string(&guest.workload).map_err(Problem::invalid)?;
+        let origin = match &guest.snapshot {
+            Some(snapshot) => {
+                Origin::Snapshot { path: self.snapshots.get(snapshot).await?.path, start }
+            }
+            None => Origin::New {
+                workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
+                start,
+            },
+        };
         let facts =
             GuestFacts { id, name: guest.name, vcpus: guest.vcpus, memory_bytes: guest.memory.0 };
         let launch = CopyReport { guest: facts, generation: 0, role: Role::Starting };
@@ -43,7 +51,7 @@ impl Host {
         if is_repeat {
             self.until(|registry| (!registry.is_launching(id)).then_some(())).await;
         } else {
-            self.launch(&launch, Origin::New { workload, start }, |_, _| ()).await?;
+            self.launch(&launch, origin, |_, _| ()).await?;
         }
         Ok(())
     }

@@ -54,6 +54,7 @@ impl Authority {
                 Tenure::Sealed(ticket) if ticket.attempt == *attempt => {
                     return Err(Refusal::SwitchingOver);
                 }
+                Tenure::Sealed(_) if self.receipts.get(Key::abandoned(*attempt)).is_some() => {}
                 // It is sealed for another attempt, whose parcel has fixed the epoch.
                 Tenure::Sealed(_) => {
                     self.receipts.file(Key::abandoned(*attempt), self.state.epoch, Receipt::Noted);
