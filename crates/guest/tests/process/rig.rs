@@ -1,5 +1,6 @@
 //! A host of its own for each test, and the least engine that can move a guest.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -35,8 +36,13 @@ impl Drop for Rig {
 
 impl Rig {
     pub fn new() -> Self {
+        Self::with_witnesses_in(&std::env::temp_dir())
+    }
+
+    pub fn with_witnesses_in(folder: &Path) -> Self {
         let cluster = format!("test-{:x}", rand::random::<u64>());
-        let mut rig = Self { cluster, hypervisor: None, witnesses: TempDir::new().unwrap() };
+        let mut rig =
+            Self { cluster, hypervisor: None, witnesses: TempDir::new_in(folder).unwrap() };
         rig.restart_daemon();
         rig
     }
@@ -68,15 +74,19 @@ impl Rig {
         self.running(json!({"write_rate": "40MiB/s"})).await
     }
 
-    /// Begins an attempt, and copies all memory once.
-    pub async fn begin(&self, source: &Guest) -> Move {
+    pub async fn prepare(&self, source: &Guest) -> Move {
         let generation = source.status().await.unwrap().state.generation;
         let attempt = AttemptId(rand::random());
         let ticket = Ticket { attempt, from: "a".into(), to: "a".into(), generation };
         let destination =
             self.launch(source.shape(), Origin::Incoming(ticket.clone())).await.unwrap();
         order(source, Order::Begin(ticket)).await.unwrap();
-        let attempt = Move { source: source.clone(), destination, attempt };
+        Move { source: source.clone(), destination, attempt }
+    }
+
+    /// Begins an attempt, and copies all memory once.
+    pub async fn begin(&self, source: &Guest) -> Move {
+        let attempt = self.prepare(source).await;
         source.take_dirty().await.unwrap();
         attempt.copy(&(0..source.shape().pages()).collect::<Vec<_>>()).await;
         attempt
