@@ -225,7 +225,7 @@ impl Client {
             self.fleet.hosts.iter().any(|it| it.name == daemon.node && it.is_written_off())
         };
         for (request_id, daemon) in failed {
-            if daemon.is_none_or(|daemon| daemon.is_dead() || is_retired(&daemon)) {
+            if daemon.is_none_or(|daemon| daemon.is_dead()) {
                 self.insist(Command::CancelPause { request_id }).await;
             }
         }

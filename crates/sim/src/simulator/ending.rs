@@ -196,17 +196,14 @@ impl Operator {
 
     fn cause_of_loss(&self, client: &Client) -> Option<&'static str> {
         let (fleet, storm) = (&self.fleet, &self.fleet.storm);
-        let written_off = fleet.hosts.iter().filter(|host| host.is_written_off());
-        for process in written_off.flat_map(|host| host.computer.processes()) {
-            process.inspect(|copy| fleet.truth.given_up_for_dead(copy));
-        }
+        
         let host_forgot = storm.host_forgot.load(Relaxed);
         if fleet.truth.owner_died(client.guest) {
             Some("its machine died")
         } else if client.tried_to_delete.load(Relaxed)
-            && (host_forgot || !client.deleted.load(Relaxed))
+            && (host_forgot || self.ledger_forgot())
         {
-            Some("it was deleted, and its host forgot that")
+            Some("it was deleted, and that was forgotten")
         } else if host_forgot
             && storm.ledger_restarted.load(Relaxed)
             && fleet.truth.was_salvaged(client.guest)

@@ -242,20 +242,22 @@ impl Fleet {
     }
 
     async fn power_off(self: &Arc<Self>, node: &Arc<Node>, time: Duration) {
-        let kill_guests = || node.computer.processes().iter().for_each(|guest| guest.end(true));
+        let kill_guests = || node.computer.kill_guests();
         tokio::join!(biased; self.keep_down(node, time, kill_guests), self.cut_for(isolation(node), time));
     }
 
-    /// The operator retires it afterwards.
+    /// The operator may retire it from now on. It may be only cut off, and come back before it dies.
     async fn write_off(self: &Arc<Self>, node: &Arc<Node>, time: Duration) {
         if self.hosts.last().is_some_and(|haven| haven.name == node.name) {
             return;
         }
         node.written_off.store(true, Relaxed);
         if self.stage.dice.percent(50) {
-            self.begin_outage(node);
-            node.computer.processes().iter().for_each(|guest| guest.end(true));
+            self.cut_for(isolation(node), time).await;
+            sleep(self.stage.dice.millis(LONGEST)).await;
         }
+        self.begin_outage(node);
+        node.computer.kill_guests();
         self.cut_for(isolation(node), time).await;
     }
 

@@ -137,9 +137,8 @@ impl Fleet {
         self.hosts.iter().filter(|host| !host.is_written_off())
     }
 
-    /// The guest's processes on hosts that are not written off.
     pub fn copies_of(&self, guest: GuestId) -> impl Iterator<Item = Arc<Process>> {
-        let processes = self.living_hosts().flat_map(|host| host.computer.processes());
+        let processes = self.hosts.iter().flat_map(|host| host.computer.processes());
         processes.filter(move |process| process.shape.id == guest)
     }
 
@@ -163,7 +162,7 @@ impl Fleet {
             return;
         }
         note!(self.stage, "{} starts", node.name);
-        let life = daemon.life.insert(Life::new(&self.stage.scheduler, &node.name));
+        let life = daemon.life.insert(Life::new(&self.stage.scheduler));
         match self.is_host(node) {
             true => life.spawn(self.clone().run_host(node.clone(), life.clone())),
             false => life.spawn(self.clone().run_controller(node.clone(), life.clone())),

@@ -189,6 +189,9 @@ impl Operator {
 
     pub async fn retire_the_dead(&self) -> Result<()> {
         for host in self.fleet.hosts.iter().filter(|host| host.is_written_off()) {
+            for process in host.computer.processes() {
+                process.inspect(|copy| self.fleet.truth.given_up_for_dead(copy));
+            }
             let name = host.name.clone();
             let what = format!("retire {name}");
             match self.ask(&what, |api| async move { api.retire(&name).await }).await {

@@ -71,7 +71,6 @@ impl Scheduler {
 
 /// One process's tasks, from its start until it is killed.
 pub struct Life {
-    pub node: String,
     scheduler: Arc<Scheduler>,
     state: Mutex<Vitals>,
 }
@@ -87,8 +86,8 @@ struct Vitals {
 }
 
 impl Life {
-    pub fn new(scheduler: &Arc<Scheduler>, node: &str) -> Arc<Self> {
-        Arc::new(Self { node: node.into(), scheduler: scheduler.clone(), state: Mutex::default() })
+    pub fn new(scheduler: &Arc<Scheduler>) -> Arc<Self> {
+        Arc::new(Self { scheduler: scheduler.clone(), state: Mutex::default() })
     }
 
     pub fn spawn<T: Send + 'static>(

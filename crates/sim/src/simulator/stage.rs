@@ -47,7 +47,7 @@ impl Stage {
         let scheduler = Arc::<Scheduler>::default();
         Arc::new(Self {
             dice: Dice::new(seed),
-            outside: Life::new(&scheduler, "outside"),
+            outside: Life::new(&scheduler),
             scheduler,
             is_traced,
             started: Instant::now(),

@@ -34,6 +34,10 @@ impl Computer {
         processes.clone()
     }
 
+    pub fn kill_guests(&self) {
+        self.processes().iter().for_each(|guest| guest.end(true));
+    }
+
     /// The guests notice that their daemon has died or gone silent.
     pub fn lose_engine(&self) {
         for process in self.processes() {
