@@ -61,8 +61,20 @@ pub struct Progress {
     pub time_left_s: Option<f64>,
     /// From the final pause until the source heard that the destination runs: an upper bound.
     pub blackout_ms: Option<f64>,
+    pub blackout_parts: Option<BlackoutParts>,
     pub source_checksum: Option<String>,
     pub destination_checksum: Option<String>,
+}
+
+/// Where a blackout went, in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BlackoutParts {
+    /// Getting every vCPU out of guest code.
+    pub stop_ms: f64,
+    pub last_pages_ms: f64,
+    pub seal_ms: f64,
+    /// The destination's check, the ledger's commit and the activation.
+    pub handoff_ms: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -206,6 +206,7 @@ impl AttemptRecord {
         let (mut kept, other) =
             if is_newer { (figures.clone(), old) } else { (old, figures.clone()) };
         kept.blackout_ms = kept.blackout_ms.or(other.blackout_ms);
+        kept.blackout_parts = kept.blackout_parts.or(other.blackout_parts);
         kept.source_checksum = kept.source_checksum.or(other.source_checksum);
         kept.destination_checksum = kept.destination_checksum.or(other.destination_checksum);
         self.progress = Some(kept);
