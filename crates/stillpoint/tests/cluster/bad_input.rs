@@ -123,9 +123,10 @@ fn flag(lab: &Lab, node: &str, flag: &str) -> String {
 async fn a_malformed_frame_ends_only_its_own_connection() {
     let lab = Lab::start().await;
     let before = lab.create(small("g")).await;
-    let credentials = Credentials::load(flag(&lab, B, "--identity").as_ref()).unwrap();
-    let network = TlsNetwork::bind("127.0.0.1:0".parse().unwrap(), &credentials).await.unwrap();
-    for (node, identity) in [(A, Identity::Host(A.into())), (CONTROLLER, Identity::Controller)] {
+    let host = Identity::Host(A.into());
+    for (caller, node, identity) in [(CONTROLLER, A, host), (B, CONTROLLER, Identity::Controller)] {
+        let credentials = Credentials::load(flag(&lab, caller, "--identity").as_ref()).unwrap();
+        let network = TlsNetwork::bind("127.0.0.1:0".parse().unwrap(), &credentials).await.unwrap();
         let peer = Peer { identity, address: flag(&lab, node, "--listen") };
         let reply = network.call(&peer, "{\"no such call".into(), Duration::from_secs(20)).await;
         assert!(String::from_utf8_lossy(&reply.unwrap()).contains("malformed"));

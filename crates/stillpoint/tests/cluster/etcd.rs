@@ -78,10 +78,12 @@ async fn pauses_go_on_while_all_of_etcd_is_down() {
 /// Two of the three fail in each turn, so one turn or another hits the one in charge.
 async fn drains_outlive_controllers(kind: FaultKind) {
     let lab = start().await;
-    for number in 0..6 {
-        lab.create(small(&format!("guest-{number}"))).await;
-    }
+    let mut guests = Vec::new();
     for (host, survivor) in [A, B, C].into_iter().zip(CONTROLLERS) {
+        for _ in 0..6 {
+            let guest = small(&format!("guest-{}", guests.len()));
+            guests.push(lab.create(NewGuest { host: Some(host.into()), ..guest }).await.name);
+        }
         let trap = lab.trap(Step::Copying, |_| true).unwrap();
         let id = lab.drain(&[host]).await;
         let reached = patiently("the first attempt", trap.sprung()).await;
@@ -98,8 +100,8 @@ async fn drains_outlive_controllers(kind: FaultKind) {
         lab.assert_tidy().await;
         assert_eq!(lab.host(host).await.guests, 0, "a controller that came back did harm");
     }
-    for number in 0..6 {
-        lab.assert_runs(&format!("guest-{number}")).await;
+    for guest in guests {
+        lab.assert_runs(&guest).await;
     }
 }
 

@@ -137,7 +137,7 @@ async fn retiring_a_destination_that_died_before_commit_frees_its_reservation() 
 async fn a_retired_host_stays_shut_out_even_if_the_ledger_forgets() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
-    lab.api.retire(B).await.expect_err("a host that is up cannot be declared dead");
+    lab.api.retire(A).await.expect_err("a host whose guests live cannot be declared dead");
     let outage = lab.fault(FaultKind::PowerOff, B).await;
     retire(&lab, B).await;
     lab.bounce(FaultKind::Wipe, CONTROLLER).await;
