@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::Cluster;
 
 const VALUE: Bytes = Bytes::from_static(&[7; 256]);
-const RUN_FOR: Duration = Duration::from_secs(4);
+const RUN_FOR: Duration = Duration::from_secs(2);
 const FLEET_KEYS: usize = 640_080;
 
 #[tokio::main]
@@ -32,7 +32,7 @@ async fn main() -> anyhow::Result<()> {
     let mut cluster = Cluster::start().await;
     let ledger = cluster.open().await;
     commits("etcd", &ledger).await?;
-    for _ in 0..3 {
+    for _ in 0..2 {
         let leader = cluster.leader().await;
         cluster.signal(leader, Signal::STOP);
         println!("etcd: a commit succeeds {:.0?} after the leader freezes", outage(&*ledger).await);

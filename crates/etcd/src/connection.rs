@@ -5,6 +5,7 @@ use std::future::ready;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -73,18 +74,28 @@ impl Route {
             .initial_connection_window_size(CONNECTION_WINDOW)
             .connect_with_connector(once)
             .await?;
-        Ok(Connection(Grpc::new(channel).max_decoding_message_size(usize::MAX)))
+        let grpc = Grpc::new(channel).max_decoding_message_size(usize::MAX);
+        Ok(Connection { grpc, replies: AtomicU64::new(0) })
     }
 }
 
-/// Clones share the connection. Callers bound their own waits.
-#[derive(Clone)]
-pub(crate) struct Connection(Grpc<Channel>);
+/// Callers bound their own waits.
+pub(crate) struct Connection {
+    grpc: Grpc<Channel>,
+    replies: AtomicU64,
+}
 
 impl Connection {
     pub async fn call<C: Call>(&self, request: C) -> tonic::Result<C::Reply> {
         let (request, path) = (Request::new(request), PathAndQuery::from_static(C::PATH));
-        Ok(self.ready().await?.unary(request, path, ProstCodec::default()).await?.into_inner())
+        let reply = self.ready().await?.unary(request, path, ProstCodec::default()).await?;
+        self.replies.fetch_add(1, Ordering::Relaxed);
+        Ok(reply.into_inner())
+    }
+
+    /// How many calls have succeeded so far.
+    pub fn replies(&self) -> u64 {
+        self.replies.load(Ordering::Relaxed)
     }
 
     pub async fn watch(&self, request: Watch) -> tonic::Result<Streaming<WatchReply>> {
@@ -105,7 +116,7 @@ impl Connection {
     }
 
     async fn ready(&self) -> tonic::Result<Grpc<Channel>> {
-        let mut grpc = self.0.clone();
+        let mut grpc = self.grpc.clone();
         grpc.ready().await.map_err(|error| tonic::Status::from_error(error.into()))?;
         Ok(grpc)
     }

@@ -11,6 +11,7 @@ use futures_util::future::join_all;
 use futures_util::stream::BoxStream;
 use stillpoint_handoff::Incarnation;
 use stillpoint_ledger::*;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,6 +21,9 @@ use crate::proto::{Compare, Operation, Range, Txn, TxnReply};
 use crate::session::{Seat, Session, failure, unavailable};
 use crate::trust::Door;
 use crate::{upkeep, watch};
+
+/// Requests that etcd gets at once. More only make it slow to answer, and then to keep its leader.
+const MAX_IN_FLIGHT: usize = 256;
 
 /// A read is tried this often, which outlasts an election.
 const READ_TRIES: usize = 6;
@@ -96,6 +100,7 @@ impl LedgerSource for Etcd {
             session: self.session.clone(),
             incarnation,
             newest: Arc::default(),
+            flights: Arc::new(Semaphore::new(MAX_IN_FLIGHT)),
             _background: self.background.clone(),
         }))
     }
@@ -107,6 +112,7 @@ pub(crate) struct EtcdLedger {
     incarnation: Incarnation,
     /// The highest revision of any reply.
     newest: Arc<AtomicU64>,
+    flights: Arc<Semaphore>,
     _background: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -151,6 +157,7 @@ impl EtcdLedger {
     }
 
     async fn read(&self, reads: Vec<Operation>) -> Result<TxnReply> {
+        let _flight = self.flights.acquire().await;
         let mut tries_left = READ_TRIES;
         loop {
             tries_left -= 1;
@@ -213,6 +220,7 @@ impl Ledger for EtcdLedger {
         let compare = conditions.iter().map(|(key, at)| Compare::written_at(layout.key(key), *at));
         let transaction =
             Txn { compare: compare.collect(), ..Txn::of(writes.chain(tick).collect()) };
+        let _flight = self.flights.acquire().await;
         let reply = self.send(&self.session.choose().await?, transaction).await?;
         Ok(reply.succeeded.then_some(reply.header.revision))
     }

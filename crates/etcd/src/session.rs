@@ -14,7 +14,7 @@ use crate::layout::Layout;
 use crate::trust;
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// A member that takes longer to say how it is gets no more requests.
+/// A member that says nothing for this long gets no more requests.
 const CHECK_TIME: Duration = Duration::from_millis(500);
 /// Its connection is kept for this many times as long, because trust is lost with it.
 const MISSED_CHECKS: usize = 12;
@@ -150,10 +150,17 @@ impl Session {
 async fn check(connection: &Connection, publish: &impl Fn(Result<Seat>)) -> Result<Health> {
     let silent = || unavailable("it has gone silent");
     let mut health = std::pin::pin!(connection.health());
-    for _ in 0..MISSED_CHECKS {
+    let mut missed = 0;
+    while missed < MISSED_CHECKS {
+        let replies = connection.replies();
         match timeout(CHECK_TIME, &mut health).await {
             Ok(health) => return health.map_err(failure),
-            Err(_) => publish(Err(silent())),
+            // A member that answers other calls is only busy.
+            Err(_) if connection.replies() > replies => missed = 0,
+            Err(_) => {
+                missed += 1;
+                publish(Err(silent()));
+            }
         }
     }
     Err(silent())

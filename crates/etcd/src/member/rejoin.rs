@@ -118,7 +118,7 @@ impl<'a> Others<'a> {
         let everybody =
             others.filter(|(_, url)| **url != me.peer_url).chain([(&me.name, &me.peer_url)]);
         let everybody: Vec<_> = everybody.map(|(name, url)| format!("{name}={url}")).collect();
-        Ok(write_private(&self.plan.args.data_dir, LEARNER_FILE, &everybody.join(","))?)
+        Ok(write_private(&self.plan.args.data_dir, LEARNER_FILE, everybody.join(","))?)
     }
 
     /// Runs etcd as a child until it has been promoted, which the leader allows only once it has

@@ -25,7 +25,7 @@ const MAX_ADDRESSES: usize = 8;
 
 /// What a controller needs to let hosts join.
 pub struct Registrar {
-    pub authority: Authority,
+    pub authority: Box<Authority>,
     /// Where hosts reach the controllers that are up.
     pub controllers: Box<dyn Fn() -> Vec<String> + Send + Sync>,
 }

@@ -41,8 +41,8 @@ impl Daemon {
             Arc::new(Entropy::from_os()),
         )
         .await;
-        let address = node.address.clone();
-        let controllers = Box::new(move || vec![address.clone()]);
+        let fleet = controller.clone();
+        let controllers = Box::new(move || fleet.live_controllers());
         let registrar = authority.map(|authority| Registrar { authority, controllers });
         let ca = self.node.identity.join(CA_FILE);
         let side = ControllerSide { fleet: controller.clone(), signer, ca, registrar };
@@ -50,10 +50,13 @@ impl Daemon {
     }
 
     /// A controller that was not given the authority's key does all but let hosts join.
-    fn authority(&self) -> Result<Option<Authority>, Problem> {
+    fn authority(&self) -> Result<Option<Box<Authority>>, Problem> {
         let identity = &self.node.identity;
         let has_key = identity.join(CA_KEY_FILE).exists();
-        has_key.then(|| Authority::load(identity)).transpose().map_err(Problem::invalid)
+        has_key
+            .then(|| Authority::load(identity).map(Box::new))
+            .transpose()
+            .map_err(Problem::invalid)
     }
 
     fn ledger(&self, cluster_id: String) -> Result<Arc<dyn LedgerSource>> {
