@@ -1,9 +1,8 @@
-//! The [`Ledger`] calls, as etcd transactions that each check the incarnation first.
+//! The [`Ledger`] calls, as requests to etcd.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,15 +14,17 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::batch::Batcher;
 use crate::connection::Route;
-use crate::layout::{Layout, write_incarnation};
-use crate::proto::{Compare, Operation, Range, Txn, TxnReply};
-use crate::session::{Seat, Session, failure, unavailable};
+use crate::guard::Guard;
+use crate::layout::Layout;
+use crate::proto::{Operation, Range, Txn, TxnReply};
+use crate::session::Session;
 use crate::trust::Door;
 use crate::{upkeep, watch};
 
-/// Requests that etcd gets at once. More only make it slow to answer, and then to keep its leader.
-const MAX_IN_FLIGHT: usize = 256;
+/// Reads that etcd gets at once. More only make it slow to answer anything.
+const MAX_READS: usize = 256;
 
 /// A read is tried this often, which outlasts an election.
 const READ_TRIES: usize = 6;
@@ -96,72 +97,31 @@ impl LedgerSource for Etcd {
             }
         });
         let incarnation = incarnation.await?;
-        Ok(Arc::new(EtcdLedger {
+        let guard = Arc::new(Guard {
             session: self.session.clone(),
             incarnation,
-            newest: Arc::default(),
-            flights: Arc::new(Semaphore::new(MAX_IN_FLIGHT)),
+            newest: Default::default(),
             _background: self.background.clone(),
-        }))
+        });
+        let batcher = Batcher::start(guard.clone());
+        Ok(Arc::new(EtcdLedger { guard, batcher, reads: Semaphore::new(MAX_READS) }))
     }
 }
 
-#[derive(Clone)]
-pub(crate) struct EtcdLedger {
-    pub session: Arc<Session>,
-    incarnation: Incarnation,
-    /// The highest revision of any reply.
-    newest: Arc<AtomicU64>,
-    flights: Arc<Semaphore>,
-    _background: Arc<AbortOnDropHandle<()>>,
+struct EtcdLedger {
+    guard: Arc<Guard>,
+    batcher: Batcher,
+    reads: Semaphore,
 }
 
 impl EtcdLedger {
-    /// Whether this value of the incarnation's key is ours.
-    pub fn is_named_by(&self, value: &[u8]) -> bool {
-        value == write_incarnation(self.incarnation)
-    }
-
-    /// Sends `transaction` once, to take effect only in this incarnation.
-    pub async fn send(&self, seat: &Seat, mut transaction: Txn) -> Result<TxnReply> {
-        let key = &self.session.layout.incarnation;
-        transaction.compare.push(Compare::holds(key.clone(), write_incarnation(self.incarnation)));
-        transaction.failure = vec![Operation::get(key.clone())];
-        let newest = self.newest.load(Ordering::Acquire);
-        let call = async { seat.connection.call(transaction).await.map_err(failure) };
-        let reply = self.session.while_seated(seat, call).await?;
-        let found = reply.responses.first().and_then(|response| response.range.kvs.first());
-        if !reply.succeeded && !found.is_some_and(|stored| self.is_named_by(&stored.value)) {
-            return Err(LedgerError::Reincarnated);
-        }
-        if reply.header.revision < newest {
-            return Err(self.end_incarnation(seat).await);
-        }
-        self.newest.fetch_max(reply.header.revision, Ordering::AcqRel);
-        Ok(reply)
-    }
-
-    /// etcd has gone back in time under a living connection. That takes a member which voted with an
-    /// old disk.
-    async fn end_incarnation(&self, seat: &Seat) -> LedgerError {
-        tracing::error!("etcd has lost writes: beginning a new incarnation");
-        let layout = &self.session.layout;
-        // Every later reply leads here again, in case the write below fails.
-        self.newest.store(Revision::MAX, Ordering::Release);
-        if let Ok(door) = Door::read(&seat.connection, layout).await
-            && door.incarnation == Some(self.incarnation)
-        {
-            let _ = door.reincarnate(&seat.connection, layout).await;
-        }
-        unavailable("etcd has lost writes")
-    }
-
     async fn read(&self, reads: Vec<Operation>) -> Result<TxnReply> {
-        let _flight = self.flights.acquire().await;
+        let _turn = self.reads.acquire().await;
         let mut tries_left = READ_TRIES;
         loop {
             tries_left -= 1;
-            match self.send(&self.session.choose().await?, Txn::of(reads.clone())).await {
+            match self.guard.send(&self.guard.session.choose().await?, Txn::of(reads.clone())).await
+            {
                 Err(LedgerError::Unavailable(_)) if tries_left > 0 => sleep(RETRY_AFTER).await,
                 outcome => return outcome,
             }
@@ -172,18 +132,18 @@ impl EtcdLedger {
 #[async_trait]
 impl Ledger for EtcdLedger {
     fn incarnation(&self) -> Incarnation {
-        self.incarnation
+        self.guard.incarnation
     }
 
     async fn get(&self, keys: &[String]) -> Result<Vec<Option<Entry>>> {
         check_count("reads", keys.len())?;
-        let layout = &self.session.layout;
+        let layout = &self.guard.session.layout;
         let reads = keys.iter().map(|key| Operation::get(layout.key(key)));
         Ok(self.read(reads.collect()).await?.found().map(|found| layout.entry(found?)).collect())
     }
 
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
-        let layout = &self.session.layout;
+        let layout = &self.guard.session.layout;
         let mut rest = Range { limit: FIRST_PAGE_KEYS, ..layout.range(prefix) };
         let mut entries = Vec::new();
         // Every page is as of the first one's revision, so what is left only shrinks.
@@ -206,26 +166,12 @@ impl Ledger for EtcdLedger {
         }
     }
 
-    /// Never sent twice: a second try could not tell its own success from a rival's.
     async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>> {
         transaction.check()?;
-        let layout = &self.session.layout;
-        let Transaction { conditions, writes } = transaction;
-        let has_put = writes.iter().any(|(_, value)| value.is_some());
-        let tick = (!has_put).then(|| Operation::put(layout.tick.clone(), Vec::new()));
-        let writes = writes.into_iter().map(|(key, value)| match value {
-            Some(value) => Operation::put(layout.key(&key), value.into()),
-            None => Operation::delete(layout.key(&key)),
-        });
-        let compare = conditions.iter().map(|(key, at)| Compare::written_at(layout.key(key), *at));
-        let transaction =
-            Txn { compare: compare.collect(), ..Txn::of(writes.chain(tick).collect()) };
-        let _flight = self.flights.acquire().await;
-        let reply = self.send(&self.session.choose().await?, transaction).await?;
-        Ok(reply.succeeded.then_some(reply.header.revision))
+        self.batcher.commit(&self.guard.session.layout, transaction).await
     }
 
     fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>> {
-        watch::changes(self.clone(), revision)
+        watch::changes(self.guard.clone(), revision)
     }
 }

@@ -4,7 +4,9 @@
 //! or empty catches up before it votes. Stillpoint compacts the whole store's history, so the store
 //! should be its alone.
 
+mod batch;
 mod connection;
+mod guard;
 mod identity;
 mod layout;
 mod ledger;

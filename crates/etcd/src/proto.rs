@@ -65,9 +65,11 @@ messages! {
         range: Option<Range> = [message, optional, tag = "1"],
         put: Option<Put> = [message, optional, tag = "2"],
         delete: Option<Delete> = [message, optional, tag = "3"],
+        txn: Option<Txn> = [message, optional, tag = "4"],
     }
     OperationReply {
         range: RangeReply = [message, required, tag = "1"],
+        txn: TxnReply = [message, required, tag = "4"],
     }
     Compare {
         target: u32 = [uint32, tag = "2"],
@@ -153,6 +155,14 @@ impl Operation {
 
     pub fn delete(key: Vec<u8>) -> Self {
         Self { delete: Some(Delete { key }), ..Self::default() }
+    }
+
+    pub fn nested(txn: Txn) -> Self {
+        Self { txn: Some(txn), ..Self::default() }
+    }
+
+    pub fn written_key(&self) -> Option<&Vec<u8>> {
+        self.put.as_ref().map(|put| &put.key).or(self.delete.as_ref().map(|delete| &delete.key))
     }
 }
 

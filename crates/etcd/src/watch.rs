@@ -3,13 +3,15 @@
 //! It covers the whole store, so every revision arrives, and a gap cannot pass unnoticed.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
 use stillpoint_ledger::{Change, LedgerError, Result, Revision};
 use tokio::time::sleep;
 use tonic::Streaming;
 
-use crate::ledger::{EtcdLedger, RETRY_AFTER};
+use crate::guard::Guard;
+use crate::ledger::RETRY_AFTER;
 use crate::proto::{Event, Txn, Watch, WatchFrom, WatchReply};
 use crate::session::{Seat, failure, unavailable};
 
@@ -17,7 +19,7 @@ use crate::session::{Seat, failure, unavailable};
 const FIRST_REVISION: Revision = 1;
 
 struct Watcher {
-    ledger: EtcdLedger,
+    guard: Arc<Guard>,
     /// The last revision that was handed on.
     revision: Revision,
     /// Whole transactions: etcd never splits one over two replies unless it is asked to.
@@ -25,9 +27,9 @@ struct Watcher {
     source: Option<(Seat, Streaming<WatchReply>)>,
 }
 
-pub(crate) fn changes(ledger: EtcdLedger, after: Revision) -> BoxStream<'static, Result<Change>> {
+pub(crate) fn changes(guard: Arc<Guard>, after: Revision) -> BoxStream<'static, Result<Change>> {
     let revision = after.max(FIRST_REVISION);
-    let watcher = Watcher { ledger, revision, events: VecDeque::new(), source: None };
+    let watcher = Watcher { guard, revision, events: VecDeque::new(), source: None };
     stream::unfold(Some(Box::new(watcher)), |watcher| async {
         let mut watcher = watcher?;
         let next = watcher.next().await;
@@ -47,7 +49,7 @@ impl Watcher {
             }
         }
         self.revision += 1;
-        let (revision, layout) = (self.revision, &self.ledger.session.layout);
+        let (revision, layout) = (self.revision, &self.guard.session.layout);
         if self.events[0].kv.mod_revision != revision {
             return Err(LedgerError::Compacted);
         }
@@ -56,7 +58,7 @@ impl Watcher {
         {
             if event.kv.key == layout.incarnation {
                 // Only a watch from before this incarnation began can meet its own beginning.
-                if self.ledger.is_named_by(&event.kv.value) {
+                if self.guard.is_named_by(&event.kv.value) {
                     continue;
                 }
                 return Err(LedgerError::Reincarnated);
@@ -75,7 +77,7 @@ impl Watcher {
             None => self.subscribe().await?,
         };
         let message = async { replies.message().await.map_err(failure) };
-        match self.ledger.session.while_seated(&seat, message).await? {
+        match self.guard.session.while_seated(&seat, message).await? {
             Some(reply) if reply.compact_revision != 0 => Err(LedgerError::Compacted),
             Some(WatchReply { canceled: false, events, .. }) => {
                 let is_new = |event: &Event| event.kv.mod_revision > self.revision;
@@ -88,14 +90,14 @@ impl Watcher {
     }
 
     async fn subscribe(&mut self) -> Result<(Seat, Streaming<WatchReply>)> {
-        let seat = self.ledger.session.choose().await?;
+        let seat = self.guard.session.choose().await?;
         // A restored store may have begun its incarnation before the revision that is watched from.
-        self.ledger.send(&seat, Txn::default()).await?;
+        self.guard.send(&seat, Txn::default()).await?;
         // One revision early: compacting at a revision drops its deletions, and etcd 3.4 would
         // still serve a watch that starts there.
         let create = WatchFrom { key: vec![0], range_end: vec![0], start_revision: self.revision };
         let watch = async { seat.connection.watch(Watch { create }).await.map_err(failure) };
-        let replies = self.ledger.session.while_seated(&seat, watch).await?;
+        let replies = self.guard.session.while_seated(&seat, watch).await?;
         Ok((seat, replies))
     }
 }

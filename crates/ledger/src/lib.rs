@@ -79,7 +79,7 @@ fn bytes_in(writes: &[(String, Option<Bytes>)]) -> usize {
     writes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum()
 }
 
-/// What one transaction wrote, without its deletions of keys that were absent.
+/// What one or more whole transactions wrote, without their deletions of keys that were absent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     pub revision: Revision,
@@ -117,7 +117,8 @@ pub trait Ledger: Send + Sync {
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)>;
 
     /// Returns the revision once the writes are durable, or `None` if a condition failed. Every
-    /// success has a revision and a [`Change`] of its own, even if it wrote nothing.
+    /// success has a new revision and a [`Change`], even if it wrote nothing. Concurrent
+    /// transactions that write different keys may share them.
     async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>>;
 
     /// Every change after `revision`, in order and without gaps. It rides out lost connections, and

@@ -55,6 +55,7 @@ pub async fn run(ledger: Arc<dyn Ledger>) {
     a_watch_shows_each_transaction_once(&*ledger).await;
     the_limits_are_exact(&*ledger).await;
     racing_writers_lose_no_update(&*ledger).await;
+    a_crowd_of_transactions_is_decided_one_by_one(&*ledger).await;
     a_long_range_is_of_one_instant(&*ledger).await;
 }
 
@@ -199,6 +200,25 @@ async fn racing_writers_lose_no_update(ledger: &dyn Ledger) {
             assert_eq!(number(&value.unwrap()), count);
         }
     }
+}
+
+/// Enough at once to share requests and syncs. Each of a pair writes only if the other has not, so
+/// exactly one may win. Some are wide and some are large, to meet a batch's limits.
+async fn a_crowd_of_transactions_is_decided_one_by_one(ledger: &dyn Ledger) {
+    let key = |number: usize| format!("crowd/{number:04}");
+    let outcomes = join_all((0..4000).map(|number| {
+        let value = "x".repeat(if number % 501 < 6 { 400_000 } else { 1 });
+        let mut transaction = put_if(&[(&key(number ^ 1), 0)], &key(number), &value);
+        let width = if number % 97 == 0 { MAX_OPERATIONS } else { 1 };
+        transaction.conditions.resize(width, ("absent".into(), 0));
+        ledger.commit(transaction)
+    }));
+    let outcomes: Vec<_> = outcomes.await.into_iter().map(Result::unwrap).collect();
+    assert!(outcomes.chunks(2).all(|pair| pair[0].is_some() != pair[1].is_some()));
+    let winners =
+        outcomes.iter().enumerate().filter_map(|(number, at)| Some((key(number), (*at)?)));
+    let (entries, _) = ledger.range("crowd/").await.unwrap();
+    assert!(entries.into_iter().map(|entry| (entry.key, entry.revision)).eq(winners));
 }
 
 /// The range takes several pages, while its first and last keys change together.
