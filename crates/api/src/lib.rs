@@ -1,17 +1,21 @@
 //! The types of Stillpoint's HTTP API, and the services that stand behind its routes.
 
+mod census;
 mod drain;
 mod guest;
 mod host;
 mod migration;
 mod problem;
 mod service;
+mod token;
 mod units;
 
+pub use census::*;
 pub use drain::*;
 pub use guest::*;
 pub use host::*;
 pub use migration::*;
 pub use problem::*;
 pub use service::*;
+pub use token::*;
 pub use units::*;

@@ -21,9 +21,27 @@ pub enum GuestCall {
     /// Answered with [`GuestReply::Meter`].
     Meter { restart: bool },
     /// Answered with [`GuestReply::Answer`].
-    Command { command: Command, request_id: String, seen_epoch: Option<u64> },
+    Command(CommandCall),
+    /// Answered with [`GuestReply::History`].
+    History,
     /// Answered with [`GuestReply::Snapshot`].
     Snapshot { request_id: String },
+}
+
+/// A command, before a daemon has made a delivery of it. The fields are those of a `Request`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommandCall {
+    pub command: Command,
+    pub request_id: String,
+    pub seen_epoch: Option<u64>,
+    /// The token's name. `None` may end anybody's hold.
+    pub caller: Option<String>,
+}
+
+impl CommandCall {
+    pub fn new(request_id: impl Into<String>, command: Command) -> Self {
+        Self { command, request_id: request_id.into(), seen_epoch: None, caller: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +51,7 @@ pub enum GuestReply {
     Checksums(Checksums),
     Meter(serde_json::Value),
     Answer { guest_id: String, answer: Answer },
+    History(Vec<Event>),
     Snapshot(Snapshot),
 }
 
@@ -41,6 +60,9 @@ pub trait GuestService: Send + Sync {
     /// `guest` is a name or an id. A command is answered within 2 s. The future must be run to its
     /// end even if the client leaves, so that a pause whose outcome is unknown gets withdrawn.
     async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply>;
+
+    /// Whether this node has heard that the token with this id is revoked.
+    fn is_revoked(&self, token_id: &str) -> bool;
 }
 
 /// Narrows a list.
@@ -71,6 +93,8 @@ pub struct Page<T> {
 
 #[async_trait]
 pub trait FleetService: GuestService {
+    async fn census(&self) -> Result<Census>;
+
     async fn create_guest(&self, guest: NewGuest) -> Result<Guest>;
     async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>>;
 
@@ -97,4 +121,10 @@ pub trait FleetService: GuestService {
     async fn snapshots(&self, filter: Filter) -> Result<Page<Snapshot>>;
     async fn snapshot(&self, id: &str) -> Result<Snapshot>;
     async fn delete_snapshot(&self, id: &str) -> Result<()>;
+
+    /// Returns the record that has the token's id, which for a repeat is the earlier one.
+    async fn record_token(&self, token: Token) -> Result<Token>;
+    /// The token need not be on record: the ledger may have lost it, or never had it.
+    async fn revoke_token(&self, id: &str) -> Result<Token>;
+    async fn tokens(&self) -> Result<Vec<Token>>;
 }

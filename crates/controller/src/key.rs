@@ -14,6 +14,7 @@ const NAME_GUARDS: u64 = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
     Format,
+    Tokens,
     Member(String),
     Host(String),
     Mark(String),
@@ -63,6 +64,7 @@ impl Key {
         let (kind, rest) = text.split_once('/').unwrap_or((text, ""));
         Some(match kind {
             "format" => Self::Format,
+            "tokens" => Self::Tokens,
             "member" => Self::Member(rest.into()),
             "host" => Self::Host(rest.into()),
             "mark" => Self::Mark(rest.into()),
@@ -88,6 +90,7 @@ impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Format => f.write_str("format"),
+            Self::Tokens => f.write_str("tokens"),
             Self::Member(address) => write!(f, "member/{address}"),
             Self::Host(name) => write!(f, "host/{name}"),
             Self::Mark(name) => write!(f, "mark/{name}"),

@@ -16,6 +16,7 @@
 mod admission;
 mod attempts;
 mod catch_up;
+mod census;
 mod chores;
 mod config;
 mod dispatch;
@@ -30,6 +31,7 @@ mod records;
 mod request;
 mod service;
 mod store;
+mod tokens;
 mod trim;
 mod view;
 

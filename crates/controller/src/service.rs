@@ -29,6 +29,10 @@ impl Controller {
 
 #[async_trait]
 impl FleetService for Controller {
+    async fn census(&self) -> Result<Census> {
+        self.store.check_loaded().map(|()| self.take_census())
+    }
+
     async fn create_guest(&self, guest: NewGuest) -> Result<Guest> {
         self.admitted(self.create(guest)).await
     }
@@ -100,5 +104,17 @@ impl FleetService for Controller {
 
     async fn delete_snapshot(&self, id: &str) -> Result<()> {
         self.admitted(self.remove_snapshot(id)).await
+    }
+
+    async fn record_token(&self, token: Token) -> Result<Token> {
+        self.admitted(self.note_token(token)).await
+    }
+
+    async fn revoke_token(&self, id: &str) -> Result<Token> {
+        self.admitted(self.note_revocation(id)).await
+    }
+
+    async fn tokens(&self) -> Result<Vec<Token>> {
+        self.admitted(self.list_tokens()).await
     }
 }

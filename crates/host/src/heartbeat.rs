@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_wire::{Heartbeat, Inventory, Role, digest};
+use stillpoint_api::OldestHold;
+use stillpoint_wire::{Heartbeat, Inventory, Revocations, Role, digest};
 use tokio::time::timeout;
 use tracing::{info, warn};
 
@@ -17,8 +18,10 @@ impl Host {
     pub(crate) async fn beat(self: Arc<Self>) {
         let boot = self.entropy.draw();
         let mut heard = None;
+        // As after a pulse that brought the empty set.
+        let mut revoked = self.learn(&Revocations::default());
         loop {
-            let beat = self.heartbeat(boot);
+            let beat = self.heartbeat(boot, revoked.clone());
             let pulse =
                 self.uplink.call(First::Assigned, |to| Box::pin(to.heartbeat(beat.clone()))).await;
             match (&pulse, heard.replace(pulse.is_ok())) {
@@ -31,6 +34,9 @@ impl Host {
             let rest = match pulse {
                 Ok(pulse) => {
                     self.uplink.set_live(pulse.controllers);
+                    if let Some(all) = pulse.revoked {
+                        revoked = self.learn(&all);
+                    }
                     pulse.interval
                 }
                 // Spread out, so that a fleet does not come back in step.
@@ -40,7 +46,24 @@ impl Host {
         }
     }
 
-    fn heartbeat(&self, boot: u64) -> Heartbeat {
+    /// Keeps the revocations that a pulse brought, and returns what heartbeats say from now on.
+    fn learn(&self, all: &Revocations) -> Revocations {
+        let known = self.registry.lock().notes.revoked.clone();
+        if !all.ids.is_subset(&known) {
+            self.note(|notes| notes.revoked.extend(all.ids.iter().cloned()));
+        }
+        if !known.is_subset(&all.ids) {
+            self.beat_now.notify_one();
+        }
+        Revocations { digest: all.digest, ids: Arc::new(&known - &all.ids) }
+    }
+
+    /// Sets what heartbeats say of this host's oldest hold.
+    pub fn report_oldest_hold(&self, oldest: Option<OldestHold>) {
+        *self.oldest_hold.lock() = oldest;
+    }
+
+    fn heartbeat(&self, boot: u64, revoked: Revocations) -> Heartbeat {
         let registry = self.registry.lock();
         let owned =
             registry.reports().filter(|copy| matches!(copy.role, Role::Owner(_) | Role::Unknown));
@@ -50,6 +73,8 @@ impl Host {
             digest: digest(owned.map(|copy| (copy.guest.id, copy.generation))),
             has_deleted: !registry.notes.deleted.is_empty(),
             standing_version: registry.notes.standing.version,
+            revoked,
+            oldest_hold: self.oldest_hold.lock().clone(),
         }
     }
 

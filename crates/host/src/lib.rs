@@ -56,6 +56,7 @@ pub struct Host {
     registry: Mutex<Registry>,
     /// Wakes everything that waits for the registry, a copy or a part in an attempt to change.
     changed: Notify,
+    oldest_hold: Mutex<Option<stillpoint_api::OldestHold>>,
     beat_now: Notify,
     notes_changed: Notify,
 }
@@ -79,6 +80,7 @@ impl Host {
             courier: Courier::new(entropy.clone()),
             registry: Mutex::new(Registry::new(notes)),
             changed: Notify::new(),
+            oldest_hold: Mutex::default(),
             beat_now: Notify::new(),
             notes_changed: Notify::new(),
             config,

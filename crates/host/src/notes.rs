@@ -28,6 +28,8 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 #[serde(default)]
 pub struct Notes {
     pub standing: Standing,
+    /// The ids of revoked tokens.
+    pub revoked: BTreeSet<String>,
     /// Deleted here, and not yet noted by the ledger.
     pub deleted: BTreeSet<GuestId>,
     /// Guests that have left, and where to, unless they were deleted.

@@ -58,10 +58,9 @@ impl GuestService for Host {
             GuestCall::Meter { restart } => {
                 GuestReply::Meter(self.read_meter(id, restart, soon).await?)
             }
-            GuestCall::Command { command, request_id, seen_epoch } => {
-                let this = self.shared();
-                let answer =
-                    self.courier.send(&this, id, (request_id, command, seen_epoch), soon).await?;
+            GuestCall::History => GuestReply::History(self.guest_history(id, soon).await?),
+            GuestCall::Command(call) => {
+                let answer = self.courier.send(&self.shared(), id, call, soon).await?;
                 GuestReply::Answer { guest_id: id.to_string(), answer }
             }
             GuestCall::Snapshot { request_id } => {
@@ -75,6 +74,10 @@ impl GuestService for Host {
                 }
             }
         })
+    }
+
+    fn is_revoked(&self, token_id: &str) -> bool {
+        self.registry.lock().notes.revoked.contains(token_id)
     }
 }
 

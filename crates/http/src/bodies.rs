@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{
-    Drain, GuestState, GuestSummary, Host, Limit, Migration, Page, Snapshot, Span,
+    Drain, Event, GuestState, GuestSummary, Host, Limit, Migration, Page, Snapshot, Span, Token,
 };
 use utoipa::ToSchema;
+
+use crate::access::Scope;
 
 /// The longest request id or holder, in bytes. Both travel with the guest in its final pause.
 pub const MAX_LABEL_BYTES: usize = 128;
@@ -158,6 +160,36 @@ pub struct Released {
 pub struct Deleted {
     /// The name or id that was given.
     pub deleted: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    /// The latest 64, oldest first.
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewToken {
+    /// Who bears it. Tokens of one name own the same holds.
+    pub name: String,
+    pub scope: Scope,
+    /// By default it does not expire.
+    pub ttl: Option<Span>,
+    #[schema(min_length = 1, max_length = 128)]
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct IssuedToken {
+    pub token: String,
+    #[serde(flatten)]
+    pub record: Token,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TokenList {
+    pub tokens: Vec<Token>,
 }
 
 /// Defines the JSON form of a [`Page`], whose items stand under the list's own name.

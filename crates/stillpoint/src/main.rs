@@ -16,7 +16,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::client::Session;
+use crate::client::{Session, token};
 use crate::host_command::HostCommand;
 use crate::runtime::{on_all_cores, on_one_thread};
 
@@ -44,6 +44,9 @@ enum Command {
     Client(client::Command),
     #[command(flatten)]
     Setup(setup::Command),
+    /// Make and revoke tokens
+    #[command(subcommand)]
+    Token(token::Command),
     /// Run a host's daemon; or list, cordon and retire hosts
     Host(HostCommand),
     /// Run a controller
@@ -95,6 +98,8 @@ impl Cli {
         match self.command {
             Command::Client(command) => on_one_thread(command.run(&session()?))?,
             Command::Setup(command) => command.run(self.json, session)?,
+            Command::Token(token::Command::Verb(verb)) => on_one_thread(verb.run(&session()?))?,
+            Command::Token(token::Command::Sign(sign)) => sign.run(self.json)?,
             Command::Host(HostCommand::Verb(verb)) => on_one_thread(verb.run(&session()?))?,
             Command::Host(HostCommand::Daemon(host)) => host.run()?,
             Command::Controller(controller) => controller.run()?,

@@ -34,6 +34,10 @@ pub fn print_json(value: &impl Serialize) {
     print(serde_json::to_string(value).expect("replies have only string keys"));
 }
 
+pub fn show<T: Serialize, D: Display>(json: bool, result: &T, for_people: impl FnOnce(&T) -> D) {
+    if json { print_json(result) } else { print(for_people(result)) }
+}
+
 pub fn bytes(count: u64) -> String {
     indicatif::BinaryBytes(count).to_string()
 }

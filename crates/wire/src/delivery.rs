@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, CommandCall, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{Answer, Command, DeliveryId, Epoch, Request};
 use tokio::time::{Instant, sleep};
@@ -55,7 +55,7 @@ impl Courier {
         &self,
         route: &Arc<D>,
         guest: GuestId,
-        (id, command, seen_epoch): (String, Command, Option<Epoch>),
+        CommandCall { command, request_id: id, seen_epoch, caller }: CommandCall,
         deadline: Instant,
     ) -> Result<Answer> {
         let is_pause = matches!(command, Command::Pause { .. });
@@ -73,7 +73,7 @@ impl Courier {
             seen_epoch.or(memory.stamps.get(&guest).copied()).unwrap_or(0)
         };
         let delivery = DeliveryId(self.entropy.draw());
-        let mut request = Request { id, delivery, seen_epoch: Some(stamp), caller: None, command };
+        let mut request = Request { id, delivery, seen_epoch: Some(stamp), caller, command };
         let mut outcome = route.deliver(guest, &request, deadline).await;
         if let (None, Err(Problem { code: Code::TooOld, epoch: Some(epoch), .. })) =
             (seen_epoch, &outcome)

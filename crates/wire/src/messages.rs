@@ -1,10 +1,11 @@
 //! The arguments and replies of the calls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::Snapshot;
+use stillpoint_api::{OldestHold, Snapshot};
 use stillpoint_handoff::{GuestId, Ticket};
 
 /// Enough to rebuild an attempt's record.
@@ -67,6 +68,16 @@ pub struct Heartbeat {
     /// Whether the inventory has deletions to report.
     pub has_deleted: bool,
     pub standing_version: u64,
+    /// The digest of the last set that a pulse brought, and the ids that the set lacked.
+    pub revoked: Revocations,
+    pub oldest_hold: Option<OldestHold>,
+}
+
+/// The ids of revoked tokens.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Revocations {
+    pub digest: u64,
+    pub ids: Arc<BTreeSet<String>>,
 }
 
 /// Sums guests and their generations, in any order.
@@ -83,6 +94,8 @@ pub struct Pulse {
     pub interval: Duration,
     /// The live controllers' addresses, in the order in which this host should try them.
     pub controllers: Vec<String>,
+    /// All of them, if the heartbeat's digest was of another set.
+    pub revoked: Option<Revocations>,
 }
 
 /// What a host keeps for the controllers, in memory and on disk, so that a cordon, a drain or a

@@ -23,7 +23,7 @@ impl GuestService for Controller {
     async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
         let deadline = Instant::now() + COMMAND_BUDGET;
         let _admitted = match call {
-            GuestCall::Command { .. } => self.admission.command()?,
+            GuestCall::Command(_) => self.admission.command()?,
             _ => self.admission.other()?,
         };
         self.store.check_loaded()?;
@@ -45,6 +45,10 @@ impl GuestService for Controller {
         }
         self.call_guest(&look_up()?, call, deadline).await
     }
+
+    fn is_revoked(&self, token_id: &str) -> bool {
+        self.store.view().tokens.is_revoked(token_id)
+    }
 }
 
 impl Controller {
@@ -58,11 +62,13 @@ impl Controller {
         let long = Instant::now() + time_to_fill(guest.memory_bytes);
         Ok(match call {
             GuestCall::Show => GuestReply::Guest(Box::new(self.show_guest(id, deadline).await?)),
-            GuestCall::Command { command, request_id, seen_epoch } => {
-                let answer = self
-                    .courier
-                    .send(&self.shared(), id, (request_id, command, seen_epoch), deadline)
-                    .await?;
+            GuestCall::History => {
+                let call =
+                    |peer, budget| async move { self.host_client(&peer, budget).history(id).await };
+                GuestReply::History(self.follow(id, deadline, call).await?)
+            }
+            GuestCall::Command(call) => {
+                let answer = self.courier.send(&self.shared(), id, call, deadline).await?;
                 GuestReply::Answer { guest_id: id.to_string(), answer }
             }
             GuestCall::Delete => {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stillpoint_api::OldestHold;
 use stillpoint_handoff::Incarnation;
 use stillpoint_wire::{Heartbeat, HostFacts, Pulse};
 use tokio::time::Instant;
@@ -23,6 +24,7 @@ pub struct Presence {
     /// Facts and a boot that the ledger does not have yet.
     pub unfiled: Option<(HostFacts, u64)>,
     pub standing_version: Option<u64>,
+    pub oldest_hold: Option<OldestHold>,
     pub wants_audit: bool,
     /// Whether its last heartbeat disagreed with the ledger.
     differed: bool,
@@ -71,6 +73,7 @@ impl Controller {
             presence.differed = !agrees;
             presence.heard = Some(Instant::now());
             presence.standing_version = Some(beat.standing_version);
+            presence.oldest_hold = beat.oldest_hold;
             presence.unfiled = (!is_filed).then_some((beat.facts, beat.boot));
             if agrees && is_filed {
                 presence.agreed = Some(view.incarnation);
@@ -84,6 +87,7 @@ impl Controller {
         if !controllers.contains(&self.config.address) {
             controllers.push(self.config.address.clone());
         }
-        Pulse { interval: heartbeat_interval(&view), controllers }
+        let revoked = self.swap_revocations(&view, beat.revoked);
+        Pulse { interval: heartbeat_interval(&view), controllers, revoked }
     }
 }

@@ -101,6 +101,7 @@ impl View {
             Key::Attempt(id) => return self.write_attempt(*id, write, events),
             Key::Drain(id) => self.write_drain(*id, write, events)?,
             Key::Format => self.format = write.decode()?,
+            Key::Tokens => self.tokens = write.decode()?.unwrap_or_default(),
             Key::Member(address) => {
                 let old = write.replace(&mut self.members, address.clone())?;
                 if old.map(|old| old.boot) != self.members.get(address).map(|new| new.boot) {

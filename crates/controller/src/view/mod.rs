@@ -63,6 +63,7 @@ pub struct View {
     pub incarnation: Incarnation,
     pub revision: Revision,
     pub format: Option<Format>,
+    pub tokens: crate::tokens::TokenBook,
     pub members: BTreeMap<String, Stored<Member>>,
     pub hosts: BTreeMap<String, HostEntry>,
     pub guests: BTreeMap<GuestId, Stored<GuestRecord>>,

@@ -16,8 +16,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{
-    Checksums, Drain, Filter, Guest, GuestSummary, Host, HostStats, Migration, NewDrain, NewGuest,
-    NewMigration, Page, Problem, Result, Snapshot,
+    Census, Checksums, Drain, Event, Filter, Guest, GuestSummary, Host, HostStats, Migration,
+    NewDrain, NewGuest, NewMigration, Page, Problem, Result, Snapshot, Token,
 };
 
 use self::failover::Servers;
@@ -109,10 +109,31 @@ impl Client {
         self.get::<L>(Pace::Ordinary, format!("/v1/{collection}?{query}")).await.map(L::into)
     }
 
+    pub async fn census(&self) -> Result<Census> {
+        self.get(Pace::Ordinary, "/v1/census".into()).await
+    }
+
     /// Returns once the guest's memory is filled.
     pub async fn create_guest(&self, mut guest: NewGuest) -> Result<Guest> {
         stamp(&mut guest.request_id);
         self.post(Pace::Lengthy, "/v1/guests".into(), &guest).await
+    }
+
+    pub async fn create_token(&self, mut token: NewToken) -> Result<IssuedToken> {
+        stamp(&mut token.request_id);
+        self.post(Pace::Ordinary, "/v1/tokens".into(), &token).await
+    }
+
+    pub async fn tokens(&self) -> Result<Vec<Token>> {
+        Ok(self.get::<TokenList>(Pace::Ordinary, "/v1/tokens".into()).await?.tokens)
+    }
+
+    pub async fn own_token(&self) -> Result<Token> {
+        self.get(Pace::Ordinary, "/v1/tokens/self".into()).await
+    }
+
+    pub async fn revoke_token(&self, id: &str) -> Result<Token> {
+        self.post_once(path("tokens", id, "/revoke")).await
     }
 
     pub async fn invite(&self, host: &str, invite: Invite) -> Result<Invitation> {
@@ -135,6 +156,10 @@ impl Client {
     /// `not_found` can also mean that an earlier try of this call did it.
     pub async fn delete_guest(&self, guest: &str) -> Result<()> {
         self.delete(path("guests", guest, "")).await
+    }
+
+    pub async fn history(&self, guest: &str) -> Result<Vec<Event>> {
+        Ok(self.get::<History>(Pace::Ordinary, path("guests", guest, "/history")).await?.events)
     }
 
     pub async fn checksum(&self, guest: &str) -> Result<Checksums> {

@@ -75,7 +75,11 @@ async fn screen_and_serve(
 }
 
 fn authenticate(api: &Api, headers: &HeaderMap) -> Result<Arc<Claims>, Problem> {
-    api.checker.check(bearer_token(headers)?)
+    let claims = api.checker.check(bearer_token(headers)?)?;
+    if api.guests.is_revoked(&claims.id) {
+        return Err(Problem::new(Code::Unauthorized, "the token has been revoked"));
+    }
+    Ok(claims)
 }
 
 fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use stillpoint_api::{
-    Drain, Filter, Guest, Host, HostStats, Migration, NewDrain, NewGuest, NewMigration,
+    Census, Drain, Filter, Guest, Host, HostStats, Migration, NewDrain, NewGuest, NewMigration,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -17,6 +17,7 @@ use crate::*;
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
+        .routes(routes!(census))
         .routes(routes!(create_guest, list_guests))
         .routes(routes!(migrate, list_migrations))
         .routes(routes!(show_migration))
@@ -29,6 +30,12 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(uncordon))
         .routes(routes!(retire))
         .routes(routes!(host_stats))
+}
+
+/// Count hosts, guests and migrations
+#[utoipa::path(get, path = "/v1/census", responses((status = OK, body = Census)))]
+async fn census(State(api): Shared) -> Reply<Census> {
+    Ok(Json(api.fleet()?.census().await?))
 }
 
 /// Create a guest

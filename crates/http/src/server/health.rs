@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use serde::Serialize;
-use stillpoint_api::{Filter, Problem};
+use stillpoint_api::Problem;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -34,8 +34,10 @@ async fn alive() -> Json<Health> {
 #[utoipa::path(get, path = "/readyz", responses((status = OK, body = Health)))]
 async fn ready(State(api): Shared) -> Reply<Health> {
     if let Side::Controller(controller) = &api.side {
-        let first_host = controller.fleet.hosts(Filter { limit: Some(1), ..Filter::default() });
-        first_host.await.map_err(|_| Problem::unreachable("the controller is not ready"))?;
+        // Without the cause, which may name paths and addresses.
+        if !(controller.is_ready)() {
+            return Err(Problem::unreachable("the controller has not read the ledger yet").into());
+        }
     }
     Ok(alive().await)
 }

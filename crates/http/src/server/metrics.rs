@@ -12,7 +12,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use stillpoint_api::{Code, Migration};
+use stillpoint_api::{Census, Code, Migration, OldestHold};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -38,6 +38,32 @@ pub struct Reading {
     pub name: &'static str,
     pub help: &'static str,
     pub value: f64,
+}
+
+impl Reading {
+    pub fn count(name: &'static str, help: &'static str, count: usize) -> Self {
+        Self { name, help, value: count as f64 }
+    }
+
+    pub fn oldest_hold(oldest: Option<OldestHold>) -> Self {
+        Self {
+            name: "oldest_hold_age_seconds",
+            help: "How long the oldest hold has lasted, here or on the hosts that report here",
+            value: oldest.map_or(0.0, |oldest| oldest.age_s),
+        }
+    }
+}
+
+fn readings_of(census: Census) -> Vec<Reading> {
+    vec![
+        Reading::count("hosts_up", "Hosts that send heartbeats", census.hosts_up),
+        Reading::count("hosts_silent", "Hosts that do not", census.hosts_silent),
+        Reading::count("hosts_cordoned", "Hosts that take no guests", census.hosts_cordoned),
+        Reading::count("guests", "Guests in the cluster", census.guests),
+        Reading::count("guests_lost", "Guests whose process is gone", census.guests_lost),
+        Reading::count("migrations_in_flight", "Migrations with no outcome yet", census.in_flight),
+        Reading::oldest_hold(census.oldest_hold),
+    ]
 }
 
 impl Default for Metrics {
@@ -87,8 +113,7 @@ async fn scrape(State(api): Shared) -> impl IntoResponse {
             registry.register("migrations", "Migrations that ended here", migrations.clone());
             let help = "Upper bounds of the blackouts of committed migrations";
             registry.register("blackout_seconds", help, blackouts.clone());
-            let _ = controller;
-            Vec::new()
+            controller.fleet.census().await.map(readings_of).unwrap_or_default()
         }
         Side::Host(host) => host.readings().await,
     };

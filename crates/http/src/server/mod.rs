@@ -2,6 +2,7 @@
 
 mod admission;
 mod bulk;
+mod commands;
 mod connections;
 mod exchange;
 mod fleet;
@@ -13,6 +14,7 @@ mod page;
 mod policy;
 mod snapshots;
 mod spec;
+mod tokens;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -35,6 +37,7 @@ use crate::access::{Checker, Signer};
 /// What a controller's server needs.
 pub struct ControllerSide {
     pub fleet: Arc<dyn FleetService>,
+    pub is_ready: Box<dyn Fn() -> bool + Send + Sync>,
     pub signer: Signer,
     /// The cluster's certificate authority, for fetching snapshots from hosts.
     pub ca: PathBuf,
@@ -125,7 +128,9 @@ impl Api {
 fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
     let parts = [
         guests::routes(),
+        commands::routes(),
         fleet::routes(),
+        tokens::routes(),
         joining::routes(),
         snapshots::routes(),
         metrics::routes(),

@@ -34,6 +34,7 @@ impl Policy {
             "checksum" | "snapshots" => (Scope::Holds, Lane::Memory),
             "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
             "/v1/join" => (Scope::Join, Lane::Other),
+            "/v1/tokens" => (Scope::Admin, Lane::Other),
             _ if reads => (Scope::Read, Lane::Other),
             "/v1/guests" | "/v1/snapshots/{id}/restore" => (Scope::Admin, Lane::Memory),
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),

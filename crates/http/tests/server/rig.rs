@@ -11,7 +11,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde_json::Value;
-use stillpoint_api::{Code, GuestCall, GuestReply, GuestService, Limit, Problem, Result, Snapshot};
+use stillpoint_api::{
+    Code, CommandCall, GuestCall, GuestReply, GuestService, Limit, Problem, Result, Snapshot,
+};
 use stillpoint_http::access::{Claims, Scope, Signer};
 use stillpoint_http::{Api, Client, ClientConfig, HostSide, Pause, Reading};
 use stillpoint_net::pki::{Authority, CA_FILE, Credentials};
@@ -51,11 +53,18 @@ impl GuestService for OneGuest {
             "slow" => drop(self.gate.subscribe().wait_for(|open| *open).await),
             _ => return Err(Problem::new(Code::NotHere, "no such guest")),
         }
-        let GuestCall::Command { command, request_id, .. } = call else {
+        let GuestCall::Command(CommandCall { command, request_id, caller, .. }) = call else {
             return Ok(GuestReply::Meter(Value::Null));
         };
-        let answer = self.authority.lock().submit(&Request::new(request_id, command))?;
+        let answer = self
+            .authority
+            .lock()
+            .submit(&Request { caller, ..Request::new(request_id, command) })?;
         Ok(GuestReply::Answer { guest_id: GUEST_ID.into(), answer })
+    }
+
+    fn is_revoked(&self, _: &str) -> bool {
+        false
     }
 }
 

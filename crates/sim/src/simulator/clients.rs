@@ -104,7 +104,7 @@ impl Client {
             Ok(door) => door,
             Err(down) => return (Err(down), None),
         };
-        let limit = if matches!(call, GuestCall::Command { .. }) { PAUSE_LIMIT } else { PATIENCE };
+        let limit = if matches!(call, GuestCall::Command(_)) { PAUSE_LIMIT } else { PATIENCE };
         let (guest, started, sent) = (self.created.id.clone(), Instant::now(), call.clone());
         note!(stage, "client -> {} {}: {call:?}", node.name, self.created.name);
         let served = door.life.spawn(async move { door.service.guest_call(&guest, sent).await });
@@ -152,7 +152,7 @@ impl Client {
 
     async fn command(&self, request: &str, command: Command) -> Result<Option<Epoch>> {
         let recorded = history::Command::of(&command).expect("clients send no withdrawal");
-        let call = GuestCall::Command { command, request_id: request.into(), seen_epoch: None };
+        let call = GuestCall::Command(stillpoint_api::CommandCall::new(request, command));
         Ok(match self.record(request, recorded, call).await? {
             GuestReply::Answer {
                 answer: Answer::Held { epoch, .. } | Answer::Accepted { epoch },

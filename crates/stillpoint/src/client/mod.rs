@@ -2,10 +2,10 @@
 
 mod drain;
 mod guest;
-mod hold;
 pub mod host;
 mod migration;
 mod snapshot;
+pub mod token;
 mod waiting;
 
 use std::fmt::Display;
@@ -66,7 +66,7 @@ impl Session {
     }
 
     pub fn show<T: Serialize, D: Display>(&self, reply: &T, for_people: impl FnOnce(&T) -> D) {
-        if self.json { terminal::print_json(reply) } else { terminal::print(for_people(reply)) }
+        terminal::show(self.json, reply, for_people);
     }
 
     /// `L` is the list's JSON form, and `headings` are separated by spaces.

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use clap::Args;
-use stillpoint_api::Problem;
-use stillpoint_controller::{Controller, ControllerConfig};
+use clap::{Args, value_parser};
+use stillpoint_api::{Problem, Span};
+use stillpoint_controller::{Controller, ControllerConfig, Limits};
 use stillpoint_etcd::{Etcd, EtcdConfig};
 use stillpoint_http::access::Signer;
-use stillpoint_http::{Api, ControllerSide, Registrar};
+use stillpoint_http::{Api, ControllerSide, Metrics, Registrar};
 use stillpoint_ledger::{Embedded, LedgerSource};
 use stillpoint_net::pki::{Authority, CA_FILE, CA_KEY_FILE};
 use stillpoint_wire::{Entropy, Identity};
@@ -23,6 +23,24 @@ pub struct Daemon {
     #[arg(long, value_name = "embedded|URL,..", env = "STILLPOINT_LEDGER")]
     #[arg(value_delimiter = ',', default_value = "embedded")]
     ledger: Vec<String>,
+    /// The most migrations in flight in the cluster. Give every controller the same limits
+    #[arg(long, value_name = "N", env = "STILLPOINT_MAX_IN_FLIGHT")]
+    #[arg(value_parser = value_parser!(u32).range(1..), default_value_t = Limits::default().fleet)]
+    max_in_flight: u32,
+    /// The most migrations in flight from one host
+    #[arg(long, value_name = "N", env = "STILLPOINT_MAX_PER_SOURCE")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    #[arg(default_value_t = Limits::default().per_source)]
+    max_per_source: u32,
+    /// The most migrations in flight to one host
+    #[arg(long, value_name = "N", env = "STILLPOINT_MAX_PER_DESTINATION")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    #[arg(default_value_t = Limits::default().per_destination)]
+    max_per_destination: u32,
+    /// How long finished migrations and drains are remembered
+    #[arg(long, value_name = "DURATION", env = "STILLPOINT_KEEP_FINISHED")]
+    #[arg(default_value_t = Span(ControllerConfig::new("").keep_finished))]
+    keep_finished: Span,
 }
 
 impl Daemon {
@@ -34,8 +52,9 @@ impl Daemon {
         let node = self.node.open(&Identity::Controller).await?;
         let signer = Signer::load(&self.node.identity).map_err(Problem::invalid)?;
         let authority = self.authority()?;
+        let metrics = Arc::<Metrics>::default();
         let controller = Controller::start(
-            ControllerConfig::new(&node.address),
+            self.config(&node.address, metrics.clone()),
             node.network.clone(),
             self.ledger(node.credentials.cluster_id())?,
             Arc::new(Entropy::from_os()),
@@ -45,8 +64,23 @@ impl Daemon {
         let controllers = Box::new(move || fleet.live_controllers());
         let registrar = authority.map(|authority| Registrar { authority, controllers });
         let ca = self.node.identity.join(CA_FILE);
-        let side = ControllerSide { fleet: controller.clone(), signer, ca, registrar };
-        node.serve(controller, Api::of_controller(side, Arc::default())).await
+        let this = controller.clone();
+        let is_ready = Box::new(move || this.is_ready());
+        let side = ControllerSide { fleet: controller.clone(), is_ready, signer, ca, registrar };
+        node.serve(controller, Api::of_controller(side, metrics)).await
+    }
+
+    fn config(&self, address: &str, metrics: Arc<Metrics>) -> ControllerConfig {
+        ControllerConfig {
+            limits: Limits {
+                fleet: self.max_in_flight,
+                per_source: self.max_per_source,
+                per_destination: self.max_per_destination,
+            },
+            keep_finished: self.keep_finished.0,
+            on_migration_end: Some(Arc::new(move |ended| metrics.count_migration(ended))),
+            ..ControllerConfig::new(address)
+        }
     }
 
     /// A controller that was not given the authority's key does all but let hosts join.

@@ -14,7 +14,7 @@ use stillpoint_transfer::{Link, Timer};
 use stillpoint_wire::{Entropy, HostFacts, Identity};
 
 use super::NodeFlags;
-use super::local::Local;
+use super::local::{Local, survey_holds};
 use crate::flags::{address, label};
 
 /// With the main thread, an idle daemon stays under 8 threads.
@@ -84,6 +84,7 @@ impl Daemon {
         let (network, entropy) = (node.network.clone(), Arc::new(Entropy::from_os()));
         let host =
             Host::start(config, network, Arc::new(hypervisor), Arc::new(disk), entropy).await?;
+        tokio::spawn(survey_holds(host.clone()));
         node.serve(host.clone(), Api::of_host(host.clone(), Arc::new(Local(host)), checker)).await
     }
 }

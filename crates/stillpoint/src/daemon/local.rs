@@ -1,52 +1,54 @@
-//! Lets a host's HTTPS server ask its own daemon what a controller would ask over the network.
+//! What a host's HTTPS server and metrics need from its daemon.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures_util::future::join_all;
-use stillpoint_api::{Result, Snapshot};
+use stillpoint_api::{Guest, OldestHold, Result, Snapshot};
 use stillpoint_host::Host;
 use stillpoint_http::{HostSide, Reading};
 use stillpoint_wire::{Context, HostService, Identity};
 
+const SURVEY_EVERY: Duration = Duration::from_secs(2);
+
 pub struct Local(pub Arc<Host>);
 
-fn within(seconds: u64) -> Context {
-    Context { from: Identity::Controller, budget: Duration::from_secs(seconds) }
+fn context() -> Context {
+    Context { from: Identity::Controller, budget: Duration::from_secs(60) }
 }
 
 #[async_trait]
 impl HostSide for Local {
     async fn snapshot(&self, id: &str) -> Result<Snapshot> {
-        self.0.snapshot(within(60), id.into()).await
+        self.0.snapshot(context(), id.into()).await
     }
 
     async fn delete_snapshot(&self, id: &str) -> Result<()> {
-        self.0.delete_snapshot(within(60), id.into()).await
+        self.0.delete_snapshot(context(), id.into()).await
     }
 
     async fn readings(&self) -> Vec<Reading> {
-        let copies = self.0.inventory(within(1)).await.map(|all| all.copies).unwrap_or_default();
-        let guests =
-            join_all(copies.iter().map(|copy| self.0.show(within(1), copy.guest.id))).await;
-        let ages = guests.iter().flatten().flat_map(|guest| &guest.holds).map(|hold| hold.age_s);
+        let guests = self.0.guests().await;
+        let holds = guests.iter().map(|guest| guest.holds.len()).sum();
         vec![
-            Reading {
-                name: "guest_processes",
-                help: "Guest processes on this host, with copies that are coming or kept",
-                value: copies.len() as f64,
-            },
-            Reading {
-                name: "holds",
-                help: "Holds on this host's guests",
-                value: ages.clone().count() as f64,
-            },
-            Reading {
-                name: "oldest_hold_age_seconds",
-                help: "How long the oldest hold has lasted, or 0",
-                value: ages.fold(0.0, f64::max),
-            },
+            Reading::count("host_guests", "Guests that are on this host and answer", guests.len()),
+            Reading::count("host_holds", "Holds on this host's guests", holds),
+            Reading::oldest_hold(oldest_hold(&guests)),
         ]
     }
+}
+
+/// Keeps the heartbeats' word on the oldest hold fresh. A guest that is slow to answer delays only
+/// this, and never a heartbeat.
+pub async fn survey_holds(host: Arc<Host>) {
+    loop {
+        tokio::time::sleep(SURVEY_EVERY).await;
+        host.report_oldest_hold(oldest_hold(&host.guests().await));
+    }
+}
+
+fn oldest_hold(guests: &[Guest]) -> Option<OldestHold> {
+    let firsts = guests.iter().filter_map(|guest| Some((&guest.name, guest.holds.first()?.age_s)));
+    let (guest, age_s) = firsts.max_by(|a, b| a.1.total_cmp(&b.1))?;
+    Some(OldestHold { guest: guest.clone(), age_s })
 }

@@ -37,7 +37,7 @@ fn flags_in(path: &Path, daemon: &Command, given: &ArgMatches) -> anyhow::Result
             anyhow::bail!("unknown key {key:?}; the keys are {}", keys.join(", "));
         };
         let texts = texts(value).ok_or_else(|| {
-            anyhow::anyhow!("{key} must be a string in quotes, or a list or table of such")
+            anyhow::anyhow!("{key} must be a whole number, a string, or a list or table of strings")
         })?;
         if given.value_source(&key).is_none_or(|source| source == ValueSource::DefaultValue) {
             // A relative path starts at the config file, wherever the daemon is started from.
@@ -56,6 +56,7 @@ fn flags_in(path: &Path, daemon: &Command, given: &ArgMatches) -> anyhow::Result
 fn texts(value: Value) -> Option<Vec<String>> {
     match value {
         Value::String(text) => Some(vec![text]),
+        Value::Integer(number) => Some(vec![number.to_string()]),
         Value::Array(items) => items.iter().map(|item| item.as_str().map(Into::into)).collect(),
         Value::Table(pairs) => {
             pairs.iter().map(|(key, value)| Some(format!("{key}={}", value.as_str()?))).collect()

@@ -40,8 +40,8 @@ async fn a_bad_file_is_refused_with_its_cause() {
     let dir = scratch();
     let cases: [(&[u8], &str); 5] = [
         (b"memroy = \"1GiB\"", "unknown key \"memroy\""),
-        (b"memory = 1024", "memory must be a string"),
-        (b"memory = \"1024\"", "not a size"),
+        (b"memory = 1.5", "memory must be a whole number, a string"),
+        (b"memory = 1024", "not a size"),
         (b"memory = ", "line 1"),
         (b"\xff\xfem\0", "UTF-8"),
     ];

@@ -12,8 +12,8 @@ use stillpoint_http::{Client, Pause, Paused, Renew, Resume, new_request_id};
 use stillpoint_lab::interrupted;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Session;
-use super::guest::Target;
+use super::Target;
+use crate::client::Session;
 use crate::terminal::{Tame, note};
 
 /// Around a command: if this process dies, the guest runs again within this long.

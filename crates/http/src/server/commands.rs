@@ -1,0 +1,191 @@
+//! The commands that change a guest's run state. Hosts serve them too.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use stillpoint_api::{Code, CommandCall, GuestCall, GuestReply, Limit, Problem, Result, Span};
+use stillpoint_handoff::GuestId;
+use stillpoint_runstate::{Answer, Command};
+use tracing::warn;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::exchange::{Body, Name, Reply, label, request_id};
+use super::guests::mismatch;
+use crate::access::{Claims, Scope};
+use crate::*;
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(pause))
+        .routes(routes!(renew))
+        .routes(routes!(resume))
+        .routes(routes!(suspend))
+        .routes(routes!(wake))
+        .routes(routes!(reboot))
+}
+
+/// Pause a guest
+///
+/// Answers within 2 s. From then until the hold ends, no vCPU steps and no memory changes.
+#[utoipa::path(post, path = "/v1/guests/{guest}/pause", request_body = Pause,
+    responses((status = OK, body = Paused)))]
+async fn pause(caller: Caller, Name(guest): Name, Body(pause): Body<Pause>) -> Reply<Paused> {
+    let holder = label("holder", pause.holder.unwrap_or_else(|| caller.claims.name.clone()))?;
+    let command = Command::Pause { ttl: ttl(pause.ttl)?, holder };
+    caller.command(&guest, command, pause.request_id, pause.seen_epoch).await?.paused()
+}
+
+/// Renew a hold
+#[utoipa::path(post, path = "/v1/guests/{guest}/renew", request_body = Renew,
+    responses((status = OK, body = Accepted)))]
+async fn renew(caller: Caller, Name(guest): Name, Body(renew): Body<Renew>) -> Reply<Accepted> {
+    let command = Command::Renew { epoch: renew.epoch, ttl: ttl(renew.ttl)? };
+    caller.command(&guest, command, renew.request_id, renew.seen_epoch).await?.accepted()
+}
+
+/// End a hold
+///
+/// The guest runs when its last hold has ended, unless it is suspended.
+#[utoipa::path(post, path = "/v1/guests/{guest}/resume", request_body = Resume,
+    responses((status = OK, body = Released)))]
+async fn resume(caller: Caller, Name(guest): Name, Body(resume): Body<Resume>) -> Reply<Released> {
+    let command = match (resume.epoch, resume.pause_request_id) {
+        (Some(epoch), None) => Command::Resume { epoch },
+        (None, Some(id)) => Command::CancelPause { request_id: label("pause_request_id", id)? },
+        _ => return Err(Problem::invalid("give either epoch or pause_request_id").into()),
+    };
+    let guest = addressee(guest, resume.guest_id)?;
+    caller.command(&guest, command, resume.request_id, resume.seen_epoch).await?.released()
+}
+
+/// Suspend a guest
+///
+/// Only a wake that names the epoch in the answer ends the suspension.
+#[utoipa::path(post, path = "/v1/guests/{guest}/suspend", request_body = Option<Plain>,
+    responses((status = OK, body = Accepted)))]
+async fn suspend(caller: Caller, Name(guest): Name, Body(body): Body<Plain>) -> Reply<Accepted> {
+    caller.command(&guest, Command::Suspend, body.request_id, body.seen_epoch).await?.accepted()
+}
+
+/// End a suspension
+#[utoipa::path(post, path = "/v1/guests/{guest}/wake", request_body = Wake,
+    responses((status = OK, body = Released)))]
+async fn wake(caller: Caller, Name(guest): Name, Body(wake): Body<Wake>) -> Reply<Released> {
+    let command = Command::Wake { epoch: wake.epoch };
+    caller.command(&guest, command, wake.request_id, wake.seen_epoch).await?.released()
+}
+
+/// Reboot a guest
+///
+/// The reset runs as soon as the guest could otherwise run, and is pending until then.
+#[utoipa::path(post, path = "/v1/guests/{guest}/reboot", request_body = Option<Plain>,
+    responses((status = OK, body = Accepted)))]
+async fn reboot(caller: Caller, Name(guest): Name, Body(body): Body<Plain>) -> Reply<Accepted> {
+    caller.command(&guest, Command::Reboot, body.request_id, body.seen_epoch).await?.accepted()
+}
+
+fn ttl(Limit(ttl): Limit<Span>) -> Result<Option<Duration>> {
+    match ttl {
+        Some(Span(ttl)) if ttl.as_millis() == 0 => Err(Problem::invalid("ttl is at least 1ms")),
+        _ => Ok(ttl.map(|span| span.0)),
+    }
+}
+
+/// A given id is what gets called, so the call cannot reach a guest that has since taken the name.
+fn addressee(in_path: String, guest_id: Option<String>) -> Result<String> {
+    let is_id = |text: &str| text.parse::<GuestId>().is_ok();
+    match guest_id {
+        None => Ok(in_path),
+        Some(id) if !is_id(&id) => Err(Problem::invalid("guest_id is 32 hex digits")),
+        Some(id) if is_id(&in_path) && !id.eq_ignore_ascii_case(&in_path) => {
+            Err(Problem::new(Code::StaleEpoch, "guest_id is not the guest that the path names"))
+        }
+        Some(id) => Ok(id),
+    }
+}
+
+struct Answered {
+    answer: Answer,
+    guest_id: String,
+    request_id: String,
+}
+
+/// The API, as the bearer of one token.
+struct Caller {
+    api: Arc<Api>,
+    claims: Arc<Claims>,
+}
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Infallible> {
+        let claims = parts.extensions.remove().expect("admission has checked the token");
+        Ok(Self { api: api.clone(), claims })
+    }
+}
+
+impl Caller {
+    /// An administrator asks first as any caller would, and so learns that a hold is another's.
+    async fn command(
+        &self,
+        guest: &str,
+        command: Command,
+        given_id: Option<String>,
+        seen_epoch: Option<u64>,
+    ) -> Result<Answered> {
+        let Claims { id: token, name, scope, .. } = &*self.claims;
+        let caller = Some(name.clone());
+        let call = CommandCall { command, request_id: request_id(given_id)?, seen_epoch, caller };
+        match self.send(guest, call.clone()).await {
+            Err(problem) if problem.code == Code::Forbidden && *scope == Scope::Admin => {
+                let command = &call.command;
+                warn!(by = name, token, guest, ?command, "overriding another caller's hold");
+                self.send(guest, CommandCall { caller: None, ..call }).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn send(&self, guest: &str, call: CommandCall) -> Result<Answered> {
+        let request_id = call.request_id.clone();
+        match self.api.guests.guest_call(guest, GuestCall::Command(call)).await? {
+            GuestReply::Answer { guest_id, answer } => {
+                Ok(Answered { answer, guest_id, request_id })
+            }
+            _ => Err(mismatch()),
+        }
+    }
+}
+
+impl Answered {
+    fn paused(self) -> Reply<Paused> {
+        let Self { answer: Answer::Held { epoch, was_executing }, guest_id, request_id } = self
+        else {
+            return Err(mismatch().into());
+        };
+        Ok(Json(Paused { epoch, guest_id, request_id, was_executing }))
+    }
+
+    fn accepted(self) -> Reply<Accepted> {
+        let Self { answer: Answer::Accepted { epoch }, guest_id, request_id } = self else {
+            return Err(mismatch().into());
+        };
+        Ok(Json(Accepted { epoch, guest_id, request_id }))
+    }
+
+    fn released(self) -> Reply<Released> {
+        let Self { answer: Answer::Released { state, holds_left, epoch }, guest_id, request_id } =
+            self
+        else {
+            return Err(mismatch().into());
+        };
+        Ok(Json(Released { state: state.into(), holds_left, epoch, guest_id, request_id }))
+    }
+}

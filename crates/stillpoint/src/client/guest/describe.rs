@@ -1,0 +1,83 @@
+//! Guests, in words.
+
+use stillpoint_api::{Guest, GuestState, GuestSummary};
+use stillpoint_http::{History, Released};
+
+use crate::client::or_dash;
+use crate::terminal::{Table, Tame, bytes, seconds, word};
+
+pub fn created(guest: &Guest) -> Tame<String> {
+    Tame(format!("created {} on {}, with id {}", guest.name, guest.host, guest.id))
+}
+
+pub fn released(released: &Released) -> String {
+    match released.holds_left {
+        0 => word(&released.state),
+        1 => format!("{}; 1 hold is left", word(&released.state)),
+        left => format!("{}; {left} holds are left", word(&released.state)),
+    }
+}
+
+pub fn add_row(table: &mut Table, guest: &GuestSummary) {
+    let note = guest.lost.then_some("lost").or(guest.migration.as_ref().map(|_| "moving"));
+    let memory = bytes(guest.memory_bytes);
+    table.row(&[&guest.name, &guest.host, &guest.vcpus, &memory, &guest.id, &or_dash(note)]);
+}
+
+pub fn describe(guest: &Guest) -> String {
+    let mut facts = Table::default();
+    facts
+        .row(&[&"name", &guest.name])
+        .row(&[&"id", &guest.id])
+        .row(&[&"host", &guest.host])
+        .row(&[&"pid", &or_dash(guest.pid)])
+        .row(&[&"size", &format!("{} vCPUs, {}", guest.vcpus, bytes(guest.memory_bytes))])
+        .row(&[&"state", &word(&guest.state)])
+        .row(&[&"epoch", &guest.epoch])
+        .row(&[&"steps", &guest.steps.iter().sum::<u64>()])
+        .row(&[&"reboots", &guest.reboots])
+        .row(&[&"moves", &guest.moves]);
+    match why_not_running(guest).as_slice() {
+        [] => facts.to_string(),
+        reasons => format!("{facts}\n\nIt is not running, because:\n  {}", reasons.join("\n  ")),
+    }
+}
+
+fn why_not_running(guest: &Guest) -> Vec<String> {
+    let name = Tame(&guest.name);
+    let mut reasons = Vec::new();
+    if guest.state == GuestState::Lost {
+        reasons.push("its process is gone".into());
+    }
+    if let Some(epoch) = guest.suspended_at {
+        reasons.push(format!("it was suspended at epoch {epoch}"));
+        reasons.push(format!("  to end that: stillpoint guest wake {name} --epoch {epoch}"));
+    }
+    for hold in &guest.holds {
+        let (epoch, kind, holder) = (hold.epoch, word(&hold.kind), Tame(&hold.holder));
+        let until = match (hold.ttl_left_s, kind.as_str()) {
+            (Some(left), _) => format!("it lapses in {} unless it is renewed", seconds(left)),
+            (None, "pause") => "it lasts until it is resumed".into(),
+            (None, "reboot") => "the reset runs when nothing else stops the guest".into(),
+            (None, _) => "it ends by itself".into(),
+        };
+        let age = seconds(hold.age_s);
+        reasons.push(format!("{holder} took a {kind} hold at epoch {epoch}, {age} ago; {until}"));
+        if kind == "pause" {
+            reasons.push(format!("  to end that: stillpoint guest resume {name} --epoch {epoch}"));
+        }
+    }
+    reasons
+}
+
+pub fn chronicle(history: &History) -> Table {
+    let mut table = Table::default();
+    table.row(&[&"AGO", &"EPOCH", &"HOST", &"WHAT", &"HOLD", &"HOLDER"]);
+    for event in &history.events {
+        let hold =
+            event.kind.zip(event.hold).map(|(kind, epoch)| format!("{} {epoch}", word(&kind)));
+        let (hold, holder) = (or_dash(hold), or_dash(event.holder.as_ref()));
+        table.row(&[&seconds(event.age_s), &event.epoch, &event.host, &event.what, &hold, &holder]);
+    }
+    table
+}

@@ -1,0 +1,146 @@
+//! `guest`.
+
+mod create;
+pub mod describe;
+mod hold;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use stillpoint_api::{Limit, Span};
+use stillpoint_http::{Deleted, GuestList, History, Once, Plain, Renew, Resume, Wake};
+
+use self::create::Create;
+use self::describe::{add_row, chronicle, created, describe, released};
+use super::{Narrowing, Repeatable, Session, snapshot};
+use crate::exit::Unfinished;
+use crate::terminal::Tame;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a guest, and wait until its memory is filled
+    Create(Box<Create>),
+    /// List guests
+    List(Narrowing),
+    /// Show a guest, and why it is not running
+    Show { guest: String },
+    /// Show a guest's latest changes of run state
+    History { guest: String },
+    /// End a guest for good
+    Delete { guest: String },
+    /// Hold a guest still, until it is resumed or while a command runs
+    Pause(hold::Command),
+    /// Give a hold a new time to live
+    Renew {
+        #[command(flatten)]
+        target: Target,
+        /// The epoch that `pause` printed
+        #[arg(long)]
+        epoch: u64,
+        /// How long the hold lasts from now, or `forever`
+        #[arg(long, value_name = "DURATION")]
+        ttl: Limit<Span>,
+    },
+    /// End one hold
+    Resume {
+        #[command(flatten)]
+        target: Target,
+        /// The epoch that `pause` printed
+        #[arg(long, required_unless_present = "pause_request_id")]
+        epoch: Option<u64>,
+        /// The pause's request id instead, which also cancels a pause that is still in transit
+        #[arg(long, value_name = "ID", conflicts_with = "epoch")]
+        pause_request_id: Option<String>,
+    },
+    /// Put a guest to sleep
+    Suspend(Target),
+    /// End a suspension
+    Wake {
+        #[command(flatten)]
+        target: Target,
+        /// The epoch that `suspend` printed
+        #[arg(long)]
+        epoch: u64,
+    },
+    /// Reset a guest, as soon as it could otherwise run
+    Reboot(Target),
+    /// Save a guest's memory to a file on its host
+    Snapshot(Target),
+    /// Check a guest's running checksum against all of its memory
+    Checksum { guest: String },
+}
+
+#[derive(Args)]
+pub struct Target {
+    /// The guest's name or id
+    pub guest: String,
+    #[command(flatten)]
+    pub repeatable: Repeatable,
+}
+
+impl Target {
+    fn request_id(&self) -> Option<String> {
+        self.repeatable.request_id.clone()
+    }
+
+    fn plain(&self) -> Plain {
+        Plain { request_id: self.request_id(), ..Plain::default() }
+    }
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let client = &session.client;
+        match self {
+            Self::Create(create) => {
+                session.show(&client.create_guest(create.into_request()).await?, created);
+            }
+            Self::List(narrowing) => {
+                let page = client.guests(narrowing.into()).await?;
+                session.show_list::<GuestList, _>(page, "NAME HOST VCPUS MEMORY ID NOTE", add_row);
+            }
+            Self::Show { guest } => session.show(&client.guest(&guest).await?, describe),
+            Self::History { guest } => {
+                session.show(&History { events: client.history(&guest).await? }, chronicle);
+            }
+            Self::Delete { guest } => {
+                client.delete_guest(&guest).await?;
+                let deleted = Deleted { deleted: guest };
+                session.show(&deleted, |it| format!("deleted {}", Tame(&it.deleted)));
+            }
+            Self::Pause(pause) => pause.run(session).await?,
+            Self::Renew { target, epoch, ttl } => {
+                let renew = Renew { request_id: target.request_id(), ..Renew::new(epoch, ttl) };
+                let renewed = client.renew(&target.guest, renew).await?;
+                session.show(&renewed, |_| format!("renewed the hold at epoch {epoch}: {ttl}"));
+            }
+            Self::Resume { target, epoch, pause_request_id } => {
+                let request_id = target.request_id();
+                let resume = Resume { epoch, pause_request_id, request_id, ..Resume::default() };
+                session.show(&client.resume(&target.guest, resume).await?, released);
+            }
+            Self::Suspend(target) => {
+                let suspended = client.suspend(&target.guest, target.plain()).await?;
+                session.show(&suspended, |it| format!("suspended at epoch {}", it.epoch));
+            }
+            Self::Wake { target, epoch } => {
+                let wake = Wake { request_id: target.request_id(), ..Wake::at(epoch) };
+                session.show(&client.wake(&target.guest, wake).await?, released);
+            }
+            Self::Reboot(target) => {
+                let accepted = client.reboot(&target.guest, target.plain()).await?;
+                session.show(&accepted, |it| format!("reboot accepted at epoch {}", it.epoch));
+            }
+            Self::Snapshot(target) => {
+                let once = Once { request_id: target.request_id() };
+                session.show(&client.take_snapshot(&target.guest, once).await?, snapshot::describe);
+            }
+            Self::Checksum { guest } => {
+                let sums = client.checksum(&guest).await?;
+                session
+                    .show(&sums, |it| format!("running  {}\nmemory   {}", it.running, it.memory));
+                ensure!(sums.running == sums.memory, Unfinished("the checksums differ".into()));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! `token`.
+
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use stillpoint_api::{Problem, Span, Token};
+use stillpoint_http::access::{Scope, Signer};
+use stillpoint_http::{IssuedToken, NewToken, TokenList};
+
+use super::{Repeatable, Session, or_dash};
+use crate::flags::variant;
+use crate::terminal::{self, Table};
+
+#[derive(Subcommand)]
+pub enum Verb {
+    /// Make a token and print it. It is shown only this once
+    Create {
+        #[command(flatten)]
+        wanted: Wanted,
+        #[command(flatten)]
+        repeatable: Repeatable,
+    },
+    /// List the tokens on record
+    List,
+    /// Show the token in the config file
+    Show,
+    /// Make every node refuse a token
+    Revoke { id: String },
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Verb(Verb),
+    /// Make a token from a controller's key, with no cluster to ask: for when all others are lost
+    Sign(Sign),
+}
+
+#[derive(Args)]
+pub struct Sign {
+    #[command(flatten)]
+    wanted: Wanted,
+    /// A controller's identity folder
+    #[arg(long, value_name = "DIR")]
+    identity: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Wanted {
+    /// Who bears it. Tokens of one name own the same holds
+    name: String,
+    /// read; holds, which adds holds and snapshots; or admin
+    #[arg(long, value_parser = variant::<Scope>)]
+    scope: Scope,
+    /// Let it expire after this long [default: never]
+    #[arg(long, value_name = "DURATION")]
+    ttl: Option<Span>,
+}
+
+impl Wanted {
+    fn request(self, request_id: Option<String>) -> NewToken {
+        NewToken { name: self.name, scope: self.scope, ttl: self.ttl, request_id }
+    }
+}
+
+impl Verb {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let one = |token: &Token| table(std::slice::from_ref(token));
+        match self {
+            Self::Create { wanted, repeatable } => {
+                let request = wanted.request(repeatable.request_id);
+                session.show(&session.client.create_token(request).await?, announce);
+            }
+            Self::List => {
+                let list = TokenList { tokens: session.client.tokens().await? };
+                session.show(&list, |list| table(&list.tokens));
+            }
+            Self::Show => session.show(&session.client.own_token().await?, one),
+            Self::Revoke { id } => session.show(&session.client.revoke_token(&id).await?, one),
+        }
+        Ok(())
+    }
+}
+
+impl Sign {
+    pub fn run(self, json: bool) -> Result<()> {
+        let claims = self.wanted.request(None).claims()?;
+        let token = Signer::load(&self.identity).map_err(Problem::invalid)?.sign(&claims);
+        terminal::show(json, &IssuedToken { token, record: Token::from(&claims) }, announce);
+        Ok(())
+    }
+}
+
+/// Stdout gets the token alone, for a script to capture.
+fn announce(issued: &IssuedToken) -> String {
+    terminal::note(format!("To revoke it: stillpoint token revoke {}", issued.record.id));
+    issued.token.clone()
+}
+
+fn table(tokens: &[Token]) -> Table {
+    let mut table = Table::default();
+    table.row(&[&"ID", &"NAME", &"SCOPE", &"EXPIRES", &"NOTE"]);
+    for Token { id, name, scope, expires_at_s, revoked } in tokens {
+        let date = |s| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(s));
+        let (expires, note) =
+            (or_dash(expires_at_s.map(date)), or_dash(revoked.then_some("revoked")));
+        table.row(&[id, &or_dash(name.as_ref()), &or_dash(scope.as_ref()), &expires, &note]);
+    }
+    table
+}
