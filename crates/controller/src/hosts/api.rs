@@ -4,7 +4,6 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use stillpoint_api::{Filter, Host, HostStats, Page, Problem, Result};
-use stillpoint_wire::Role;
 
 use crate::Controller;
 use crate::key::{Key, hash};
@@ -111,12 +110,9 @@ impl Controller {
             host.peer().filter(|_| !host.mark.retired)
         };
         if let Some(peer) = peer
-            && let Ok(inventory) = self.host_client(&peer, CALL_BUDGET).inventory().await
-            && inventory.copies.iter().any(|copy| !matches!(copy.role, Role::Incoming(_)))
+            && self.host_client(&peer, CALL_BUDGET).inventory().await.is_ok()
         {
-            return Err(Problem::invalid(format!(
-                "{name} is alive and has guests; drain it first"
-            )));
+            return Err(Problem::invalid(format!("{name} is alive; drain it and stop it first")));
         }
         let write = self.store.transact(|edit| {
             let old = &self.host_named(edit.view, name)?.mark;
