@@ -221,9 +221,6 @@ impl Client {
     /// Withdraws the pauses that no living daemon owes a withdrawal for.
     pub async fn cancel_orphaned_pauses(&self) {
         let failed = std::mem::take(&mut *self.failed_pauses.lock());
-        let is_retired = |daemon: &Life| {
-            self.fleet.hosts.iter().any(|it| it.name == daemon.node && it.is_written_off())
-        };
         for (request_id, daemon) in failed {
             if daemon.is_none_or(|daemon| daemon.is_dead()) {
                 self.insist(Command::CancelPause { request_id }).await;

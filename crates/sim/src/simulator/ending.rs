@@ -196,13 +196,11 @@ impl Operator {
 
     fn cause_of_loss(&self, client: &Client) -> Option<&'static str> {
         let (fleet, storm) = (&self.fleet, &self.fleet.storm);
-        
+
         let host_forgot = storm.host_forgot.load(Relaxed);
         if fleet.truth.owner_died(client.guest) {
             Some("its machine died")
-        } else if client.tried_to_delete.load(Relaxed)
-            && (host_forgot || self.ledger_forgot())
-        {
+        } else if client.tried_to_delete.load(Relaxed) && (host_forgot || self.ledger_forgot()) {
             Some("it was deleted, and that was forgotten")
         } else if host_forgot
             && storm.ledger_restarted.load(Relaxed)
