@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
+use stillpoint_api::{BlackoutParts, Code, Phase, Problem, Progress, Result, checksum_text};
 use stillpoint_handoff::host::is_party;
 use stillpoint_handoff::{Ruling, Side};
 use stillpoint_machine::MachineError;
@@ -29,6 +29,29 @@ struct FinalPause {
     hold: Epoch,
     began: Instant,
     _no_captures: OwnedMutexGuard<()>,
+}
+
+/// Times the steps of a final pause.
+struct Laps {
+    since: Instant,
+    ms: Vec<f64>,
+}
+
+impl Laps {
+    fn lap(&mut self) {
+        let now = Instant::now();
+        self.ms.push((now - std::mem::replace(&mut self.since, now)).as_secs_f64() * 1e3);
+    }
+
+    /// Ends the step that was under way. Those that were not reached took no time.
+    fn finish(mut self, progress: &mut Progress) {
+        self.lap();
+        let [stop_ms, last_pages_ms, seal_ms, handoff_ms] =
+            std::array::from_fn(|step| self.ms.get(step).copied().unwrap_or_default());
+        progress.blackout_ms = Some(self.ms.iter().sum());
+        progress.blackout_parts =
+            Some(BlackoutParts { stop_ms, last_pages_ms, seal_ms, handoff_ms });
+    }
 }
 
 impl Host {
@@ -96,9 +119,11 @@ impl Host {
             failure => failure,
         })?;
 
+        let mut laps = Laps { since: pause.began, ms: Vec::new() };
         let limit = deadline.min(pause.began + plan.max_blackout);
-        let switched = timeout_at(limit, self.switch_over(part, &mut outbound, pause.hold)).await;
-        part.progress.lock().blackout_ms = Some(pause.began.elapsed().as_secs_f64() * 1e3);
+        let switched =
+            timeout_at(limit, self.switch_over(part, &mut outbound, pause.hold, &mut laps)).await;
+        laps.finish(&mut part.progress.lock());
         switched.map_err(|_| Failure::Overrun(plan.max_blackout))??;
         self.send_callers_on(part);
         Ok(())
@@ -168,10 +193,13 @@ impl Host {
         part: &Part,
         outbound: &mut Outbound,
         hold: Epoch,
+        laps: &mut Laps,
     ) -> Result<(), Failure> {
+        laps.lap();
         part.progress.lock().phase = Phase::FinalPause;
         self.reached(Step::FinalPause, part).await;
         outbound.send_last_pages().await?;
+        laps.lap();
 
         let changing = part.copy.changing_tenure.lock().await;
         if !part.copy.has_right() {
@@ -180,6 +208,7 @@ impl Host {
         let saved = part.copy.machine.seal(part.id(), hold, outbound.cursor()).await?;
         self.set_tenure(&part.copy, Tenure::Sealed(part.attempt.ticket.clone()));
         drop(changing);
+        laps.lap();
         {
             let mut progress = part.progress.lock();
             progress.phase = Phase::SwitchingOver;
