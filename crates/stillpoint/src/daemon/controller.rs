@@ -60,8 +60,12 @@ impl Daemon {
             Arc::new(Entropy::from_os()),
         )
         .await;
-        let fleet = controller.clone();
-        let controllers = Box::new(move || fleet.live_controllers());
+        let (fleet, own) = (controller.clone(), node.address.clone());
+        let controllers = Box::new(move || {
+            // Until it has read the ledger, it does not even know of itself.
+            let others = fleet.live_controllers().into_iter().filter(|other| *other != own);
+            [own.clone()].into_iter().chain(others).collect()
+        });
         let registrar = authority.map(|authority| Registrar { authority, controllers });
         let ca = self.node.identity.join(CA_FILE);
         let this = controller.clone();
