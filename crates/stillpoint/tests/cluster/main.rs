@@ -14,6 +14,7 @@ mod labs;
 mod links;
 mod moves;
 mod restarts;
+mod scenarios;
 mod settings;
 mod silence;
 mod snapshots;
