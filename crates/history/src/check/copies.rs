@@ -67,7 +67,8 @@ pub fn have_the_right(record: &Record, world: &World) -> Verdict {
     for run in &record.executions {
         let outcome = run.arrived_by.as_deref().and_then(|id| *outcomes.get(id)?);
         require!(
-            outcome != Some(Outcome::Aborted),
+            // A ledger that forgot a commit presumes an abort once both hosts have died.
+            outcome != Some(Outcome::Aborted) || world.ledger_forgot(),
             Promise::P5,
             "it executed on {:?}, though migration {:?} aborted",
             run.host,

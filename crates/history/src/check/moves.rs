@@ -38,7 +38,7 @@ impl World<'_> {
         self.faults.iter().filter(move |fault| on_control(fault.harm))
     }
 
-    fn ledger_forgot(&self) -> bool {
+    pub fn ledger_forgot(&self) -> bool {
         self.faults.iter().any(|fault| fault.harm == Harm::LedgerForgot)
     }
 
