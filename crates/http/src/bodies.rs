@@ -162,6 +162,17 @@ pub struct Deleted {
     pub deleted: String,
 }
 
+/// Starts a new guest from a snapshot, on the host that keeps it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    pub name: String,
+    /// `running` by default.
+    pub state: Option<GuestState>,
+    #[schema(min_length = 1, max_length = 128)]
+    pub request_id: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct History {
     /// The latest 64, oldest first.

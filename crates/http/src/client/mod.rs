@@ -239,6 +239,11 @@ impl Client {
             .boxed())
     }
 
+    pub async fn restore(&self, id: &str, mut restore: Restore) -> Result<Guest> {
+        stamp(&mut restore.request_id);
+        self.post(Pace::Lengthy, path("snapshots", id, "/restore"), &restore).await
+    }
+
     pub async fn delete_snapshot(&self, id: &str) -> Result<()> {
         self.delete(path("snapshots", id, "")).await
     }

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use stillpoint_api::{
     Census, Drain, Filter, Guest, Host, HostStats, Migration, NewDrain, NewGuest, NewMigration,
+    Problem,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -44,6 +45,10 @@ async fn census(State(api): Shared) -> Reply<Census> {
 #[utoipa::path(post, path = "/v1/guests", request_body = NewGuest,
     responses((status = OK, body = Guest)))]
 async fn create_guest(State(api): Shared, Body(mut guest): Body<NewGuest>) -> Reply<Guest> {
+    if guest.snapshot.is_some() {
+        let detail = "unknown key \"snapshot\"; to restore one, POST /v1/snapshots/{id}/restore";
+        return Err(Problem::invalid(detail).into());
+    }
     guest.check()?;
     guest.request_id = Some(request_id(guest.request_id)?);
     Ok(Json(api.fleet()?.create_guest(guest).await?))

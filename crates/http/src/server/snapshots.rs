@@ -7,13 +7,13 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use futures_util::{StreamExt, TryStreamExt};
-use stillpoint_api::{Code, Filter, Problem, Result, Snapshot};
+use stillpoint_api::{Code, Filter, Guest, NewGuest, Problem, Result, Size, Snapshot};
 use tokio_util::io::ReaderStream;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::bulk::{Bulky, CHUNK_BYTES};
-use super::exchange::{Name, Narrowed, Reply};
+use super::exchange::{Body, Name, Narrowed, Reply, request_id};
 use super::{Api, ControllerSide, Shared, Side};
 use crate::access::{Claims, Scope};
 use crate::*;
@@ -28,6 +28,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(list_snapshots))
         .routes(routes!(show_snapshot, delete_snapshot))
         .routes(routes!(fetch_snapshot))
+        .routes(routes!(restore_snapshot))
 }
 
 /// List snapshots
@@ -71,6 +72,27 @@ async fn fetch_snapshot(State(api): Shared, Name(id): Name) -> Bulky {
         }
     };
     api.bulk.send("application/octet-stream", snapshot.file_bytes, BYTES_IN_TRANSIT, chunks)
+}
+
+/// Start a new guest from a snapshot
+///
+/// It starts on the host that keeps the file, with a new id and none of the old guest's holds.
+#[utoipa::path(post, path = "/v1/snapshots/{id}/restore", request_body = Restore,
+    responses((status = OK, body = Guest)))]
+async fn restore_snapshot(
+    State(api): Shared,
+    Name(id): Name,
+    Body(restore): Body<Restore>,
+) -> Reply<Guest> {
+    let snapshot = api.fleet()?.snapshot(&id).await?;
+    let guest = NewGuest {
+        host: Some(snapshot.host),
+        snapshot: Some(snapshot.id),
+        state: restore.state,
+        request_id: Some(request_id(restore.request_id)?),
+        ..NewGuest::new(restore.name, snapshot.vcpus, Size(snapshot.memory_bytes))
+    };
+    Ok(Json(api.fleet()?.create_guest(guest).await?))
 }
 
 impl Api {

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use stillpoint_api::{Filter, Migration, NewMigration, Outcome, Phase, Span};
+use stillpoint_api::{BlackoutParts, Filter, Migration, NewMigration, Outcome, Phase, Span};
 use stillpoint_http::MigrationList;
 
 use super::waiting::follow;
@@ -134,6 +134,13 @@ fn blackout(migration: &Migration) -> String {
     or_dash(migration.progress.blackout_ms.map(|ms| format!("{ms:.1} ms")))
 }
 
+fn parts(BlackoutParts { stop_ms, last_pages_ms, seal_ms, handoff_ms }: BlackoutParts) -> String {
+    format!(
+        ": stopping vCPUs {stop_ms:.1}, last pages {last_pages_ms:.1}, sealing {seal_ms:.1}, \
+         handoff {handoff_ms:.1}"
+    )
+}
+
 fn rate(bytes_s: u64) -> String {
     format!("{}/s", bytes(bytes_s))
 }
@@ -190,7 +197,10 @@ fn describe(migration: &Migration) -> Table {
             .row(&[&"throttle", &or_dash(progress.throttle_bytes_s.map(rate))]),
         Some(Outcome::Committed) => table
             .row(&[&"activated", &migration.activated])
-            .row(&[&"blackout", &blackout(migration)])
+            .row(&[
+                &"blackout",
+                &(blackout(migration) + &progress.blackout_parts.map(parts).unwrap_or_default()),
+            ])
             .row(&[&"source checksum", &or_dash(progress.source_checksum.as_ref())])
             .row(&[&"destination checksum", &or_dash(progress.destination_checksum.as_ref())]),
         Some(Outcome::Aborted) => &mut table,

@@ -7,12 +7,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Subcommand;
 use futures_util::TryStreamExt;
-use stillpoint_api::Snapshot;
-use stillpoint_http::{Client, Deleted, SnapshotList};
+use stillpoint_api::{GuestState, Snapshot};
+use stillpoint_http::{Client, Deleted, Restore, SnapshotList};
 use stillpoint_lab::interrupted;
 use tempfile::NamedTempFile;
 
-use super::{Narrowing, Session};
+use super::guest::describe::created;
+use super::{Narrowing, Repeatable, Session};
+use crate::flags::variant;
 use crate::terminal::{Progress, Table, Tame, bytes};
 
 #[derive(Subcommand)]
@@ -27,6 +29,18 @@ pub enum Command {
         /// Where to put it. It appears only when it is whole and on disk
         #[arg(long, short, value_name = "FILE")]
         output: PathBuf,
+    },
+    /// Start a new guest from a snapshot, on the host that keeps it
+    Restore {
+        id: String,
+        /// The new guest's name
+        #[arg(long)]
+        name: String,
+        /// running, paused or suspended [default: running]
+        #[arg(long, value_parser = variant::<GuestState>)]
+        state: Option<GuestState>,
+        #[command(flatten)]
+        repeatable: Repeatable,
     },
     /// Delete a snapshot's file
     Delete { id: String },
@@ -56,6 +70,10 @@ impl Command {
                 .with_context(|| format!("{} was not written", output.display()))?;
                 let size = bytes(snapshot.file_bytes);
                 session.show(&snapshot, |_| format!("wrote {size} to {}", output.display()));
+            }
+            Self::Restore { id, name, state, repeatable: Repeatable { request_id } } => {
+                let restore = Restore { name, state, request_id };
+                session.show(&client.restore(&id, restore).await?, created);
             }
             Self::Delete { id } => {
                 client.delete_snapshot(&id).await?;

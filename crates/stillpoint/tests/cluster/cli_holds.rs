@@ -1,6 +1,7 @@
 //! `guest pause`, alone and around a command.
 
 use rustix::process::Signal;
+use tokio::io::AsyncReadExt;
 
 use crate::harness::*;
 
@@ -58,7 +59,8 @@ async fn it_fails_if_the_hold_lapsed_or_was_broken() {
 #[tokio::test]
 async fn a_signal_ends_the_command_and_then_the_hold() {
     let lab = with_guest().await;
-    let holding = under_hold(&lab, "--ttl forever", "exec sleep 600").spawn().unwrap();
+    let mut holding = under_hold(&lab, "--ttl forever", "echo; exec sleep 600").spawn().unwrap();
+    holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
     lab.assert_at("vm", A, GuestState::Paused).await;
     Process::find(holding.id().unwrap()).unwrap().signal(Signal::TERM);
     finish(holding).await.assert_fails(1, "the hold has ended");

@@ -1,6 +1,8 @@
 //! Tests on clusters of real processes. Each starts a lab of its own.
 
 mod aborts;
+mod access;
+mod backups;
 mod bad_input;
 mod cli;
 mod cli_holds;

@@ -1,0 +1,93 @@
+//! Tokens through their life, and whose hold is whose.
+
+use stillpoint_http::access::Scope;
+
+use crate::harness::*;
+
+impl Lab {
+    async fn issue(&self, name: &str, scope: Scope) -> IssuedToken {
+        let new = NewToken { name: name.into(), scope, ttl: None, request_id: None };
+        self.api.create_token(new).await.unwrap()
+    }
+
+    fn bearing(&self, issued: &IssuedToken, node: &str) -> Client {
+        let (api, token) = (vec![self.node(node).unwrap().api], issued.token.clone());
+        Client::new(&ClientConfig { api, token, ..self.client_config().clone() }).unwrap()
+    }
+}
+
+async fn assert_comes_to_refuse(client: &Client) {
+    eventually("the token is refused as revoked", async || {
+        let outcome = client.own_token().await;
+        anyhow::ensure!(
+            outcome.as_ref().is_err_and(|no| no.detail.contains("revoked")),
+            "{outcome:?}"
+        );
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn only_an_administrator_breaks_anothers_hold_and_that_is_logged() {
+    let lab = Lab::start().await;
+    lab.create(small("vm")).await;
+    let backup = lab.bearing(&lab.issue("backup", Scope::Holds).await, CONTROLLER);
+    let rival = lab.bearing(&lab.issue("rival", Scope::Holds).await, CONTROLLER);
+    let paused = backup.pause("vm", forever()).await.unwrap();
+    lab.move_to("vm", B).await;
+
+    let by_id = Resume { pause_request_id: Some(paused.request_id.clone()), ..Resume::default() };
+    refused(rival.resume("vm", by_id).await, Code::Forbidden);
+    refused(rival.resume("vm", Resume::of(&paused)).await, Code::Forbidden);
+    refused(rival.renew("vm", Renew::new(paused.epoch, unit("1ms"))).await, Code::Forbidden);
+    assert_eq!(lab.assert_still("vm").await.holds[0].owner.as_deref(), Some("backup"));
+
+    let log = || std::fs::read_to_string(lab.log_of(CONTROLLER)).unwrap();
+    lab.resume("vm", lab.pause("vm").await.epoch).await;
+    assert!(!log().contains("another caller's hold"));
+    assert_eq!(lab.resume("vm", paused.epoch).await.holds_left, 0);
+    assert!(log().contains("another caller's hold by=\"admin\""), "{}", log());
+}
+
+#[tokio::test]
+async fn a_revocation_outlives_every_controller_and_any_one_disk() {
+    let lab = Lab::start().await;
+    lab.create(small("vm")).await;
+    let (kept, revoked) =
+        (lab.issue("kept", Scope::Holds).await, lab.issue("x", Scope::Read).await);
+    assert!(lab.api.revoke_token(&revoked.record.id).await.unwrap().revoked);
+    refused(lab.bearing(&revoked, CONTROLLER).guest("vm").await, Code::Unauthorized);
+    assert_comes_to_refuse(&lab.bearing(&revoked, A)).await;
+
+    let down = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    refused(lab.bearing(&revoked, A).guest("vm").await, Code::Unauthorized);
+    lab.bearing(&kept, A).pause("vm", forever()).await.unwrap();
+    lab.recover(down).await;
+
+    for node in [CONTROLLER, A] {
+        lab.bounce(FaultKind::Wipe, node).await;
+        assert_comes_to_refuse(&lab.bearing(&revoked, node)).await;
+        lab.bearing(&kept, node).own_token().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn tokens_are_made_listed_and_recovered_from_the_command_line() {
+    let lab = Lab::start().await;
+    let create = "token create page --scope read --ttl 1h --request-id once";
+    assert_eq!(lab.cli(create).await.done(), lab.cli(create).await.done());
+    lab.cli(&create.replace("read", "admin")).await.assert_fails(2, "request id was used");
+    lab.cli("token create page --scope join").await.assert_fails(2, "read, holds or admin");
+    assert_eq!(lab.cli("token list --json").await.json()["tokens"][0]["name"], "page");
+
+    let own = lab.api.own_token().await.unwrap().id;
+    assert!(lab.cli(&format!("token revoke {own}")).await.done().ends_with("revoked"));
+    lab.cli("host list").await.assert_fails(3, "revoked");
+    let argv = lab.node(CONTROLLER).unwrap().argv;
+    let identity = argv.iter().skip_while(|word| *word != "--identity").nth(1).unwrap();
+    let signed =
+        run(stillpoint("token sign admin --scope admin --json --identity").arg(identity)).await;
+    let issued = serde_json::from_value(signed.json()).unwrap();
+    assert_eq!(lab.bearing(&issued, CONTROLLER).tokens().await.unwrap().len(), 2);
+}

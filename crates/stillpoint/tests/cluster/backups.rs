@@ -1,0 +1,64 @@
+//! Snapshots as a backup job uses them: fetched, and restored as new guests.
+
+use std::os::unix::fs::PermissionsExt;
+
+use futures_util::TryStreamExt;
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn a_snapshot_taken_during_a_move_is_fetched_whole_and_restored() {
+    let lab = Lab::with(|config| config.link = unit("100Mbit")).await;
+    lab.create(full("vm", "16MiB")).await;
+    let migration = lab.start_copying(moving("vm", B)).await;
+    let snapshot = lab.api.take_snapshot("vm", Once::default()).await.unwrap();
+    lab.assert_commits(&migration).await;
+
+    let dir = scratch();
+    let fetch = format!("snapshot fetch {} --output vm.snapshot", snapshot.id);
+    run(lab.command(&fetch).current_dir(&dir)).await.done();
+    let (copy, original) = (dir.path().join("vm.snapshot"), std::fs::read(&snapshot.path).unwrap());
+    assert!(std::fs::read(&copy).unwrap() == original);
+    for file in [copy, snapshot.path.into()] {
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0, "{file:?}");
+    }
+
+    lab.cli(&format!("snapshot restore {} --name twin --state paused", snapshot.id)).await.done();
+    assert_eq!(lab.checksum("twin").await, snapshot.checksum);
+    lab.resume("twin", lab.show("twin").await.holds[0].epoch).await;
+    lab.assert_runs("twin").await;
+}
+
+#[tokio::test]
+async fn a_host_serves_a_whole_backup_with_no_controller() {
+    let lab = Lab::start().await;
+    lab.create(small("vm")).await;
+    let _down = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    let host = lab.host_client(A).unwrap();
+    let snapshot = host.take_snapshot("vm", Once::default()).await.unwrap();
+    let chunks: Vec<_> =
+        host.snapshot_file(&snapshot.id).await.unwrap().try_collect().await.unwrap();
+    assert!(chunks.concat() == std::fs::read(&snapshot.path).unwrap());
+    host.delete_snapshot(&snapshot.id).await.unwrap();
+    for id in [&snapshot.id, "../notes.json"] {
+        refused(host.snapshot_file(id).await.map(drop), Code::NotFound);
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_cut_short_is_never_taken_for_a_backup() {
+    let lab = Lab::start().await;
+    lab.create(full("vm", "8MiB")).await;
+    let snapshot = lab.api.take_snapshot("vm", Once::default()).await.unwrap();
+    let file = std::fs::File::options().write(true).open(&snapshot.path).unwrap();
+    file.set_len(snapshot.file_bytes / 2).unwrap();
+    let dir = scratch();
+    let fetch = format!("snapshot fetch {} --output vm.snapshot", snapshot.id);
+    let fetched = run(lab.command(&fetch).current_dir(&dir)).await;
+    assert!(fetched.code != 0 && fetched.stderr.contains("was not written"), "{fetched:?}");
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+    lab.cli(&format!("snapshot restore {} --name twin", snapshot.id))
+        .await
+        .assert_fails(2, "short");
+    refused(lab.api.guest("twin").await, Code::NotFound);
+}
