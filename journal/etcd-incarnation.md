@@ -1,0 +1,55 @@
+# Telling when etcd may have lost a write
+
+## The problem
+
+Only the incarnation that recorded an attempt may choose its verdict, so the incarnation must change
+whenever a write may have been lost. The embedded ledger takes a new one at every open. etcd cannot:
+controllers come and go, and each new incarnation orphans every migration in flight.
+
+## Options
+
+The first four were only reasoned about.
+
+| Option | Why not |
+| --- | --- |
+| A random value under a key | A backup holds the key too. It catches only an empty store. |
+| etcd's cluster id | The first guess. A copy of the members' data folders keeps it. |
+| A revision that has gone backwards | Only a controller that outlived the restore knows the old revision, and a new controller's writes soon pass it. |
+| Raft index against revision, or each member's start time from `/metrics` | The first misses a copied data folder. Both rest on what etcd does not promise. |
+| **Unbroken connections** | Chosen. |
+
+## The choice
+
+No restore leaves a TLS session standing. A connection therefore never reconnects, and a new one is
+not used until it is trusted. It writes `knock`; any controller that has a trusted connection writes
+`answer` through that. An answer after the knock shows that both reach one living store. If none comes
+in 3 s, the knocker begins a new incarnation. Every request compares the incarnation first.
+
+This needs only what etcd's "API guarantees" page promises: strict serializability. It costs one small
+read every 100 ms for each controller, and no writes while nothing reconnects. Its price is false
+alarms. If all controllers are down at once, or etcd restarts as a whole, the incarnation changes
+although nothing was lost. That is what the embedded ledger does at every restart.
+
+`a_restored_or_emptied_cluster_is_a_new_incarnation` puts copies of all three data folders back, with
+the same ids and the same incarnation key, and the old handle is shut out.
+
+## One member with an old disk
+
+Connections cannot see this, because the other members stay up. Nothing on a disk shows that it is an
+old copy either: a marker kept elsewhere matches any copy made since the member's last start. So
+`etcd-member` treats every disk as old. If the others have a majority, it removes the member, adds it
+as a learner, and waits for its promotion. The price is that each restart copies the store, and for
+that time the cluster has two voters.
+
+If the others have no majority, the member must vote with the disk that it has. With three faults at
+once (that disk is old, a second member is dead, and the third lags) acknowledged writes are lost under
+a trusted connection. As a last line, a controller that sees a revision lower than one it has had ends
+the incarnation; `a_vote_from_an_old_disk_ends_the_incarnation` does all three. **This line has a
+hole:** if so few writes were lost that new ones pass the old revision before any controller that saw it
+asks again, the loss goes unnoticed.
+
+## Watches
+
+A watch covers the whole store, so revisions arrive without gaps, and a gap is reported as compaction
+instead of being missed. It starts one revision early, since a compaction at the first wanted revision
+would drop that revision's deletions.
