@@ -37,12 +37,12 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        if let Some(queue) = self.queue.take() {
-            spawn(
-                Self { machine: self.machine.clone(), hold: self.hold, queue: Some(queue) }
-                    .release(),
-            );
-        }
+        let Some(queue) = self.queue.take() else { return };
+        let (machine, release) = (self.machine.clone(), Order::Release(self.hold));
+        spawn(async move {
+            let _queue = queue;
+            machine.order(&release, COMMAND_BUDGET).await
+        });
     }
 }
 

@@ -32,7 +32,7 @@ use tokio::sync::Notify;
 
 use crate::registry::Registry;
 use crate::snapshots::SnapshotStore;
-use crate::uplink::Uplink;
+pub use crate::uplink::{First, Uplink};
 
 pub struct HostConfig {
     pub name: String,

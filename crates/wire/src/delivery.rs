@@ -21,6 +21,11 @@ const MAX_WITHDRAWALS: usize = 1024;
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+/// A ledger that has forgotten a guest finds it again when its silent host returns, so a withdrawal
+/// does not give up on a missing guest at once.
+const SEARCH_FOR: Duration = Duration::from_secs(24 * 3600);
+const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
 /// Guests whose epoch is cached. Only those with a full window of receipts need an entry.
 const MAX_STAMPS: usize = 65_536;
 
@@ -107,11 +112,19 @@ impl Courier {
     }
 }
 
-/// Ends when the guest's list is empty: each confirmation shortens it.
+/// Ends when the guest's list is empty: each confirmation shortens it, and so does each answer once
+/// the guest has been missing for [`SEARCH_FOR`].
 async fn keep_withdrawing<D: Deliver>(route: Arc<D>, memory: Arc<Mutex<Memory>>, guest: GuestId) {
+    let mut missing_since = None;
     while let Some(request) = next_withdrawal(&memory, guest) {
         let outcome = route.deliver(guest, &request, Instant::now() + COMMAND_BUDGET).await;
-        if outcome.is_err_and(|problem| problem.retryable) {
+        let is_missing = outcome.as_ref().is_err_and(|problem| {
+            matches!(problem.code, Code::NotFound | Code::NotHere | Code::Lost)
+        });
+        missing_since = is_missing.then(|| missing_since.unwrap_or_else(Instant::now));
+        if missing_since.is_some_and(|since| since.elapsed() < SEARCH_FOR) {
+            sleep(SEARCH_AGAIN_AFTER).await;
+        } else if outcome.is_err_and(|problem| problem.retryable) {
             sleep(RETRY_AFTER).await;
         } else if let Some(waiting) = memory.lock().withdrawals.get_mut(&guest) {
             waiting.retain(|other| other.delivery != request.delivery);
