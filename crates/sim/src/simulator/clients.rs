@@ -12,8 +12,9 @@ use stillpoint_machine::{PAGE_BYTES, snapshot};
 use stillpoint_runstate::{Answer, Command, Epoch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::costs::Cost;
 use super::fleet::Fleet;
-use super::guest::Memory;
+use super::guest::{Copy, Memory};
 use super::scheduler::Life;
 use super::stage::note;
 
@@ -116,9 +117,29 @@ impl Client {
         };
         note!(stage, "client <- {} {call:?}: {outcome:?}", node.name);
         if let Err(problem) = &outcome {
-            stage.mark(format_args!("refusal: {:?}", problem.code));
+            self.judge_refusal(problem);
         }
         (outcome, Some(door.life))
+    }
+
+    fn judge_refusal(&self, problem: &Problem) {
+        let (fleet, name) = (&self.fleet, &self.created.name);
+        fleet.stage.mark(format_args!("refusal: {:?}", problem.code));
+        if self.tried_to_delete.load(Relaxed) {
+            return;
+        }
+        if problem.retryable {
+            fleet.stage.charge(Cost::Setback(format!("a call for {name} was refused: {problem}")));
+        }
+        let may_be_mistaken = fleet.storm.ledger_forgot.load(Relaxed)
+            || fleet.hosts.iter().any(|host| host.is_written_off());
+        let may_run = |copy: &Copy| copy.state().tenure.has_right();
+        if problem.code == Code::Lost
+            && !may_be_mistaken
+            && fleet.copies_of(self.guest).any(|process| process.inspect(may_run))
+        {
+            fleet.stage.fail(format_args!("{name} lives, and a client is told: {problem}"));
+        }
     }
 
     async fn record(

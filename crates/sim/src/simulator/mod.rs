@@ -3,11 +3,13 @@
 //! The controllers, hosts, page streams, ledger and authorities are the production code. A seed
 //! fixes the fleet, the clients, the faults and the order in which tasks run, so it replays exactly.
 //!
-//! Three judges watch a run. [`truth`] sees every change of every guest process. The history
-//! checker sees what clients saw. [`ending`] heals the faults and demands that everything ends.
+//! Four judges watch a run. `truth` sees every change of every guest process. The history checker
+//! sees what clients saw. `ending` heals the faults and demands that everything ends. `costs` holds
+//! stalls, aborts and refusals against the faults that may excuse them.
 
 mod campaign;
 mod clients;
+mod costs;
 mod dice;
 mod disk;
 mod ending;
@@ -62,7 +64,9 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Records {
             fleet.begin_outage(node);
         }
         stage.outside.kill();
-        stage.take_records()
+        let mut records = stage.take_records();
+        records.failures.extend(costs::unexcused(&records.costs, &records.events, &fleet.profile));
+        records
     });
     let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };
     records.failures.extend(history.check().iter().map(ToString::to_string));

@@ -13,6 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::clients::{Client, Habit, PATIENCE, RETRY_AFTER};
+use super::costs::Cost;
 use super::fleet::{Fleet, GUEST_BYTES, Node};
 use super::stage::note;
 
@@ -24,13 +25,15 @@ pub struct Operator {
     pub drains: Mutex<Vec<String>>,
     /// Hosts whose cordon it has tried to lift.
     pub uncordoned: Mutex<BTreeSet<String>>,
+    /// Migrations with the default limits, which it has not tried to cancel.
+    should_commit: Mutex<BTreeSet<String>>,
     names: AtomicU32,
 }
 
 impl Operator {
     pub fn new(fleet: Arc<Fleet>) -> Arc<Self> {
-        let (clients, habits, drains, uncordoned, names) = Default::default();
-        Arc::new(Self { fleet, clients, habits, drains, uncordoned, names })
+        let (clients, habits, drains, uncordoned, should_commit, names) = Default::default();
+        Arc::new(Self { fleet, clients, habits, drains, uncordoned, should_commit, names })
     }
 
     /// Makes one call to any controller.
@@ -136,6 +139,7 @@ impl Operator {
             },
             request_id: Some(self.name("move")),
         };
+        let has_time = migration.deadline.is_none() && migration.max_blackout.is_none();
         let sent = stage.now();
         let what = format!("{migration:?}");
         let started = self.ask(&what, |api| async move { api.migrate(migration).await }).await?;
@@ -146,6 +150,8 @@ impl Operator {
             let cancel =
                 |api: Arc<dyn FleetService>| async move { api.cancel_migration(&started.id).await };
             self.record(&self.ask("cancel", cancel).await?, sent);
+        } else if has_time {
+            self.should_commit.lock().insert(started.id);
         }
         Ok(())
     }
@@ -153,6 +159,17 @@ impl Operator {
     fn record(&self, migration: &Migration, sent: u64) {
         let look = MigrationLook::of(migration, self.fleet.stage.since(sent));
         let guest = migration.guest_id.clone();
+        let is_kept =
+            |it: &Arc<Client>| it.created.id == guest && !it.tried_to_delete.load(Relaxed);
+        if migration.outcome == Some(Outcome::Aborted)
+            && self.should_commit.lock().contains(&migration.id)
+            && self.clients.lock().iter().any(is_kept)
+            && !migration.reason.as_ref().is_some_and(|reason| reason.contains("cordoned"))
+        {
+            self.fleet
+                .stage
+                .charge(Cost::Setback(format!("a move aborted: {:?}", migration.reason)));
+        }
         self.fleet.stage.record(Event::Migration(MigrationLook { guest, ..look }));
     }
 

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use stillpoint_history::{During, Event, Nanos};
 use tokio::time::Instant;
 
+use super::costs::Cost;
 use super::dice::Dice;
 use super::scheduler::{Life, Scheduler};
 
@@ -39,7 +40,8 @@ pub struct Records {
     pub failures: Vec<String>,
     pub marks: BTreeSet<String>,
     pub trace: Vec<String>,
-    pub events: Vec<Event>,
+    pub(super) events: Vec<Event>,
+    pub(super) costs: Vec<Cost>,
 }
 
 impl Stage {
@@ -99,6 +101,10 @@ impl Stage {
 
     pub fn record(&self, event: Event) {
         self.records.lock().events.push(event);
+    }
+
+    pub fn charge(&self, cost: Cost) {
+        self.records.lock().costs.push(cost);
     }
 
     pub fn take_records(&self) -> Records {

@@ -234,16 +234,17 @@ impl World {
         Some(())
     }
 
-    /// Decides an orderly attempt, unless it is decided. Only the source's copy may linger.
+    /// Decides an orderly attempt and tells its hosts. Only a source's kept copy may linger.
     fn decide(&mut self, attempt: u8, verdict: Verdict) -> Option<()> {
-        self.party(attempt, Side::Destination)?.state().tenure.ticket()?;
-        self.ledger.records.remove(&attempt);
-        if verdict == Verdict::Aborted {
-            SIDES.into_iter().for_each(|side| self.act(attempt, side, Ruling::Aborted));
-        } else {
+        let record = self.ledger.records.get(&attempt)?;
+        (record.verdict().is_none() && !record.is_orphan(self.incarnation())).then_some(())?;
+        if verdict == Verdict::Committed {
             self.apply(Action::Arrive { attempt })?;
-            self.act(attempt, Side::Destination, Ruling::Committed);
-            self.say(attempt, Message::Ruling(Ruling::Activated));
+        }
+        self.propose(attempt, verdict);
+        self.question(attempt, Side::Destination);
+        if verdict == Verdict::Aborted {
+            self.question(attempt, Side::Source);
         }
         Some(())
     }

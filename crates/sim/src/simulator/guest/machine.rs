@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use stillpoint_history::{Event, Fault, Harm};
 use stillpoint_machine::*;
 use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Refusal, Request, Tenure};
 use tokio::sync::oneshot;
@@ -69,6 +70,8 @@ impl Hypervisor for Driver {
         let Computer { host, truth, processes } = &*self.computer;
         self.delay(50).await;
         if truth.stage.strikes(2) {
+            let (node, harm, now) = (host.clone(), Harm::HostDisturbed, truth.stage.now());
+            truth.stage.record(Event::Fault(Fault { node, harm, from: now, until: Some(now) }));
             return Err(MachineError::Failed("cannot allocate memory".into()));
         }
         let process = Process::new(truth, host, shape, origin)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_history::{Event, Execution};
+use stillpoint_history::{Event, Execution, Nanos};
 use stillpoint_machine::{MachineError, Origin, Result, Saved, Shape, Start};
 use stillpoint_runstate::*;
 use tokio::time::Instant;
@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::vcpus::{Memory, Vcpus};
 use crate::simulator::CLOCK;
+use crate::simulator::costs::{Cost, Stall};
 use crate::simulator::stage::{Stage, note};
 use crate::simulator::truth::Truth;
 
@@ -43,6 +44,7 @@ pub struct Copy {
     truth: Arc<Truth>,
     caught_up: Instant,
     reset_done: Duration,
+    final_pause_began: Option<Nanos>,
     /// The current stretch of execution, and its epoch.
     stretch: Option<(Epoch, Execution)>,
 }
@@ -80,6 +82,7 @@ impl Process {
             truth: truth.clone(),
             caught_up: now,
             reset_done: Duration::ZERO,
+            final_pause_began: None,
             stretch: None,
         };
         note!(copy.stage, "{copy} starts as {:?}", copy.state().tenure);
@@ -153,10 +156,20 @@ impl Copy {
     fn serve(&mut self, job: impl FnOnce(&mut Self)) {
         self.catch_up();
         job(self);
+        self.time_final_pause();
         if !matches!(self.state().tenure, Tenure::Leaving(_)) {
             self.dirty_limit = None;
         }
         self.truth.observe(self);
+    }
+
+    fn time_final_pause(&mut self) {
+        let now = self.stage.now();
+        if self.state().hold_of(HoldKind::Migration).is_some() {
+            self.final_pause_began.get_or_insert(now);
+        } else if let Some(from) = self.final_pause_began.take() {
+            self.stage.charge(Cost::Stall(Stall { host: self.host.clone(), from, until: now }));
+        }
     }
 
     /// Each turn ends at the next change that the guest makes by itself.

@@ -1,0 +1,39 @@
+//! A slice of the simulator's campaign.
+
+use std::thread;
+
+use stillpoint_sim::simulator::{run_seed, run_seeds};
+
+#[test]
+fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
+    let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let campaign = run_seeds(0..1000, threads, 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    for case in [
+        "drain: done",
+        "guest: Unseal is accepted",
+        "guest: a pause is withdrawn",
+        "guest: a sealed copy is salvaged",
+        "guest: it is throttled",
+        "handoff: propose is answered undecided",
+        "handoff: question is answered sealed",
+        "ledger: a write meets a new incarnation",
+        "network: a stream is reset inside a frame",
+        "refusal: SwitchingOver",
+        "step: a fault at Committed",
+    ] {
+        assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread_with_or_without_a_trace() {
+    for seed in 0..25 {
+        let first = run_seed(seed, true);
+        let second = thread::spawn(move || run_seed(seed, true)).join().unwrap();
+        let difference = first.trace.iter().zip(&second.trace).find(|(one, other)| one != other);
+        assert_eq!(difference, None, "seed {seed}");
+        assert_eq!(first.trace.len(), second.trace.len(), "seed {seed}");
+        assert_eq!(first.marks, run_seed(seed, false).marks, "seed {seed}");
+    }
+}
