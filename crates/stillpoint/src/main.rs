@@ -76,6 +76,10 @@ enum Lab {
     Campaign(stillpoint_scenario::CampaignArgs),
     /// Print when this machine's guests executed, for `lab check --witness`
     Witness(stillpoint_scenario::WitnessArgs),
+    /// Drain a fleet of lightweight hosts through real controllers and etcd, and report as JSON
+    Swarm(stillpoint_swarm::SwarmArgs),
+    #[command(hide = true)]
+    SwarmWorker(stillpoint_swarm::WorkerArgs),
 }
 
 fn main() -> ExitCode {
@@ -110,6 +114,8 @@ impl Cli {
             Command::Lab(Lab::Check(check)) => return check.run(self.json),
             Command::Lab(Lab::Campaign(campaign)) => return on_all_cores(campaign.run(self.json)),
             Command::Lab(Lab::Witness(witness)) => witness.run()?,
+            Command::Lab(Lab::Swarm(swarm)) => return on_all_cores(swarm.run()),
+            Command::Lab(Lab::SwarmWorker(worker)) => on_one_thread(worker.run())?,
             Command::Demo => return on_all_cores(stillpoint_scenario::demo(self.json)),
             Command::Soak(args) => return Ok(stillpoint_soak::run(&args, self.json)),
             Command::Completions { shell } => {

@@ -1,0 +1,222 @@
+//! A host whose guests are only records.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stillpoint_api::*;
+use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side};
+use stillpoint_host::{First, Uplink};
+use stillpoint_runstate::{Answer, Command, Request};
+use stillpoint_wire::*;
+use tokio::time::sleep;
+
+use crate::report::Sending;
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+pub struct LightHost {
+    pub me: std::sync::Weak<Self>,
+    pub facts: HostFacts,
+    pub network: Arc<dyn Network>,
+    pub uplink: Uplink,
+    /// The mean time that a copy is taken to last.
+    pub copy_time: Duration,
+    /// Whose turn it is at the link.
+    pub link: tokio::sync::Mutex<()>,
+    pub state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub copies: BTreeMap<GuestId, CopyReport>,
+    pub sent: Vec<Sending>,
+    standing: Standing,
+}
+
+impl State {
+    pub fn with_guests(guests: impl Iterator<Item = GuestFacts>) -> Self {
+        let own = |guest: GuestFacts| {
+            (guest.id, CopyReport { guest, generation: 0, role: Role::Owner(None) })
+        };
+        Self { copies: guests.map(own).collect(), ..Self::default() }
+    }
+
+    pub fn owned(&self) -> impl Iterator<Item = &CopyReport> {
+        self.copies.values().filter(|copy| matches!(copy.role, Role::Owner(_)))
+    }
+}
+
+impl LightHost {
+    pub async fn beat(self: Arc<Self>) {
+        let (boot, mut revoked) = (rand::random(), Revocations::default());
+        loop {
+            let beat = {
+                let state = self.state.lock();
+                Heartbeat {
+                    facts: self.facts.clone(),
+                    boot,
+                    digest: digest(state.owned().map(|copy| (copy.guest.id, copy.generation))),
+                    has_deleted: false,
+                    standing_version: state.standing.version,
+                    revoked: revoked.clone(),
+                    oldest_hold: None,
+                }
+            };
+            match self.uplink.call(First::Assigned, |to| Box::pin(to.heartbeat(beat.clone()))).await
+            {
+                Ok(pulse) => {
+                    revoked.digest = pulse.revoked.map_or(revoked.digest, |news| news.digest);
+                    self.uplink.set_live(pulse.controllers);
+                    sleep(pulse.interval).await;
+                }
+                Err(_) => rest().await,
+            }
+        }
+    }
+}
+
+pub async fn rest() {
+    sleep(RETRY_AFTER.mul_f64(rand::random_range(0.5..1.5))).await;
+}
+
+fn not_simulated<T>() -> Result<T> {
+    Err(Problem::invalid("a lightweight host does not simulate that call"))
+}
+
+#[async_trait]
+impl Endpoint for LightHost {
+    async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
+        serve_host(self, Context { from: from.clone(), budget }, &request).await
+    }
+
+    async fn serve_stream(&self, _: &Identity, stream: Box<dyn Stream>) {
+        let _ = self.receive(stream).await;
+    }
+}
+
+#[async_trait]
+impl HostService for LightHost {
+    /// Answers a pause as an idle guest would, which is enough to time its way through a controller.
+    async fn command(&self, _: Context, guest: GuestId, request: Request) -> Result<Answer> {
+        match (self.state.lock().copies.get(&guest).map(|copy| &copy.role), request.command) {
+            (Some(Role::Owner(_)), Command::Pause { .. }) => {
+                Ok(Answer::Held { epoch: 1, was_executing: false })
+            }
+            (Some(Role::Owner(_)), _) => not_simulated(),
+            (Some(_), _) => Err(Problem::new(Code::SwitchingOver, "the guest is switching over")),
+            (None, _) => Err(Problem::new(Code::NotHere, "the guest is not here")),
+        }
+    }
+
+    async fn prepare(&self, _: Context, plan: Plan) -> Result<()> {
+        let Attempt { guest, ticket } = plan.attempt;
+        let mut state = self.state.lock();
+        if state.standing.cordoned || state.copies.contains_key(&guest.id) {
+            return Err(Problem::new(Code::NoCapacity, "the host cannot take that guest now"));
+        }
+        let copy =
+            CopyReport { guest, generation: ticket.generation + 1, role: Role::Incoming(ticket) };
+        state.copies.insert(copy.guest.id, copy);
+        Ok(())
+    }
+
+    async fn send(&self, _: Context, plan: Plan, destination: Peer) -> Result<()> {
+        let Attempt { guest, ticket } = &plan.attempt;
+        match (self.state.lock().copies.get_mut(&guest.id), self.me.upgrade()) {
+            (Some(CopyReport { role: role @ Role::Owner(None), .. }), Some(host)) => {
+                *role = Role::Owner(Some(ticket.clone()));
+                tokio::spawn(host.hand_over(plan, destination));
+                Ok(())
+            }
+            _ => Err(Problem::new(Code::NotHere, "the guest is not here, or is already leaving")),
+        }
+    }
+
+    async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
+        let takes_part = |copy: &CopyReport| matches!(&copy.role, Role::Owner(Some(ticket)) | Role::Sealed(ticket) if ticket.attempt == attempt);
+        let known = self.state.lock().copies.values().any(takes_part);
+        let copying = Progress { phase: Phase::Copying, ..Progress::default() };
+        known.then_some(copying).ok_or_else(|| Problem::new(Code::NotFound, "no such attempt"))
+    }
+
+    async fn question(
+        &self,
+        _: Context,
+        attempt: Attempt,
+        side: Side,
+        ruling: Ruling,
+    ) -> Result<Report> {
+        Ok(self.obey(&attempt, side, ruling))
+    }
+
+    async fn inventory(&self, _: Context) -> Result<Inventory> {
+        let state = self.state.lock();
+        let copies = state.copies.values().cloned().collect();
+        Ok(Inventory {
+            copies,
+            deleted: Vec::new(),
+            unfinished_snapshots: 0,
+            standing: state.standing.clone(),
+        })
+    }
+
+    async fn keep(&self, _: Context, standing: Standing) -> Result<()> {
+        let kept = &mut self.state.lock().standing;
+        if standing.version >= kept.version {
+            *kept = standing;
+        }
+        Ok(())
+    }
+
+    async fn create(&self, _: Context, _: GuestId, _: NewGuest) -> Result<Guest> {
+        not_simulated()
+    }
+
+    async fn show(&self, _: Context, _: GuestId) -> Result<Guest> {
+        not_simulated()
+    }
+
+    async fn history(&self, _: Context, _: GuestId) -> Result<Vec<Event>> {
+        not_simulated()
+    }
+
+    async fn delete(&self, _: Context, _: GuestId) -> Result<()> {
+        not_simulated()
+    }
+
+    async fn checksum(&self, _: Context, _: GuestId) -> Result<Checksums> {
+        not_simulated()
+    }
+
+    async fn meter(&self, _: Context, _: GuestId, _: bool) -> Result<serde_json::Value> {
+        not_simulated()
+    }
+
+    async fn take_snapshot(&self, _: Context, _: GuestId, _: String) -> Result<SnapshotTaken> {
+        not_simulated()
+    }
+
+    async fn snapshots(&self, _: Context) -> Result<Vec<Snapshot>> {
+        not_simulated()
+    }
+
+    async fn snapshot(&self, _: Context, _: String) -> Result<Snapshot> {
+        not_simulated()
+    }
+
+    async fn delete_snapshot(&self, _: Context, _: String) -> Result<()> {
+        not_simulated()
+    }
+
+    async fn forget_deleted(&self, _: Context, _: Vec<GuestId>) -> Result<()> {
+        not_simulated()
+    }
+
+    async fn stats(&self, _: Context) -> Result<HostStats> {
+        not_simulated()
+    }
+}

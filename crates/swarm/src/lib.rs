@@ -1,0 +1,15 @@
+//! The control plane at full size on one machine.
+//!
+//! The controllers and etcd are the real processes. Each host is a few kilobytes in a worker
+//! process, with its own certificate, address and TLS connections, and speaks the real protocol.
+//! What is simulated is its guests, which are records, and their copy, which is a wait.
+
+mod host;
+mod moves;
+mod night;
+mod report;
+mod worker;
+mod workers;
+
+pub use night::SwarmArgs;
+pub use worker::WorkerArgs;

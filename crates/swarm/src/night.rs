@@ -1,0 +1,304 @@
+//! One run: the fleet joins, a share of it is drained, and a controller starts cold.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::value_parser;
+use stillpoint_api::{DrainState, Filter, Limit, NewDrain, Span};
+use stillpoint_http::{Client, Pause};
+use stillpoint_lab::{
+    Cluster, FaultKind, LabConfig, LedgerKind, Needs, Process, Role, interrupted,
+};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, interval, sleep};
+
+use crate::report::{HostLog, Report, peak_in_flight};
+use crate::worker::{GUESTS, MAX_HOSTS, guest_name, host_name};
+use crate::workers::Workers;
+
+const PATIENCE: Duration = Duration::from_secs(300);
+const POLL_EVERY: Duration = Duration::from_millis(100);
+const PAUSE_EVERY: Duration = Duration::from_millis(5);
+const IDLE_SAMPLE: Duration = Duration::from_secs(4);
+
+/// A host's connections at both ends, and its guests in every controller and etcd member.
+const HOST_BYTES: u64 = 400 << 10;
+
+#[derive(clap::Args)]
+pub struct SwarmArgs {
+    /// Each has 15 guests. 3 in 40 are drained, with one migration in flight for every 8 hosts
+    #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(40..=i64::from(MAX_HOSTS)))]
+    hosts: u32,
+    /// Each needs about two open files for each host in its share
+    #[arg(long, default_value_t = 5)]
+    controllers: usize,
+    /// The mean time that a guest's copy is taken to last
+    #[arg(long, default_value = "3s")]
+    copy_time: Span,
+    /// Kill a controller and etcd's leader when a third of the guests have moved
+    #[arg(long)]
+    faults: bool,
+    /// Keep the lab's logs and data here
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+impl SwarmArgs {
+    pub async fn run(self) -> Result<ExitCode> {
+        let scratch = tempfile::tempdir()?;
+        let dir = self.dir.clone().unwrap_or_else(|| scratch.path().into());
+        let config = LabConfig {
+            hosts: 0,
+            ledger: LedgerKind::Etcd,
+            controllers: self.controllers,
+            guests: Needs {
+                memory_bytes: HOST_BYTES * u64::from(self.hosts),
+                threads: 0,
+                open_files: 0,
+            },
+            ..LabConfig::new(&dir, std::env::current_exe()?)
+        };
+        let night = async {
+            let cluster = Cluster::start(config).await?;
+            let workers = Workers::start(&cluster, &dir, self.hosts, self.copy_time)?;
+            let report =
+                Report { hosts: self.hosts, controllers: self.controllers, ..Report::default() };
+            Night { args: &self, api: cluster.client(), cluster: &cluster, workers, report }
+                .play()
+                .await
+        };
+        let report = tokio::select! {
+            report = night => report?,
+            () = interrupted() => bail!("interrupted"),
+        };
+        println!("{}", serde_json::to_string_pretty(&report)?);
+        Ok(if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+struct Night<'a> {
+    args: &'a SwarmArgs,
+    cluster: &'a Cluster,
+    api: Client,
+    workers: Workers,
+    report: Report,
+}
+
+impl Night<'_> {
+    async fn play(mut self) -> Result<Report> {
+        self.join().await?;
+        let before = self.workers.logs().await?;
+        // Spread over the workers, as a night's hosts are over the racks.
+        let drained: Vec<u32> = (0..self.args.hosts).filter(|number| number % 40 < 3).collect();
+        self.report.max_in_flight = self.args.hosts / 8;
+        let order = NewDrain {
+            hosts: drained.iter().copied().map(host_name).collect(),
+            max_in_flight: Some(self.report.max_in_flight),
+            per_host: Some(2),
+            ..NewDrain::default()
+        };
+        let start = Instant::now();
+        self.api.start_drain(NewDrain { dry_run: true, ..order.clone() }).await?;
+        self.report.dry_run_s = start.elapsed().as_secs_f64();
+        self.drain(order, &drained).await?;
+        let after = self.workers.logs().await?;
+        self.judge(&before, &after, &drained).await?;
+        self.start_cold().await?;
+        Ok(self.report)
+    }
+
+    async fn join(&mut self) -> Result<()> {
+        let start = Instant::now();
+        self.report.guests = self.args.hosts as usize * GUESTS.len();
+        while !self
+            .api
+            .census()
+            .await
+            .is_ok_and(|census| census.hosts_up == self.args.hosts as usize)
+        {
+            ensure!(start.elapsed() < PATIENCE, "the hosts have not all joined");
+            self.workers.check_alive()?;
+            sleep(POLL_EVERY).await;
+        }
+        self.report.joining_s = start.elapsed().as_secs_f64();
+        // By then every host has found the controller that keeps it.
+        sleep(IDLE_SAMPLE).await;
+        let processes = self.processes(Role::Controller);
+        let before = cpu_s(&processes);
+        sleep(IDLE_SAMPLE).await;
+        self.report.idle_cores = (cpu_s(&processes) - before) / IDLE_SAMPLE.as_secs_f64();
+        Ok(())
+    }
+
+    async fn drain(&mut self, order: NewDrain, drained: &[u32]) -> Result<()> {
+        let mut spared = [Role::Controller, Role::Ledger].map(|role| self.processes(role));
+        let victims = match self.args.faults {
+            true => vec![
+                format!("controller-{}", self.args.controllers - 1),
+                self.cluster.ledger_node().await?,
+            ],
+            false => Vec::new(),
+        };
+        for victim in &victims {
+            let pid = self.cluster.node(victim)?.pid;
+            spared
+                .iter_mut()
+                .for_each(|processes| processes.retain(|process| Some(process.pid()) != pid));
+        }
+        let cpu_before = spared.each_ref().map(|processes| cpu_s(processes));
+
+        let start = Instant::now();
+        let mut pauses = JoinSet::new();
+        let wait = self.see_through(order, victims, drained.len() * GUESTS.len());
+        tokio::select! {
+            done = wait => done?,
+            () = keep_pausing(&self.api, drained, &mut pauses) => {}
+        }
+        self.report.drain_s = start.elapsed().as_secs_f64();
+        let each = |role: usize| {
+            (cpu_s(&spared[role]) - cpu_before[role]) * 1e3 / (drained.len() * GUESTS.len()) as f64
+        };
+        (self.report.controller_cpu_ms_a_migration, self.report.ledger_cpu_ms_a_migration) =
+            (each(0), each(1));
+        let pauses = pauses.join_all().await;
+        self.report.pause_refused = pauses.iter().filter(|(_, granted)| !granted).count();
+        self.report.pause_ms = pauses.iter().map(|(ms, _)| *ms).collect();
+        Ok(())
+    }
+
+    async fn see_through(
+        &self,
+        order: NewDrain,
+        mut victims: Vec<String>,
+        to_move: usize,
+    ) -> Result<()> {
+        let start = Instant::now();
+        let id = self.api.start_drain(order).await?.id;
+        loop {
+            ensure!(start.elapsed() < PATIENCE, "the drain has not finished");
+            sleep(POLL_EVERY).await;
+            let Ok(drain) = self.api.drain(&id).await else { continue };
+            if drain.state == DrainState::Done && drain.hosts.iter().all(|host| host.safe_to_reboot)
+            {
+                return Ok(());
+            }
+            if drain.moved_guests as usize >= to_move / 3 {
+                for victim in victims.drain(..) {
+                    self.cluster.inject(FaultKind::Kill, &victim).await?;
+                }
+            }
+        }
+    }
+
+    /// Compares what the hosts hold with what they held, and with what the ledger says.
+    async fn judge(
+        &mut self,
+        before: &[HostLog],
+        after: &[HostLog],
+        drained: &[u32],
+    ) -> Result<()> {
+        let start = Instant::now();
+        let listed = self.api.guests(Filter::default()).await?.items;
+        let report = &mut self.report;
+        report.list_guests_s = start.elapsed().as_secs_f64();
+        let sent = || after.iter().flat_map(|log| &log.sent);
+        let handoffs: Vec<f64> = sent().filter_map(|sending| sending.handoff_ms).collect();
+        (report.committed, report.aborted) = (handoffs.len(), sent().count() - handoffs.len());
+        report.migrations_a_second = report.committed as f64 / report.drain_s;
+        report.handoff_ms = handoffs.into_iter().collect();
+        report.peak_in_flight = peak_in_flight(sent());
+        report.longest_idle_s = after.iter().map(HostLog::longest_idle_s).fold(0.0, f64::max);
+
+        let mut in_ledger = vec![(0, 0u64); after.len()];
+        for guest in listed.iter().filter(|guest| !guest.lost) {
+            let number: usize = guest.host.trim_start_matches("host-").parse()?;
+            let (count, id_sum) =
+                in_ledger.get_mut(number).context("the ledger lists an unknown host")?;
+            (*count, *id_sum) =
+                (*count + 1, id_sum.wrapping_add(u128::from_str_radix(&guest.id, 16)? as u64));
+        }
+        let total = |logs: &[HostLog]| {
+            logs.iter().fold((0, 0u64), |(count, sum), log| {
+                (count + log.owned, sum.wrapping_add(log.id_sum))
+            })
+        };
+        let checks = [
+            (total(before) == total(after), "a guest was lost or doubled"),
+            (
+                drained.iter().all(|number| after[*number as usize].copies == 0),
+                "a drained host is not empty",
+            ),
+            (
+                after.iter().map(|log| (log.owned, log.id_sum)).eq(in_ledger),
+                "the ledger and the hosts disagree",
+            ),
+            (report.committed == drained.len() * GUESTS.len(), "a guest did not move exactly once"),
+            (
+                report.peak_in_flight <= report.max_in_flight.into(),
+                "more were in flight than the limit",
+            ),
+        ];
+        report.failures = checks
+            .iter()
+            .filter(|(held, _)| !held)
+            .map(|(_, failure)| failure.to_string())
+            .collect();
+        Ok(())
+    }
+
+    async fn start_cold(&mut self) -> Result<()> {
+        self.note_memory();
+        let outage = self.cluster.inject(FaultKind::Kill, "controller-0").await?;
+        let start = Instant::now();
+        self.cluster.undo(outage).await?;
+        let direct = self.cluster.host_client("controller-0")?;
+        let one = Filter { guest: Some(guest_name(0, 0)), ..Filter::default() };
+        while !direct.guests(one.clone()).await.is_ok_and(|page| page.items.len() == 1) {
+            ensure!(start.elapsed() < PATIENCE, "the controller has not come back");
+            sleep(POLL_EVERY / 10).await;
+        }
+        self.report.cold_start_s = start.elapsed().as_secs_f64();
+        self.note_memory();
+        Ok(())
+    }
+
+    fn note_memory(&mut self) {
+        let peaks = self.processes(Role::Controller).into_iter().filter_map(peak_mib);
+        self.report.controller_peak_mib = peaks.fold(self.report.controller_peak_mib, u64::max);
+    }
+
+    fn processes(&self, role: Role) -> Vec<Process> {
+        let nodes = self.cluster.nodes().into_iter().filter(|node| node.role == role);
+        nodes.filter_map(|node| Process::find(node.pid?)).collect()
+    }
+}
+
+/// Pauses guests that are being moved, on schedule. Each task gives its time and its success.
+async fn keep_pausing(api: &Client, drained: &[u32], pauses: &mut JoinSet<(f64, bool)>) {
+    let mut schedule = interval(PAUSE_EVERY);
+    loop {
+        let (due, api) = (schedule.tick().await, api.clone());
+        let guest = guest_name(
+            drained[rand::random_range(..drained.len())],
+            rand::random_range(..GUESTS.len()),
+        );
+        pauses.spawn(async move {
+            let pause =
+                Pause { ttl: Limit(None), holder: None, request_id: None, seen_epoch: None };
+            let granted = api.pause(&guest, pause).await.is_ok();
+            (due.elapsed().as_secs_f64() * 1e3, granted)
+        });
+    }
+}
+
+fn cpu_s(processes: &[Process]) -> f64 {
+    processes.iter().map(|process| process.cpu_time().as_secs_f64()).sum()
+}
+
+fn peak_mib(process: Process) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", process.pid())).ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
+}

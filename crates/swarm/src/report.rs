@@ -1,0 +1,104 @@
+//! The figures of a run. Those of the moves come from the hosts, not from the controllers.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+use stillpoint_scenario::Spread;
+
+use crate::host::State;
+
+/// All processes are on one machine, so they share this clock.
+pub fn now_s() -> f64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+}
+
+/// One attempt, as its source saw it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Sending {
+    pub began_s: f64,
+    pub ended_s: f64,
+    /// From the seal until the destination ran. None if it aborted.
+    pub handoff_ms: Option<f64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct HostLog {
+    pub copies: usize,
+    pub owned: usize,
+    /// The sum of the ids of the guests that it owns.
+    pub id_sum: u64,
+    pub sent: Vec<Sending>,
+}
+
+impl HostLog {
+    pub fn of(state: &State) -> Self {
+        Self {
+            copies: state.copies.len(),
+            owned: state.owned().count(),
+            id_sum: state.owned().map(|copy| copy.guest.id.0 as u64).fold(0, u64::wrapping_add),
+            sent: state.sent.clone(),
+        }
+    }
+
+    /// The longest time for which it had guests left and sent none, once it had begun.
+    pub fn longest_idle_s(&self) -> f64 {
+        let mut sent = self.sent.clone();
+        sent.sort_by(|a, b| a.began_s.total_cmp(&b.began_s));
+        let mut busy_until = sent.first().map_or(0.0, |first| first.began_s);
+        let gaps = sent.iter().map(|sending| {
+            let gap = sending.began_s - busy_until;
+            busy_until = busy_until.max(sending.ended_s);
+            gap
+        });
+        gaps.fold(0.0, f64::max)
+    }
+}
+
+/// The most copies that were being sent at one instant.
+pub fn peak_in_flight<'a>(sent: impl Iterator<Item = &'a Sending>) -> i64 {
+    let mut edges: Vec<(f64, i64)> = sent.flat_map(|s| [(s.began_s, 1), (s.ended_s, -1)]).collect();
+    edges.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+    let mut now = 0;
+    let levels = edges.iter().map(|(_, step)| {
+        now += step;
+        now
+    });
+    levels.max().unwrap_or(0)
+}
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    /// Empty in a good run.
+    pub failures: Vec<String>,
+    pub hosts: u32,
+    pub guests: usize,
+    pub controllers: usize,
+    /// Until every host and guest is in the ledger. The hosts start at a fixed pace.
+    pub joining_s: f64,
+    /// Of all controllers together, while nothing moves.
+    pub idle_cores: f64,
+    pub dry_run_s: f64,
+    pub list_guests_s: f64,
+
+    /// From the request until every drained host is safe to reboot.
+    pub drain_s: f64,
+    pub committed: usize,
+    pub aborted: usize,
+    pub migrations_a_second: f64,
+    pub max_in_flight: u32,
+    pub peak_in_flight: i64,
+    /// From a source's seal until its destination runs: mostly the ledger's commit.
+    pub handoff_ms: Spread,
+    /// The longest that a source with guests left sent nothing.
+    pub longest_idle_s: f64,
+    pub pause_ms: Spread,
+    pub pause_refused: usize,
+    /// During the drain, heartbeats and pauses included.
+    pub controller_cpu_ms_a_migration: f64,
+    pub ledger_cpu_ms_a_migration: f64,
+
+    /// From starting a controller's process until it lists a guest.
+    pub cold_start_s: f64,
+    /// The most that any controller had resident at any time.
+    pub controller_peak_mib: u64,
+}
