@@ -31,6 +31,8 @@ mod records;
 mod request;
 mod service;
 mod store;
+#[cfg(test)]
+mod tests;
 mod tokens;
 mod trim;
 mod view;

@@ -6,4 +6,6 @@ mod oversee;
 mod rules;
 
 pub use api::describe;
+#[cfg(test)]
+pub use rules::amend;
 pub use rules::{Move, check_times, is_in_transit, is_movable, rebuild, record};

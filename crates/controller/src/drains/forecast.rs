@@ -11,11 +11,16 @@ use crate::placement::packing::pack;
 use crate::records::{DrainId, DrainRecord};
 use crate::view::{HostEntry, View};
 
-/// In seconds, if every page of the `sources` crosses once and no usable link idles.
+/// In seconds, if every page of the guests that are not blocked crosses once and no link idles.
 pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Option<f64> {
     let mut times = Vec::new();
-    for source in sources.iter().filter(|source| source.is_up() && source.used_bytes > 0) {
-        times.push(source.used_bytes as f64 / source.link_bytes_s()?.max(1) as f64);
+    for source in sources.iter().filter(|source| source.is_up()) {
+        let blocked = source.status.blockers.keys().filter_map(|id| view.guests.get(id));
+        let blocked_bytes = blocked.map(|guest| guest.facts.memory_bytes).sum();
+        let bytes = source.used_bytes.saturating_sub(blocked_bytes);
+        if bytes > 0 {
+            times.push(bytes as f64 / source.link_bytes_s()?.max(1) as f64);
+        }
     }
     // Before a drain is recorded, its own hosts still count as open.
     let destinations =

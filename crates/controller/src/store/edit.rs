@@ -15,7 +15,7 @@ pub struct Edit<'a> {
     pub view: &'a View,
     claims: &'a BTreeMap<Key, Waiters>,
     pub(super) conditions: BTreeMap<Key, Revision>,
-    pub(crate) writes: BTreeMap<Key, Option<Bytes>>,
+    pub(super) writes: BTreeMap<Key, Option<Bytes>>,
     closed: bool,
 }
 
@@ -67,7 +67,7 @@ impl<'a> Edit<'a> {
         self.closed = true;
     }
 
-    pub(super) fn transaction(&self) -> Transaction {
+    pub fn transaction(&self) -> Transaction {
         let conditions = self.conditions.iter().map(|(key, revision)| (key.to_string(), *revision));
         let writes = self.writes.iter().map(|(key, value)| (key.to_string(), value.clone()));
         Transaction { conditions: conditions.collect(), writes: writes.collect() }

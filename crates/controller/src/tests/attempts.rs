@@ -1,0 +1,100 @@
+use std::time::Duration;
+
+use super::*;
+use crate::attempts::is_movable;
+use crate::trim::trim;
+
+fn under_way() -> (Fleet, GuestId, Attempt) {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8), ("c", 8)]);
+    let guest = fleet.add_guest("a", 2);
+    let attempt = fleet.start(guest, "b");
+    (fleet, guest, attempt)
+}
+
+/// Used and reserved GiB on a and on b.
+fn room(fleet: &Fleet) -> [(u64, u64); 2] {
+    ["a", "b"]
+        .map(|name| (fleet.host(name).used_bytes / GIB, fleet.host(name).reserved_bytes / GIB))
+}
+
+fn free_seats(fleet: &Fleet) -> usize {
+    fleet.view.seats.free(Pool::Fleet, 100, 7).count()
+}
+
+#[test]
+fn each_copy_is_counted_until_its_host_says_that_it_is_gone() {
+    let (mut fleet, guest, attempt) = under_way();
+    assert_eq!((room(&fleet), free_seats(&fleet)), ([(2, 0), (0, 2)], 99));
+    fleet.propose(&attempt, Verdict::Committed);
+    assert_eq!((room(&fleet), free_seats(&fleet)), ([(0, 2), (2, 0)], 100));
+    assert_eq!(fleet.placement(guest), ("b", 1, Life::Live));
+    fleet.hear(&attempt, Side::Destination, Testimony::TookOver);
+    assert!(!fleet.host("a").is_vacant());
+    fleet.hear(&attempt, Side::Source, Testimony::Nothing);
+    assert_eq!(room(&fleet), [(0, 0), (2, 0)]);
+    assert!(fleet.host("a").is_vacant() && fleet.view.open.is_empty());
+}
+
+#[test]
+fn after_an_abort_the_guest_may_move_again_without_the_destinations_word() {
+    let (mut fleet, guest, attempt) = under_way();
+    fleet.propose(&attempt, Verdict::Aborted);
+    fleet.propose(&attempt, Verdict::Committed);
+    assert!(!is_movable(&fleet.view, &fleet.view.guests[&guest]), "it may still be sealed");
+    fleet.hear(&attempt, Side::Source, Testimony::Kept);
+    assert!(is_movable(&fleet.view, &fleet.view.guests[&guest]));
+    assert_eq!(room(&fleet), [(2, 0), (0, 2)]);
+    fleet.hear(&attempt, Side::Destination, Testimony::ShutOut);
+    assert_eq!(room(&fleet), [(2, 0), (0, 0)]);
+}
+
+#[test]
+fn an_overturned_commit_takes_the_placement_back() {
+    let (mut fleet, guest, attempt) = under_way();
+    fleet.propose(&attempt, Verdict::Committed);
+    fleet.hear(&attempt, Side::Source, Testimony::Kept);
+    assert_eq!(fleet.placement(guest), ("a", 0, Life::Live));
+}
+
+#[test]
+fn a_late_word_on_a_trimmed_attempt_does_not_move_the_guest_back() {
+    let (mut fleet, guest, first) = under_way();
+    fleet.complete(&first);
+    let second = fleet.start(guest, "c");
+    fleet.complete(&second);
+    let hour = Duration::from_secs(3600);
+    assert!(fleet.edit(|edit| trim(edit, hour, Instant::now())).is_some());
+    assert_eq!(fleet.view.attempts.len(), 2);
+    assert!(fleet.edit(|edit| trim(edit, hour, Instant::now() + hour)).is_none());
+    assert!(fleet.view.attempts.is_empty() && fleet.view.chronicle.is_empty());
+
+    fleet.hear(&first, Side::Destination, Testimony::TookOver);
+    assert_eq!(fleet.placement(guest), ("c", 2, Life::Live));
+}
+
+#[test]
+fn an_empty_ledger_rebuilds_an_attempt_and_may_not_choose_its_verdict() {
+    let (_, guest, attempt) = under_way();
+    let mut fleet = Fleet::new(&[]);
+    fleet.propose(&attempt, Verdict::Committed);
+    assert!(fleet.view.attempts[&attempt.ticket.attempt].is_undecided());
+    assert_eq!(fleet.placement(guest), ("a", 0, Life::Live));
+}
+
+#[test]
+fn a_host_cannot_change_the_terms_of_a_recorded_attempt() {
+    let (mut fleet, _, mut attempt) = under_way();
+    attempt.ticket.to = "c".into();
+    fleet.edit(|edit| amend(edit, &attempt, 0, |_| {})).unwrap_err();
+}
+
+#[test]
+fn seats_are_below_the_limit_and_each_is_offered_once() {
+    let fleet = Fleet::new(&[]);
+    for (limit, dice) in [(1, u64::MAX), (64, 3), (65, 1 << 32), (5000, 0x1234_5678_9abc)] {
+        let mut seats: Vec<u32> =
+            fleet.view.seats.free(Pool::Fleet, limit, dice).map(|seat| seat.number).collect();
+        seats.sort_unstable();
+        assert_eq!(seats, Vec::from_iter(0..limit));
+    }
+}

@@ -1,0 +1,202 @@
+use std::time::Duration;
+
+use stillpoint_api::{Drain, DrainState};
+
+use super::*;
+use crate::Limits;
+use crate::drains::choice::{Choice, Chooser};
+use crate::drains::outlook::Outlook;
+use crate::drains::report::describe;
+use crate::drains::setbacks::Setbacks;
+use crate::drains::tend::give_turns;
+
+impl Fleet {
+    /// Records what the source would send next, or gives its blockers.
+    fn step(&mut self, source: &str, setbacks: &Setbacks) -> Result<Attempt, Vec<String>> {
+        let (view, now) = (&self.view, Instant::now());
+        let outlook = Outlook::new(view, setbacks, now);
+        let dice = crate::key::hash_with(view.revision, source);
+        let chooser = Chooser {
+            view,
+            outlook: &outlook,
+            setbacks,
+            limits: Limits::default(),
+            is_claimed: &|_| false,
+            now,
+            dice,
+        };
+        let (guest, to) =
+            match chooser.choose(self.host(source).drain().unwrap(), self.host(source)) {
+                Choice::Move { guest, to } => (guest.facts.id, to.name.clone()),
+                Choice::Idle { blockers, .. } => return Err(blockers.into_values().collect()),
+                Choice::Full | Choice::Busy => return Err(Vec::new()),
+            };
+        Ok(self.start(guest, &to))
+    }
+
+    fn add_guests(&mut self, host: &str, sizes: &[u64]) {
+        for size in sizes {
+            self.add_guest(host, *size);
+        }
+    }
+
+    fn fill_queue(&mut self, source: &str) -> Vec<Attempt> {
+        std::iter::from_fn(|| self.step(source, &Setbacks::default()).ok()).collect()
+    }
+
+    fn report(&self, id: DrainId) -> Drain {
+        describe(&self.view, id, &self.view.drains[&id], false, 0)
+    }
+
+    fn find_empty(&mut self, name: &str) {
+        let emptied = Some(Emptied { mark: self.host(name).mark.stamp, boot: 1, incarnation: NOW });
+        self.edit(|edit| {
+            edit.put(Key::Status(name.into()), &Status { emptied, ..Status::default() })
+        });
+    }
+}
+
+fn sizes(attempts: &[Attempt]) -> Vec<u64> {
+    attempts.iter().map(|attempt| attempt.guest.memory_bytes / GIB).collect()
+}
+
+#[test]
+fn each_source_queues_its_three_largest_at_a_destination_of_its_own() {
+    let mut fleet = Fleet::new(&[("a", 16), ("b", 16), ("c", 16), ("x", 64), ("y", 64), ("z", 64)]);
+    for source in ["a", "b", "c"] {
+        fleet.add_guests(source, &[1, 4, 2, 3]);
+    }
+    fleet.drain(&["a", "b", "c"], DrainRecord::default());
+    let mut destinations = ["a", "b", "c"].map(|source| {
+        let queue = fleet.fill_queue(source);
+        assert_eq!(sizes(&queue), [4, 3, 2]);
+        assert!(queue.iter().all(|attempt| attempt.ticket.to == queue[0].ticket.to));
+        queue[0].ticket.to.clone()
+    });
+    destinations.sort();
+    assert_eq!(destinations, ["x", "y", "z"]);
+}
+
+#[test]
+fn no_more_is_queued_than_the_deadline_or_the_seats_allow() {
+    let queued = |terms| {
+        let mut fleet = Fleet::new(&[("a", 16), ("b", 16), ("x", 64)]);
+        fleet.add_guests("a", &[3, 2, 1, 1]);
+        fleet.add_guest("b", 1);
+        fleet.drain(&["a", "b"], terms);
+        sizes(&fleet.fill_queue("a"))
+    };
+    let within = |seconds| DrainRecord {
+        deadline: Some(Duration::from_secs(seconds)),
+        ..DrainRecord::default()
+    };
+    assert_eq!(queued(within(1)), [3]);
+    assert_eq!(queued(within(10)), [3, 2]);
+    assert_eq!(queued(DrainRecord { per_host: Some(4), ..within(1) }), [3, 2, 1, 1]);
+    assert_eq!(queued(DrainRecord { max_in_flight: Some(2), ..within(60) }), [3]);
+}
+
+/// Each destination has exactly the room for some of the guests, and the small ones ask first.
+#[test]
+fn a_fleet_with_no_room_to_spare_is_packed_whichever_source_goes_first() {
+    let mut fleet = Fleet::new(&[("small", 64), ("large", 64), ("x", 9), ("y", 10), ("z", 8)]);
+    fleet.add_guests("small", &[1, 1, 1]);
+    fleet.add_guests("large", &[8, 8, 4, 4]);
+    fleet.drain(&["small", "large"], DrainRecord::default());
+    for source in ["small", "large"] {
+        while let Ok(attempt) = fleet.step(source, &Setbacks::default()) {
+            fleet.complete(&attempt);
+        }
+        assert!(fleet.host(source).is_vacant());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guest_that_fails_is_tried_elsewhere_later_and_in_the_end_blocks() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8), ("y", 8)]);
+    fleet.add_guest("a", 1);
+    fleet.drain(&["a"], DrainRecord::default());
+    let (mut setbacks, mut tried) = (Setbacks::default(), Vec::new());
+    for failures in 1..=3 {
+        let attempt = fleet.step("a", &setbacks).unwrap();
+        fleet.hear(&attempt, Side::Source, Testimony::Kept);
+        fleet.hear(&attempt, Side::Destination, Testimony::ShutOut);
+        setbacks.note_abort(
+            &fleet.view,
+            &fleet.view.attempts[&attempt.ticket.attempt],
+            Instant::now(),
+        );
+        assert_eq!(fleet.step("a", &setbacks).unwrap_err().len(), usize::from(failures == 3));
+        tried.push(attempt.ticket.to);
+        tokio::time::advance(Duration::from_secs(4)).await;
+    }
+    assert_ne!(tried[0], tried[1]);
+    fleet.step("a", &setbacks).unwrap();
+}
+
+#[test]
+fn a_guest_without_room_does_not_hold_back_the_others() {
+    let mut fleet = Fleet::new(&[("a", 16), ("x", 4)]);
+    fleet.add_guests("a", &[8, 2]);
+    fleet.drain(&["a"], DrainRecord::default());
+    assert_eq!(sizes(&fleet.fill_queue("a")), [2]);
+    let blockers = fleet.step("a", &Setbacks::default()).unwrap_err();
+    assert!(blockers.len() == 1 && blockers[0].contains("8GiB"), "{blockers:?}");
+}
+
+#[test]
+fn a_stuck_host_gives_its_turn_to_the_next() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8), ("c", 8), ("x", 64)]);
+    let [_, of_b, _] = ["a", "b", "c"].map(|host| fleet.add_guest(host, 1));
+    let id = fleet.drain(
+        &["a", "b", "c"],
+        DrainRecord { max_hosts_at_once: Some(1), ..DrainRecord::default() },
+    );
+    let turns = |fleet: &mut Fleet| {
+        fleet.edit(|edit| give_turns(edit, id, &edit.view.drains[&id]));
+        Vec::from_iter(fleet.view.turns[&id].clone())
+    };
+    assert_eq!(turns(&mut fleet), ["a"]);
+    fleet.silence("a");
+    assert_eq!(turns(&mut fleet), ["b"]);
+    let attempt = fleet.start(of_b, "x");
+    assert_eq!(turns(&mut fleet), ["b"]);
+    fleet.complete(&attempt);
+    assert_eq!(turns(&mut fleet), ["c"]);
+}
+
+#[test]
+fn a_drain_is_blocked_only_when_nothing_else_can_move() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8), ("x", 8)]);
+    let [_, of_b] = ["a", "b"].map(|host| fleet.add_guest(host, 2));
+    let id = fleet.drain(&["a", "b"], DrainRecord::default());
+    assert_eq!(fleet.report(id).time_left_s, Some(4.0));
+    fleet.silence("a");
+    assert_eq!((fleet.report(id).state, fleet.report(id).blockers.len()), (DrainState::Running, 1));
+    let attempt = fleet.start(of_b, "x");
+    fleet.propose(&attempt, Verdict::Committed);
+    assert_eq!(fleet.report(id).state, DrainState::Running);
+    fleet.silence("x");
+    let report = fleet.report(id);
+    assert_eq!((report.state, report.moved_guests), (DrainState::Blocked, 1));
+    assert!(report.blockers[1].reason.contains("stopped copy"), "{report:?}");
+}
+
+#[test]
+fn a_drain_stays_done_while_its_host_reboots_but_the_host_does_not_stay_safe() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let id = fleet.drain(&["a"], DrainRecord::default());
+    let stands = |fleet: &Fleet| (fleet.report(id).state, fleet.report(id).hosts[0].safe_to_reboot);
+    assert_eq!(stands(&fleet), (DrainState::Running, false));
+    fleet.find_empty("a");
+    assert_eq!(stands(&fleet), (DrainState::Done, true));
+    assert!(!fleet.host("a").is_safe_to_reboot(Incarnation(2)));
+    fleet.uncordon("a");
+    assert_eq!(stands(&fleet), (DrainState::Done, false));
+
+    let again = fleet.drain(&["a"], DrainRecord::default());
+    assert!(!fleet.report(again).hosts[0].safe_to_reboot, "the report is from before the uncordon");
+    fleet.find_empty("a");
+    fleet.silence("a");
+    assert_eq!(stands(&fleet), (DrainState::Done, false));
+}

@@ -1,0 +1,132 @@
+use std::time::Duration;
+
+use stillpoint_wire::{CopyReport, Inventory, Role, Standing, digest};
+
+use super::*;
+use crate::hosts::repair::{Evidence, bury, repair, set_life};
+
+fn holding(copies: Vec<CopyReport>) -> Inventory {
+    Inventory {
+        copies,
+        deleted: Vec::new(),
+        unfinished_snapshots: 0,
+        standing: Standing::default(),
+    }
+}
+
+impl Fleet {
+    fn copy_of(&self, id: GuestId, generation: u64, role: Role) -> CopyReport {
+        CopyReport { guest: self.view.guests[&id].facts.clone(), generation, role }
+    }
+
+    /// With an inventory that was asked for at `revision`.
+    fn audit_as_of(
+        &mut self,
+        revision: u64,
+        host: &str,
+        inventory: &Inventory,
+        trusts_absence: bool,
+    ) {
+        let evidence =
+            Evidence { host, inventory, incarnation: NOW, revision, asked: Instant::now() };
+        while self.edit(|edit| {
+            repair(edit, &evidence, trusts_absence, 0);
+            edit.is_full()
+        }) {}
+    }
+
+    fn audit(&mut self, host: &str, inventory: &Inventory) {
+        self.audit_as_of(self.view.revision, host, inventory, true);
+    }
+}
+
+#[test]
+fn an_empty_ledger_learns_more_guests_than_fit_one_transaction() {
+    let mut fleet = Fleet::new(&[("a", 1000)]);
+    let copies = (0..300).map(|generation| CopyReport {
+        guest: fleet.new_guest(1),
+        generation,
+        role: Role::Owner(None),
+    });
+    let inventory = holding(copies.collect());
+    fleet.audit("a", &inventory);
+    assert_eq!(fleet.host("a").used_bytes, 300 * GIB);
+    assert_eq!(
+        fleet.host("a").digest,
+        digest(inventory.copies.iter().map(|copy| (copy.guest.id, copy.generation)))
+    );
+}
+
+#[test]
+fn a_missing_guest_is_lost_unless_it_may_have_moved_and_any_owner_brings_it_back() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    fleet.audit_as_of(fleet.view.revision, "a", &holding(vec![]), false);
+    fleet.audit("a", &holding(vec![fleet.copy_of(guest, 9, Role::Unknown)]));
+    assert_eq!(fleet.placement(guest), ("a", 0, Life::Live));
+    fleet.audit("a", &holding(vec![]));
+    assert_eq!((fleet.placement(guest), fleet.host("a").used_bytes), (("a", 0, Life::Lost), 0));
+    fleet.audit("b", &holding(vec![fleet.copy_of(guest, 3, Role::Owner(None))]));
+    assert_eq!((fleet.placement(guest), fleet.view.tally.lost_guests), (("b", 3, Life::Live), 0));
+}
+
+#[test]
+fn an_inventory_says_nothing_about_what_was_written_after_it_was_asked_for() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let [moved, deleted] = [1, 1].map(|size| fleet.add_guest("a", size));
+    let of_a = holding([moved, deleted].map(|id| fleet.copy_of(id, 0, Role::Owner(None))).into());
+    let asked = fleet.view.revision;
+    let attempt = fleet.start(moved, "b");
+    fleet.complete(&attempt);
+    fleet.edit(|edit| set_life(edit, &edit.view.guests[&deleted], Life::Deleted));
+
+    let before = fleet.view.revision;
+    fleet.audit_as_of(asked, "a", &of_a, true);
+    fleet.audit_as_of(asked, "b", &holding(vec![]), true);
+    assert_eq!(fleet.view.revision, before);
+}
+
+#[test]
+fn a_guest_in_transit_is_not_given_up_with_its_source() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    let attempt = fleet.start(guest, "b");
+    fleet.audit("a", &holding(vec![]));
+    fleet.edit(|edit| bury(edit, "a"));
+    assert_eq!(fleet.placement(guest).2, Life::Live);
+    fleet.propose(&attempt, Verdict::Aborted);
+    fleet.edit(|edit| bury(edit, "a"));
+    assert_eq!(fleet.placement(guest).2, Life::Lost);
+}
+
+#[test]
+fn a_sealed_copy_brings_back_its_attempt_as_an_orphan() {
+    let mut old = Fleet::new(&[("a", 8), ("b", 8)]);
+    let guest = old.add_guest("a", 1);
+    let ticket = old.start(guest, "b").ticket;
+    let mut fleet = Fleet::new(&[]);
+    fleet.audit("a", &holding(vec![old.copy_of(guest, 0, Role::Sealed(ticket.clone()))]));
+    assert!(fleet.view.attempts[&ticket.attempt].decision.is_orphan(NOW));
+    assert_eq!((fleet.placement(guest).0, fleet.host("b").reserved_bytes), ("a", GIB));
+}
+
+#[test]
+fn a_deletion_on_the_host_frees_the_name_and_is_no_loss() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    fleet.audit("a", &Inventory { deleted: vec![guest], ..holding(vec![]) });
+    assert_eq!(fleet.placement(guest).2, Life::Deleted);
+    assert!(fleet.view.names.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_creation_that_never_reached_its_host_is_forgotten_in_time() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    fleet.edit(|edit| set_life(edit, &edit.view.guests[&guest], Life::Starting));
+    fleet.audit("a", &holding(vec![]));
+    assert_eq!(fleet.host("a").starting, 1);
+    tokio::time::advance(Duration::from_secs(10)).await;
+    fleet.audit("a", &holding(vec![]));
+    assert!(fleet.view.guests.is_empty() && fleet.host("a").is_vacant());
+}
