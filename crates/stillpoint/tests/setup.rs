@@ -120,6 +120,9 @@ fn an_invitation_admits_one_host_to_one_cluster_for_a_while() {
     site.refused(&join(&forged(&invitation, "ca_pem", &other_authority)), 3, "certificate");
     std::thread::sleep(Duration::from_secs(2));
     site.refused(&join(&brief), 3, "expired");
+    let leaked: Value = serde_json::from_str(&site.ok("invite b --address @12 --json")).unwrap();
+    site.ok(&format!("token revoke {}", leaked["id"].as_str().unwrap()));
+    site.refused(&join(leaked["invitation"].as_str().unwrap()), 3, "revoked");
 
     let client = site.root.path().join("first/client.json");
     let admin = edit_client(&client, "token", opened(&invitation)["token"].clone());

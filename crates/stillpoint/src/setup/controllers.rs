@@ -182,13 +182,13 @@ impl Add {
             }
         };
         let config = draft.finish(settings, is_system(&dir))?;
-        let advice = format!(
-            "Move what is in {} to {} on {}, and run there:\n  {}{last_step}",
-            out.display(),
-            dir.display(),
-            addresses[0],
-            role.how_to_start(&dir),
-        );
+        let first_step = if out == dir {
+            "Next".into()
+        } else {
+            let (from, to, machine) = (out.display(), dir.display(), &addresses[0]);
+            format!("Move what is in {from} to {to} on {machine}, and run there")
+        };
+        let advice = format!("{first_step}:\n  {}{last_step}", role.how_to_start(&dir));
         Ok(Outcome { config, advice })
     }
 }

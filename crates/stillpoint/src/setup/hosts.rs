@@ -36,7 +36,9 @@ impl Envelope {
 
     fn open(word: &str) -> Result<Self, Problem> {
         let encoded = word.trim().strip_prefix(PREFIX).ok_or_else(|| {
-            Problem::invalid(format!("an invitation for this release starts with {PREFIX}"))
+            Problem::invalid(format!(
+                "that is no invitation: those of this release start with {PREFIX}"
+            ))
         })?;
         let json = URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
         serde_json::from_slice(&json)
@@ -69,6 +71,7 @@ impl Invite {
         session.show(&reply, |_| &word);
         let lasts = terminal::seconds(lasts as f64);
         terminal::note(format!("Within {lasts}, give this to `stillpoint join` on {}.", self.host));
+        terminal::note(format!("To revoke it: stillpoint token revoke {id}"));
         Ok(())
     }
 }
