@@ -81,6 +81,7 @@ pub struct Filter {
     /// The `next` of the page before.
     pub after: Option<String>,
     /// The most items in the page. By default, all of them.
+    #[param(minimum = 1)]
     pub limit: Option<u32>,
 }
 

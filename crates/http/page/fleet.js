@@ -71,7 +71,9 @@ function showHosts(grid, drain) {
 
 export function showMoves(moves, total) {
   setText(byId("moves-note"), shownOf(total));
-  showAll(byId("moves"), "move", moves, (move) => move.id, (row, move) => {
+  // Those that wait for their turn go last.
+  const ordered = moves.toSorted((a, b) => (a.phase === "preparing") - (b.phase === "preparing"));
+  showAll(byId("moves"), "move", ordered, (move) => move.id, (row, move) => {
     linkGuest(row.querySelector("a"), move.guest);
     fill(row, { ".where": `${move.from} → ${move.to}`, ".figures": figuresOf(move) });
     const total = move.sent_bytes + move.remaining_bytes;

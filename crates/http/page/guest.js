@@ -45,12 +45,14 @@ function stretchesOf(guest, events) {
   const laneOf = (hold) => (hold.kind === "pause" ? hold.holder : hold.kind);
   let stay = "first host";
   let sleep = "first sleep";
+  let finalPause = null;
   note(stay, "host", "host", { label: events[0]?.what === "arrived" ? "" : (events[0] ?? guest).host });
   for (const event of events) {
     const ago = event.age_s;
     if (event.what === "arrived") {
       note(stay, "host", "host", { to: ago });
       note((stay = `host ${event.epoch}`), "host", "host", { from: ago, label: event.host });
+      if (finalPause !== null) note(finalPause, "migration", "migration", { to: ago });
     } else if (event.what === "suspended") {
       note((sleep = `sleep ${event.epoch}`), "suspended", "suspended", { from: ago });
     } else if (event.what === "woken") {
@@ -59,6 +61,7 @@ function stretchesOf(guest, events) {
     if (event.hold !== null) {
       const known = event.what === "held" ? { from: ago } : { to: ago, ending: event.what };
       note(event.hold, laneOf(event), event.kind, known);
+      if (event.kind === "migration") finalPause = event.hold;
     }
   }
   for (const hold of guest.holds) note(hold.epoch, laneOf(hold), hold.kind, { from: hold.age_s });

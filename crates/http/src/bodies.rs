@@ -30,7 +30,6 @@ macro_rules! command {
         pub struct $name {
             $($fields)*
             /// A repeat under the same id gets the first answer. By default a new one is made.
-            #[schema(min_length = 1, max_length = 128)]
             pub request_id: Option<String>,
             /// An epoch that the guest had reached before this request was first sent. With it, a
             /// repeat that is older than the guest remembers is refused as `too_old`.
@@ -46,7 +45,6 @@ command! {
         #[schema(value_type = String, example = "30s")]
         pub ttl: Limit<Span>,
         /// The caller's name for itself. By default, its token's name.
-        #[schema(min_length = 1, max_length = 128)]
         pub holder: Option<String>,
     }
 }
@@ -66,7 +64,6 @@ command! {
     Resume {
         pub epoch: Option<u64>,
         /// Also cancels a pause that is still in transit.
-        #[schema(min_length = 1, max_length = 128)]
         pub pause_request_id: Option<String>,
         /// The pause's `guest_id`, so that a guest which has since taken the name is left alone.
         pub guest_id: Option<String>,
@@ -121,7 +118,6 @@ impl Wake {
 #[serde(deny_unknown_fields)]
 pub struct Once {
     /// A repeat under the same id gets the first answer.
-    #[schema(min_length = 1, max_length = 128)]
     pub request_id: Option<String>,
 }
 
@@ -169,7 +165,6 @@ pub struct Restore {
     pub name: String,
     /// `running` by default.
     pub state: Option<GuestState>,
-    #[schema(min_length = 1, max_length = 128)]
     pub request_id: Option<String>,
 }
 
@@ -187,7 +182,6 @@ pub struct NewToken {
     pub scope: Scope,
     /// By default it does not expire.
     pub ttl: Option<Span>,
-    #[schema(min_length = 1, max_length = 128)]
     pub request_id: Option<String>,
 }
 

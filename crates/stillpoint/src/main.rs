@@ -58,6 +58,8 @@ enum Command {
     Lab(Lab),
     /// Pause and resume contended guests on real threads, and watch for hangs and stray steps
     Soak(stillpoint_soak::Args),
+    /// Print the API's OpenAPI document
+    Openapi,
     /// Print completions for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -118,6 +120,7 @@ impl Cli {
             Command::Lab(Lab::SwarmWorker(worker)) => on_one_thread(worker.run())?,
             Command::Demo => return on_all_cores(stillpoint_scenario::demo(self.json)),
             Command::Soak(args) => return Ok(stillpoint_soak::run(&args, self.json)),
+            Command::Openapi => terminal::print(format!("{:#}", stillpoint_http::openapi())),
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Self::command(), "stillpoint", &mut script);

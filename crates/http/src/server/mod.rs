@@ -4,6 +4,7 @@ mod admission;
 mod bulk;
 mod commands;
 mod connections;
+mod constraints;
 mod exchange;
 mod fleet;
 mod guests;

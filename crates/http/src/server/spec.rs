@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::http::Method;
+use serde_json::Value;
 use stillpoint_api::Problem;
 use utoipa::OpenApi as _;
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
@@ -12,9 +13,9 @@ use utoipa::openapi::{Content, ObjectBuilder, OpenApi, Ref, Required, ResponseBu
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::Api;
 use super::exchange::PROBLEM_JSON;
 use super::policy::Policy;
+use super::{Api, constraints};
 
 #[derive(utoipa::OpenApi)]
 #[openapi(info(title = "Stillpoint", description = "Live migration, holds and drains."))]
@@ -27,12 +28,12 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 
 /// Read this document
 #[utoipa::path(get, path = "/v1/openapi.json", responses((status = OK, body = Object)))]
-async fn describe_api() -> Json<OpenApi> {
+async fn describe_api() -> Json<Value> {
     Json(openapi())
 }
 
 /// The API's description, as OpenAPI 3.1.
-pub fn openapi() -> OpenApi {
+pub fn openapi() -> Value {
     let mut guarded = super::guarded_routes().into_openapi();
     for_each_operation(&mut guarded, |method, path, operation| {
         let scope = Policy::of(method, path).scope.to_string();
@@ -43,6 +44,8 @@ pub fn openapi() -> OpenApi {
     for_each_operation(&mut document, |_, path, operation| complete(path, operation));
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let mut document = serde_json::to_value(document).expect("it has only string keys");
+    constraints::add(&mut document);
     document
 }
 

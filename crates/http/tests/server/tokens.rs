@@ -11,7 +11,7 @@ use crate::rig::{Rig, forever};
 #[tokio::test]
 async fn every_route_but_health_needs_a_token() {
     let rig = Rig::start().await;
-    let document = serde_json::to_value(stillpoint_http::openapi()).unwrap();
+    let document = stillpoint_http::openapi();
     for (path, operations) in document["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys() {
             let line = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));

@@ -157,9 +157,8 @@ fn hosts_in(file: &Path) -> Result<Vec<String>, Problem> {
 
 /// Without `--json`, stdout gets one line for each host, the moment that it is safe, and no other.
 async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patience) -> Result<()> {
-    let began = Instant::now();
     let mut bar = Progress::new();
-    let (mut announced, mut most_bytes, mut blocked_since) = (HashSet::new(), 0, None);
+    let (mut announced, mut blocked_since) = (HashSet::new(), None);
     let look = move |drain: &Drain| {
         for host in drain.hosts.iter().filter(|host| host.safe_to_reboot) {
             if !session.json && announced.insert(host.name.clone()) {
@@ -176,8 +175,7 @@ async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patience)
                 }
             }
         }
-        most_bytes = drain.remaining_bytes.max(most_bytes);
-        bar.show(most_bytes - drain.remaining_bytes, drain.remaining_bytes, &headline(drain));
+        bar.show(drain.moved_bytes, drain.remaining_bytes, &headline(drain));
         ControlFlow::Continue(())
     };
     let drain = follow(("drain", id), async || session.client.drain(id).await, look).await?;
@@ -186,7 +184,11 @@ async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patience)
     }
     let failure = match drain.state {
         DrainState::Done => {
-            terminal::note(format!("drained in {}", seconds(began.elapsed().as_secs_f64())));
+            let (time, size) = (seconds(drain.elapsed_s), bytes(drain.moved_bytes));
+            terminal::note(format!(
+                "drained in {time}; guests moved: {} ({size})",
+                drain.moved_guests
+            ));
             return Ok(());
         }
         DrainState::Cancelled => "the drain was cancelled; its hosts stay cordoned".into(),
@@ -200,10 +202,11 @@ fn headline(drain: &Drain) -> String {
     let guests: u32 = drain.hosts.iter().map(|host| host.guests_left).sum();
     let mut parts = vec![
         format!("{safe} of {} hosts safe", drain.hosts.len()),
-        format!("{guests} guests ({}) to move", bytes(drain.remaining_bytes)),
+        format!("{} moved, {guests} to go ({})", drain.moved_guests, bytes(drain.remaining_bytes)),
         format!("{} in flight", drain.in_flight),
     ];
-    parts.extend(drain.time_left_s.map(|left| format!("{} left", seconds(left))));
+    let time_left_s = drain.time_left_s.filter(|_| drain.state == DrainState::Running);
+    parts.extend(time_left_s.map(|left| format!("{} left", seconds(left))));
     parts.extend(drain.blockers.first().map(|first| {
         format!("{} blocked ({}: {})", drain.blockers.len(), first.guest, first.reason)
     }));

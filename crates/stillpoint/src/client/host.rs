@@ -49,6 +49,6 @@ fn add_row(table: &mut Table, host: &Host) {
         &bytes(host.reserved_bytes),
         &bytes(host.memory_bytes),
         &Limit(host.link_bytes_s.map(Rate)),
-        &labels.join(","),
+        &super::or_dash((!labels.is_empty()).then(|| labels.join(","))),
     ]);
 }

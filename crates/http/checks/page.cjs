@@ -1,0 +1,155 @@
+// Drives the live page in Chromium, against the lab that run.sh has started.
+
+const assert = require("node:assert/strict");
+const { execFileSync } = require("node:child_process");
+const { readFileSync } = require("node:fs");
+const { setTimeout: sleep } = require("node:timers/promises");
+const { chromium } = require("playwright-core");
+
+const lab = JSON.parse(readFileSync(process.env.STILLPOINT_CONFIG, "utf8"));
+const MARKUP = `<img src=x onerror="document.title='hit'"><b>`;
+
+const cli = (line, ...more) =>
+  JSON.parse(execFileSync(process.env.STILLPOINT, [...line.split(" "), ...more, "--json"], { stdio: "pipe" }));
+
+const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+async function signsIn(page) {
+  await page.goto(lab.api[0]);
+  await page.getByLabel("Token").fill("wrong");
+  await page.keyboard.press("Enter");
+  await see(page, "#freshness", "not from this cluster");
+  const issued = cli("token create page --scope read");
+  await page.getByLabel("Token").fill(issued.token);
+  await page.keyboard.press("Enter");
+  await see(page, "#census", "10hosts up");
+  return issued;
+}
+
+async function showsAGuestsPastAndPresent(page) {
+  cli("guest create db-1 --memory 8MiB --host host-9 --reboot-every 4s");
+  await page.getByLabel("name or id").fill("db-1");
+  await page.keyboard.press("Enter");
+  await see(page, "#guest-summary", "running on host-9");
+  const backup = cli("guest pause db-1 --holder backup");
+  cli("migrate db-1 --to host-8");
+  cli(`guest resume db-1 --epoch ${backup.epoch}`);
+  cli("guest snapshot db-1");
+  const sleeping = cli("guest suspend db-1");
+  await see(page, "#guest-reasons", `Suspended at epoch ${sleeping.epoch}`);
+  await sleep(1000);
+  cli(`guest wake db-1 --epoch ${sleeping.epoch}`);
+  cli("migrate db-1 --to host-7");
+  cli("guest pause db-1 --holder on-call --ttl 10m");
+  await see(page, "#guest-reasons", "The pause hold of on-call");
+  await see(page, "#timeline .lane", "host-9host-8host-7");
+  await see(page, "#timeline .name", "backup");
+  const finalPauses = await page.locator('[data-kind="migration"]').evaluateAll((all) => all.map((it) => it.title));
+  assert.deepEqual(finalPauses.map((title) => title.includes("so far")), [false, false]);
+}
+
+async function followsADrain(page) {
+  // Nowhere else has room for this one.
+  for (const host of [6, 7, 8, 9]) cli(`guest create cache-${host} --memory 96MiB --fill 0.1 --host host-${host}`);
+  cli("guest create warehouse --memory 200MiB --fill 0.1 --host host-5");
+  for (const [host, guests] of [1, 1, 4, 5, 4].entries()) {
+    for (let n = 0; n < guests; n++) {
+      cli(`guest create web-${host}${n} --memory ${12 + 4 * n}MiB --write-rate 1MiB/s --host host-${host}`);
+    }
+  }
+  const { id } = cli("drain host-0 host-1 host-2 host-3 host-4 host-5 --detach");
+  await see(page, ".drain .host.safe", "host-0");
+  await see(page, ".drain .host.safe", "host-1");
+  await see(page, ".drain .time", "left");
+  await see(page, "#moves .figures", "MiB/s");
+  await see(page, "#blockers", "warehouse on host-5");
+  await page.screenshot({ path: "page.png" });
+  await page.locator("#blockers a").click();
+  await see(page, "#guest-summary", "running on host-5");
+  cli(`drain cancel ${id}`);
+  await see(page, ".drain .state", "cancelled");
+}
+
+async function keepsNamesAsText(page) {
+  cli("guest pause warehouse --holder", MARKUP);
+  await see(page, "#guest-reasons", MARKUP);
+  await see(page, "#timeline .name", MARKUP);
+  await page.getByLabel("name or id").fill(MARKUP);
+  await page.keyboard.press("Enter");
+  await see(page, "#guest-summary", "<img src=x");
+  assert.equal(await page.locator("img, b").count(), 0);
+  assert.equal(await page.title(), "Stillpoint");
+}
+
+// The replies are made up here: this checks the page, not the controller.
+async function staysUsableWith3000Hosts(page) {
+  let polls = 0;
+  await page.route("**/v1/drains?state=running*", (route) => {
+    const done = 900 + 100 * polls++;
+    const hosts = Array.from({ length: 3000 }, (_, n) => {
+      const safe = (n * 7) % 3000 < done;
+      return { name: `host-${n}`, guests_left: safe ? 0 : 15, safe_to_reboot: safe };
+    });
+    const blockers = hosts.filter((host) => host.guests_left).slice(-60).flatMap((host) =>
+      Array.from({ length: 15 }, (_, n) => ({ guest: `${host.name}-${n}`, host: host.name, reason: MARKUP })));
+    const drain = { id: "made-up", state: "running", hosts, blockers, in_flight: 5000, elapsed_s: 90, time_left_s: 200 };
+    const sizes = { moved_guests: 15 * done, moved_bytes: done * 2 ** 32, remaining_bytes: (3000 - done) * 2 ** 32 };
+    return route.fulfill({ json: { drains: [{ ...drain, ...sizes }] } });
+  });
+  await see(page, ".drain .headline", "of 3,000 hosts");
+  const longestFrameMs = await page.evaluate(async () => {
+    let longest = 0;
+    for (let last = performance.now(), end = last + 5000; last < end; ) {
+      await new Promise(requestAnimationFrame);
+      longest = Math.max(longest, performance.now() - last);
+      last = performance.now();
+    }
+    return longest;
+  });
+  console.log(`3,000 hosts: the longest frame in 5 s took ${longestFrameMs.toFixed(0)} ms`);
+  assert.ok(polls >= 3, "it goes on updating");
+  assert.equal(await page.locator('[data-key="made-up"] .hosts .host').count(), 3000);
+  assert.equal(await page.locator("#blockers .row").count(), 25);
+  await page.getByLabel("name or id").fill("db-1");
+  await page.keyboard.press("Enter");
+  await see(page, "#guest-summary", "paused on host-7");
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.screenshot({ path: "page-3000-hosts.png" });
+  await page.unrouteAll();
+}
+
+async function saysWhenItIsStale(page, issued) {
+  const controller = lab.nodes.find((node) => node.role === "controller").pid;
+  process.kill(controller, "SIGSTOP");
+  await see(page, ".stale #freshness", "Last heard").finally(() => process.kill(controller, "SIGCONT"));
+  await see(page, "#freshness", /^live$/);
+  cli(`token revoke ${issued.id}`);
+  await see(page, "#freshness", "revoked");
+  assert.ok(await page.locator("main").isHidden());
+}
+
+async function main() {
+  const browser = await chromium.launch({
+    executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
+    args: ["--disable-background-networking", "--disable-component-update", "--no-proxy-server"],
+  });
+  try {
+    const page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1280, height: 720 } });
+    const errors = [];
+    page.on("pageerror", (error) => errors.push(error));
+    const issued = await signsIn(page);
+    const steps = [showsAGuestsPastAndPresent, followsADrain, keepsNamesAsText, staysUsableWith3000Hosts, saysWhenItIsStale];
+    for (const step of steps) {
+      await step(page, issued).catch(async (error) => {
+        await page.screenshot({ path: "page-failed.png" });
+        throw error;
+      });
+      console.log(`ok ${step.name}`);
+    }
+    assert.deepEqual(errors, []);
+  } finally {
+    await browser.close();
+  }
+}
+
+main();
