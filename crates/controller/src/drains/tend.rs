@@ -46,7 +46,8 @@ impl Controller {
 /// Writes the drain's cordons into its hosts' marks, where they outlast it.
 pub fn cordon(edit: &mut Edit, order: &DrainRecord) {
     let view = edit.view;
-    for host in order.hosts.iter().map(|name| &view.hosts[name]) {
+    // A ledger that has just forgotten the drain may not know its hosts either.
+    for host in order.hosts.iter().filter_map(|name| view.hosts.get(name)) {
         if host.mark.stamp < order.stamp && !edit.is_full() {
             let mark = Mark { stamp: order.stamp, cordoned: true, ..host.mark.clone() };
             edit.put(Key::Mark(host.name.clone()), &mark);

@@ -126,10 +126,11 @@ impl Controller {
             }
             Ok(())
         });
-        if let Err(problem) = noted.await {
-            tracing::warn!(guest = new.name, %problem, "the creation's outcome is left to an audit");
-        }
-        outcome
+        // A guest that was acknowledged must be reported lost if its host dies, not unknown.
+        let noted = noted.await.map_err(|problem| {
+            Problem::unreachable(format!("the guest has started, but is not recorded: {problem}"))
+        });
+        outcome.and_then(|guest| noted.map(|()| guest))
     }
 
     /// False if the earlier delivery came to nothing, and its record is gone.

@@ -181,6 +181,8 @@ impl Operator {
             deadline,
             max_blackout,
             max_in_flight: dice.pick(&[None, Some(1)]),
+            max_hosts_at_once: dice.pick(&[None, None, Some(1)]),
+            per_destination: dice.pick(&[None, None, Some(1)]),
             per_host: dice.pick(&[None, None, Some(2)]),
             request_id: Some(self.name("drain")),
             ..NewDrain::default()
