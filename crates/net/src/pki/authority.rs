@@ -40,7 +40,7 @@ impl Authority {
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
-        write_private(dir, CA_KEY_FILE, &self.issuer.key().serialize_pem())?;
+        write_private(dir, CA_KEY_FILE, self.issuer.key().serialize_pem())?;
         write_private(dir, CA_FILE, &self.certificate_pem)
     }
 
