@@ -8,6 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::addresses::Address;
 use crate::plan::{CLIENT_FILE, Plan};
+use crate::processes::Orphans;
 use crate::reaper::Marks;
 use crate::{Cluster, LabConfig, LedgerKind, Share};
 
@@ -118,12 +119,18 @@ impl Up {
             cluster = Cluster::start(config) => cluster?,
             () = &mut interruption => return Ok(()),
         };
+        let mut orphans = Orphans::adopt()?;
         eprintln!(
             "The lab is ready, and Ctrl-C ends it. In another shell:\n  export STILLPOINT_CONFIG={}",
             cluster.lab_file().display()
         );
-        interruption.await;
-        cluster.shutdown().await
+        tokio::select! {
+            () = interruption => {}
+            () = orphans.keep_collecting() => {}
+        }
+        cluster.shutdown().await?;
+        orphans.collect();
+        Ok(())
     }
 }
 

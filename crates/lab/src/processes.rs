@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use procfs::process::Stat;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Ending a process frees its memory, which takes a while for a large guest on a busy machine.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -106,4 +107,26 @@ pub fn daemons_with_data_in(data: &Path) -> Vec<Process> {
 pub fn guests(cluster_id: &str, host: Option<&str>) -> Vec<Process> {
     let pids = stillpoint_process::find_guests(cluster_id, host);
     pids.into_iter().filter_map(Process::find).collect()
+}
+
+/// Guests whose daemon has died. In a container, the first process may never collect them, and
+/// their pids would stay.
+pub struct Orphans(tokio::signal::unix::Signal);
+
+impl Orphans {
+    /// From now on this process cannot learn how its own children ended.
+    pub fn adopt() -> Result<Self> {
+        set_child_subreaper(Some(getpid()))?;
+        Ok(Self(signal(SignalKind::child())?))
+    }
+
+    pub async fn keep_collecting(&mut self) {
+        while self.0.recv().await.is_some() {
+            self.collect();
+        }
+    }
+
+    pub fn collect(&self) {
+        while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
+    }
 }
