@@ -53,7 +53,10 @@ impl Case {
             Target::Controller => lab.controllers > 1,
             Target::Ledger => lab.ledger == LedgerKind::Etcd,
         };
-        spares_the_ledger && self.step != Step::Committed
+        // A destination that is only deaf still asks for the commit, and gets it.
+        let commits_unheard = (self.step, self.node, self.fault)
+            == (Step::Verified, Target::Destination, FaultKind::Deafen);
+        spares_the_ledger && self.step != Step::Committed && !commits_unheard
     }
 }
 

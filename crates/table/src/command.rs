@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::iproduct;
@@ -14,7 +14,8 @@ use serde::de::IntoDeserializer;
 use stillpoint_api::Span;
 use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Needs, Step, interrupted};
 use tempfile::TempDir;
-use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::case::{Case, RunState, STEPS, Target};
 use crate::report::Report;
@@ -124,7 +125,12 @@ impl TableArgs {
             }
             Ok(finding)
         };
-        // A task of its own, so that one lab's walks over /proc never delay another's callers.
-        AbortOnDropHandle::new(trials.spawn(trial)).await?
+        // A runtime of its own, so that one lab's wait for the disk never delays another's callers.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let abandoned = CancellationToken::new();
+        let _ends_the_trial = abandoned.clone().drop_guard();
+        let played =
+            trials.spawn_blocking(move || runtime.block_on(abandoned.run_until_cancelled(trial)));
+        played.await?.context("interrupted")?
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use serde::Serialize;
-use stillpoint_api::{Filter, GuestState, Migration, NewMigration, Outcome, Span};
+use stillpoint_api::{Filter, GuestState, Migration, NewMigration, Outcome, Problem, Span};
 use stillpoint_guest::{Meter, Witness};
 use stillpoint_lab::{Cluster, LabConfig, Reached, Role, Step};
 use stillpoint_scenario::{Recorder, harm_of, persist_for};
@@ -50,7 +50,7 @@ pub struct Finding {
     pub failures: Vec<String>,
 }
 
-/// Fails only if the lab cannot be started.
+/// Fails only if no case could be played on this machine, or with this build.
 pub async fn play(case: Case, config: LabConfig, timing: Timing) -> Result<Finding> {
     let mut finding = Finding {
         case,
@@ -62,7 +62,12 @@ pub async fn play(case: Case, config: LabConfig, timing: Timing) -> Result<Findi
         failures: Vec::new(),
     };
     let history_file = config.dir.join("history.jsonl");
-    let cluster = Cluster::start(config).await?;
+    config.check()?;
+    let cluster = match Cluster::start(config).await {
+        Ok(cluster) => cluster,
+        Err(error) if error.is::<Problem>() => return Err(error),
+        Err(error) => return Ok(Finding { failures: vec![format!("{error:#}")], ..finding }),
+    };
     let recorder = Recorder::new(cluster.client());
     let trial = Trial { case, timing, cluster: &cluster, recorder: &recorder };
     if let Err(error) = trial.run(&mut finding).await {

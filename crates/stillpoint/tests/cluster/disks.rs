@@ -118,6 +118,22 @@ async fn a_daemon_that_cannot_write_its_log_serves_all_the_same() {
 }
 
 #[tokio::test]
+async fn hosts_whose_logs_are_on_stalled_disks_still_pause_and_move_guests() {
+    let lab = lab_with_a_guest().await;
+    for host in [A, B] {
+        std::fs::remove_file(lab.log_of(host)).unwrap();
+        let on_its_disk = lab.node(host).unwrap().data_dir.join("log");
+        std::os::unix::fs::symlink(on_its_disk, lab.log_of(host)).unwrap();
+        lab.bounce(FaultKind::Kill, host).await;
+    }
+    let _stalled = [A, B].map(|host| spoil(&lab, host, "stalled"));
+    for host in [B, A].repeat(8) {
+        lab.move_to("g", host).await;
+        assert_pauses(&lab).await;
+    }
+}
+
+#[tokio::test]
 async fn a_ledger_that_cannot_write_refuses_moves_serves_pauses_and_recovers() {
     for how in ["full", "stalled"] {
         let lab = lab_with_a_guest().await;
