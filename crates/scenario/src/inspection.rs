@@ -5,13 +5,11 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Guest, GuestState, Workload};
 use stillpoint_history::{During, HoldKind, Look, STUCK_AFTER};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::Recorder;
-use crate::retry::persist;
+use crate::retry::{Grace, persist};
 
-/// How long guests may stay out of reach after the last fault has healed.
-const REACH_WITHIN: Duration = Duration::from_secs(30);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 pub const CALLS_AT_ONCE: usize = 128;
 
@@ -34,8 +32,15 @@ impl Recorder {
     /// not, and has it sum its memory. `guests` are names, each with whether it [`steps_often`].
     /// Returns their last looks, with `None` for a missing guest.
     pub async fn inspect(&self, guests: &[(&str, bool)]) -> Vec<Option<Guest>> {
+        self.inspect_within(Grace::begin(), guests).await
+    }
+
+    pub(crate) async fn inspect_within(
+        &self,
+        grace: Grace,
+        guests: &[(&str, bool)],
+    ) -> Vec<Option<Guest>> {
         self.settled();
-        let give_up = Instant::now() + REACH_WITHIN;
         let mut subjects: Vec<_> = (guests.iter())
             .map(|&(name, steps_often)| Subject {
                 name,
@@ -48,14 +53,13 @@ impl Recorder {
         // Ends, since a subject is done at most `STUCK_AFTER` after it was first seen.
         while subjects.iter().any(|subject| !subject.done) {
             stream::iter(subjects.iter_mut().filter(|subject| !subject.done))
-                .for_each_concurrent(CALLS_AT_ONCE, |subject| self.look_again(subject, give_up))
+                .for_each_concurrent(CALLS_AT_ONCE, |subject| self.look_again(subject, grace))
                 .await;
             sleep(LOOK_AGAIN_AFTER).await;
         }
-        let give_up = Instant::now() + REACH_WITHIN;
         stream::iter(subjects.iter_mut().filter(|subject| subject.last.is_some()))
             .for_each_concurrent(CALLS_AT_ONCE, |subject| async move {
-                if persist(sleep_until(give_up), || self.sum(subject.name)).await.is_err() {
+                if persist(grace.ends(), || self.sum(subject.name)).await.is_err() {
                     self.missing(subject.name, subject.last.take().map(|guest| guest.host));
                 }
             })
@@ -63,9 +67,9 @@ impl Recorder {
         subjects.into_iter().map(|subject| subject.last).collect()
     }
 
-    async fn look_again(&self, subject: &mut Subject<'_>, give_up: Instant) {
+    async fn look_again(&self, subject: &mut Subject<'_>, grace: Grace) {
         let asked = Instant::now();
-        let outcome = persist(sleep_until(give_up), || self.look(subject.name)).await;
+        let outcome = persist(grace.ends(), || self.look(subject.name)).await;
         if outcome.is_err() {
             self.missing(subject.name, None);
         }

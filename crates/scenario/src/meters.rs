@@ -6,11 +6,11 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stillpoint_guest::Meter;
 use stillpoint_http::Client;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::inspection::CALLS_AT_ONCE;
 use crate::population::Member;
-use crate::retry::{persist, persist_for};
+use crate::retry::{Grace, persist, persist_for};
 
 /// How long the guests run undisturbed, to show the write rate that they reach.
 const UNDISTURBED_FOR: Duration = Duration::from_secs(1);
@@ -50,10 +50,10 @@ pub async fn after_drain(
     client: &Client,
     members: &[Member],
     calm: &[Calm],
+    grace: Grace,
 ) -> Vec<Option<Metered>> {
-    let give_up = Instant::now() + READ_WITHIN;
     let read = async |member: &Member, calm: &Calm| {
-        let meter = persist(sleep_until(give_up), || client.meter(member.name())).await.ok()?;
+        let meter = persist(grace.ends(), || client.meter(member.name())).await.ok()?;
         Some(Metered { meter, period: calm.restarted.elapsed() })
     };
     let reads = stream::iter(members.iter().zip(calm)).map(|(member, calm)| read(member, calm));

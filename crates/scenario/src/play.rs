@@ -19,13 +19,12 @@ use crate::links::Links;
 use crate::operator::{Ending, Operator};
 use crate::population::{Member, host_name};
 use crate::report::Evidence;
-use crate::retry::persist_for;
+use crate::retry::{Grace, persist_for};
 use crate::storm::Storm;
 use crate::venue::{Stage, Venue};
 use crate::{Narrator, Recorder, Report, Scenario, meters};
 
 const CREATE_WITHIN: Duration = Duration::from_secs(30);
-const STORM_ENDS_WITHIN: Duration = Duration::from_secs(30);
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// One connection carries this many storm calls a second with room to spare.
 const CALLS_PER_CONNECTION: f64 = 1500.0;
@@ -98,16 +97,17 @@ impl<'a> Performance<'a> {
         let mut storm = Storm::start(scenario, members, callers, venue.own().is_some());
         let (ending, cpu_after) = self.drain(&mut storm).await?;
         narrator.say("Checking every guest");
-        let metered = meters::after_drain(client, members, &calm).await;
+        let grace = Grace::begin();
+        let metered = meters::after_drain(client, members, &calm, grace).await;
         venue.expect_no_process_on(&ending.emptied)?;
-        let storm = storm.finish(STORM_ENDS_WITHIN).await;
+        let storm = storm.finish(grace).await;
         self.await_last_migrations().await;
         let dead = self.damage.lock().dead.clone();
         let living = (0..scenario.fleet().hosts).map(host_name).filter(|host| !dead.contains(host));
         self.links.read_at_end(client, living.collect()).await;
         let subjects: Vec<_> =
             members.iter().map(|it| (it.name(), steps_often(&it.spec.workload))).collect();
-        let last_looks = self.recorder.inspect(&subjects).await;
+        let last_looks = self.recorder.inspect_within(grace, &subjects).await;
 
         if let Venue::Attached(cluster) = venue {
             cluster.faults()?.into_iter().for_each(|fault| self.recorder.push(Event::Fault(fault)));

@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result};
+use tokio::time::{Instant, sleep_until};
 
 const FIRST_WAIT: Duration = Duration::from_millis(20);
+/// How long guests may stay out of reach after the last fault has healed.
+const REACH_WITHIN: Duration = Duration::from_secs(20);
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// A guest that the lab made may be unknown for a while, as a ledger that forgot catches up.
@@ -37,4 +41,19 @@ pub async fn persist_for<T, F: Future<Output = Result<T>>>(
     call: impl FnMut() -> F,
 ) -> Result<T> {
     persist(tokio::time::sleep(patience), call).await
+}
+
+/// One wait for all that follows a run's faults, so that a guest which is gone costs it only once.
+#[derive(Clone, Copy)]
+pub struct Grace(Instant);
+
+impl Grace {
+    pub fn begin() -> Self {
+        Self(Instant::now() + REACH_WITHIN)
+    }
+
+    /// A call that is made late still gets a few tries.
+    pub fn ends(self) -> impl Future<Output = ()> {
+        sleep_until(self.0.max(Instant::now() + LEAST_PATIENCE))
+    }
 }

@@ -18,10 +18,12 @@ use tokio_util::task::TaskTracker;
 use self::calls::Caller;
 use self::schedule::{Kind, Schedule};
 use crate::population::Member;
+use crate::retry::Grace;
 use crate::{Recorder, Scenario};
 
 /// A call that is sent later than this does not count as delivered.
 const ON_TIME: Duration = Duration::from_millis(250);
+const LAST_TRIES_WITHIN: Duration = Duration::from_secs(30);
 
 /// What the storm's clients saw.
 #[derive(Default)]
@@ -82,16 +84,17 @@ impl Storm {
         }
     }
 
-    /// Waits for its last holds to end. Those of guests that stay out of reach are given up after
-    /// `patience`, and the tries under way get as long again.
-    pub async fn finish(mut self, patience: Duration) -> Tally {
+    /// Waits for its last holds to end, and gives up those of guests that stay out of reach.
+    pub async fn finish(mut self, grace: Grace) -> Tally {
         self.stop();
         _ = self.metronome.await;
         self.calls.close();
         self.caller.winding_down.cancel();
-        _ = tokio::time::timeout(patience, self.calls.wait()).await;
-        self.caller.give_up.cancel();
-        _ = tokio::time::timeout(patience, self.calls.wait()).await;
+        tokio::select! {
+            () = self.calls.wait() => {}
+            () = grace.ends() => self.caller.give_up.cancel(),
+        }
+        _ = tokio::time::timeout(LAST_TRIES_WITHIN, self.calls.wait()).await;
         std::mem::take(&mut *self.caller.tally.lock())
     }
 }
