@@ -11,6 +11,7 @@
 
 mod clock;
 mod control;
+mod footprint;
 mod guest;
 mod lane;
 mod memory;

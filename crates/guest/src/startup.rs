@@ -16,7 +16,7 @@ use stillpoint_process::protocol::{Call, Hello, Numbered, Outcome, Reply, requir
 
 use crate::control::{self, Doorbell, Listener, ORPHAN_LIFE};
 use crate::guest::{Guest, cannot};
-use crate::threads;
+use crate::{footprint, threads};
 
 /// Runs a guest process. `args` are those after `guest-process`. Call it before anything opens a
 /// file, since it closes all but the standard ones.
@@ -49,6 +49,7 @@ fn run(badge: &Badge) -> io::Result<()> {
         guest.start_threads()?;
         Ok((guest, listener))
     });
+    footprint::drop_startup_pages();
     let result = launched.as_ref().map(|_| Reply::Done).map_err(Clone::clone);
     Frame::new(&Numbered { number, body: Outcome { result, wants_pings: false } })?
         .send(&socket)?;
