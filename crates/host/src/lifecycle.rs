@@ -40,11 +40,13 @@ impl Host {
             GuestFacts { id, name: guest.name, vcpus: guest.vcpus, memory_bytes: guest.memory.0 };
         let launch = CopyReport { guest: facts, generation: 0, role: Role::Starting };
         let is_repeat = self.update(|registry| {
-            let known = registry.is_launching(id)
+            let known = registry.created.get(&id).is_some()
+                || registry.is_launching(id)
                 || !registry.copies_of(id).is_empty()
                 || registry.notes.departed.get(&id).is_some();
             if !known {
                 self.reserve(registry, &launch)?;
+                registry.created.insert(id, ());
             }
             Ok::<_, Problem>(known)
         })?;

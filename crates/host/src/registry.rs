@@ -22,6 +22,8 @@ pub struct Registry {
     pub parts: BTreeMap<AttemptId, Arc<Part>>,
     /// This host's last word on the attempts that it has finished.
     pub reports: Recent<(AttemptId, Side), Report>,
+    /// Guests that this daemon was asked to create. One that has died must not start afresh.
+    pub created: Recent<GuestId, ()>,
     pub notes: Notes,
 }
 

@@ -69,7 +69,13 @@ impl Host {
             registry.reports.insert((part.id(), part.side), report.clone());
         });
         let guest = &part.attempt.guest.name;
-        info!(guest, attempt = %part.id(), side = ?part.side, ?testimony, reason = report.reason, "finished");
+        let outcome = match (testimony, part.word().ruling) {
+            (Testimony::TookOver, _) => "the guest has arrived",
+            (Testimony::Kept, _) => "the guest stays",
+            (Testimony::Nothing, Ruling::Activated) => "the guest has left",
+            _ => "this host's copy has ended",
+        };
+        info!(guest, attempt = %part.id(), reason = report.reason, "{outcome}");
         if (part.side, testimony) != (Side::Destination, Testimony::Nothing) {
             self.volunteer(part, report).await;
         }
