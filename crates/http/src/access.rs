@@ -6,8 +6,7 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -197,13 +196,5 @@ fn read(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 fn write_private(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let path = dir.join(name);
-    let write = || {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        let mut options = fs::OpenOptions::new();
-        let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(&path)?;
-        file.write_all(bytes)?;
-        file.sync_all()
-    };
-    write().map_err(|error| naming(&path, error))
+    stillpoint_net::pki::write_private(dir, name, bytes).map_err(io::Error::other)
 }

@@ -231,7 +231,10 @@ fn describe(drain: &Drain) -> String {
         facts.row(&[&"in flight", &drain.in_flight]);
     }
     facts.row(&[&"to move", &bytes(drain.remaining_bytes)]);
-    facts.row(&[&"time left", &or_dash(drain.time_left_s.map(seconds))]);
+    facts.row(&[
+        &if drain.dry_run { "expected time" } else { "time left" },
+        &or_dash(drain.time_left_s.map(seconds)),
+    ]);
     let mut hosts = Table::default();
     hosts.row(&[&"HOST", &"GUESTS LEFT", &"SAFE TO REBOOT"]);
     for host in &drain.hosts {

@@ -17,8 +17,8 @@ use super::NodeFlags;
 use super::local::{Local, survey_holds};
 use crate::flags::{address, label};
 
-/// With the main thread, an idle daemon stays under 8 threads.
-const MAX_WORKERS: usize = 6;
+/// With the main thread and the log's, an idle daemon stays under 8 threads.
+const MAX_WORKERS: usize = 5;
 
 #[derive(Args)]
 pub struct Daemon {

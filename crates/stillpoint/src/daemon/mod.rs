@@ -21,11 +21,13 @@ use stillpoint_net::pki::{Credentials, describe};
 use stillpoint_wire::{Endpoint, Identity};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::flags::address;
 
 /// Room for the clients of a dead controller, who all come at once.
 const BACKLOG: u32 = 4096;
+const LOG_LINES_BUFFERED: usize = 4096;
 
 /// What both daemons are told.
 #[derive(Args)]
@@ -68,11 +70,13 @@ struct Node {
     address: String,
     /// Where clients reach it.
     url: String,
+    /// Flushes the log when it is dropped.
+    _log: WorkerGuard,
 }
 
 impl NodeFlags {
     async fn open(&self, identity: &Identity) -> Result<Node> {
-        self.start_logging();
+        let log = self.start_logging();
         let credentials = Credentials::load(&self.identity).map_err(Problem::invalid)?;
         if credentials.identity() != identity {
             let (dir, found) = (self.identity.display(), describe(credentials.identity()));
@@ -99,12 +103,18 @@ impl NodeFlags {
             }
             _ => format!("https://{api}"),
         };
-        Ok(Node { credentials, network, api_listener, address, url })
+        Ok(Node { credentials, network, api_listener, address, url, _log: log })
     }
 
-    fn start_logging(&self) {
+    /// A thread of its own writes the log, and drops lines rather than let a stalled disk or a full
+    /// pipe hold up a pause or a handoff.
+    fn start_logging(&self) -> WorkerGuard {
+        let (writer, guard) = NonBlockingBuilder::default()
+            .lossy(true)
+            .buffered_lines_limit(LOG_LINES_BUFFERED)
+            .finish(std::io::stderr());
         let logger = tracing_subscriber::fmt()
-            .with_writer(std::io::stderr)
+            .with_writer(writer)
             .with_max_level(self.log_level)
             // A full disk must not turn a log line into a panic.
             .log_internal_errors(false);
@@ -112,6 +122,7 @@ impl NodeFlags {
             LogFormat::Text => logger.init(),
             LogFormat::Json => logger.json().flatten_event(true).init(),
         }
+        guard
     }
 }
 

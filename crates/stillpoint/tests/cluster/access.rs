@@ -1,5 +1,6 @@
 //! Tokens through their life, and whose hold is whose.
 
+use anyhow::Context;
 use stillpoint_http::access::Scope;
 
 use crate::harness::*;
@@ -45,9 +46,10 @@ async fn only_an_administrator_breaks_anothers_hold_and_that_is_logged() {
 
     let log = || std::fs::read_to_string(lab.log_of(CONTROLLER)).unwrap();
     lab.resume("vm", lab.pause("vm").await.epoch).await;
-    assert!(!log().contains("another caller's hold"));
     assert_eq!(lab.resume("vm", paused.epoch).await.holds_left, 0);
-    assert!(log().contains("another caller's hold by=\"admin\""), "{}", log());
+    let broken = format!("Resume {{ epoch: {} }}", paused.epoch);
+    eventually("it is logged", async || log().find(&broken).context("not yet")).await;
+    assert_eq!(log().matches("another caller's hold by=\"admin\"").count(), 1, "{}", log());
 }
 
 #[tokio::test]
