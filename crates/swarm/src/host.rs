@@ -16,10 +16,11 @@ use tokio::time::sleep;
 
 use crate::report::Sending;
 
-const RETRY_AFTER: Duration = Duration::from_millis(200);
+pub const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 pub struct LightHost {
-    pub me: std::sync::Weak<Self>,
+    me: std::sync::Weak<Self>,
+    dice: Entropy,
     pub facts: HostFacts,
     pub network: Arc<dyn Network>,
     pub uplink: Uplink,
@@ -38,21 +39,46 @@ pub struct State {
 }
 
 impl State {
-    pub fn with_guests(guests: impl Iterator<Item = GuestFacts>) -> Self {
-        let own = |guest: GuestFacts| {
-            (guest.id, CopyReport { guest, generation: 0, role: Role::Owner(None) })
-        };
-        Self { copies: guests.map(own).collect(), ..Self::default() }
-    }
-
     pub fn owned(&self) -> impl Iterator<Item = &CopyReport> {
         self.copies.values().filter(|copy| matches!(copy.role, Role::Owner(_)))
     }
 }
 
 impl LightHost {
+    pub fn new(
+        facts: HostFacts,
+        network: Arc<dyn Network>,
+        controllers: Vec<String>,
+        copy_time: Duration,
+        guests: impl Iterator<Item = GuestFacts>,
+    ) -> Arc<Self> {
+        let own = |guest: GuestFacts| {
+            (guest.id, CopyReport { guest, generation: 0, role: Role::Owner(None) })
+        };
+        Arc::new_cyclic(|me| Self {
+            me: me.clone(),
+            dice: Entropy::seeded(
+                facts
+                    .address
+                    .bytes()
+                    .fold(0, |sum: u64, byte| sum.wrapping_mul(31) ^ u64::from(byte)),
+            ),
+            facts,
+            uplink: Uplink::new(network.clone(), controllers),
+            network,
+            copy_time,
+            link: tokio::sync::Mutex::default(),
+            state: Mutex::new(State { copies: guests.map(own).collect(), ..State::default() }),
+        })
+    }
+
+    /// Waits for half to one and a half times `mean`.
+    pub async fn wait_about(&self, mean: Duration) {
+        sleep(mean.mul_f64(0.5 + self.dice.draw::<f64>())).await;
+    }
+
     pub async fn beat(self: Arc<Self>) {
-        let (boot, mut revoked) = (rand::random(), Revocations::default());
+        let (boot, mut revoked) = (self.dice.draw(), Revocations::default());
         loop {
             let beat = {
                 let state = self.state.lock();
@@ -73,14 +99,10 @@ impl LightHost {
                     self.uplink.set_live(pulse.controllers);
                     sleep(pulse.interval).await;
                 }
-                Err(_) => rest().await,
+                Err(_) => self.wait_about(RETRY_AFTER).await,
             }
         }
     }
-}
-
-pub async fn rest() {
-    sleep(RETRY_AFTER.mul_f64(rand::random_range(0.5..1.5))).await;
 }
 
 fn not_simulated<T>() -> Result<T> {
@@ -129,7 +151,7 @@ impl HostService for LightHost {
         match (self.state.lock().copies.get_mut(&guest.id), self.me.upgrade()) {
             (Some(CopyReport { role: role @ Role::Owner(None), .. }), Some(host)) => {
                 *role = Role::Owner(Some(ticket.clone()));
-                tokio::spawn(host.hand_over(plan, destination));
+                spawn(host.hand_over(plan, destination));
                 Ok(())
             }
             _ => Err(Problem::new(Code::NotHere, "the guest is not here, or is already leaving")),

@@ -8,6 +8,8 @@ mod host;
 mod moves;
 mod night;
 mod report;
+#[cfg(test)]
+mod tests;
 mod worker;
 mod workers;
 

@@ -11,9 +11,9 @@ use stillpoint_handoff::{GuestId, Ruling, Side, Testimony, Verdict};
 use stillpoint_host::First;
 use stillpoint_wire::{Attempt, ControllerClient, Peer, Plan, Report, Role, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::host::{LightHost, rest};
+use crate::host::{LightHost, RETRY_AFTER};
 use crate::report::{Sending, now_s};
 
 /// How long a sealed source waits for its destination before it asks for an abort.
@@ -25,9 +25,10 @@ impl LightHost {
         let turn = if plan.shares_link { None } else { Some(self.link.lock().await) };
         let began_s = now_s();
         let stream = self.network.open_stream(&destination).await;
-        sleep(self.copy_time.mul_f64(rand::random_range(0.5..1.5))).await;
+        self.wait_about(self.copy_time).await;
         let mut ruling = self.insist(|to| Box::pin(to.probe(attempt.clone()))).await;
-        let mut sending = Sending { began_s, ended_s: now_s(), handoff_ms: None };
+        let mut sending =
+            Sending { to: attempt.ticket.to.clone(), began_s, ended_s: now_s(), handoff_ms: None };
         drop(turn);
 
         if let Ok(mut stream) = stream
@@ -100,7 +101,7 @@ impl LightHost {
             if !open.contains(&ruling) {
                 return ruling;
             }
-            rest().await;
+            self.wait_about(RETRY_AFTER).await;
         }
     }
 
@@ -111,7 +112,7 @@ impl LightHost {
         loop {
             match self.uplink.call(First::LastToAnswer, &call).await {
                 Ok(answer) => return answer,
-                Err(_) => rest().await,
+                Err(_) => self.wait_about(RETRY_AFTER).await,
             }
         }
     }

@@ -5,16 +5,21 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use stillpoint_scenario::Spread;
 
+use tokio::time::Instant;
+
 use crate::host::State;
 
-/// All processes are on one machine, so they share this clock.
+/// The runtime's clock, counted from 1970, so that the processes of one machine agree on it.
 pub fn now_s() -> f64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+    thread_local!(static ORIGIN: (SystemTime, Instant) = (SystemTime::now(), Instant::now()));
+    let now = ORIGIN.with(|(wall, runtime)| *wall + runtime.elapsed());
+    now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
 }
 
 /// One attempt, as its source saw it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Sending {
+    pub to: String,
     pub began_s: f64,
     pub ended_s: f64,
     /// From the seal until the destination ran. None if it aborted.

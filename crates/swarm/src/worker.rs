@@ -9,13 +9,12 @@ use std::time::Duration;
 use anyhow::Result;
 use stillpoint_api::Span;
 use stillpoint_handoff::GuestId;
-use stillpoint_host::Uplink;
 use stillpoint_net::TlsNetwork;
 use stillpoint_net::pki::Authority;
 use stillpoint_wire::{GuestFacts, HostFacts, Identity};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::host::{LightHost, State};
+use crate::host::LightHost;
 use crate::report::HostLog;
 
 /// Each host has an address of its own from here on. Labs never claim these.
@@ -105,21 +104,14 @@ impl WorkerArgs {
         });
         let mut controllers = self.controller.clone();
         controllers.rotate_left(number as usize % self.controller.len());
-        let host = Arc::new_cyclic(|me| LightHost {
-            me: me.clone(),
-            facts: HostFacts {
-                address: network.local_addr().to_string(),
-                api: String::new(),
-                memory_bytes: HOST_MEMORY,
-                link_bytes_s: Some(LINK_BYTES_S),
-                labels: [("rack".to_owned(), (number / 40).to_string())].into(),
-            },
-            network: network.clone(),
-            uplink: Uplink::new(network.clone(), controllers),
-            copy_time: self.copy_time.0,
-            link: tokio::sync::Mutex::default(),
-            state: State::with_guests(guests).into(),
-        });
+        let facts = HostFacts {
+            address: network.local_addr().to_string(),
+            api: String::new(),
+            memory_bytes: HOST_MEMORY,
+            link_bytes_s: Some(LINK_BYTES_S),
+            labels: [("rack".to_owned(), (number / 40).to_string())].into(),
+        };
+        let host = LightHost::new(facts, network.clone(), controllers, self.copy_time.0, guests);
         network.serve(host.clone());
         tokio::spawn(host.clone().beat());
         Ok(host)

@@ -1,0 +1,48 @@
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use super::rig::*;
+
+const SOURCES: usize = 8;
+const DESTINATIONS: usize = 40;
+
+/// Each destination's room is cut into guests, which are dealt to the sources. So they do all fit,
+/// with `spare` GiB left on each destination.
+fn nearly_full(seed: u64, spare: u64) -> Vec<Shape> {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let sizes = [2, 2, 4, 4, 8, 8, 8, 8, 8, 16, 16, 16, 16, 32, 64];
+    let cut = |_| (0..random.random_range(1..=5)).map(|_| *sizes.choose(random).unwrap()).collect();
+    let cuts: Vec<Vec<u64>> = (0..DESTINATIONS).map(cut).collect();
+    let mut guests = cuts.concat();
+    guests.shuffle(random);
+    let sources = (0..SOURCES)
+        .map(|first| (1024, guests.iter().copied().skip(first).step_by(SOURCES).collect()));
+    sources.chain(cuts.iter().map(|cut| (cut.iter().sum::<u64>() + spare, vec![]))).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_controllers_pack_a_fleet_that_has_no_room_to_spare() {
+    for seed in 0..5 {
+        let rig = Rig::start(3, Limits::default(), &nearly_full(seed, 0)).await;
+        let drain = rig.outcome(&rig.drain(0..SOURCES as u32, NewDrain::default()).await).await;
+        assert_eq!((drain.state, drain.blockers), (DrainState::Done, vec![]), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sources_do_not_share_a_destination_while_another_is_idle() {
+    let rig = Rig::start(3, Limits::default(), &roomy(30, 6)).await;
+    assert_eq!(
+        rig.outcome(&rig.drain(0..30, NewDrain::default()).await).await.state,
+        DrainState::Done
+    );
+    for (host, _) in &rig.hosts[30..] {
+        let sent = rig.sent();
+        assert_eq!(
+            crate::report::peak_in_flight(sent.iter().filter(|s| s.to == host.facts.address)),
+            1
+        );
+    }
+    assert!(rig.logs().iter().all(|log| log.longest_idle_s() == 0.0), "no link waited for a plan");
+}

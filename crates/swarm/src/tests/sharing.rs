@@ -1,0 +1,97 @@
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::rig::*;
+
+/// To the others, a frozen controller is a dead one that does not even refuse connections.
+#[tokio::test(start_paused = true)]
+async fn a_frozen_controllers_drains_go_on_within_5_s_and_its_thaw_does_no_harm() {
+    let rig = Rig::start(3, Limits::default(), &roomy(30, 20)).await;
+    let id = rig.drain(0..30, NewDrain { per_host: Some(1), ..NewDrain::default() }).await;
+    sleep(SECOND * 3).await;
+    rig.controllers[1].1.freeze();
+    sleep(SECOND * 10).await;
+    assert_eq!(rig.api().live_controllers().len(), 2);
+    rig.controllers[1].1.thaw();
+
+    assert_eq!(rig.outcome(&id).await.state, DrainState::Done);
+    assert_eq!(rig.api().live_controllers().len(), 3);
+    let logs = rig.logs();
+    let longest = logs.iter().map(|log| log.longest_idle_s()).fold(0.0, f64::max);
+    assert!((1.0..5.0).contains(&longest), "a source waited for {longest} s");
+    assert_eq!(logs.iter().map(|log| log.copies).sum::<usize>(), 600);
+    assert_eq!(rig.sent().iter().filter(|sending| sending.handoff_ms.is_some()).count(), 600);
+    assert_eq!(rig.api().census().await.unwrap().hosts_up, 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeats_do_not_write_to_the_ledger() {
+    for (controllers, own_beats) in [(1, 0), (3, 3 * 2 * 60)] {
+        let rig = Rig::start(controllers, Limits::default(), &roomy(20, 2)).await;
+        let before = rig.writes.made.load(Relaxed);
+        sleep(SECOND * 60).await;
+        assert!(rig.writes.made.load(Relaxed) - before <= own_beats);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_reaches_every_controller_at_once_acts_once() {
+    let rig = Rig::start(3, Limits::default(), &roomy(2, 1)).await;
+    let guest = rig.api().guests(Filter::default()).await.unwrap().items.remove(0).name;
+    let migration =
+        NewMigration { guest, request_id: Some("move".into()), ..NewMigration::default() };
+    let drain = NewDrain {
+        hosts: vec!["host-0".into()],
+        request_id: Some("drain".into()),
+        ..NewDrain::default()
+    };
+    let calls = rig.controllers.iter().map(async |(api, _)| {
+        (
+            api.migrate(migration.clone()).await.unwrap().id,
+            api.start_drain(drain.clone()).await.unwrap().id,
+        )
+    });
+    let answers = futures_util::future::join_all(calls).await;
+    assert!(answers.iter().all(|answer| *answer == answers[0]), "{answers:?}");
+    let other = NewDrain { hosts: vec!["host-1".into()], ..drain };
+    assert_eq!(rig.api().start_drain(other).await.unwrap_err().code, Code::Invalid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_calls_is_refused_and_pauses_are_still_served() {
+    let rig = Rig::start(1, Limits::default(), &roomy(2, 1)).await;
+    let guests = rig
+        .api()
+        .guests(Filter { host: Some("host-0".into()), ..Filter::default() })
+        .await
+        .unwrap();
+    rig.hosts[1].1.freeze();
+    let flood = futures_util::future::join_all((0..5000).map(|_| rig.api().host_stats("host-1")));
+    let pause = async {
+        sleep(SECOND / 10).await;
+        let pause = stillpoint_runstate::Command::Pause { ttl: None, holder: "test".into() };
+        rig.api()
+            .guest_call(&guests.items[0].name, GuestCall::Command(CommandCall::new("pause", pause)))
+            .await
+    };
+    let (flood, pause) = tokio::join!(flood, pause);
+    pause.unwrap();
+    assert_eq!(
+        flood
+            .iter()
+            .filter(|outcome| outcome.as_ref().unwrap_err().code == Code::Overloaded)
+            .count(),
+        904
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn finished_records_are_trimmed() {
+    let rig = Rig::start(1, Limits::default(), &roomy(1, 3)).await;
+    let id = rig.drain(0..1, NewDrain::default()).await;
+    assert_eq!(rig.outcome(&id).await.state, DrainState::Done);
+    assert_eq!(rig.api().migrations(Filter::default()).await.unwrap().items.len(), 3);
+    sleep(ControllerConfig::new("").keep_finished + SECOND * 60).await;
+    assert_eq!(rig.api().migrations(Filter::default()).await.unwrap().items, []);
+    assert_eq!(rig.api().drain(&id).await.unwrap_err().code, Code::NotFound);
+    assert!(rig.api().hosts(Filter::default()).await.unwrap().items[0].safe_to_reboot);
+}
