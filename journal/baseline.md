@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against the commit whose subject starts with `Baseline:`. From it on,
+Later versions are measured against a1649f7, whose subject starts with `Baseline:`. From it on,
 the workload generator and the report's definitions change only with a journal entry and a rerun of
 both sides.
 
