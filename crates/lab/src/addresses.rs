@@ -15,15 +15,15 @@ const BLOCK_BITS: u32 = 12;
 pub const MAX_NODES: usize = (1 << BLOCK_BITS) - 1;
 
 /// Every lab claims its block on this port, whichever ports its nodes use.
-const CLAIM_PORT: u16 = 17399;
+const CLAIM_PORT: u16 = 11399;
 
 const TRIES: usize = 200;
 
 const FIRST_PORT: u16 = CLAIM_PORT + 1;
 const PORTS_EACH: u16 = 4;
 
-/// The most nodes that share one address, with ports below those of outgoing connections.
-pub const MAX_SLOTS: usize = ((32768 - FIRST_PORT) / PORTS_EACH) as usize;
+// Even if all nodes share one address, their ports stay below those of outgoing connections.
+const _: () = assert!(FIRST_PORT as usize + MAX_NODES * PORTS_EACH as usize <= 32768);
 
 /// One of a node's ports.
 #[derive(Clone, Copy)]

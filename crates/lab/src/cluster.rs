@@ -38,7 +38,7 @@ pub struct Cluster {
 }
 
 pub(crate) struct Member {
-    pub daemon: Daemon,
+    pub daemon: Arc<Daemon>,
     pub afflictions: tokio::sync::Mutex<Afflictions>,
 }
 
@@ -68,7 +68,7 @@ impl Cluster {
         let step_socket = traps.as_ref().map(|traps| traps.socket.as_str());
         let layout =
             Layout { config, program: &program, folder: &folder, plan: &plan, step_socket };
-        let daemons = layout.daemons(hosts.into_iter())?;
+        let daemons = Vec::from_iter(layout.daemons(hosts.into_iter())?.into_iter().map(Arc::new));
         let proxy = config.proxied.then(|| proxy_for(&daemons)).transpose()?;
         let planned = plan.client_config()?;
         std::fs::copy(&planned.ca, folder.ca())?;
@@ -155,7 +155,7 @@ impl Cluster {
     }
 
     pub(crate) fn daemons(&self, role: Role) -> impl Iterator<Item = &Daemon> {
-        self.members.iter().map(|member| &member.daemon).filter(move |d| d.node.role == role)
+        self.members.iter().map(|member| &*member.daemon).filter(move |d| d.node.role == role)
     }
 
     pub(crate) fn publish(&self) -> Result<()> {
@@ -181,12 +181,11 @@ fn find_addresses(
     Ok((Plan::create(&folder.identities(), controllers, ledger)?, hosts, Some(block)))
 }
 
-fn proxy_for(daemons: &[Daemon]) -> Result<Proxy> {
+fn proxy_for(daemons: &[Arc<Daemon>]) -> Result<Proxy> {
     let proxy = Proxy::new()?;
     let members = daemons.iter().filter(|daemon| daemon.node.role == Role::Ledger);
-    let members = members.map(|member| (member.address.ip(), member.node.data_dir.clone()));
-    let diallers = Arc::new(Diallers::new(members.collect()));
-    for Daemon { node, address, .. } in daemons {
+    let diallers = Arc::new(Diallers(members.cloned().collect()));
+    for Daemon { node, address, .. } in daemons.iter().map(Arc::as_ref) {
         let forward = |port: Port, diallers| {
             proxy.forward(address.socket(port.proxy()), address.socket(port), diallers)
         };

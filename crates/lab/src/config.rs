@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Limit, Problem, Rate, Size};
 
 use crate::Needs;
-use crate::addresses::{MAX_NODES, MAX_SLOTS};
+use crate::addresses::MAX_NODES;
 
 pub const ETCD_MEMBERS: usize = 3;
 const MAX_CONTROLLERS: usize = 16;
@@ -17,7 +17,7 @@ const MAX_HOSTS: usize = 3800;
 
 /// On each machine of a plan, the slots of ports before this one are for controllers and etcd.
 pub const FIRST_HOST_SLOT: usize = MAX_CONTROLLERS + ETCD_MEMBERS;
-const _: () = assert!(FIRST_HOST_SLOT + MAX_HOSTS <= MAX_SLOTS && MAX_SLOTS <= MAX_NODES);
+const _: () = assert!(FIRST_HOST_SLOT + MAX_HOSTS <= MAX_NODES);
 
 /// One machine's part of a lab that spans several.
 #[derive(Clone, Debug)]

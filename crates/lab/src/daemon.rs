@@ -57,6 +57,11 @@ impl Daemon {
         latest.filter(|process| !process.is_gone())
     }
 
+    /// The daemon and its children. While an etcd member catches up, etcd is its child.
+    pub fn family(&self) -> Vec<Process> {
+        self.process().into_iter().flat_map(|own| [own].into_iter().chain(own.children())).collect()
+    }
+
     /// Hands the process over to be killed, and keeps its CPU time.
     pub fn take_process(&self) -> Option<Process> {
         let mut lives = self.lives.lock();

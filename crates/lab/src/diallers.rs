@@ -5,43 +5,40 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
-use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, LazyLock};
 
-use parking_lot::Mutex;
 use procfs::process::FDTarget;
 use rustix::net::netlink::SOCK_DIAG;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 
-use crate::{Process, processes};
+use crate::Process;
+use crate::daemon::Daemon;
 
-pub struct Diallers {
-    /// Each member's address and data folder.
-    members: Vec<(IpAddr, PathBuf)>,
-    /// Their processes when last looked for.
-    processes: Mutex<Vec<(IpAddr, Process)>>,
-}
+static HAS_SOCK_DIAG: LazyLock<bool> = LazyLock::new(|| {
+    let find_own_socket = || {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let stream = TcpStream::connect(listener.local_addr()?)?;
+        look_up_inode(stream.local_addr()?, stream.peer_addr()?)
+    };
+    find_own_socket().is_ok()
+});
+
+/// The lab's etcd members.
+pub struct Diallers(pub Vec<Arc<Daemon>>);
 
 impl Diallers {
-    pub fn new(members: Vec<(IpAddr, PathBuf)>) -> Self {
-        Self { members, processes: Mutex::default() }
-    }
-
-    /// The address of the member that has connected `from` one address `to` another. Blocks.
+    /// The address of the member that has connected `from` one address `to` another.
+    ///
+    /// A miss must be cheap: etcd gives up on slow connections and dials again, so misses come in
+    /// crowds just when tracing is slow.
     pub fn trace(&self, from: SocketAddr, to: SocketAddr) -> Option<IpAddr> {
-        let inode = look_up_inode(from, to).or_else(|_| search_for_inode(from, to)).ok()??;
-        let owner = |processes: &[(IpAddr, Process)]| {
-            processes.iter().find(|(_, process)| has_socket(*process, inode)).map(|(ip, _)| *ip)
+        let find = if *HAS_SOCK_DIAG { look_up_inode } else { search_for_inode };
+        let inode = find(from, to).ok()??;
+        let owns = |member: &&Arc<Daemon>| {
+            member.family().into_iter().any(|process| has_socket(process, inode))
         };
-        let mut known = self.processes.lock();
-        owner(&known).or_else(|| {
-            known.clear();
-            for (ip, data) in &self.members {
-                let found = processes::daemons_with_data_in(data).into_iter();
-                known.extend(found.map(|process| (*ip, process)));
-            }
-            owner(&known)
-        })
+        self.0.iter().find(owns).map(|member| member.address.ip())
     }
 }
 
@@ -92,8 +89,6 @@ fn has_socket(process: Process, inode: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{TcpListener, TcpStream};
-
     use super::*;
 
     #[test]
@@ -104,7 +99,7 @@ mod tests {
         let from = stream.local_addr().unwrap();
         let inode = rustix::fs::fstat(&stream).unwrap().st_ino;
         assert_eq!(search_for_inode(from, to).unwrap(), Some(inode));
-        assert!(look_up_inode(from, to).ok().is_none_or(|found| found == Some(inode)));
+        assert!(!*HAS_SOCK_DIAG || look_up_inode(from, to).unwrap() == Some(inode));
         assert!(has_socket(Process::find(std::process::id()).unwrap(), inode));
     }
 }

@@ -180,9 +180,7 @@ impl Cluster {
             Process::freeze_all(&stopped)?;
             stopped.extend(match node.role {
                 Role::Host => processes::guests(&cluster_id, Some(&node.name)),
-                Role::Controller => Vec::new(),
-                // While a member catches up, etcd is its child.
-                Role::Ledger => processes::daemons_with_data_in(&node.data_dir),
+                _ => stopped.iter().flat_map(|daemon| daemon.children()).collect(),
             });
             Process::freeze_all(&stopped).map(|()| stopped)
         });

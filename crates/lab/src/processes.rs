@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use procfs::process::Stat;
+use procfs::process::{Stat, Task};
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -38,6 +38,13 @@ impl Process {
         Duration::from_secs(ticks) / procfs::ticks_per_second() as u32
     }
 
+    pub(crate) fn children(self) -> Vec<Self> {
+        self.threads()
+            .flat_map(|it| it.children().unwrap_or_default())
+            .filter_map(Self::find)
+            .collect()
+    }
+
     /// Blocks until all are gone.
     pub fn kill_all(processes: &[Self]) -> Result<()> {
         processes.iter().for_each(|process| process.signal(Signal::KILL));
@@ -62,9 +69,13 @@ impl Process {
     }
 
     fn is_frozen(self) -> bool {
-        let threads = procfs::process::Process::new(self.pid).and_then(|process| process.tasks());
-        let mut stats = threads.into_iter().flatten().filter_map(|thread| thread.ok()?.stat().ok());
+        let mut stats = self.threads().filter_map(|thread| thread.stat().ok());
         stats.all(|stat| matches!(stat.state, 'T' | 't' | 'Z' | 'X')) || self.is_gone()
+    }
+
+    fn threads(self) -> impl Iterator<Item = Task> {
+        let threads = procfs::process::Process::new(self.pid).and_then(|process| process.tasks());
+        threads.into_iter().flatten().flatten()
     }
 
     fn stat(self) -> Option<Stat> {

@@ -49,7 +49,7 @@ impl Cluster {
         let mut healthy = Vec::new();
         for member in &self.members {
             if member.afflictions.lock().await.is_healthy() {
-                healthy.push(&member.daemon);
+                healthy.push(&*member.daemon);
             }
         }
         healthy
