@@ -157,7 +157,9 @@ impl Client {
         if may_act && matches!(command, history::Command::Pause { .. }) {
             self.failed_pauses.lock().push((request.into(), daemon));
         }
-        let is_open = |problem: &Problem| may_act && !is_the_guests_word(problem);
+        // A guest can die between acting and answering.
+        let is_open =
+            |problem: &Problem| (may_act || self.is_gone()) && !is_the_guests_word(problem);
         let reply =
             if outcome.as_ref().is_err_and(is_open) { Reply::Unknown } else { Reply::of(&outcome) };
         let (guest, request) = (self.created.id.clone(), request.into());

@@ -70,12 +70,13 @@ impl Operator {
         self.retire_the_dead().await?;
         self.clients_have_finished()?;
         self.copies_are_at_rest()?;
+        self.drains_are_done().await?;
         let (migrations, hosts) = self.watch().await?;
         for migration in migrations {
             require!(migration.outcome.is_some(), "migration {} is undecided", migration.id);
         }
-        self.drains_are_done().await?;
         self.room_adds_up(&hosts)?;
+        self.cordons_have_lasted(&hosts)?;
         let listed =
             self.ask("guests", |api| async move { api.guests(Filter::default()).await }).await?;
         self.listing_is_true(&listed.items)?;
@@ -152,6 +153,15 @@ impl Operator {
         Ok(())
     }
 
+    fn cordons_have_lasted(&self, listed: &[Host]) -> Check {
+        for Host { name, cordoned, .. } in listed {
+            let is_due =
+                self.cordoned.lock().contains(name) && !self.uncordoned.lock().contains(name);
+            require!(*cordoned || !is_due || self.ledger_forgot(), "{name} has lost its cordon");
+        }
+        Ok(())
+    }
+
     fn listing_is_true(&self, listed: &[GuestSummary]) -> Check {
         for guest in listed {
             require!(guest.migration.is_none(), "{} is listed as moving", guest.name);
@@ -200,8 +210,8 @@ impl Operator {
         let host_forgot = storm.host_forgot.load(Relaxed);
         if fleet.truth.owner_died(client.guest) {
             Some("its machine died")
-        } else if client.tried_to_delete.load(Relaxed) && (host_forgot || self.ledger_forgot()) {
-            Some("it was deleted, and that was forgotten")
+        } else if client.tried_to_delete.load(Relaxed) {
+            Some("it was deleted, and a fault kept that from the ledger")
         } else if host_forgot
             && storm.ledger_restarted.load(Relaxed)
             && fleet.truth.was_salvaged(client.guest)

@@ -158,13 +158,18 @@ impl Fleet {
             Some(Harm::HostDied | Harm::HostDisturbed) => host.clone(),
             _ => self.stage.dice.pick(&self.controllers),
         };
-        let this = self.clone();
+        let (this, host) = (self.clone(), host.clone());
         self.storm.in_force.fetch_add(1, Relaxed);
         self.stage.outside.spawn(async move {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
             this.inflict(kind, &node).await;
+            let dice = &this.stage.dice;
+            if dice.percent(this.profile.aftershocks) {
+                this.back_up();
+                this.strike(&dice.pick(&[host, dice.pick(&this.hosts)]), dice.millis(500));
+            }
             this.storm.in_force.fetch_sub(1, Relaxed);
         });
     }

@@ -1,6 +1,6 @@
 //! The operator, who creates guests, moves them, drains hosts and retires dead ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -23,17 +23,31 @@ pub struct Operator {
     pub habits: Mutex<Vec<JoinHandle<()>>>,
     /// The drains that it has not tried to cancel.
     pub drains: Mutex<Vec<String>>,
+    pub cordoned: Mutex<BTreeSet<String>>,
     /// Hosts whose cordon it has tried to lift.
     pub uncordoned: Mutex<BTreeSet<String>>,
     /// Migrations with the default limits, which it has not tried to cancel.
     should_commit: Mutex<BTreeSet<String>>,
+    /// By drain.
+    most_in_flight: Mutex<BTreeMap<String, u32>>,
     names: AtomicU32,
 }
 
 impl Operator {
     pub fn new(fleet: Arc<Fleet>) -> Arc<Self> {
-        let (clients, habits, drains, uncordoned, should_commit, names) = Default::default();
-        Arc::new(Self { fleet, clients, habits, drains, uncordoned, should_commit, names })
+        let (clients, habits, drains, names) = Default::default();
+        let (cordoned, uncordoned, should_commit, most_in_flight) = Default::default();
+        Arc::new(Self {
+            fleet,
+            clients,
+            habits,
+            drains,
+            cordoned,
+            uncordoned,
+            should_commit,
+            most_in_flight,
+            names,
+        })
     }
 
     /// Makes one call to any controller.
@@ -187,8 +201,11 @@ impl Operator {
             request_id: Some(self.name("drain")),
             ..NewDrain::default()
         };
-        let what = format!("drain {:?}", drain.hosts);
+        let (hosts, limit) = (drain.hosts.clone(), drain.max_in_flight);
+        let what = format!("drain {hosts:?}");
         let id = self.ask(&what, |api| async move { api.start_drain(drain).await }).await?.id;
+        self.cordoned.lock().extend(hosts);
+        self.most_in_flight.lock().extend(limit.map(|limit| (id.clone(), limit)));
         if dice.percent(20) {
             sleep(dice.millis(500)).await;
             self.ask("cancel drain", |api| async move { api.cancel_drain(&id).await }).await?;
@@ -228,11 +245,26 @@ impl Operator {
         let migrations =
             self.ask("migrations", |api| async move { api.migrations(all()).await }).await?;
         migrations.items.iter().for_each(|migration| self.record(migration, sent));
+        self.check_limits(&migrations.items);
         let hosts = self.ask("hosts", |api| async move { api.hosts(all()).await }).await?;
         for host in hosts.items.iter().filter(|host| host.safe_to_reboot) {
             self.check_empty(self.fleet.host(&host.name));
         }
         Ok((migrations.items, hosts.items))
+    }
+
+    /// An attempt from before a restart of the ledger gives up its seat once it moves no pages.
+    fn check_limits(&self, migrations: &[Migration]) {
+        for (drain, limit) in self.most_in_flight.lock().iter() {
+            let is_in_flight =
+                |it: &&Migration| it.outcome.is_none() && it.drain.as_ref() == Some(drain);
+            let in_flight = migrations.iter().filter(is_in_flight).count();
+            if in_flight > *limit as usize && !self.fleet.storm.ledger_restarted.load(Relaxed) {
+                self.fleet
+                    .stage
+                    .fail(format_args!("a drain has {in_flight} in flight, not {limit}"));
+            }
+        }
     }
 
     fn check_empty(&self, host: &Node) {

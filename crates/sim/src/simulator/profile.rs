@@ -25,6 +25,8 @@ pub struct Profile {
     pub fault_gap: u64,
     /// The chance, in percent, of a fault at each step of a handoff.
     pub step_faults: u32,
+    /// The chance, in percent, of another fault while the cluster recovers from one.
+    pub aftershocks: u32,
     pub habits: Vec<Habit>,
     /// The longest rest of a client, in milliseconds.
     pub rest: u64,
@@ -51,6 +53,7 @@ impl Profile {
             faults: some_of(dice, &Kind::ALL),
             fault_gap: dice.pick(&[300, 1500, 6000]),
             step_faults: dice.pick(&[0, 5, 15, 40]),
+            aftershocks: dice.pick(&[0, 30, 60]),
             habits: some_of(dice, &Habit::ALL),
             rest: dice.pick(&[200, 1000]),
         }

@@ -117,6 +117,12 @@ impl Truth {
         });
     }
 
+    pub fn relinquished(&self, copy: &Copy) {
+        if self.with(copy, |it| it.generation == copy.state().generation && !it.salvaged) {
+            self.stage.fail(format_args!("P5: {copy} is the newest, and is given up unsaved"));
+        }
+    }
+
     pub fn was_salvaged(&self, guest: GuestId) -> bool {
         self.guests.lock().get(&guest).is_some_and(|lineage| lineage.salvaged)
     }

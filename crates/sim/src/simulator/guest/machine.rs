@@ -102,7 +102,11 @@ impl Handle {
         }
         let outcome = replied.await.unwrap_or(Err(MachineError::Gone));
         self.driver.delay(1).await;
-        outcome
+        // A process can freeze between acting and answering.
+        let (thawed, has_thawed) = oneshot::channel::<()>();
+        self.process.post(|_| drop(thawed));
+        drop(has_thawed.await);
+        if self.process.gone.is_cancelled() { Err(MachineError::Gone) } else { outcome }
     }
 
     async fn within(

@@ -274,8 +274,10 @@ impl Copy {
         let name = name.split([' ', '(']).next().unwrap_or_default();
         let fate = if outcome.is_ok() { "accepted" } else { "refused" };
         self.stage.mark(format_args!("guest: {name} is {fate}"));
-        if *order == Order::EngineGone {
-            self.dirty_limit = None;
+        match (order, &outcome) {
+            (Order::EngineGone, _) => self.dirty_limit = None,
+            (Order::Relinquish(_), Ok(_)) => self.truth.relinquished(self),
+            _ => {}
         }
         Ok(outcome?)
     }
