@@ -136,7 +136,7 @@ impl Host {
                 self.snapshots.get(&id).await.map(SnapshotTaken::Here).map_err(|_| {
                     let detail =
                         "this request's snapshot failed or was deleted; use a new request id";
-                    Problem::new(Code::NotFound, detail)
+                    Problem::new(Code::TooLate, detail)
                 })
             }
             Err(_) => Err(took_no_hold()),
