@@ -38,10 +38,16 @@ impl Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         let Some(queue) = self.queue.take() else { return };
-        let (machine, release) = (self.machine.clone(), Order::Release(self.hold));
+        let machine = self.machine.clone();
         spawn(async move {
             let _queue = queue;
-            machine.order(&release, COMMAND_BUDGET).await
+            // The hold may have been taken though its answer never came. Whoever has the turn owns it.
+            for hold in
+                machine.status().await?.state.holds.iter().filter(|hold| hold.kind.is_capture())
+            {
+                machine.order(&Order::Release(hold.epoch), COMMAND_BUDGET).await?;
+            }
+            Ok::<_, MachineError>(())
         });
     }
 }
@@ -76,9 +82,12 @@ impl Host {
         self.at_owner(guest, queue_ends + COMMAND_BUDGET, |copy| async move {
             let queue = timeout_at(queue_ends, copy.capturing.clone().lock_owned()).await;
             let queue = Some(queue.map_err(|_| Refusal::Capturing)?);
-            let machine = copy.machine.clone();
+            let mut turn = Turn { machine: copy.machine.clone(), hold: 0, queue };
             Ok(match hold(copy).await? {
-                Answer::Held { epoch, .. } => Ok(Turn { machine, hold: epoch, queue }),
+                Answer::Held { epoch, .. } => {
+                    turn.hold = epoch;
+                    Ok(turn)
+                }
                 other => Err(other),
             })
         })
