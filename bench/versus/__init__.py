@@ -1,0 +1,1 @@
+"""The comparison with QEMU, which versus_qemu.py runs."""

@@ -1,0 +1,102 @@
+"""What both engines are asked to do, and how their figures are worked out."""
+
+import statistics
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+MIB = 1 << 20
+GIB = 1 << 30
+PAGE = 4096
+
+Figures = dict[str, float]
+
+
+@dataclass(frozen=True)
+class Load:
+    """One guest. Its memory cannot be compressed."""
+
+    memory_mib: int
+    vcpus: int
+    fill: float = 0.7
+    working_set: float = 0.25
+    # Page writes a second times 4 KiB. None is as many as it can.
+    dirty_mib_s: float | None = 0
+    # A write goes to page `working set * u ** skew`, for a uniform u in [0, 1).
+    skew: int = 1
+    write_bytes: int = PAGE
+
+    @property
+    def zipf_exponent(self) -> float:
+        """The same popularity of pages, as Stillpoint's workloads state it."""
+        return 1 - 1 / self.skew
+
+
+@dataclass(frozen=True)
+class Move:
+    """Empties one host into another."""
+
+    load: Load
+    guests: int
+    link_gbit: float | None
+
+    @property
+    def memory_bytes(self) -> int:
+        return self.guests * self.load.memory_mib * MIB
+
+    def figures(
+        self,
+        seconds: float,
+        blackout_ms: float,
+        stall_ms: float,
+        lost_share: float,
+        cpu_s: float,
+    ) -> Figures:
+        filled_bytes = self.memory_bytes * self.load.fill
+        gbit_s = filled_bytes * 8 / seconds / 1e9
+        figures = {"seconds": seconds, "blackout_ms": blackout_ms}
+        if self.link_gbit:
+            figures["over_floor"] = self.link_gbit / gbit_s
+        else:
+            figures["gbit_s"] = gbit_s
+        if self.out_writes_link:
+            figures |= {"stall_ms": stall_ms, "work_lost_s": lost_share * seconds}
+        return figures | {"cpu_s_per_gib": cpu_s / (filled_bytes / GIB)}
+
+    @property
+    def out_writes_link(self) -> bool:
+        rate = self.load.dirty_mib_s
+        return self.link_gbit is not None and (
+            rate is None or rate * MIB * 8 > self.link_gbit * 1e9
+        )
+
+
+MOVES = {
+    "host": Move(Load(256, 2, dirty_mib_s=20, skew=4), guests=15, link_gbit=10),
+    "hot": Move(
+        Load(1024, 4, working_set=0.7, dirty_mib_s=2500), guests=1, link_gbit=10
+    ),
+    "unlimited": Move(Load(3072, 2), guests=1, link_gbit=None),
+}
+PAUSED = Load(64, 64, fill=0.25, dirty_mib_s=None, write_bytes=64)
+
+PAUSING_FOR_S = 8.0
+# Lets the vCPUs get going again, so that each pause has something to stop.
+RUNNING_BETWEEN_S = 0.002
+
+
+def time_pauses(pause: Callable[[], object], resume: Callable[[], object]) -> Figures:
+    times_ms, end = [], time.monotonic() + PAUSING_FOR_S
+    while time.monotonic() < end:
+        began = time.perf_counter()
+        pause()
+        times_ms.append((time.perf_counter() - began) * 1e3)
+        resume()
+        time.sleep(RUNNING_BETWEEN_S)
+    times_ms.sort()
+    return {
+        "pauses": len(times_ms),
+        "p50_ms": statistics.median(times_ms),
+        "p99_ms": times_ms[len(times_ms) * 99 // 100],
+        "max_ms": times_ms[-1],
+    }

@@ -1,0 +1,1 @@
+"""QEMU's side: a bare-metal guest under TCG, driven over QMP."""

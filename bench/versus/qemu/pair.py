@@ -1,0 +1,90 @@
+"""Two QEMU processes, set up for a migration."""
+
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ..cases import Load
+from ..system import run
+from .qmp import Json
+from .vm import Vm
+
+UNCAPPED = 1 << 40  # bytes/s
+ENDED = ("completed", "failed", "cancelled")
+# GnuTLS would choose AES-256.
+FASTEST_CIPHER = "NORMAL:-CIPHER-ALL:+AES-128-GCM"
+
+
+@dataclass
+class Settings:
+    capabilities: dict[str, bool] = field(default_factory=dict)
+    parameters: Json = field(default_factory=dict)
+
+
+class Pair:
+    """A source, and a destination that listens for it on loopback."""
+
+    def __init__(
+        self,
+        stack: ExitStack,
+        folder: Path,
+        load: Load,
+        settings: Settings,
+        *extra: str,
+        monitors: int = 1,
+        tls: Path | None = None,
+    ) -> None:
+        self.source = Vm(stack, folder, load, *extra, monitors=monitors)
+        self.destination = Vm(stack, folder, load, *extra, "-incoming", "defer")
+        states = {"events": True, **settings.capabilities}
+        capabilities = [
+            {"capability": name, "state": state} for name, state in states.items()
+        ]
+        for vm, endpoint in ((self.source, "client"), (self.destination, "server")):
+            vm.qmp.call("migrate-set-capabilities", {"capabilities": capabilities})
+            vm.qmp.call("migrate-set-parameters", settings.parameters)
+            if tls:
+                credentials = {
+                    "qom-type": "tls-creds-x509",
+                    "id": "tls",
+                    "dir": str(tls),
+                }
+                credentials["priority"] = FASTEST_CIPHER
+                vm.qmp.call("object-add", {**credentials, "endpoint": endpoint})
+                vm.qmp.call("migrate-set-parameters", {"tls-creds": "tls"})
+        self.destination.qmp.call("migrate-incoming", {"uri": "tcp:127.0.0.1:0"})
+        self._port = self.destination.qmp.call("query-migrate")["socket-address"][0][
+            "port"
+        ]
+
+    def start(self) -> None:
+        self.source.qmp.call("migrate", {"uri": f"tcp:127.0.0.1:{self._port}"})
+
+
+def make_certificates(folder: Path) -> Path:
+    """A throwaway CA and certificates for mutual TLS, under the names that QEMU expects."""
+    request = (
+        "openssl req -x509 -nodes -days 2 -newkey ec -pkeyopt ec_paramgen_curve:P-256"
+    )
+    ca, ca_key = folder / "ca-cert.pem", folder / "ca-key.pem"
+    run(
+        f"{request} -subj /CN=ca -addext keyUsage=keyCertSign",
+        "-out",
+        ca,
+        "-keyout",
+        ca_key,
+    )
+    for role in ("server", "client"):
+        run(
+            f"{request} -subj /CN={role} -addext basicConstraints=CA:FALSE"
+            f" -addext extendedKeyUsage={role}Auth -addext subjectAltName=IP:127.0.0.1"
+            " -addext keyUsage=digitalSignature,keyEncipherment",
+            *("-CA", ca, "-CAkey", ca_key),
+            *(
+                "-out",
+                folder / f"{role}-cert.pem",
+                "-keyout",
+                folder / f"{role}-key.pem",
+            ),
+        )
+    return folder
