@@ -94,7 +94,31 @@ impl Lane {
     fn read(&self, pages: &[PageNumber]) -> LaneReply {
         self.check(pages, &[])?;
         let (mut words, mut slots) = ([0; PAGE_WORDS], self.buffer.chunks(PAGE_WORDS));
+        let mut ahead = pages.iter().skip(1);
         let copy = |page: &PageNumber| {
+            if let Some(next) = ahead.next() {
+                crate::memory::words::prefetch(self.guest.memory.page(*next));
+            }
+            if stillpoint_runstate::trial('d') {
+                let from = self.guest.memory.page(*page);
+                let load = |word: &std::sync::atomic::AtomicU64| {
+                    word.load(std::sync::atomic::Ordering::Relaxed)
+                };
+                if from.chunks(8).all(|line| line.iter().map(load).fold(0, |a, b| a | b) == 0) {
+                    return true;
+                }
+                let to = slots.next().expect("the count was checked");
+                if !crate::memory::words::copy(
+                    from.as_ptr().cast(),
+                    to.as_ptr().cast_mut().cast(),
+                    512,
+                ) {
+                    for (from, to) in from.iter().zip(to) {
+                        to.store(load(from), std::sync::atomic::Ordering::Relaxed);
+                    }
+                }
+                return false;
+            }
             load_words(self.guest.memory.page(*page), &mut words);
             let is_zero = words == [0; PAGE_WORDS];
             if !is_zero {
@@ -110,7 +134,11 @@ impl Lane {
         let memory = &self.guest.memory;
         let written = self.guest.intake.while_open(|| {
             let mut writer = memory.writer();
+            let mut ahead = pages.iter().skip(1);
             for (page, slot) in pages.iter().zip(self.buffer.chunks(PAGE_WORDS)) {
+                if let Some(next) = ahead.next() {
+                    crate::memory::words::prefetch(memory.page(*next));
+                }
                 writer.place(*page, |words| load_words(slot, words));
             }
             for page in zeroed.iter().filter(|page| memory.was_ever_written(**page)) {

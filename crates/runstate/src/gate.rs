@@ -21,6 +21,15 @@ const RESET_RUNNING: u64 = 1 << 18;
 const RESET_DONE: u64 = 1 << 19;
 const EPOCH_SHIFT: u32 = 20;
 
+/// Whether the letter is in `STILLPOINT_TRIAL`, which picks among rival designs.
+pub fn trial(letter: char) -> bool {
+    static LETTERS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+        let text = std::env::var("STILLPOINT_TRIAL").unwrap_or_default();
+        text.bytes().fold(0, |set, letter| set | 1 << (letter % 64))
+    });
+    *LETTERS >> (letter as u8 % 64) & 1 == 1
+}
+
 /// Whom a gate lets in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Admission {
@@ -74,6 +83,11 @@ impl Gate {
             let mut guard = self.lock();
             while admit(self.word.load(Acquire)).is_none() {
                 guard = self.admitting.wait(guard).unwrap_or_else(PoisonError::into_inner);
+            }
+            drop(guard);
+            if trial('r') {
+                self.admitting.notify_one();
+                self.admitting.notify_one();
             }
         }
     }
@@ -140,7 +154,7 @@ impl Gate {
             self.reset_due.notify_one();
             self.admitting.notify_one();
         } else if admit(word).is_some() {
-            self.admitting.notify_all();
+            if trial('r') { self.admitting.notify_one() } else { self.admitting.notify_all() }
         }
     }
 
