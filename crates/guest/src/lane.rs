@@ -14,7 +14,7 @@ use stillpoint_runstate::Refusal;
 
 use crate::guest::{Guest, cannot};
 use crate::memory::PAGE_WORDS;
-use crate::memory::words::{Words, load_words, store_words};
+use crate::memory::words::{Words, copy_words, is_zero, load_words};
 use crate::threads;
 
 const MOST_LANES: usize = 256;
@@ -93,38 +93,14 @@ impl Lane {
 
     fn read(&self, pages: &[PageNumber]) -> LaneReply {
         self.check(pages, &[])?;
-        let (mut words, mut slots) = ([0; PAGE_WORDS], self.buffer.chunks(PAGE_WORDS));
-        let mut ahead = pages.iter().skip(1);
+        let mut slots = self.buffer.chunks(PAGE_WORDS);
         let copy = |page: &PageNumber| {
-            if let Some(next) = ahead.next() {
-                crate::memory::words::prefetch(self.guest.memory.page(*next));
+            let words = self.guest.memory.page(*page);
+            let zero = is_zero(words);
+            if !zero {
+                copy_words(words, slots.next().expect("the count was checked"));
             }
-            if stillpoint_runstate::trial('d') {
-                let from = self.guest.memory.page(*page);
-                let load = |word: &std::sync::atomic::AtomicU64| {
-                    word.load(std::sync::atomic::Ordering::Relaxed)
-                };
-                if from.chunks(8).all(|line| line.iter().map(load).fold(0, |a, b| a | b) == 0) {
-                    return true;
-                }
-                let to = slots.next().expect("the count was checked");
-                if !crate::memory::words::copy(
-                    from.as_ptr().cast(),
-                    to.as_ptr().cast_mut().cast(),
-                    512,
-                ) {
-                    for (from, to) in from.iter().zip(to) {
-                        to.store(load(from), std::sync::atomic::Ordering::Relaxed);
-                    }
-                }
-                return false;
-            }
-            load_words(self.guest.memory.page(*page), &mut words);
-            let is_zero = words == [0; PAGE_WORDS];
-            if !is_zero {
-                store_words(&words, slots.next().expect("the count was checked"));
-            }
-            is_zero
+            zero
         };
         Ok(pages.iter().map(copy).collect())
     }
@@ -134,11 +110,7 @@ impl Lane {
         let memory = &self.guest.memory;
         let written = self.guest.intake.while_open(|| {
             let mut writer = memory.writer();
-            let mut ahead = pages.iter().skip(1);
             for (page, slot) in pages.iter().zip(self.buffer.chunks(PAGE_WORDS)) {
-                if let Some(next) = ahead.next() {
-                    crate::memory::words::prefetch(memory.page(*next));
-                }
                 writer.place(*page, |words| load_words(slot, words));
             }
             for page in zeroed.iter().filter(|page| memory.was_ever_written(**page)) {

@@ -55,9 +55,6 @@ fn run(badge: &Badge) -> io::Result<()> {
         .send(&socket)?;
     let (guest, listener) = launched.map_err(io::Error::other)?;
     socket.set_nonblocking(true)?;
-    if stillpoint_runstate::trial('s') {
-        threads::schedule(libc::SCHED_OTHER, 0, 100_000);
-    }
     control::serve(guest, listener, socket, inbox);
     Ok(())
 }
@@ -69,11 +66,7 @@ fn detach() -> io::Result<UnixStream> {
     unsafe {
         close_fds::close_open_fds(3, &[]);
     }
-    if stillpoint_runstate::trial('g') {
-        rustix::process::setpgid(None, None)?;
-    } else {
-        rustix::process::setsid()?;
-    }
+    rustix::process::setsid()?;
     std::env::set_current_dir("/")?;
     let socket = io::stdin().as_fd().try_clone_to_owned()?;
     rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;

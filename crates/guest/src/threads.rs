@@ -47,19 +47,3 @@ pub fn for_each_chunk(
         take_chunks();
     });
 }
-
-#[allow(unsafe_code)]
-pub fn schedule(policy: i32, nice: i32, slice_ns: u64) {
-    let wish = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: policy as u32,
-        sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
-        sched_nice: nice,
-        sched_priority: 0,
-        sched_runtime: slice_ns,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel only reads `wish`, which states its own size.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const wish, 0) };
-}

@@ -3,6 +3,10 @@
 //! One atomic word holds both what the gate admits and how many vCPUs are inside. Entering and
 //! closing change the same word, so one of them comes first and the other sees it. Sleepers test
 //! the word under a mutex that every waker takes after changing it, so no wakeup is lost.
+//!
+//! Opening wakes one vCPU, and each that wakes to an open gate wakes two more. Whoever opens is
+//! then free to answer at once, instead of losing its core to the crowd that it has woken. If the
+//! relay meets a closed gate it stops, and the next opening starts another.
 
 #[cfg(loom)]
 use loom::sync::{Condvar, Mutex, MutexGuard, atomic::AtomicU64};
@@ -20,15 +24,6 @@ const RESET_WANTED: u64 = 1 << 17;
 const RESET_RUNNING: u64 = 1 << 18;
 const RESET_DONE: u64 = 1 << 19;
 const EPOCH_SHIFT: u32 = 20;
-
-/// Whether the letter is in `STILLPOINT_TRIAL`, which picks among rival designs.
-pub fn trial(letter: char) -> bool {
-    static LETTERS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-        let text = std::env::var("STILLPOINT_TRIAL").unwrap_or_default();
-        text.bytes().fold(0, |set, letter| set | 1 << (letter % 64))
-    });
-    *LETTERS >> (letter as u8 % 64) & 1 == 1
-}
 
 /// Whom a gate lets in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,10 +80,8 @@ impl Gate {
                 guard = self.admitting.wait(guard).unwrap_or_else(PoisonError::into_inner);
             }
             drop(guard);
-            if trial('r') {
-                self.admitting.notify_one();
-                self.admitting.notify_one();
-            }
+            self.admitting.notify_one();
+            self.admitting.notify_one();
         }
     }
 
@@ -152,9 +145,9 @@ impl Gate {
         }
         if reset_may_start(word) {
             self.reset_due.notify_one();
+        }
+        if admit(word).is_some() {
             self.admitting.notify_one();
-        } else if admit(word).is_some() {
-            if trial('r') { self.admitting.notify_one() } else { self.admitting.notify_all() }
         }
     }
 

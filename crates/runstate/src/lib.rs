@@ -39,7 +39,7 @@ mod state;
 pub use authority::{Authority, MAX_HOLDS, Parcel};
 pub use command::{Answer, Command, Order, Refusal, Request};
 pub use control::RunControl;
-pub use gate::{Admission, Gate, Pass, trial};
+pub use gate::{Admission, Gate, Pass};
 pub use history::{Change, Event, HISTORY_LENGTH, HoldName};
 pub use id::{AttemptId, DeliveryId};
 pub use receipts::{RECEIPT_WINDOW, ReceiptBatch};

@@ -1,4 +1,5 @@
 //! Mapped memory that threads and processes share. Every access is atomic, so none is a data race.
+#![allow(unsafe_code)]
 
 use std::io;
 use std::ops::Deref;
@@ -30,7 +31,6 @@ impl Words {
 impl Deref for Words {
     type Target = [AtomicU64];
 
-    #[allow(unsafe_code)]
     fn deref(&self) -> &[AtomicU64] {
         // SAFETY: the mapping is page-aligned, readable and writable, and lives as long as `self`.
         // Any bits are a valid `AtomicU64`, and this process reaches them in no other way.
@@ -38,53 +38,54 @@ impl Deref for Words {
     }
 }
 
+pub fn is_zero(words: &[AtomicU64]) -> bool {
+    words.chunks(8).all(|line| line.iter().fold(0, |bits, word| bits | word.load(Relaxed)) == 0)
+}
+
 pub fn load_words(from: &[AtomicU64], to: &mut [u64]) {
-    if copy(from.as_ptr().cast(), to.as_mut_ptr(), from.len().min(to.len())) {
-        return;
-    }
-    for (from, to) in from.iter().zip(to) {
-        *to = from.load(Relaxed);
-    }
+    assert_eq!(from.len(), to.len());
+    // SAFETY: both have that length, `from` is atomic, and `to` is ours alone.
+    unsafe { copy(from.as_ptr().cast(), to.as_mut_ptr(), to.len()) }
 }
 
 pub fn store_words(from: &[u64], to: &[AtomicU64]) {
-    if copy(from.as_ptr(), to.as_ptr().cast_mut().cast(), from.len().min(to.len())) {
-        return;
-    }
-    for (from, to) in from.iter().zip(to) {
-        to.store(*from, Relaxed);
-    }
+    assert_eq!(from.len(), to.len());
+    // SAFETY: both have that length, `from` is only read, and `to` is atomic.
+    unsafe { copy(from.as_ptr(), to.as_ptr().cast_mut().cast(), to.len()) }
 }
 
-#[allow(unsafe_code)]
-pub fn copy(from: *const u64, to: *mut u64, count: usize) -> bool {
-    use stillpoint_runstate::trial;
-    if count != 512 {
-        return false;
+pub fn copy_words(from: &[AtomicU64], to: &[AtomicU64]) {
+    assert_eq!(from.len(), to.len());
+    // SAFETY: both have that length and are atomic.
+    unsafe { copy(from.as_ptr().cast(), to.as_ptr().cast_mut().cast(), to.len()) }
+}
+
+/// Copies as relaxed atomic accesses would, so unlike `memcpy` it may race with them.
+///
+/// # Safety
+///
+/// `count` aligned words must be readable at `from` and writable at `to`, and any other thread must
+/// reach them only atomically.
+unsafe fn copy(from: *const u64, to: *mut u64, count: usize) {
+    // The compiler does not vectorise atomics. For a short run, this costs more than it saves.
+    #[cfg(target_arch = "x86_64")]
+    if count >= 128 {
+        // SAFETY: it touches the caller's words alone, and tears none of them.
+        return unsafe {
+            std::arch::asm!(
+                "rep movsq",
+                inout("rsi") from => _,
+                inout("rdi") to => _,
+                inout("rcx") count => _,
+                options(nostack, preserves_flags),
+            )
+        };
     }
-    // SAFETY: the callers pass whole pages.
-    unsafe {
-        if trial('m') {
-            std::arch::asm!("rep movsb", inout("rsi") from => _, inout("rdi") to => _, inout("rcx") count * 8 => _, options(nostack, preserves_flags));
-        } else if trial('c') {
-            std::ptr::copy_nonoverlapping(from, to, count);
+    for index in 0..count {
+        // SAFETY: the caller's words; and a relaxed load is allowed even of read-only memory.
+        unsafe {
+            let word = AtomicU64::from_ptr(from.add(index).cast_mut()).load(Relaxed);
+            AtomicU64::from_ptr(to.add(index)).store(word, Relaxed);
         }
-    }
-    trial('m') || trial('c')
-}
-
-#[allow(unsafe_code)]
-pub fn prefetch(words: &[AtomicU64]) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-    let lines = if stillpoint_runstate::trial('p') {
-        64
-    } else if stillpoint_runstate::trial('q') {
-        8
-    } else {
-        0
-    };
-    for line in words.chunks(8).take(lines) {
-        // SAFETY: a prefetch changes nothing.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
     }
 }

@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use stillpoint_runstate::{Pass, trial};
+use stillpoint_runstate::Pass;
 
 use super::Vcpu;
 use super::allowance::Allowance;
@@ -39,8 +39,7 @@ struct Thread<'a> {
 /// Never returns. The process ends with it.
 pub fn run(guest: &Guest, index: usize) {
     // On Linux this changes one thread. If it is refused, pauses are only slower under load.
-    let policy = if trial('b') { libc::SCHED_BATCH } else { libc::SCHED_OTHER };
-    crate::threads::schedule(policy, if trial('z') { 0 } else { NICENESS }, 0);
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
     let mut thread =
         Thread { guest, index, vcpu: &guest.vcpus[index], throttle: Allowance::default() };
     let gate = guest.control.gate();
@@ -53,13 +52,9 @@ pub fn run(guest: &Guest, index: usize) {
             guest.doorbell.ring();
             continue;
         }
-        let mut rest = thread.burst(program, &pass);
-        while trial('i') && rest.is_zero() && gate.is_open() {
-            rest = thread.burst(program, &pass);
-        }
+        let rest = thread.burst(program, &pass);
         drop(pass);
         match rest {
-            Duration::ZERO if trial('n') || trial('i') => {}
             Duration::ZERO => std::thread::yield_now(),
             // One vCPU must be within reach of a reset.
             _ if index == 0 => gate.nap(rest),
