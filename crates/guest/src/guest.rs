@@ -13,16 +13,15 @@ use stillpoint_process::Badge;
 use stillpoint_runstate::{Authority, Command, Request, RunControl};
 
 use crate::control::Doorbell;
-use crate::memory::Memory;
+use crate::memory::{Memory, SWEEP_THREADS};
 use crate::meter::Gauges;
 use crate::snapshot;
-use crate::threads::{self, for_each_chunk};
+use crate::threads::{self, Niceness, for_each_chunk};
 use crate::vcpu::{self, AtomicOption, Vcpu};
 use crate::witness::Recorder;
 use crate::workload::{Program, Recipe};
 
-/// First touch can be slower than the link, so several threads run ahead of it.
-const FAULTING_THREADS: usize = 8;
+const BYTES_PER_FAULTING_THREAD: u64 = 4 << 30;
 
 pub struct Guest {
     pub shape: Shape,
@@ -117,20 +116,25 @@ impl Guest {
             threads::spawn(&format!("vcpu-{index}"), move || vcpu::run(&guest, index))
                 .map_err(cannot("start a vCPU thread"))?;
         }
-        if self.intake.is_open() {
-            let guest = self.clone();
-            threads::spawn("helper", move || guest.fault_in_ahead())
-                .map_err(cannot("start a thread"))?;
-        }
         Ok(())
     }
 
-    fn fault_in_ahead(&self) {
-        for_each_chunk(self.memory.pages(), FAULTING_THREADS, |chunk| {
-            if self.intake.is_open() {
-                self.memory.fault_in(chunk);
-            }
-        });
+    /// First touch can be slower than the link, so an incoming copy spends idle cores on it. Lanes
+    /// fault in whatever this has not reached.
+    pub fn fault_in_ahead(self: &Arc<Self>) {
+        let guest = self.clone();
+        let count = 2 + (self.shape.memory_bytes / BYTES_PER_FAULTING_THREAD) as usize;
+        let fault_in = move || {
+            threads::yield_to_others(Niceness::Background);
+            for_each_chunk(guest.memory.pages(), count.min(SWEEP_THREADS), |chunk| {
+                if guest.intake.is_open() {
+                    guest.memory.fault_in(chunk);
+                }
+            });
+        };
+        if self.intake.is_open() {
+            drop(threads::spawn("helper", fault_in));
+        }
     }
 
     pub fn steps(&self) -> Vec<u64> {

@@ -54,6 +54,7 @@ fn run(badge: &Badge) -> io::Result<()> {
     Frame::new(&Numbered { number, body: Outcome { result, wants_pings: false } })?
         .send(&socket)?;
     let (guest, listener) = launched.map_err(io::Error::other)?;
+    guest.fault_in_ahead();
     socket.set_nonblocking(true)?;
     control::serve(guest, listener, socket, inbox);
     Ok(())
@@ -62,11 +63,15 @@ fn run(badge: &Badge) -> io::Result<()> {
 /// Lets go of all that ties this process to its daemon, and returns the first connection.
 fn detach() -> io::Result<UnixStream> {
     #[allow(unsafe_code)]
-    // SAFETY: nothing in this process owns a descriptor above the standard three yet.
+    // SAFETY: nothing in this process owns a descriptor above the standard three yet, and ignoring
+    // a signal runs no code.
     unsafe {
+        libc::signal(libc::SIGHUP, libc::SIG_IGN);
         close_fds::close_open_fds(3, &[]);
     }
-    rustix::process::setsid()?;
+    // A group of its own, but not a session: where Linux shares the CPU by session, that would make
+    // each guest's vCPUs the equal of all the daemons together, whatever their niceness.
+    rustix::process::setpgid(None, None)?;
     std::env::set_current_dir("/")?;
     let socket = io::stdin().as_fd().try_clone_to_owned()?;
     rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;

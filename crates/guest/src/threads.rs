@@ -14,6 +14,18 @@ const CHUNK_PAGES: PageNumber = 512;
 /// Less than this is not worth a thread.
 const PAGES_PER_THREAD: PageNumber = 8 * CHUNK_PAGES;
 
+/// How far below the control thread and the daemons a thread stands.
+#[derive(Clone, Copy)]
+pub enum Niceness {
+    Vcpu = 10,
+    Background = 19,
+}
+
+/// Applies to this thread and those that it starts. If it is refused, pauses are only slower.
+pub fn yield_to_others(niceness: Niceness) {
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), niceness as i32);
+}
+
 pub fn builder(name: &str) -> Builder {
     Builder::new().name(name.into()).stack_size(STACK_BYTES)
 }

@@ -10,11 +10,10 @@ use super::Vcpu;
 use super::allowance::Allowance;
 use crate::guest::Guest;
 use crate::meter::Instants;
+use crate::threads::{Niceness, yield_to_others};
 use crate::workload::Program;
 use crate::{VcpuWitness, monotonic_ns};
 
-/// Below the control thread, which then gets a core at once.
-const NICENESS: i32 = 10;
 /// A burst writes about this much, in at most so many steps: some 20 µs of work.
 const BURST_BYTES: usize = 64 << 10;
 const BURST_STEPS: usize = 128;
@@ -38,8 +37,7 @@ struct Thread<'a> {
 
 /// Never returns. The process ends with it.
 pub fn run(guest: &Guest, index: usize) {
-    // On Linux this changes one thread. If it is refused, pauses are only slower under load.
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+    yield_to_others(Niceness::Vcpu);
     let mut thread =
         Thread { guest, index, vcpu: &guest.vcpus[index], throttle: Allowance::default() };
     let gate = guest.control.gate();

@@ -107,7 +107,9 @@ async fn an_idle_guest_is_small_detached_and_still() {
     tokio::time::sleep(Duration::from_millis(1200)).await;
     assert!(number("voluntary_ctxt_switches:") <= wakeups + 1);
     assert!(number("VmRSS:") < (4 + 5) << 10, "{} KiB", number("VmRSS:"));
-    assert_eq!(number("NSsid:"), u64::from(guest.pid()));
+    assert_eq!(number("NSpgid:"), u64::from(guest.pid()));
+    signal(guest.pid(), Signal::HUP);
+    guest.status().await.unwrap();
     for fd in 0..3 {
         let target = std::fs::read_link(format!("/proc/{}/fd/{fd}", guest.pid())).unwrap();
         assert_eq!(target, Path::new("/dev/null"));
