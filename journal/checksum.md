@@ -1,0 +1,61 @@
+# The checksum is a sum
+
+## The problem
+
+Before commit, the destination has to show that its memory equals the source's at the final pause.
+That check sits inside the blackout. Reading all memory runs at 87 GB/s on 16 threads here, which
+is 0.4 s for a 32 GiB guest against a blackout of 5 ms. So both sides must already know the answer
+when the guest stops.
+
+## The options
+
+| Option | Cost in the blackout | Cost of a 64-byte write | |
+| --- | --- | --- | --- |
+| Hash all memory at the pause | 0.4 s at 32 GiB, by the rate above | none | too slow |
+| A hash for each page, kept by the engine as it copies | the last pages only | none | checks the link, not the copy |
+| A sum of page hashes, kept by the writers | none | two hashes of 4 KiB | 64 times the work |
+| A sum of word hashes, kept by the writers | none | two hashes of 64 bytes | **chosen** |
+
+Only the last was built; the others were reasoned about. The second is tempting because the guest
+need not help. But the engine hashes what it *read*, so a page that the dirty log missed hashes the
+same on both sides, and that is the very bug that the check exists for.
+
+## The hash
+
+A word `v` adds `p ^ p >> 29`, where `p = (v ^ v >> 32) * key` and the key is odd and comes from the
+address.
+
+- Zero adds nothing, so a new destination starts right, and skipped pages need no work.
+- At one address the hash is a bijection, so one wrong word always shows.
+- The last shift makes it non-linear. Without it the sum is a dot product, in which errors cancel.
+- Keys step by a constant within a page, so the loop vectorises. Each page's first key is hashed.
+  With keys linear over all memory, two pages would have the same low key bits, and words that end
+  in many zeros could swap pages unseen.
+
+It runs at 50 GB/s with AVX-512, 27 GB/s with AVX2 and 13 GB/s with neither (one thread, one page in
+cache, median of 400 timings, AMD EPYC). The build picks at run time, so the binary stays portable.
+It is no defence against a forger; TLS is.
+
+## Writers must not race
+
+A write takes the old words out of the sum and puts the new ones in. Two vCPUs that read the same
+old word both take it out, and the sum is wrong for ever. The options, reasoned about only:
+
+- **Give each vCPU its own pages.** Then a guest cannot have one hottest page, so Zipf over the
+  working set would be false.
+- **Swap each word atomically.** That is 512 locked instructions for a page.
+- **Lock the page.** A vCPU that is preempted with the lock makes others wait *inside the gate*,
+  where a pause waits for them.
+
+We claim the page with one bit and never wait: a vCPU that finds it taken draws another page. That
+flattens the very top of the distribution a little, under contention only. Lanes take the same
+claim. The interface already forbids two lanes to write one page, but a lane that was given up
+after a link retry can still be writing, and the sum must be true to memory precisely when something
+has gone wrong.
+
+## A wrong guess
+
+"Mixed" content is 16-byte strings, 36% new and the rest from four phrases of the page. I expected
+writes at any 8-byte offset to cut so few strings that it would not matter. After 32-byte writes had
+gone over a guest eight times, LZ4's ratio had fallen from 2.0 to 1.74. Writes now start on a
+string's boundary, and the ratio stays at 2.0. Writes of under 16 bytes must still cut strings.
