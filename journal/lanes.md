@@ -27,7 +27,7 @@ afterwards, but `memcpy` there is a data race in Rust. So guest memory is a slic
 The compiler does not vectorise atomics, and a profile of a drain showed it.
 
 One lane over a 4 GiB guest, in GB/s, round trips included (`cargo bench -p stillpoint-guest --
-memory`, quiet 32-core AMD EPYC virtual machine, one run each; the variants are in commit TRIAL):
+memory`, quiet 32-core AMD EPYC virtual machine, one run each; the variants are in commit 1dc319f):
 
 | | Read, in order | Read, scattered | Write, in order | Write, scattered |
 | --- | --- | --- | --- | --- |
