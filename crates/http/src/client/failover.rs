@@ -56,6 +56,7 @@ impl Servers {
         F: Future<Output = Result<T, Failure>>,
     {
         let deadline = Instant::now() + call.pace.limit();
+        let halfway = deadline - call.pace.limit() / 2;
         let patience = call.pace.patience();
         let start = |(server, is_second): (&'a Server, bool)| {
             let outcome = trip(server);
@@ -75,7 +76,14 @@ impl Servers {
                             Err(Failure::Refused(problem)) if !problem.retryable => {
                                 return Err(weightier(refusal, problem));
                             }
-                            Err(Failure::Refused(problem)) => problem,
+                            Err(Failure::Refused(problem)) => {
+                                // A trip that cannot end in time would only turn this clear
+                                // refusal into an unknown outcome.
+                                if is_the_guests(&problem) || Instant::now() > halfway {
+                                    waiting.clear();
+                                }
+                                problem
+                            }
                             Err(Failure::Broken(problem)) => {
                                 if !is_second {
                                     waiting.insert(0, (server, true));
@@ -112,6 +120,11 @@ impl Servers {
         trusted.rotate_left(turn);
         shunned.into_iter().chain(trusted)
     }
+}
+
+/// Whether every other server would get the same refusal from the guest.
+fn is_the_guests(problem: &Problem) -> bool {
+    matches!(problem.code, Code::SwitchingOver | Code::VcpuUnresponsive)
 }
 
 /// Which of two refusals of one call to report. Once a trip's outcome is unknown, only the word of

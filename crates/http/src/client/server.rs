@@ -40,8 +40,8 @@ pub enum Pace {
 impl Pace {
     pub fn limit(self) -> Duration {
         match self {
-            // The rest of the promised 2 s is for a caller that is woken late.
-            Self::Command => Duration::from_millis(1800),
+            // Daemons answer within 1.5 s. The rest of the promised 2 s is for being woken late.
+            Self::Command => Duration::from_millis(1700),
             Self::Ordinary => Duration::from_secs(30),
             Self::Lengthy => Duration::from_secs(3600),
         }

@@ -10,31 +10,14 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use stillpoint_api::{Code, Problem, Size};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::connections::Visitor;
 use super::exchange::Refusal;
-use super::policy::{Lane, Policy};
+use super::policy::Policy;
 use super::{Api, Shared};
 use crate::access::Claims;
 
 const BODY_WITHIN: Duration = Duration::from_secs(5);
-const CALLS_PER_LANE: usize = 8192;
-
-pub struct Lanes([Arc<Semaphore>; 4]);
-
-impl Lanes {
-    pub fn new() -> Self {
-        Self(std::array::from_fn(|_| Arc::new(Semaphore::new(CALLS_PER_LANE))))
-    }
-
-    fn enter(&self, lane: Lane) -> Result<OwnedSemaphorePermit, Problem> {
-        self.0[lane as usize].clone().try_acquire_owned().map_err(|_| {
-            let detail = format!("{CALLS_PER_LANE} calls of this kind are being served already");
-            Problem::new(Code::Overloaded, detail)
-        })
-    }
-}
 
 pub async fn admit(State(api): Shared, request: Request, next: Next) -> Response {
     let began = Instant::now();
@@ -52,10 +35,8 @@ async fn screen_and_serve(
     next: Next,
 ) -> Result<Response, Refusal> {
     let (mut parts, body) = request.into_parts();
-    let claims = authenticate(api, &parts.headers)?;
-    if let Some(visitor) = parts.extensions.get::<Visitor>() {
-        visitor.welcome();
-    }
+    let visitor = parts.extensions.remove().expect("each request came on a connection");
+    let claims = authenticate(api, &visitor, bearer_token(&parts.headers)?).await?;
     let policy = Policy::of(&parts.method, route);
     if claims.scope < policy.scope {
         let (needed, held) = (policy.scope, claims.scope);
@@ -64,7 +45,7 @@ async fn screen_and_serve(
     }
     // The body comes first, so that a slow sender takes up no room.
     let body = read_body(body, policy.max_body_bytes).await?;
-    let room = api.lanes.enter(policy.lane)?;
+    let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
     parts.extensions.insert(claims);
     // In a task of its own the call runs to its end even if the client leaves.
     let call = tokio::spawn(async move {
@@ -74,11 +55,13 @@ async fn screen_and_serve(
     call.await.map_err(|_| Problem::unreachable("the server failed while serving the call").into())
 }
 
-fn authenticate(api: &Api, headers: &HeaderMap) -> Result<Arc<Claims>, Problem> {
-    let claims = api.checker.check(bearer_token(headers)?)?;
+async fn authenticate(api: &Api, visitor: &Visitor, token: &str) -> Result<Arc<Claims>, Problem> {
+    let _turn = if api.checker.remembers(token) { None } else { Some(visitor.take_turn().await) };
+    let claims = api.checker.check(token)?;
     if api.guests.is_revoked(&claims.id) {
         return Err(Problem::new(Code::Unauthorized, "the token has been revoked"));
     }
+    visitor.welcome();
     Ok(claims)
 }
 

@@ -37,6 +37,7 @@ type Strangers = Arc<Mutex<BTreeMap<u64, oneshot::Sender<Fate>>>>;
 pub struct Visitor {
     number: u64,
     strangers: Strangers,
+    turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Visitor {
@@ -49,7 +50,15 @@ impl Visitor {
         {
             _ = oldest.send(Fate::Evicted);
         }
-        (Self { number, strangers: strangers.clone() }, fate)
+        (Self { number, strangers: strangers.clone(), turn: Arc::default() }, fate)
+    }
+
+    /// Lets costly work go ahead one call at a time, each behind every other task that is ready. So
+    /// a connection full of wrong tokens gets no more of the server than any other.
+    pub async fn take_turn(&self) -> impl Sized {
+        let turn = self.turn.lock().await;
+        tokio::task::yield_now().await;
+        turn
     }
 
     /// It has shown a good token, and may stay.

@@ -53,16 +53,17 @@ pub fn add(document: &mut Value) {
     }
 }
 
-/// The generator gives unsigned numbers a signed format, and tuples an older draft's keyword.
+/// The generator gives unsigned numbers a signed format, and tuples a keyword that many tools lack.
 fn correct(value: &mut Value) {
     match value {
         Value::Object(schema) => {
             if schema.contains_key("minimum") {
                 schema.remove("format");
             }
-            if let Some(items @ Value::Array(_)) = schema.get("items").cloned() {
-                schema.extend([("prefixItems".into(), items), ("items".into(), false.into())]);
-                schema.remove("additionalItems");
+            if let Some(Value::Array(items)) = schema.remove("prefixItems") {
+                let length = json!({"minItems": items.len(), "maxItems": items.len()});
+                schema.extend(length.as_object().cloned().unwrap_or_default());
+                schema.insert("items".into(), json!({"anyOf": items}));
             }
             schema.values_mut().for_each(correct);
         }

@@ -10,6 +10,7 @@ mod fleet;
 mod guests;
 mod health;
 mod joining;
+mod lanes;
 mod metrics;
 mod page;
 mod policy;
@@ -27,10 +28,10 @@ use stillpoint_api::{Code, FleetService, GuestService, Problem, Result, Snapshot
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 
-use self::admission::Lanes;
 use self::bulk::Bulk;
 use self::exchange::Refusal;
 pub use self::joining::Registrar;
+use self::lanes::Lanes;
 pub use self::metrics::{Metrics, Reading};
 pub use self::spec::openapi;
 use crate::access::{Checker, Signer};

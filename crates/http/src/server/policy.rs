@@ -2,19 +2,8 @@
 
 use axum::http::Method;
 
+use super::lanes::Lane;
 use crate::access::Scope;
-
-/// Calls wait only for those in their own lane, so no flood of one kind keeps out another.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Lane {
-    /// Commands that stop a guest.
-    Stop,
-    /// Commands that keep or end a hold, without which a flood of holds would never ebb.
-    Release,
-    /// Calls that wait for a guest's whole memory.
-    Memory,
-    Other,
-}
 
 pub struct Policy {
     pub scope: Scope,
@@ -35,6 +24,11 @@ impl Policy {
             "/v1/snapshots/{id}/file" => (Scope::Holds, Lane::Memory),
             "/v1/join" => (Scope::Join, Lane::Other),
             "/v1/tokens" => (Scope::Admin, Lane::Other),
+            "/v1/guests" | "/v1/hosts" | "/v1/migrations" | "/v1/drains" | "/v1/snapshots"
+                if reads =>
+            {
+                (Scope::Read, Lane::List)
+            }
             _ if reads => (Scope::Read, Lane::Other),
             "/v1/guests" | "/v1/snapshots/{id}/restore" => (Scope::Admin, Lane::Memory),
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),

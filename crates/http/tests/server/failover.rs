@@ -81,6 +81,14 @@ async fn a_pause_that_two_servers_deliver_takes_one_hold() {
 }
 
 #[tokio::test]
+async fn a_refusal_by_the_guest_is_not_taken_to_another_server() {
+    let rig = Rig::start().await;
+    let client = rig.client_of(&[rig.address, rig.address]);
+    assert_eq!(client.pause("sealed", forever()).await.unwrap_err().code, Code::SwitchingOver);
+    assert_eq!(rig.guest.arrived.load(Ordering::SeqCst), 1);
+}
+
+#[tokio::test]
 async fn a_call_runs_to_its_end_when_its_client_leaves() {
     let rig = Rig::start().await;
     let mut stream = rig.connect().await;

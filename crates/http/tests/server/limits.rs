@@ -1,13 +1,13 @@
 //! Large, slow and many: each is refused clearly, and pauses go on.
 
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use stillpoint_api::Code;
-use stillpoint_http::Resume;
+use stillpoint_api::{Code, Problem};
+use stillpoint_http::{Client, Plain, Resume};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 
 use crate::rig::{Rig, forever, until};
 
@@ -60,20 +60,31 @@ async fn connections_without_a_token_make_way_and_then_are_closed() {
     assert_eq!(silent.last_mut().unwrap().read(&mut [0]).await.unwrap(), 0);
 }
 
+/// Makes one call more than `room`, all of which get stuck but the one that is refused.
+async fn overfill<F>(rig: &Rig, room: usize, call: impl Fn(Client) -> F)
+where
+    F: Future<Output = Option<Problem>> + Send + 'static,
+{
+    let client = rig.client();
+    let mut calls: JoinSet<_> = (0..=room).map(|_| call(client.clone())).collect();
+    let problem = calls.join_next().await.unwrap().unwrap().expect("the first answer refuses");
+    assert!(problem.code == Code::Overloaded && problem.retryable, "{problem}");
+    pause_and_resume(rig).await;
+    rig.guest.gate.send_replace(true);
+    let refusals = calls.join_all().await.into_iter().flatten();
+    assert_eq!(refusals.filter(|problem| problem.code == Code::Overloaded).count(), 0);
+    until(|| rig.guest.gate.receiver_count() == 0).await;
+    assert_eq!(call(client).await, None);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_lane_refuses_at_once_and_leaves_room_for_pauses() {
-    let rig = Rig::start().await;
-    let client = rig.client();
-    let read = |guest| {
-        let client = client.clone();
-        tokio::spawn(async move { client.meter::<()>(guest).await })
-    };
-    let stuck: Vec<_> = (0..8192).map(|_| read("slow")).collect();
-    until(|| rig.guest.arrived.load(Ordering::SeqCst) == stuck.len()).await;
-    let problem = read("vm").await.unwrap().unwrap_err();
-    assert!(problem.code == Code::Overloaded && problem.retryable, "{problem}");
-    pause_and_resume(&rig).await;
-    rig.guest.gate.send_replace(true);
-    assert!(join_all(stuck).await.into_iter().all(|read| read.unwrap().is_ok()));
-    read("vm").await.unwrap().unwrap();
+    let read = async |client: Client| client.meter::<()>("slow").await.err();
+    overfill(&Rig::start().await, 8192, read).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_that_pile_up_on_one_guest_leave_room_for_the_others() {
+    let reboot = async |client: Client| client.reboot("slow", Plain::default()).await.err();
+    overfill(&Rig::start().await, 1024, reboot).await;
 }

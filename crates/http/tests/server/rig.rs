@@ -51,6 +51,7 @@ impl GuestService for OneGuest {
         match guest {
             "vm" | GUEST_ID => {}
             "slow" => drop(self.gate.subscribe().wait_for(|open| *open).await),
+            "sealed" => return Err(stillpoint_runstate::Refusal::SwitchingOver.into()),
             _ => return Err(Problem::new(Code::NotHere, "no such guest")),
         }
         let GuestCall::Command(CommandCall { command, request_id, caller, .. }) = call else {

@@ -1,0 +1,95 @@
+//! Room for calls. Each kind has a lane of its own, so no flood of one kind keeps out another.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_api::{Code, Problem, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+const CALLS_PER_LANE: usize = 8192;
+/// As many as a guest can have holds. The rest of the lane is for other guests.
+const COMMANDS_PER_PATH: usize = 1024;
+/// Tasks are polled in turn, so each call at work delays every pause a little. One that waits for
+/// its turn does not.
+const AT_WORK: usize = 256;
+const TURN_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lane {
+    /// Commands that stop a guest.
+    Stop,
+    /// Commands that keep or end a hold, without which a flood of holds would never ebb.
+    Release,
+    /// Calls that wait for a guest's whole memory.
+    Memory,
+    List,
+    Other,
+}
+
+type Crowds = Arc<Mutex<HashMap<String, usize>>>;
+
+pub struct Lanes {
+    places: [Arc<Semaphore>; 5],
+    turns: [Arc<Semaphore>; 5],
+    /// The commands being served, by path.
+    crowds: Crowds,
+}
+
+/// A call's room, until it is dropped.
+pub struct Place {
+    _permits: [Option<OwnedSemaphorePermit>; 2],
+    crowd: Option<(Crowds, String)>,
+}
+
+fn overloaded(detail: String) -> Problem {
+    Problem::new(Code::Overloaded, detail)
+}
+
+impl Lanes {
+    pub fn new() -> Self {
+        let each = |permits| std::array::from_fn(|_| Arc::new(Semaphore::new(permits)));
+        Self { places: each(CALLS_PER_LANE), turns: each(AT_WORK), crowds: Crowds::default() }
+    }
+
+    /// A command never waits here.
+    pub async fn enter(&self, lane: Lane, path: &str) -> Result<Place> {
+        let place = self.places[lane as usize].clone().try_acquire_owned().map_err(|_| {
+            overloaded(format!("{CALLS_PER_LANE} calls of this kind are being served already"))
+        })?;
+        let (turn, crowd) = match lane {
+            Lane::Stop | Lane::Release => (None, Some(self.join_crowd(path)?)),
+            Lane::Memory => (None, None),
+            Lane::List | Lane::Other => {
+                let turn = timeout(TURN_WITHIN, self.turns[lane as usize].clone().acquire_owned());
+                let late = |_| overloaded(format!("the call got no turn within {TURN_WITHIN:?}"));
+                (turn.await.map_err(late)?.ok(), None)
+            }
+        };
+        Ok(Place { _permits: [Some(place), turn], crowd })
+    }
+
+    fn join_crowd(&self, path: &str) -> Result<(Crowds, String)> {
+        let mut crowds = self.crowds.lock();
+        let crowd = crowds.entry(path.into()).or_default();
+        if *crowd >= COMMANDS_PER_PATH {
+            let detail = format!("{crowd} such commands to this guest are being served already");
+            return Err(overloaded(detail));
+        }
+        *crowd += 1;
+        Ok((self.crowds.clone(), path.into()))
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let Some((crowds, path)) = &self.crowd else { return };
+        let mut crowds = crowds.lock();
+        match crowds.get_mut(path) {
+            Some(crowd @ 2..) => *crowd -= 1,
+            _ => drop(crowds.remove(path)),
+        }
+    }
+}
