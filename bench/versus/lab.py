@@ -1,0 +1,51 @@
+"""A Stillpoint lab, and a client of its API."""
+
+import http.client
+import json
+import ssl
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from . import system
+
+
+class Api:
+    """One kept-alive HTTPS connection."""
+
+    def __init__(self, url: str, lab: dict[str, Any]) -> None:
+        context = ssl.create_default_context(cafile=lab["ca"])
+        self._connection = http.client.HTTPSConnection(
+            url.removeprefix("https://"), context=context, timeout=60
+        )
+        self._headers = {
+            "Authorization": f"Bearer {lab['token']}",
+            "Content-Type": "application/json",
+        }
+
+    def call(
+        self, method: str, path: str, body: dict[str, object] | None = None
+    ) -> Any:
+        text = None if body is None else json.dumps(body).encode()
+        self._connection.request(method, path, text, self._headers)
+        response = self._connection.getresponse()
+        reply = json.loads(response.read() or "null")
+        if response.status >= 300:
+            raise RuntimeError(f"{path} was refused: {reply}")
+        return reply
+
+
+@contextmanager
+def lab_of_one_host(program: Path, folder: Path) -> Iterator[dict[str, Any]]:
+    command = [str(program), "lab", "up", "--dir", str(folder / "lab"), "--hosts", "1"]
+    with subprocess.Popen(
+        command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    ) as lab:
+        try:
+            description = folder / "lab" / "lab.json"
+            system.wait_until("the lab is up", description.exists)
+            yield json.loads(description.read_text())
+        finally:
+            lab.terminate()
