@@ -57,13 +57,13 @@ pub async fn play(case: Case, config: LabConfig, timing: Timing) -> Result<Findi
         outcome: None,
         lost: false,
         stall_ms: None,
-        has_stall_limit: case.has_stall_limit(&config),
+        has_stall_limit: false,
         recovery_ms: None,
         failures: Vec::new(),
     };
     let history_file = config.dir.join("history.jsonl");
     config.check()?;
-    let cluster = match Cluster::start(config).await {
+    let cluster = match Cluster::start(config.clone()).await {
         Ok(cluster) => cluster,
         Err(error) if error.is::<Problem>() => return Err(error),
         Err(error) => return Ok(Finding { failures: vec![format!("{error:#}")], ..finding }),
@@ -74,6 +74,7 @@ pub async fn play(case: Case, config: LabConfig, timing: Timing) -> Result<Findi
         finding.failures.push(format!("{error:#}"));
     }
     cluster.shutdown().await?;
+    finding.has_stall_limit = case.has_stall_limit(&config, finding.outcome);
     let history = recorder.finish(Witness::read_all(&cluster.witness_dir())?);
     finding.failures.extend(history.check().iter().map(ToString::to_string));
     if let Some(ms) = finding.stall_ms.filter(|ms| finding.has_stall_limit && *ms > STALL_LIMIT_MS)
