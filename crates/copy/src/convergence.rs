@@ -127,7 +127,10 @@ impl Convergence {
         let has_the_link = rate(confirmed) > self.link.unwrap_or(self.capacity) / 2.0;
         let losing = rate(spoiled) > self.capacity / 2.0 && !self.is_near_the_end(owed);
         match &mut self.throttle {
-            Some(throttle) => throttle.note_dirty_rate(rate(dirtied)),
+            Some(throttle) => {
+                throttle.note_dirty_rate(rate(dirtied));
+                throttle.note_capacity(self.capacity);
+            }
             None if losing && has_the_link && !has_cold_pages => self.tighten(self.stronger()),
             None => {}
         }
@@ -174,10 +177,9 @@ impl Convergence {
     }
 
     fn stronger(&self) -> Throttle {
-        let target = self.capacity * ALLOWANCE;
         let least_limit = (2.0 / self.max_blackout_s).clamp(1.0, 1000.0);
-        let first = || Throttle::new(target, self.vcpus, least_limit);
-        self.throttle.map_or_else(first, |throttle| throttle.tightened(target))
+        let first = || Throttle::new(self.capacity, ALLOWANCE, self.vcpus, least_limit);
+        self.throttle.map_or_else(first, |throttle| throttle.tightened(self.capacity))
     }
 
     fn tighten(&mut self, throttle: Throttle) {

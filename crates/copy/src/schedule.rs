@@ -92,13 +92,21 @@ impl Schedule {
     pub fn turn(&mut self, now: Duration) -> Turn {
         let Some(index) = self.best() else { return Turn::Idle };
         let (id, Claim { bytes, .. }) = self.claims[index];
-        let due = (self.busy_until + time_for(bytes, self.bytes_s)).saturating_sub(self.burst);
+        let due = self.due(bytes);
         if due > now {
             return Turn::Wait(id, due);
         }
         self.claims.remove(index);
         self.charge(bytes, now);
         Turn::Go(id)
+    }
+
+    pub fn would_delay(&self, bytes: u64, now: Duration) -> bool {
+        !self.claims.is_empty() || self.due(bytes) > now
+    }
+
+    fn due(&self, bytes: u64) -> Duration {
+        (self.busy_until + time_for(bytes, self.bytes_s)).saturating_sub(self.burst)
     }
 
     fn best(&self) -> Option<usize> {

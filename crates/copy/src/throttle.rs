@@ -3,8 +3,10 @@
 /// Rates are in pages a second.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Throttle {
-    /// What all vCPUs together may dirty.
-    target: f64,
+    /// The best rate of the copy since the limit began. A slow moment must not set the limit for good.
+    capacity: f64,
+    /// The share of that which all vCPUs together may dirty.
+    share: f64,
     /// How many vCPUs seem to be writing. The dirty log does not say, so this starts at all of them
     /// and follows what the limit turns out to allow.
     writers: f64,
@@ -14,27 +16,31 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    pub fn new(target: f64, vcpus: u16, least_limit: f64) -> Self {
+    pub fn new(capacity: f64, share: f64, vcpus: u16, least_limit: f64) -> Self {
         let vcpus = f64::from(vcpus.max(1));
-        Self { target, writers: vcpus, vcpus, least_limit }
+        Self { capacity, share, writers: vcpus, vcpus, least_limit }
     }
 
     pub fn per_vcpu(&self) -> f64 {
-        (self.target / self.writers).max(self.least_limit)
+        (self.capacity * self.share / self.writers).max(self.least_limit)
     }
 
     pub fn is_strongest(&self) -> bool {
         self.per_vcpu() <= self.least_limit
     }
 
-    /// At most half of the present target, and at most `target`.
-    pub fn tightened(self, target: f64) -> Self {
-        Self { target: target.min(self.target / 2.0), ..self }
+    /// Half the share, of the copy's present rate.
+    pub fn tightened(self, capacity: f64) -> Self {
+        Self { capacity: capacity.min(self.capacity), share: self.share / 2.0, ..self }
+    }
+
+    pub fn note_capacity(&mut self, capacity: f64) {
+        self.capacity = self.capacity.max(capacity);
     }
 
     /// Corrects the count of writers by the dirty rate seen under the present limit.
     pub fn note_dirty_rate(&mut self, rate: f64) {
-        let share = rate / self.target;
+        let share = rate / (self.capacity * self.share);
         if !(0.75..=1.25).contains(&share) {
             // A paused guest dirties nothing, so one low reading must not lift the limit far.
             self.writers = (self.writers * share.max(0.5)).clamp(1.0, self.vcpus);
@@ -48,7 +54,7 @@ mod tests {
 
     #[test]
     fn a_lone_writer_ends_up_with_the_whole_allowance() {
-        let mut throttle = Throttle::new(6400.0, 64, 4.0);
+        let mut throttle = Throttle::new(12_800.0, 0.5, 64, 4.0);
         assert_eq!(throttle.per_vcpu(), 100.0);
         for _ in 0..8 {
             throttle.note_dirty_rate(throttle.per_vcpu());

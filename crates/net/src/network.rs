@@ -23,6 +23,9 @@ use crate::socket::{self, Tally};
 
 /// Ethernet's, for a path that has carried no stream yet.
 const USUAL_PACKET_BYTES: u32 = 1500;
+
+/// A whole slice of pages leaves in one system call, where rustls's default would take four.
+const WRITE_BYTES: usize = 260 << 10;
 const MAX_REMEMBERED_PATHS: usize = 4096;
 
 /// Streams hold back part of what is written until they are flushed, and report an end without a
@@ -96,7 +99,8 @@ impl Network for TlsNetwork {
         let dialled = self.pool.dialer.dial(to, Purpose::Stream, || true).await;
         let mut connection =
             dialled.map_err(|error| io::Error::new(error.kind(), cannot_reach(to, error)))?;
-        let socket = connection.get_mut().0;
+        let (socket, session) = connection.get_mut();
+        session.set_buffer_limit(Some(WRITE_BYTES));
         socket.carry_pages(self.tally.clone())?;
         let mut paths = self.packet_bytes.lock();
         if paths.len() >= MAX_REMEMBERED_PATHS {

@@ -12,7 +12,7 @@
 //! ```
 //!
 //! A frame is a 16-bit length and that many bytes of postcard. The bytes of a cargo follow each
-//! `Data` frame raw. The first six bytes and the form of `Refused` are the same in every version.
+//! `Data` or `Packed` frame. The first six bytes and the form of `Refused` are the same in every version.
 
 use std::time::Duration;
 
@@ -48,7 +48,16 @@ pub struct Greeting {
 pub(crate) enum Frame {
     Ping,
     Begin(Cargo),
-    Data { bytes: u32, urgency: Urgency },
+    Data {
+        bytes: u32,
+        urgency: Urgency,
+    },
+    /// Like `Data`, but the first blocks of those bytes come packed to these lengths, unless 0.
+    Packed {
+        bytes: u32,
+        urgency: Urgency,
+        blocks: Vec<u16>,
+    },
 }
 
 /// What is stored and confirmed as a whole.

@@ -9,6 +9,8 @@ mod frame;
 mod inbound;
 mod link;
 mod outbound;
+mod packing;
+mod runner;
 #[cfg(feature = "testing")]
 pub mod testing;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_copy::Batch;
+use stillpoint_copy::{Batch, Layout};
 use stillpoint_machine::{Lane, Machine, Saved};
 use stillpoint_runstate::Ticket;
 use stillpoint_wire::{Plan, Stream};
@@ -14,6 +14,7 @@ use tokio::sync::{RwLock, RwLockReadGuard, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::error::{Result, TransferError, ask};
+use crate::runner::Runner;
 use crate::{Greeting, Link, RETRY_FOR, SILENCE};
 
 /// A source that has been silent for this long has given up its retries.
@@ -26,6 +27,7 @@ pub struct Inbound {
     link: Arc<Link>,
     machine: Arc<dyn Machine>,
     ticket: Ticket,
+    wants_threads: bool,
     /// Every write to the guest is made under its read lock, from the check to the guest's answer.
     /// So whoever changes it knows that no earlier write is still under way.
     fence: RwLock<Fence>,
@@ -53,6 +55,8 @@ struct Writing<'a> {
 impl Inbound {
     pub fn new(link: Arc<Link>, machine: Arc<dyn Machine>, plan: &Plan) -> Arc<Self> {
         Arc::new(Self {
+            wants_threads: link
+                .wants_threads(&Layout::new(plan.link_bytes_s, machine.shape().pages())),
             link,
             machine,
             ticket: plan.attempt.ticket.clone(),
@@ -64,8 +68,10 @@ impl Inbound {
     }
 
     /// Serves one of the source's streams to its end.
-    pub async fn serve(&self, greeting: Greeting, stream: Box<dyn Stream>) {
-        stream::serve(self, greeting, stream).await;
+    pub async fn serve(self: &Arc<Self>, greeting: Greeting, stream: Box<dyn Stream>) {
+        let inbound = self.clone();
+        let work = async move { stream::serve(&inbound, greeting, stream).await };
+        Runner::start(self.wants_threads, work).ended().await;
     }
 
     /// The sealed guest's state. Every page sent before it has landed, and no other can.

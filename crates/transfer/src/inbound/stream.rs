@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Inbound;
 use crate::error::{Result, TransferError, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, Reply};
+use crate::packing::{BLOCK_BYTES, unpack};
 use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The source is the first to notice a silent link. This only clears away what it has left.
@@ -22,8 +23,6 @@ const ABANDONED: Duration = SILENCE.saturating_mul(2);
 const ANSWER_EVERY: Duration = PING_EVERY.saturating_sub(Duration::from_millis(50));
 /// About the length of a frame that has no list of pages.
 const FRAME_BYTES: usize = 8;
-/// A stream counts as alive if it carries this much in a second.
-const PIECE_BYTES: usize = 32 << 10;
 
 struct Receiver<'a> {
     inbound: &'a Inbound,
@@ -33,13 +32,14 @@ struct Receiver<'a> {
     /// Outlives a cancelled reply, so that the last word starts on a frame's boundary.
     unsent: BytesMut,
     replied_at: Instant,
+    packed: Vec<u8>,
 }
 
 pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, stream: Box<dyn Stream>) {
     inbound.link.note_handshake(false);
     let packets = Packets::new(greeting.mtu);
-    let (unsent, replied_at) = (BytesMut::new(), Instant::now());
-    let mut receiver = Receiver { inbound, greeting, packets, stream, unsent, replied_at };
+    let (unsent, replied_at, packed) = (BytesMut::new(), Instant::now(), Vec::new());
+    let mut receiver = Receiver { inbound, greeting, packets, stream, unsent, replied_at, packed };
     let word = tokio::select! {
         biased;
         word = inbound.last_word() => word,
@@ -114,24 +114,47 @@ impl Receiver<'_> {
         }
         while !rest.is_empty() {
             let left = rest.len();
-            let Frame::Data { bytes, urgency } = self.next_frame().await? else {
-                return Err(TransferError::Malformed(format!("a cargo stops {left} bytes short")));
+            let (bytes, urgency, blocks) = match self.next_frame().await? {
+                Frame::Data { bytes, urgency } => (bytes, urgency, Vec::new()),
+                Frame::Packed { bytes, urgency, blocks } => (bytes, urgency, blocks),
+                _ => {
+                    return Err(TransferError::Malformed(format!(
+                        "a cargo stops {left} bytes short"
+                    )));
+                }
             };
             let slice = rest.split_off_mut(..bytes as usize).filter(|slice| !slice.is_empty());
             let slice = slice.ok_or_else(|| {
                 TransferError::Malformed(format!("a slice has {bytes} bytes, where {left} are due"))
             })?;
             let headers = FRAME_BYTES + std::mem::take(&mut described_in);
-            self.wait_for_link(headers + slice.len(), urgency).await?;
-            self.read_slice(slice).await?;
+            let on_the_wire = slice.chunks(BLOCK_BYTES).enumerate().map(|(index, block)| {
+                match blocks.get(index) {
+                    Some(&length @ 1..) => length.into(),
+                    _ => block.len(),
+                }
+            });
+            let on_the_wire = headers + 3 * blocks.len() + on_the_wire.sum::<usize>();
+            self.wait_for_link(on_the_wire, urgency).await?;
+            self.read_slice(slice, &blocks).await?;
         }
         Ok(())
     }
 
-    /// On a network far slower than the link's limit, a slice takes longer than the source waits.
-    async fn read_slice(&mut self, slice: &mut [u8]) -> Result<()> {
-        for piece in slice.chunks_mut(PIECE_BYTES) {
-            within(ABANDONED, self.stream.read_exact(piece)).await?;
+    /// Answers between blocks, since on a network far slower than the link's limit a slice takes
+    /// longer than the source waits.
+    async fn read_slice(&mut self, slice: &mut [u8], packed_lengths: &[u16]) -> Result<()> {
+        if packed_lengths.len() > slice.len().div_ceil(BLOCK_BYTES) {
+            return Err(TransferError::Malformed("a slice has more blocks than fit it".into()));
+        }
+        for (index, block) in slice.chunks_mut(BLOCK_BYTES).enumerate() {
+            if let Some(&length @ 1..) = packed_lengths.get(index) {
+                self.packed.resize(length.into(), 0);
+                within(ABANDONED, self.stream.read_exact(&mut self.packed)).await?;
+                unpack(&self.packed, block)?;
+            } else {
+                within(ABANDONED, self.stream.read_exact(block)).await?;
+            }
             self.answer_if_due().await?;
         }
         Ok(())

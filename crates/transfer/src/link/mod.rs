@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 pub use alarm::Timer;
 use pacer::Pacer;
 use parking_lot::Mutex;
-use stillpoint_copy::{Claim, Crowding, HANDSHAKE_BYTES, Packets};
+use stillpoint_copy::{Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets};
 use tokio::time::Instant;
 
 const COPIES_KEPT: usize = 4096;
@@ -19,6 +19,7 @@ const COPIES_KEPT: usize = 4096;
 pub struct Link {
     bytes_s: Option<u64>,
     origin: Instant,
+    timer: Timer,
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
     crowding: Option<Mutex<Crowding>>,
@@ -38,6 +39,7 @@ impl Link {
         Arc::new(Self {
             bytes_s,
             origin,
+            timer,
             outgoing: Pacer::new(bytes_s, origin, timer),
             incoming: Pacer::new(bytes_s, origin, timer),
             crowding: bytes_s.map(Crowding::new).map(Mutex::new),
@@ -59,6 +61,11 @@ impl Link {
 
     pub(crate) fn bytes_s(&self) -> Option<u64> {
         self.bytes_s
+    }
+
+    /// Whether the streams of such a copy get threads of their own. A simulation has none.
+    pub(crate) fn wants_threads(&self, layout: &Layout) -> bool {
+        self.timer == Timer::Precise && layout.streams > 1
     }
 
     /// `instant` on the schedule's clock.

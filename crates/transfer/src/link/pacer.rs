@@ -47,6 +47,12 @@ impl Pacer {
         poll_fn(|context| place.poll(claim, context)).await;
     }
 
+    /// Whether a claim for `bytes` could not go at once.
+    pub fn would_delay(&self, bytes: u64) -> bool {
+        let queue = self.0.as_ref().map(Mutex::lock);
+        queue.is_some_and(|queue| queue.schedule.would_delay(bytes, queue.origin.elapsed()))
+    }
+
     /// Counts a few bytes that go at once.
     pub fn charge(&self, bytes: u64) {
         if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {

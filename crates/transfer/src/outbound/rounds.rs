@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use stillpoint_api::Progress;
 use stillpoint_copy::{Convergence, Next, RoundEnd, Sample, Urgency};
 use stillpoint_machine::{MachineError, PAGE_BYTES, Saved, SavedAhead};
 use tokio::sync::Notify;
@@ -132,6 +133,17 @@ impl Rounds {
         self.wait_until(|state| state.is_round_over() && state.failure.is_none(), guest_runs)
             .await?;
         self.report();
+        let Progress { rounds, sent_bytes, remaining_bytes, throttle_bytes_s, .. } =
+            *self.shared.progress.lock();
+        let guest = &self.shared.machine.shape().name;
+        tracing::debug!(
+            guest,
+            rounds,
+            sent_bytes,
+            remaining_bytes,
+            throttle_bytes_s,
+            "a round has ended"
+        );
         Ok(())
     }
 

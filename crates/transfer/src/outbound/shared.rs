@@ -97,6 +97,11 @@ impl Shared {
     pub fn note_sent(&self, wire_bytes: u64) {
         let mut state = self.state.lock();
         if state.sent_bytes == 0 {
+            tracing::debug!(
+                guest = self.machine.shape().name,
+                to = self.destination.address,
+                "the first pages go"
+            );
             state.copying = Some(self.link.begin_copy());
             let phase = &mut self.progress.lock().phase;
             if *phase == Phase::Preparing {

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use super::shared::{Shared, Work};
 use crate::error::{Result, TransferError, ask, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, Reply};
+use crate::packing::Packer;
 use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The length of `Landed` or `Alive`.
@@ -34,6 +35,7 @@ struct Sender<'a> {
     packets: Packets,
     writer: WriteHalf<Box<dyn Stream>>,
     wrote_at: Instant,
+    packer: Packer,
 }
 
 /// Carries work until something fails or the destination says that the guest runs.
@@ -56,7 +58,14 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
 
     let (reader, writer) = tokio::io::split(stream);
     let (window, greeted_at) = (Window::default(), Instant::now());
-    let mut sender = Sender { shared, window: &window, packets, writer, wrote_at: greeted_at };
+    let mut sender = Sender {
+        shared,
+        window: &window,
+        packets,
+        writer,
+        wrote_at: greeted_at,
+        packer: Packer::default(),
+    };
     let welcome = Notify::new();
     let speak = async {
         welcome.notified().await;
@@ -153,27 +162,38 @@ impl Sender<'_> {
 
     /// Each pass sends a slice of `rest`.
     async fn send(&mut self, cargo: Cargo, mut rest: &[u8]) -> Result<()> {
-        let (shared, mut frames) = (self.shared, Vec::new());
+        let (shared, mut frames, mut packed) = (self.shared, Vec::new(), Vec::new());
         frame::append(&mut frames, &Frame::Begin(cargo.clone()));
         loop {
             let slice;
             (slice, rest) = rest.split_at(rest.len().min(shared.layout.slice_bytes));
-            let mut claim = shared.claim(0);
-            if !slice.is_empty() {
-                let data = Frame::Data { bytes: slice.len() as u32, urgency: claim.urgency };
-                frame::append(&mut frames, &data);
+            // Time spent packing is free only while the slice would have had to wait anyway.
+            let packs = shared.link.outgoing.would_delay(slice.len() as u64);
+            let (blocks, plain) =
+                if packs { self.packer.pack(slice, &mut packed) } else { (Vec::new(), slice) };
+            let (bytes, urgency) = (slice.len() as u32, shared.state.lock().urgency);
+            if !blocks.is_empty() {
+                frame::append(&mut frames, &Frame::Packed { bytes, urgency, blocks });
+            } else if bytes > 0 {
+                frame::append(&mut frames, &Frame::Data { bytes, urgency });
             }
-            claim.bytes = self.packets.forward(frames.len() + slice.len());
+            let mut whole = Buf::chain(&frames[..], &packed[..]).chain(plain);
+            let claim = shared.claim(self.packets.forward(whole.remaining()));
             self.ping_until(shared.link.outgoing.admit(claim)).await?;
-            shared.link.note_slice_sent(self.packets, frames.len() + slice.len());
+            shared.link.note_slice_sent(self.packets, whole.remaining());
             shared.note_sent(claim.bytes);
             if rest.is_empty() {
                 // Before the write, since the confirmation can come before that returns.
                 self.window.cargoes.lock().push_back((cargo, Instant::now()));
-                return self.write(&frames, slice).await;
+                return self.write(&mut whole).await;
             }
-            self.write(&frames, slice).await?;
+            self.write(&mut whole).await?;
+            if !packed.is_empty() {
+                // The worker also serves pauses.
+                tokio::task::yield_now().await;
+            }
             frames.clear();
+            packed.clear();
         }
     }
 
@@ -185,7 +205,7 @@ impl Sender<'_> {
                 let mut ping = Vec::new();
                 frame::append(&mut ping, &Frame::Ping);
                 self.shared.link.note_small_sent(self.packets, ping.len());
-                self.write(&ping, &[]).await?;
+                self.write(&mut &ping[..]).await?;
             }
             tokio::select! {
                 biased;
@@ -196,8 +216,8 @@ impl Sender<'_> {
     }
 
     /// It needs no time limit: a destination that does not read stops answering too.
-    async fn write(&mut self, frames: &[u8], slice: &[u8]) -> Result<()> {
-        self.writer.write_all_buf(&mut Buf::chain(frames, slice)).await?;
+    async fn write(&mut self, bytes: &mut impl Buf) -> Result<()> {
+        self.writer.write_all_buf(bytes).await?;
         self.writer.flush().await?;
         self.wrote_at = Instant::now();
         Ok(())

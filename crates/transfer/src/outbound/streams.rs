@@ -3,20 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use super::shared::Shared;
 use super::stream;
 use crate::RETRY_FOR;
 use crate::error::{Result, TransferError};
+use crate::runner::Runner;
 
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(2);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Streams {
-    tasks: Vec<JoinHandle<()>>,
+    tasks: Vec<Runner>,
     /// How many times they have been opened.
     generation: u32,
     /// When the link failed, unless all streams have been welcomed since.
@@ -37,7 +37,7 @@ impl Streams {
         let generation = self.generation;
         self.tasks.extend((0..shared.layout.streams).map(|_| {
             let shared = shared.clone();
-            stillpoint_wire::spawn(async move {
+            Runner::start(shared.link.wants_threads(&shared.layout), async move {
                 match stream::run(&shared, generation).await {
                     Ok(()) => {
                         shared.state.lock().runs_there = true;
@@ -52,10 +52,10 @@ impl Streams {
 
     /// Replaces the streams, after one of them lost its link. What they had in flight is owed again.
     pub async fn retry(&mut self, shared: &Arc<Shared>) -> Result<()> {
-        self.stop();
+        self.tasks.iter_mut().for_each(Runner::stop);
         for task in self.tasks.drain(..) {
             // Until it has ended, it could still take or confirm pages.
-            let _ = task.await;
+            task.ended().await;
         }
         let cause = {
             let mut state = shared.state.lock();
@@ -79,15 +79,5 @@ impl Streams {
         sleep(down_for.clamp(SHORTEST_BACKOFF, LONGEST_BACKOFF)).await;
         self.open(shared);
         Ok(())
-    }
-
-    pub fn stop(&self) {
-        self.tasks.iter().for_each(JoinHandle::abort);
-    }
-}
-
-impl Drop for Streams {
-    fn drop(&mut self) {
-        self.stop();
     }
 }

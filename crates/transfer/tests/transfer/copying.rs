@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stillpoint_api::Phase;
+use stillpoint_transfer::testing::Fate;
 use stillpoint_transfer::{Link, Timer, TransferError};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -138,6 +139,32 @@ async fn several_streams_on_real_threads_keep_to_the_precise_timer() {
     let destination_link = Link::new(Some(FAST / 4), Timer::Precise);
     let setup = Setup { writes_s: 10_000, working_set: 500, ..Setup::new(16_384, None) };
     let rig = Setup { source_link, destination_link, ..setup }.rig();
+    let mut writes = 0..;
+    let reset =
+        move |_: &[u8], _| if writes.next() == Some(50) { Fate::Reset } else { Fate::Delivered };
+    rig.network.decide_fates(reset);
     let moved = rig.migrate().await.unwrap();
+    assert!(rig.progress.lock().link_retries >= 1);
     assert!(moved.took.as_secs_f64() >= 16_000.0 * 4096.0 / (FAST / 4) as f64, "{moved:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_that_shrink_are_packed_only_when_the_link_is_the_limit() {
+    for (bytes_s, share) in [(Some(SLOW), 0.5..0.6), (None, 1.0..1.1)] {
+        let rig = Setup::new(512, bytes_s).rig();
+        (0..512).for_each(|page| rig.source.write(page, |page| page.copy_within(..2048, 2048)));
+        rig.migrate().await.unwrap();
+        let sent = rig.progress.lock().sent_bytes as f64 / (512.0 * 4096.0);
+        assert!(share.contains(&sent), "{sent} of the memory was sent at {bytes_s:?} B/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slices_that_shrink_only_in_part_arrive_whole() {
+    let rig = Setup::new(4096, Some(250_000_000)).rig();
+    for page in (0..4096).filter(|page| page % 37 < 19) {
+        rig.source.write(page, |page| page[8..].fill(1));
+    }
+    rig.migrate().await.unwrap();
+    assert!(rig.progress.lock().sent_bytes < 4096 * 4096 * 9 / 10);
 }

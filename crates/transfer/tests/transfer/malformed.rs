@@ -14,7 +14,7 @@ use stillpoint_wire::{Network, Peer, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 use tokio::time::Instant;
 
-use crate::rig::{Rig, Setup, ms, on_a_simulated_clock};
+use crate::rig::{RATE, Rig, Setup, ms, on_a_simulated_clock};
 
 const PAGES: u32 = 4;
 /// Where a greeting has the 32 digits of its attempt.
@@ -33,7 +33,10 @@ fn pages(numbers: &[u8]) -> Vec<u8> {
 
 /// The source's writes in a whole copy, addressed to `rig`. The first is the greeting.
 async fn sound_stream(rig: &Rig) -> Vec<Vec<u8>> {
-    let (recorded, writes) = (Setup::new(PAGES, None).rig(), Arc::new(Mutex::new(Vec::new())));
+    let (recorded, writes) =
+        (Setup::new(PAGES, Some(RATE)).rig(), Arc::new(Mutex::new(Vec::new())));
+    // The first slice goes plain, and the second packed.
+    recorded.source.write(3, |page| page[100..].fill(0));
     let tap = writes.clone();
     recorded.network.decide_fates(move |bytes, _| {
         tap.lock().push(bytes.to_vec());
@@ -82,6 +85,11 @@ async fn a_malformed_stream_is_told_why_and_changes_nothing() {
         (then(&[frame(&[1, 1, 5]), frame(&[2, 6, 1])].concat()), "6 bytes, where 5 are due"),
         (then(&[frame(&[1, 1, 5]), frame(&[2, 0, 1])].concat()), "0 bytes, where 5 are due"),
         (then(&[frame(&[1, 1, 5]), frame(&[1, 1, 5])].concat()), "stops 5 bytes short"),
+        (then(&[frame(&[1, 1, 5]), frame(&[3, 5, 1, 2, 1, 1])].concat()), "more blocks than fit"),
+        (
+            then(&[frame(&[1, 1, 5]), frame(&[3, 5, 1, 1, 2]), vec![0x10, 7]].concat()),
+            "does not unpack",
+        ),
     ];
     for (bytes, cause) in cases {
         let answer = answer(&rig, &bytes).await;
