@@ -92,7 +92,11 @@ async fn a_failed_or_dropped_launch_leaves_no_process() {
     }
     let large = shape(2, 8 << 10);
     let started = until("it starts", async || !find_guests(&rig.cluster, None).is_empty());
-    tokio::select! { _ = rig.launch(&large, new("{}")) => panic!("it was too quick"), () = started => {} }
+    tokio::select! {
+        biased;
+        () = started => {}
+        _ = rig.launch(&large, new("{}")) => panic!("it was too quick"),
+    }
     until("it ends", async || find_guests(&rig.cluster, None).is_empty()).await;
 }
 

@@ -117,8 +117,6 @@ async fn the_dirty_limit_slows_only_writes_to_clean_pages_and_ends_with_the_atte
     let guest = rig.running(workload).await;
     assert!(guest.limit_dirtying(Some(100)).await.is_err());
     let attempt = rig.begin(&guest).await;
-    until("all is dirty", async || meter(&guest, false).await.writes > 500_000).await;
-    guest.take_dirty().await.unwrap();
     let before = meter(&guest, false).await.writes;
     until("all is dirty", async || meter(&guest, false).await.writes > before + 200_000).await;
     guest.limit_dirtying(Some(0)).await.unwrap();
