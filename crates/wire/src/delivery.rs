@@ -13,8 +13,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::Entropy;
 
-/// How long a daemon spends on a command. The rest of a pause's 2 s is for the client's own trip.
-pub const COMMAND_BUDGET: Duration = Duration::from_millis(1500);
+/// How long a daemon spends on a command. The rest of a pause's 2 s is for the client's own trip,
+/// and for threads that wake late on a saturated machine.
+pub const COMMAND_BUDGET: Duration = Duration::from_millis(1200);
 
 /// The most withdrawals that may wait for one guest. Further pauses are refused unsent.
 const MAX_WITHDRAWALS: usize = 1024;
