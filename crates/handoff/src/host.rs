@@ -40,8 +40,7 @@ pub fn next_step(tenure: &Tenure, ruling: Ruling) -> Step {
             Step::Salvage(Order::Relinquish(ticket.attempt))
         }
 
-        // No go came. The ledger may know of one; if it answers that it does not, go is shut out.
-        (Tenure::Arrived(_), Ruling::Undecided) => Step::Propose(Verdict::Aborted),
+        (Tenure::Arrived(_), Ruling::Undecided) => Step::Propose(Verdict::Committed),
         (Tenure::Arrived(ticket), Ruling::Committed | Ruling::Activated) => {
             Step::Order(Order::Activate(ticket.attempt))
         }

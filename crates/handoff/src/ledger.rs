@@ -15,8 +15,6 @@ pub struct Decision {
     verdict: Option<Verdict>,
     /// The verdict rests only on hosts that know nothing, so it lets no copy run.
     presumed: bool,
-    /// Someone asked for an abort. Only the hosts can grant it, so they are questioned.
-    called_off: bool,
     /// The last word of each host.
     source: Option<Testimony>,
     destination: Option<Testimony>,
@@ -30,39 +28,23 @@ impl Decision {
 
     /// An attempt that a host knows and the ledger does not. Absent never means aborted.
     pub fn rebuilt() -> Self {
-        Self {
-            chooser: None,
-            verdict: None,
-            presumed: false,
-            called_off: false,
-            source: None,
-            destination: None,
-        }
+        Self { chooser: None, verdict: None, presumed: false, source: None, destination: None }
     }
 
     pub fn verdict(&self) -> Option<Verdict> {
         self.verdict
     }
 
-    /// Whether a proposal to commit would be honoured.
-    pub fn takes_commit(&self, current: Incarnation) -> bool {
-        self.verdict.is_none() && self.chooser == Some(current)
-    }
-
     /// Whether a verdict may have been given and forgotten, so that the hosts must be questioned.
     pub fn is_orphan(&self, current: Incarnation) -> bool {
-        self.verdict.is_none() && (self.called_off || self.chooser != Some(current))
+        self.verdict.is_none() && self.chooser != Some(current)
     }
 
-    /// A source that has said go proposes the commit, which breaks the tie if the destination is
-    /// silent. A proposal to abort decides nothing, since a go may be in transit.
+    /// The first proposal wins. Only a verified destination proposes a commit; anyone may propose
+    /// an abort.
     pub fn propose(&mut self, verdict: Verdict, current: Incarnation) {
-        match verdict {
-            Verdict::Aborted => self.called_off |= self.verdict.is_none(),
-            Verdict::Committed if self.chooser == Some(current) => {
-                self.verdict.get_or_insert(verdict);
-            }
-            Verdict::Committed => {}
+        if !self.is_orphan(current) {
+            self.verdict.get_or_insert(verdict);
         }
     }
 

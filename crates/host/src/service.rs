@@ -29,7 +29,7 @@ fn deadline(context: &Context) -> Instant {
 #[async_trait]
 impl Endpoint for Host {
     async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
-        if *from != Identity::Controller && !request.starts_with(b"{\"go\"") {
+        if *from != Identity::Controller {
             return refusal(Problem::new(Code::Forbidden, "only controllers may call a host"));
         }
         serve_host(self, Context { from: from.clone(), budget }, &request).await
@@ -144,11 +144,6 @@ impl HostService for Host {
 
     async fn send(&self, _: Context, plan: Plan, destination: Peer) -> Result<()> {
         self.start_sending(plan, destination)
-    }
-
-    async fn go(&self, context: Context, attempt: AttemptId, run: bool) -> Result<()> {
-        let gone = timeout_at(deadline(&context), self.hear_go(&context.from, attempt, run)).await;
-        gone.map_err(|_| Problem::unreachable("the destination has not taken over"))?
     }
 
     async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {

@@ -38,10 +38,7 @@ macro_rules! service {
         #[async_trait]
         pub trait $service: Send + Sync {$(
             $(#[$doc])*
-            #[allow(unused_variables)]
-            async fn $method(&self, context: Context, $($argument: $type),*) -> Result<$reply> {
-                Err(Problem::invalid("this node does not serve that call"))
-            }
+            async fn $method(&self, context: Context, $($argument: $type),*) -> Result<$reply>;
         )*}
 
         #[derive(Serialize, Deserialize)]
@@ -110,9 +107,6 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Starts the source's copy, and returns at once. Sent once, after `prepare` has succeeded; on
     /// any failure the attempt is aborted.
     fn send(plan: Plan, destination: Peer) -> ();
-    /// From the source: `false` asks only whether the destination answers, and `true` says go.
-    /// That returns once the guest runs.
-    fn go(attempt: AttemptId, run: bool) -> ();
     /// The source's figures so far.
     fn progress(attempt: AttemptId) -> Progress;
     /// Makes the host act on `ruling` and testify. While undecided, that ends its part if it can,

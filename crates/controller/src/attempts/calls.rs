@@ -95,13 +95,13 @@ impl ControllerService for Controller {
     ) -> Result<Ruling> {
         let until = Instant::now() + context.budget / 2;
         let side = self.side_of_caller(&context, &attempt)?;
-        if (side, verdict) == (Side::Destination, Verdict::Committed) {
-            return Err(forbidden("only the source proposes a commit"));
+        if (side, verdict) == (Side::Source, Verdict::Committed) {
+            return Err(forbidden("only the destination proposes a commit"));
         }
         let decision = self.store.transact_urgently(|edit| {
             let incarnation = edit.view.incarnation;
             amend(edit, &attempt, self.wall_ms(), |record| {
-                if record.decision.takes_commit(incarnation) {
+                if record.is_undecided() && !record.decision.is_orphan(incarnation) {
                     record.decision.propose(verdict, incarnation);
                     record.explain(reason.as_deref());
                     record.absorb(side, &progress);

@@ -38,7 +38,6 @@ impl Host {
         let had_arrived = |state: State| matches!(state.tenure, Tenure::Arrived(_));
         if reason.is_some()
             && !part.word().questioned
-            && *part.gave_up.lock() != Some(true)
             && !part.copy.state().is_some_and(had_arrived)
         {
             // The ledger hears of a failure at once, even if the guest process is frozen.
@@ -112,16 +111,10 @@ impl Host {
             let forced = word
                 .questioned
                 .then(|| rules::before_testifying(part.side, ticket, &state, word.ruling));
-            let next = match (&state.tenure, word.ruling, *part.gave_up.lock()) {
-                (Tenure::Sealed(_), _, Some(false)) => Next::Order(Order::Unseal(part.id())),
-                (Tenure::Sealed(_), Ruling::Undecided, Some(true)) => {
-                    Next::Propose(Verdict::Committed)
-                }
-                (tenure, ruling, _) => {
-                    forced.flatten().map_or_else(|| rules::next_step(tenure, ruling), Next::Order)
-                }
-            };
-            match next {
+            match forced
+                .flatten()
+                .map_or_else(|| rules::next_step(&state.tenure, word.ruling), Next::Order)
+            {
                 Next::Propose(verdict) => {
                     tokio::select! {
                         biased;
@@ -201,7 +194,7 @@ impl Host {
             Box::pin(to.propose(part.attempt.clone(), verdict, reason.cloned(), part.progress()))
         });
         if let Ok(ruling) = ruling.await {
-            self.tell(part, ruling, part.side == Side::Destination && verdict == Verdict::Aborted);
+            self.tell(part, ruling, false);
         }
     }
 

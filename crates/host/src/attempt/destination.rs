@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, checksum_text};
-use stillpoint_handoff::{AttemptId, Ruling, Side};
+use stillpoint_handoff::Side;
 use stillpoint_machine::{MachineError, Origin};
 use stillpoint_runstate::Tenure;
 use stillpoint_transfer::{Inbound, read_greeting};
@@ -15,7 +15,6 @@ use tracing::warn;
 use super::{Failure, Part, Step};
 use crate::Host;
 
-const GO_PATIENCE: Duration = Duration::from_secs(1);
 const GREETING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The source and the controller know better why a deadline passed, so they get to say it first.
@@ -68,28 +67,6 @@ impl Host {
         }
     }
 
-    /// A go and a shut-out meet in the guest process, which takes only the first.
-    pub(crate) async fn hear_go(
-        &self,
-        from: &Identity,
-        attempt: AttemptId,
-        run: bool,
-    ) -> Result<()> {
-        let part = self.registry.lock().parts.get(&attempt).cloned();
-        let part = part.filter(|part| *from == Identity::Host(part.attempt.ticket.from.clone()));
-        let too_late = || Problem::new(Code::TooLate, "the attempt has ended");
-        let part = part.ok_or_else(too_late)?;
-        if !run {
-            return Ok(());
-        }
-        self.tell(&part, Ruling::Committed, false);
-        self.until(|registry| match part.copy.has_right() {
-            true => Some(Ok(())),
-            false => (!registry.parts.contains_key(&attempt)).then(|| Err(too_late())),
-        })
-        .await
-    }
-
     async fn play_destination(self: Arc<Self>, part: Arc<Part>, deadline: Instant) {
         let inbound = part.inbound.as_deref().expect("a prepared destination receives");
         let failure = tokio::select! {
@@ -118,8 +95,6 @@ impl Host {
         self.set_tenure(&part.copy, Tenure::Arrived(part.attempt.ticket.clone()));
         drop(changing);
         self.reached(Step::Verified, part).await;
-        inbound.announce(Ok(()));
-        let go = self.until(|_| (part.word().ruling != Ruling::Undecided).then_some(()));
-        timeout(GO_PATIENCE, go).await.map_err(|_| Failure::NoGo)
+        Ok(())
     }
 }

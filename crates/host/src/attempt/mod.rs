@@ -54,10 +54,8 @@ enum Failure {
     Machine(#[from] MachineError),
     #[error("the deadline passed")]
     Deadline,
-    #[error("the source did not say go in time")]
-    NoGo,
-    #[error("the destination did not take the go: {0}")]
-    Go(stillpoint_api::Problem),
+    #[error("the deadline passed while the ledger did not answer")]
+    NoLedger,
     #[error("the final pause overran the blackout limit of {0:?}")]
     Overrun(std::time::Duration),
     #[error("the attempt was ended by a controller")]
@@ -74,8 +72,6 @@ pub struct Part {
     /// Where the source's streams go, on a destination that is still receiving.
     inbound: Option<Arc<Inbound>>,
     word: Mutex<Word>,
-    /// Whether a source has given up its right. None after a restart, which cannot know.
-    gave_up: Mutex<Option<bool>>,
 }
 
 /// What the controllers have said.
@@ -100,7 +96,6 @@ impl Part {
             progress: Arc::default(),
             inbound,
             word,
-            gave_up: Mutex::new(None),
         })
     }
 

@@ -1,22 +1,24 @@
 //! The source's part, from the first page until the destination runs.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use stillpoint_api::{BlackoutParts, Code, Phase, Problem, Progress, Result, checksum_text};
-use stillpoint_handoff::Side;
 use stillpoint_handoff::host::is_party;
+use stillpoint_handoff::{Ruling, Side};
 use stillpoint_machine::MachineError;
 use stillpoint_runstate::{Answer, Epoch, Order, Refusal, Tenure};
 use stillpoint_transfer::Outbound;
-use stillpoint_wire::{COMMAND_BUDGET, HostClient, Peer, Plan, spawn};
+use stillpoint_wire::{COMMAND_BUDGET, Peer, Plan, spawn};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Failure, Part, Step};
 use crate::Host;
+use crate::uplink::First;
 
-/// How lately the destination must have answered for the final pause to be taken.
+/// How lately the ledger must have answered for the final pause to be taken.
 const A_MOMENT: Duration = Duration::from_millis(250);
 const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// How many times the vCPUs may be too slow to stop before the attempt is given up.
@@ -92,32 +94,35 @@ impl Host {
     }
 
     async fn send_guest(&self, part: &Part, plan: &Plan, destination: Peer) -> Result<(), Failure> {
-        *part.gave_up.lock() = Some(false);
         let deadline = Instant::now() + plan.time_left;
         let machine = &part.copy.machine;
         let mut outbound = Outbound::new(
             self.config.link.clone(),
             self.network.clone(),
             machine.clone(),
-            destination.clone(),
+            destination,
             plan,
             deadline,
             part.progress.clone(),
         );
-        let to = HostClient { network: &*self.network, peer: &destination, budget: COMMAND_BUDGET };
+        let awaits_ledger = AtomicBool::new(false);
         let pause = tokio::select! {
             biased;
-            pause = self.copy_until_paused(part, plan, &mut outbound, to) => pause,
+            pause = self.copy_until_paused(part, plan, &mut outbound, &awaits_ledger) => pause,
             () = machine.gone() => Err(MachineError::Gone.into()),
             () = sleep_until(deadline) => Err(Failure::Deadline),
         };
-        let pause = pause?;
+        let pause = pause.map_err(|failure| match failure {
+            Failure::Deadline | Failure::Transfer(_) if awaits_ledger.load(Relaxed) => {
+                Failure::NoLedger
+            }
+            failure => failure,
+        })?;
 
         let mut laps = Laps { since: pause.began, ms: Vec::new() };
         let limit = deadline.min(pause.began + plan.max_blackout);
         let switched =
-            timeout_at(limit, self.switch_over(part, &mut outbound, pause.hold, &mut laps, to))
-                .await;
+            timeout_at(limit, self.switch_over(part, &mut outbound, pause.hold, &mut laps)).await;
         laps.finish(&mut part.progress.lock());
         switched.map_err(|_| Failure::Overrun(plan.max_blackout))??;
         self.send_callers_on(part);
@@ -131,7 +136,7 @@ impl Host {
         part: &Part,
         plan: &Plan,
         outbound: &mut Outbound,
-        to: HostClient<'_>,
+        awaits_ledger: &AtomicBool,
     ) -> Result<FinalPause, Failure> {
         let machine = &part.copy.machine;
         machine.order(&Order::Begin(plan.attempt.ticket.clone()), COMMAND_BUDGET).await?;
@@ -139,7 +144,8 @@ impl Host {
         self.reached(Step::Copying, part).await;
         let mut tries_left = FINAL_PAUSE_TRIES;
         loop {
-            let (answered, no_captures) = outbound.converge(self.clear_the_way(part, to)).await?;
+            let (answered, no_captures) =
+                outbound.converge(self.clear_the_way(part, awaits_ledger)).await?;
             if answered.elapsed() > A_MOMENT {
                 continue;
             }
@@ -158,18 +164,25 @@ impl Host {
         }
     }
 
-    /// Waits for running captures to end and for the destination to answer. Returns when it did.
+    /// Waits for running captures to end and for the ledger to answer. Returns when it did.
     async fn clear_the_way(
         &self,
         part: &Part,
-        to: HostClient<'_>,
+        awaits_ledger: &AtomicBool,
     ) -> (Instant, OwnedMutexGuard<()>) {
         loop {
             let no_captures = part.copy.capturing.clone().lock_owned().await;
-            if to.go(part.id(), false).await.is_ok() {
-                return (Instant::now(), no_captures);
+            let probe = self
+                .uplink
+                .call(First::LastToAnswer, |to| Box::pin(to.probe(part.attempt.clone())))
+                .await;
+            awaits_ledger.store(probe.is_err(), Relaxed);
+            match probe {
+                Ok(Ruling::Undecided) => return (Instant::now(), no_captures),
+                Ok(ruling) => self.tell(part, ruling, true),
+                Err(_) => {}
             }
-            // Snapshots go on while the destination is away.
+            // Snapshots go on while the ledger is away.
             drop(no_captures);
             sleep(PROBE_AGAIN_AFTER).await;
         }
@@ -181,7 +194,6 @@ impl Host {
         outbound: &mut Outbound,
         hold: Epoch,
         laps: &mut Laps,
-        to: HostClient<'_>,
     ) -> Result<(), Failure> {
         laps.lap();
         part.progress.lock().phase = Phase::FinalPause;
@@ -203,8 +215,6 @@ impl Host {
             progress.source_checksum = Some(checksum_text(saved.checksum));
         }
         self.reached(Step::Sealed, part).await;
-        outbound.hand_over(&saved).await?;
-        *part.gave_up.lock() = Some(true);
-        to.go(part.id(), true).await.map_err(Failure::Go)
+        Ok(outbound.hand_over(&saved).await?)
     }
 }
