@@ -9,7 +9,7 @@ pub const HANDSHAKE_BYTES: u64 = 4096;
 
 const MOST_STREAMS: u64 = 8;
 /// What one stream is trusted to carry while its host is busy.
-const STREAM_BYTES_S: u64 = 320_000_000;
+const STREAM_BYTES_S: u64 = 210_000_000;
 /// A further stream must have this much to carry, to be worth its handshake.
 const PAGES_PER_STREAM: u64 = 4096;
 const BATCH_PAGES: std::ops::RangeInclusive<u64> = 32..=256;
