@@ -19,6 +19,7 @@ use stillpoint_api::{
     Census, Checksums, Drain, Event, Filter, Guest, GuestSummary, Host, HostStats, Migration,
     NewDrain, NewGuest, NewMigration, Page, Problem, Result, Snapshot, Token,
 };
+use stillpoint_handoff::GuestId;
 
 use self::failover::Servers;
 use self::server::{Call, Pace};
@@ -155,7 +156,12 @@ impl Client {
 
     /// `not_found` can also mean that an earlier try of this call did it.
     pub async fn delete_guest(&self, guest: &str) -> Result<()> {
-        self.delete(path("guests", guest, "")).await
+        // By id, so that a try which is served late cannot hit a guest that has since taken the name.
+        let id = match guest.parse::<GuestId>() {
+            Ok(id) => id.to_string(),
+            Err(_) => self.guest(guest).await?.id,
+        };
+        self.delete(path("guests", &id, "")).await
     }
 
     pub async fn history(&self, guest: &str) -> Result<Vec<Event>> {

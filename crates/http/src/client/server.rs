@@ -14,6 +14,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use serde::Serialize;
 use stillpoint_api::{Code, Problem, Result};
+use stillpoint_wire::COMMAND_BUDGET;
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tower::BoxError;
@@ -40,8 +41,8 @@ pub enum Pace {
 impl Pace {
     pub fn limit(self) -> Duration {
         match self {
-            // Daemons answer within 1.5 s. The rest of the promised 2 s is for being woken late.
-            Self::Command => Duration::from_millis(1700),
+            // The rest of the promised 2 s is for being woken late on a saturated machine.
+            Self::Command => COMMAND_BUDGET + Duration::from_millis(250),
             Self::Ordinary => Duration::from_secs(30),
             Self::Lengthy => Duration::from_secs(3600),
         }

@@ -98,3 +98,20 @@ impl Bulk {
         Ok((headers, body).into_response())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_that_stalls_is_cut_off_and_its_memory_goes_to_the_next() {
+        let bulk = Bulk::new();
+        let chunks = || stream::repeat_with(|| Ok(Bytes::from_static(b"x")));
+        let send = || bulk.send("text/plain", u64::MAX, BUDGET_MIB << 20, chunks());
+        let Ok(stalled) = send() else { panic!("the first has room") };
+        assert!(send().is_err());
+        tokio::time::sleep(STALL + Duration::from_secs(1)).await;
+        assert!(send().is_ok());
+        assert_eq!(axum::body::to_bytes(stalled.into_body(), 2).await.unwrap(), "x");
+    }
+}

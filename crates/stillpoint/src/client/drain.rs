@@ -11,7 +11,7 @@ use stillpoint_api::{Drain, DrainState, Limit, NewDrain, Problem, Span};
 use stillpoint_http::DrainList;
 
 use super::migration::Limits;
-use super::waiting::{follow, how_to_go_on};
+use super::waiting::{follow, how_to_go_on, start};
 use super::{Narrowing, Repeatable, Session, or_dash};
 use crate::exit::Unfinished;
 use crate::flags::label;
@@ -128,7 +128,7 @@ impl Start {
             dry_run: self.dry_run,
             request_id: self.repeatable.request_id,
         };
-        let drain = session.client.start_drain(new).await?;
+        let drain = start("drain", session.client.start_drain(new)).await?;
         if self.dry_run {
             session.show(&drain, describe);
             if !drain.blockers.is_empty() {

@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use stillpoint_api::{BlackoutParts, Filter, Migration, NewMigration, Outcome, Phase, Span};
 use stillpoint_http::MigrationList;
 
-use super::waiting::follow;
+use super::waiting::{follow, start};
 use super::{Narrowing, Repeatable, Session, or_dash};
 use crate::exit::Unfinished;
 use crate::terminal::{Progress, Table, Tame, bytes, seconds, word};
@@ -63,7 +63,7 @@ impl Migrate {
             self;
         let request_id = repeatable.request_id;
         let new = NewMigration { guest, to, deadline, max_blackout, request_id };
-        let migration = session.client.migrate(new).await?;
+        let migration = start("migration", session.client.migrate(new)).await?;
         if detach {
             session.show(&migration, |migration| migration.id.clone());
             return Ok(());

@@ -4,15 +4,15 @@ use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use futures_util::TryStreamExt;
 use stillpoint_api::{GuestState, Snapshot};
 use stillpoint_http::{Client, Deleted, Restore, SnapshotList};
-use stillpoint_lab::interrupted;
 use tempfile::NamedTempFile;
 
 use super::guest::describe::created;
+use super::waiting::{start, unless_interrupted};
 use super::{Narrowing, Repeatable, Session};
 use crate::flags::variant;
 use crate::terminal::{Progress, Table, Tame, bytes};
@@ -63,17 +63,15 @@ impl Command {
             Self::Show { id } => session.show(&client.snapshot(&id).await?, describe),
             Self::Fetch { id, output } => {
                 let snapshot = client.snapshot(&id).await?;
-                tokio::select! {
-                    fetched = fetch(client, &snapshot, &output) => fetched,
-                    () = interrupted() => Err(anyhow!("interrupted")),
-                }
-                .with_context(|| format!("{} was not written", output.display()))?;
+                unless_interrupted(fetch(client, &snapshot, &output), "Nothing goes on.")
+                    .await
+                    .with_context(|| format!("{} was not written", output.display()))?;
                 let size = bytes(snapshot.file_bytes);
                 session.show(&snapshot, |_| format!("wrote {size} to {}", output.display()));
             }
             Self::Restore { id, name, state, repeatable: Repeatable { request_id } } => {
                 let restore = Restore { name, state, request_id };
-                session.show(&client.restore(&id, restore).await?, created);
+                session.show(&start("guest", client.restore(&id, restore)).await?, created);
             }
             Self::Delete { id } => {
                 client.delete_snapshot(&id).await?;

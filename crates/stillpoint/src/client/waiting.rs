@@ -3,12 +3,10 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use stillpoint_api::Problem;
 use stillpoint_lab::interrupted;
 use tokio::time::{Instant, sleep};
-
-use crate::exit::Unfinished;
 
 const SHORTEST_GAP: Duration = Duration::from_millis(20);
 const LONGEST_GAP: Duration = Duration::from_millis(200);
@@ -35,12 +33,26 @@ pub async fn follow<T>(
             gap = (gap * 5 / 4).min(LONGEST_GAP);
         }
     };
+    let watch = async { watch.await.with_context(|| format!("cannot follow the {noun} {id}")) };
+    unless_interrupted(watch, &how_to_go_on(noun, id)).await
+}
+
+/// `what_goes_on` is for the user who gives up waiting.
+pub async fn unless_interrupted<T, E: Into<anyhow::Error>>(
+    wait: impl Future<Output = Result<T, E>>,
+    what_goes_on: &str,
+) -> Result<T> {
+    let interruption = interrupted();
     tokio::select! {
-        thing = watch => thing.with_context(|| format!("cannot follow the {noun} {id}")),
-        () = interrupted() => {
-            Err(Unfinished(format!("interrupted. {}", how_to_go_on(noun, id))).into())
-        }
+        outcome = wait => outcome.map_err(Into::into),
+        () = interruption => Err(anyhow!("interrupted. {what_goes_on}")),
     }
+}
+
+/// For the call that starts something, before its id is known.
+pub async fn start<T>(noun: &str, call: impl Future<Output = Result<T, Problem>>) -> Result<T> {
+    let hint = format!("The {noun} may have started; to see: stillpoint {noun} list");
+    unless_interrupted(call, &hint).await
 }
 
 pub fn how_to_go_on(noun: &str, id: &str) -> String {

@@ -62,3 +62,18 @@ async fn a_file_that_is_cut_short_is_never_taken_for_a_backup() {
         .assert_fails(2, "short");
     refused(lab.api.guest("twin").await, Code::NotFound);
 }
+
+#[tokio::test]
+async fn a_fetched_file_is_restored_on_another_host_after_its_own_has_died() {
+    let lab = Lab::start().await;
+    lab.create(small("vm")).await;
+    let snapshot = lab.api.take_snapshot("vm", Once::default()).await.unwrap();
+    let id = snapshot.id.replace(A, B);
+    let file = lab.node(B).unwrap().data_dir.join(format!("{id}.snapshot"));
+    run(lab.command(&format!("snapshot fetch {} --output", snapshot.id)).arg(file)).await.done();
+    let _dead = lab.fault(FaultKind::PowerOff, A).await;
+    lab.bounce(FaultKind::Kill, B).await;
+
+    lab.cli(&format!("snapshot restore {id} --name twin --state suspended")).await.done();
+    assert_eq!(lab.checksum("twin").await, snapshot.checksum);
+}

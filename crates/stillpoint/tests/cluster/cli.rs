@@ -15,6 +15,7 @@ async fn a_guest_is_created_moved_put_to_sleep_and_deleted() {
     let epoch = lab.cli("guest suspend vm --json").await.json()["epoch"].clone();
     let hint = format!("guest wake vm --epoch {epoch}");
     assert!(lab.cli("guest show vm").await.done().contains(&hint));
+    assert!(lab.cli("guest list").await.done().contains("host-1  suspended"));
     assert_eq!(lab.cli(&hint).await.done(), "running");
     assert_eq!(lab.cli("--json guest list").await.json()["guests"][0]["host"], B);
     assert!(lab.cli("migration list").await.done().contains("committed"));

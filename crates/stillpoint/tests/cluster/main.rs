@@ -9,6 +9,7 @@ mod cli_holds;
 mod disks;
 mod drains;
 mod etcd;
+mod floods;
 mod footprint;
 mod harness;
 mod holds;

@@ -18,10 +18,12 @@ pub fn released(released: &Released) -> String {
     }
 }
 
-pub fn add_row(table: &mut Table, guest: &GuestSummary) {
-    let note = guest.lost.then_some("lost").or(guest.migration.as_ref().map(|_| "moving"));
-    let memory = bytes(guest.memory_bytes);
-    table.row(&[&guest.name, &guest.host, &guest.vcpus, &memory, &guest.id, &or_dash(note)]);
+pub fn add_row(table: &mut Table, guest: &GuestSummary, state: Option<&str>) {
+    let moving = guest.migration.as_ref().map(|_| "moving");
+    let words: Vec<_> = state.or(guest.lost.then_some("lost")).into_iter().chain(moving).collect();
+    let (state, memory) = (words.join(", "), bytes(guest.memory_bytes));
+    let state = if state.is_empty() { "-" } else { &state };
+    table.row(&[&guest.name, &guest.host, &state, &guest.vcpus, &memory, &guest.id]);
 }
 
 pub fn describe(guest: &Guest) -> String {

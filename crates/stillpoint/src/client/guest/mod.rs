@@ -4,16 +4,23 @@ mod create;
 pub mod describe;
 mod hold;
 
+use std::collections::HashMap;
+
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use stillpoint_api::{Limit, Span};
+use futures_util::future::join_all;
+use stillpoint_api::{Filter, Limit, Span};
 use stillpoint_http::{Deleted, GuestList, History, Once, Plain, Renew, Resume, Wake};
 
 use self::create::Create;
 use self::describe::{add_row, chronicle, created, describe, released};
+use super::waiting::start;
 use super::{Narrowing, Repeatable, Session, snapshot};
 use crate::exit::Unfinished;
-use crate::terminal::Tame;
+use crate::terminal::{Tame, word};
+
+/// The longest list whose run states are shown.
+const MAX_ASKED: usize = 200;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -92,12 +99,12 @@ impl Command {
         let client = &session.client;
         match self {
             Self::Create(create) => {
-                session.show(&client.create_guest(create.into_request()).await?, created);
+                session.show(
+                    &start("guest", client.create_guest(create.into_request())).await?,
+                    created,
+                );
             }
-            Self::List(narrowing) => {
-                let page = client.guests(narrowing.into()).await?;
-                session.show_list::<GuestList, _>(page, "NAME HOST VCPUS MEMORY ID NOTE", add_row);
-            }
+            Self::List(narrowing) => list(session, narrowing.into()).await?,
             Self::Show { guest } => session.show(&client.guest(&guest).await?, describe),
             Self::History { guest } => {
                 session.show(&History { events: client.history(&guest).await? }, chronicle);
@@ -132,7 +139,10 @@ impl Command {
             }
             Self::Snapshot(target) => {
                 let once = Once { request_id: target.request_id() };
-                session.show(&client.take_snapshot(&target.guest, once).await?, snapshot::describe);
+                session.show(
+                    &start("snapshot", client.take_snapshot(&target.guest, once)).await?,
+                    snapshot::describe,
+                );
             }
             Self::Checksum { guest } => {
                 let sums = client.checksum(&guest).await?;
@@ -143,4 +153,20 @@ impl Command {
         }
         Ok(())
     }
+}
+
+/// The ledger does not know run states, so for a short list each guest's host is asked.
+async fn list(session: &Session, filter: Filter) -> Result<()> {
+    let page = session.client.guests(filter).await?;
+    let asked = if session.json || page.items.len() > MAX_ASKED { &[][..] } else { &page.items };
+    let guests = join_all(asked.iter().map(|guest| session.client.guest(&guest.id))).await;
+    let states: HashMap<_, _> = (asked.iter().zip(guests))
+        .map(|(asked, guest)| {
+            (asked.id.clone(), guest.map_or_else(|no| word(&no.code), |guest| word(&guest.state)))
+        })
+        .collect();
+    session.show_list::<GuestList, _>(page, "NAME HOST STATE VCPUS MEMORY ID", |table, guest| {
+        add_row(table, guest, states.get(&guest.id).map(String::as_str));
+    });
+    Ok(())
 }

@@ -1,0 +1,41 @@
+//! A flood of holds is refused in time and in bounded memory, and stops neither pauses nor moves.
+
+use futures_util::{StreamExt, stream};
+
+use crate::harness::*;
+
+const MAX_HOLDS: usize = 1024;
+const MEMORY_CAP_KIB: u64 = 256 << 10;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_holds_on_one_guest_harms_nobody() {
+    let lab = Lab::start().await;
+    lab.create(small("flooded")).await;
+    lab.create(small("neighbour")).await;
+    let flooder = Client::new(lab.client_config()).unwrap();
+    let pause = Pause { holder: Some("x".repeat(MAX_LABEL_BYTES)), ..forever() };
+    let flood = stream::iter(0..8 * MAX_HOLDS).map(|_| flooder.pause("flooded", pause.clone()));
+    let meanwhile = async {
+        for _ in 0..20 {
+            let (paused, took) = timed(lab.pause("neighbour")).await;
+            assert!(took < PAUSE_LIMIT);
+            lab.resume("neighbour", paused.epoch).await;
+        }
+    };
+    let (outcomes, ()) = tokio::join!(flood.buffer_unordered(512).collect::<Vec<_>>(), meanwhile);
+
+    let (granted, refusals): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
+    assert_eq!(granted.len(), MAX_HOLDS);
+    refusals.into_iter().for_each(|refusal| drop(refused(refusal, Code::Overloaded)));
+    for node in [A, CONTROLLER] {
+        let daemon = procfs::process::Process::new(lab.node(node).unwrap().pid.unwrap() as i32);
+        let peak_kib = daemon.unwrap().status().unwrap().vmhwm.unwrap();
+        assert!(peak_kib < MEMORY_CAP_KIB, "{node} grew to {peak_kib} KiB");
+    }
+
+    lab.move_to("flooded", B).await;
+    for paused in granted {
+        lab.resume("flooded", paused.unwrap().epoch).await;
+    }
+    lab.assert_runs("flooded").await;
+}
