@@ -13,6 +13,7 @@ use super::clients::Client;
 use super::fleet::GUEST_BYTES;
 use super::guest::Copy;
 use super::operator::Operator;
+use super::profile::KEEP_FINISHED;
 use super::stage::note;
 
 /// Several times the default deadline of a migration.
@@ -83,6 +84,8 @@ impl Operator {
         for client in self.all_clients() {
             self.guest_is_accounted_for(&client).await?;
         }
+        // A drain whose answer was lost may have moved a guest meanwhile.
+        self.watch().await?;
         self.copies_are_at_rest()
     }
 
@@ -105,9 +108,11 @@ impl Operator {
 
     async fn drains_are_done(&self) -> Check {
         let drains = self.drains.lock().clone();
+        let may_be_gone =
+            self.ledger_forgot() || Duration::from_nanos(self.fleet.stage.now()) > KEEP_FINISHED;
         for id in drains {
             let drain = match self.ask("drain", |api| async move { api.drain(&id).await }).await {
-                Err(problem) if problem.code == Code::NotFound && self.ledger_forgot() => continue,
+                Err(problem) if problem.code == Code::NotFound && may_be_gone => continue,
                 outcome => outcome?,
             };
             let lifted = |name: &String| self.uncordoned.lock().contains(name);

@@ -78,7 +78,7 @@ impl Kind {
     fn harm(self) -> Option<Harm> {
         use Kind::*;
         Some(match self {
-            PowerOff | WriteOff | KillGuest => Harm::HostDied,
+            PowerOff => Harm::HostDied,
             LedgerForgets => Harm::LedgerForgot,
             KillController | FreezeController | PartitionController | LedgerDisk
             | LedgerConnections => Harm::ControlDisturbed,

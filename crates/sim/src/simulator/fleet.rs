@@ -17,7 +17,7 @@ use super::faults::{StepFaults, Storm};
 use super::guest::{Computer, Driver, Process};
 use super::ledger::{Access, Store};
 use super::network::Wires;
-use super::profile::Profile;
+use super::profile::{KEEP_FINISHED, Profile};
 use super::scheduler::Life;
 use super::stage::{Stage, note};
 use super::truth::Truth;
@@ -208,7 +208,11 @@ impl Fleet {
             let since_1970 = Duration::from_secs(origin.load(Relaxed));
             SystemTime::UNIX_EPOCH + since_1970 + Duration::from_nanos(stage.now())
         });
-        let config = ControllerConfig { wall_clock, ..ControllerConfig::new(&node.name) };
+        let config = ControllerConfig {
+            wall_clock,
+            keep_finished: KEEP_FINISHED,
+            ..ControllerConfig::new(&node.name)
+        };
         let plug = self.wires.plug(&node.name, Identity::Controller, &life);
         let remote = (!self.profile.embedded).then(|| (self.wires.clone(), node.name.clone()));
         let ledger = Access { stage: self.stage.clone(), store: self.store.clone(), remote };

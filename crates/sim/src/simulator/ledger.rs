@@ -80,6 +80,9 @@ impl Handle {
         match outcome {
             Ok(Some(revision)) => {
                 for (key, value) in writes {
+                    if value.is_none() && key.starts_with("attempt/") {
+                        stage.mark("ledger: an attempt is trimmed");
+                    }
                     note!(
                         stage,
                         "ledger r{revision} {key} = {}",

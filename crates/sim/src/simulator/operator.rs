@@ -80,7 +80,7 @@ impl Operator {
         let state = [GuestState::Running, GuestState::Paused, GuestState::Suspended];
         let guest = NewGuest {
             request_id: Some(format!("create-{name}")),
-            host: dice.percent(70).then(|| self.fleet.hosts[0].name.clone()),
+            host: dice.percent(70).then(|| self.mortal_host()),
             state: Some(dice.pick(&[state[0], state[0], dice.pick(&state)])),
             workload: Workload {
                 fill: dice.pick(&[0.0, 0.02, 0.08]),
@@ -122,7 +122,7 @@ impl Operator {
                 78..88 => self.retire_the_dead().await,
                 _ => self.watch().await.map(drop),
             };
-            sleep(dice.millis(1000)).await;
+            sleep(dice.millis(self.fleet.profile.operator_rest)).await;
         }
     }
 

@@ -10,6 +10,9 @@ use super::dice::Dice;
 use super::faults::Kind;
 use super::network::Noise;
 
+/// The shortest time for which a controller keeps finished records.
+pub const KEEP_FINISHED: Duration = Duration::from_secs(60);
+
 #[derive(Debug)]
 pub struct Profile {
     pub hosts: usize,
@@ -30,10 +33,29 @@ pub struct Profile {
     pub habits: Vec<Habit>,
     /// The longest rest of a client, in milliseconds.
     pub rest: u64,
+    /// The longest rest of the operator, in milliseconds.
+    pub operator_rest: u64,
 }
 
 impl Profile {
     pub fn draw(dice: &Dice) -> Self {
+        let usual = Self::usual(dice);
+        match dice.range(0..100) {
+            // Long enough for finished records to be trimmed.
+            0 => Self {
+                storm: 2 * KEEP_FINISHED,
+                fault_gap: 20_000,
+                rest: 10_000,
+                operator_rest: 20_000,
+                ..usual
+            },
+            // Hosts compete for links, and guests for room.
+            1..4 => Self { hosts: 6, guests: 10, rest: 5000, ..usual },
+            _ => usual,
+        }
+    }
+
+    fn usual(dice: &Dice) -> Self {
         let embedded = dice.percent(50);
         let sometimes = |percent| dice.pick(&[0, 0, percent]);
         Self {
@@ -56,6 +78,7 @@ impl Profile {
             aftershocks: dice.pick(&[0, 30, 60]),
             habits: some_of(dice, &Habit::ALL),
             rest: dice.pick(&[200, 1000]),
+            operator_rest: 1000,
         }
     }
 }

@@ -1,0 +1,30 @@
+//! Bytes on a guest's socket, in pieces of any size, yield messages and then an error.
+#![no_main]
+
+use std::io::{ErrorKind, Write};
+use std::os::unix::net::UnixStream;
+
+use stillpoint_process::frame::Inbox;
+use stillpoint_process::protocol::{Call, Reply};
+
+libfuzzer_sys::fuzz_target!(|input: (bool, Vec<&[u8]>)| {
+    let (as_calls, pieces) = input;
+    let (mut writer, reader) = UnixStream::pair().unwrap();
+    reader.set_nonblocking(true).unwrap();
+    let mut inbox = Inbox::default();
+    for piece in pieces {
+        writer.write_all(piece).unwrap();
+        let error = loop {
+            let taken = match as_calls {
+                true => inbox.next::<Call>(&reader).map(drop),
+                false => inbox.next::<Reply>(&reader).map(drop),
+            };
+            if let Err(error) = taken {
+                break error;
+            }
+        };
+        if error.kind() != ErrorKind::WouldBlock {
+            return assert_eq!(error.kind(), ErrorKind::InvalidData);
+        }
+    }
+});
