@@ -1,22 +1,15 @@
-//! Full and stalled disks, made by the library in `bad_disk.c`.
+//! Full and stalled disks, made by the library in `harness/bad_disk.c`.
 
 use std::fs::File;
 use std::path::PathBuf;
-use std::process::Command;
 
 use crate::harness::*;
 use crate::snapshots::assert_whole;
 
 async fn lab_with_a_guest() -> Lab {
     let lab = Lab::with(|config| {
-        let dir = config.dir.canonicalize().unwrap();
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/bad_disk.c");
-        let library = dir.join("bad_disk.so");
-        let built =
-            Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
-        assert!(built.unwrap().success());
-        config.env =
-            vec![("LD_PRELOAD", library.into()), ("BAD_DISK_ROOT", dir.join("data").into())];
+        preload(config, "bad_disk");
+        config.env.push(("BAD_DISK_ROOT", config.dir.canonicalize().unwrap().join("data").into()));
     })
     .await;
     lab.create(small("g")).await;

@@ -6,6 +6,7 @@ mod backups;
 mod bad_input;
 mod cli;
 mod cli_holds;
+mod clocks;
 mod disks;
 mod drains;
 mod etcd;

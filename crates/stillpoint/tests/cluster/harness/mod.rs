@@ -104,6 +104,15 @@ pub fn scratch() -> TempDir {
     TempDir::with_prefix_in("lab-", env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
 
+/// Builds one of the C files beside this one, and loads it into every daemon.
+pub fn preload(config: &mut LabConfig, name: &str) {
+    let source = format!("{}/tests/cluster/harness/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = config.dir.join("preloaded.so");
+    let mut cc = std::process::Command::new("cc");
+    assert!(cc.args(["-shared", "-fPIC", &source, "-o"]).arg(&library).status().unwrap().success());
+    config.env.push(("LD_PRELOAD", library.into()));
+}
+
 /// Tries until `attempt` succeeds, and panics with its last error after [`PATIENCE`].
 pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> anyhow::Result<T>) -> T {
     let deadline = Instant::now() + PATIENCE;
