@@ -149,3 +149,21 @@ impl Drop for Writer<'_> {
         self.memory.checksum.fetch_add(self.change, Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_a_copy_overtakes_is_still_marked() {
+        let memory = Memory::new(1).unwrap();
+        let mut copied = 0;
+        memory.writer().try_write(0, 0..1, |words| {
+            memory.dirty.take();
+            copied = memory.page(0)[0].load(Relaxed);
+            words[0] = 7;
+        });
+        assert_eq!(copied, 0);
+        assert!(memory.dirty.is_dirty(0));
+    }
+}
