@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Checks a running cluster with other people's tools: promtool on the metrics, a real browser on the
-# live page, and schemathesis on the OpenAPI document.
+# Checks a running cluster with other people's tools: promtool on the metrics, curl for a backup, a
+# real browser on the live page, and schemathesis on the OpenAPI document.
 #
-#     crates/http/checks/run.sh PROGRAM [metrics] [page] [openapi]
+#     crates/http/checks/run.sh PROGRAM [metrics] [backup] [page] [openapi]
 #
 # Needs curl, jq, promtool (Debian: prometheus), chromium, node and python3. It installs
 # playwright-core and schemathesis under target/checks, where it also leaves pictures of the page.
@@ -64,7 +64,22 @@ openapi() {
         --tls-verify "$lab/ca.pem" -H "$bearer"
 }
 
-[ $# -gt 0 ] || set -- metrics page openapi
+# Runs the manual's own script against a guest that is moving.
+backup() {
+    start_lab --hosts 2 --link 40Mbit
+    "$STILLPOINT" guest create vm --memory 32MiB --write-rate 1MiB/s
+    local migration token
+    token=$("$STILLPOINT" token create backup --scope holds)
+    migration=$("$STILLPOINT" migrate vm --detach)
+    sed -n '/^```bash$/,/^```$/{//!p}' "$here/../../../docs/backup.md" >"$lab/backup.sh"
+    (cd "$lab" && URL=$url CA=ca.pem TOKEN=$token GUEST=vm bash backup.sh)
+    "$STILLPOINT" migration show "$migration" --json | jq -e '.outcome == null'
+    "$STILLPOINT" migration watch "$migration"
+    "$STILLPOINT" snapshot list --json | jq -e '.snapshots == []'
+    [ "$(head -c 8 "$lab/vm.snapshot")" = STLPSNAP ]
+}
+
+[ $# -gt 0 ] || set -- metrics backup page openapi
 for check in "$@"; do
     echo "== $check"
     ("$check")

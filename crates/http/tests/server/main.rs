@@ -1,5 +1,6 @@
 //! The real server and client, over real sockets, in front of one guest's real authority.
 
+mod document;
 mod failover;
 mod limits;
 mod refusals;

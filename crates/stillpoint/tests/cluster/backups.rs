@@ -68,7 +68,7 @@ async fn a_fetched_file_is_restored_on_another_host_after_its_own_has_died() {
     let lab = Lab::start().await;
     lab.create(small("vm")).await;
     let snapshot = lab.api.take_snapshot("vm", Once::default()).await.unwrap();
-    let id = snapshot.id.replace(A, B);
+    let id = format!("{B}.vm.1");
     let file = lab.node(B).unwrap().data_dir.join(format!("{id}.snapshot"));
     run(lab.command(&format!("snapshot fetch {} --output", snapshot.id)).arg(file)).await.done();
     let _dead = lab.fault(FaultKind::PowerOff, A).await;

@@ -1,0 +1,11 @@
+//! The OpenAPI file in the manual is the one that the code makes.
+
+#[test]
+fn the_published_document_is_current() {
+    let published: serde_json::Value =
+        serde_json::from_str(include_str!("../../../../docs/openapi.json")).unwrap();
+    assert!(
+        published == stillpoint_http::openapi(),
+        "run: cargo run -- openapi > docs/openapi.json"
+    );
+}
