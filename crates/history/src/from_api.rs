@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{self as api, GuestReply, GuestState, Problem};
+use stillpoint_api::{self as api, Code, GuestReply, GuestState, Problem};
 use stillpoint_runstate::{self as runstate, Answer};
 
 use crate::*;
@@ -53,10 +53,10 @@ impl Reply {
     }
 
     pub fn of_problem(problem: &Problem) -> Self {
+        // A guest can act on a command and die before it answers.
+        let unknown = problem.outcome_unknown() || problem.code == Code::Lost;
         match serde_json::to_value(problem.code) {
-            Ok(serde_json::Value::String(code)) if !problem.outcome_unknown() => {
-                Self::Refused(code)
-            }
+            Ok(serde_json::Value::String(code)) if !unknown => Self::Refused(code),
             _ => Self::Unknown,
         }
     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use serde::Serialize;
-use stillpoint_api::{Blocker, Guest, Migration, Outcome};
+use stillpoint_api::{Blocker, Code, Guest, Migration, Outcome};
 use stillpoint_history::Violation;
 
 use self::guests::{Cost, reboots_delivered, writes_delivered};
@@ -58,7 +58,7 @@ pub struct Report {
     /// The parts of `load_delivered`: `writes`, `reboots` and `storm`, if they were asked for.
     pub load: BTreeMap<&'static str, f64>,
     /// How many pauses were refused with each code.
-    pub pause_refusals: BTreeMap<String, u64>,
+    pub pause_refusals: BTreeMap<Code, u64>,
     /// How many migrations aborted for each reason.
     pub abort_reasons: BTreeMap<String, u64>,
     /// Why a drain that was given up did not end.

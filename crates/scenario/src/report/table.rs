@@ -1,6 +1,5 @@
 //! The report for a reader.
 
-use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use stillpoint_history::Violation;
@@ -28,10 +27,6 @@ fn list(f: &mut Formatter<'_>, items: impl ExactSizeIterator<Item = String>) -> 
         row(f, "", item.replace(char::is_control, "\u{fffd}"))?;
     }
     if unlisted > 0 { row(f, "", format!("and {unlisted} more")) } else { Ok(()) }
-}
-
-fn counted(f: &mut Formatter<'_>, counts: &BTreeMap<String, u64>) -> fmt::Result {
-    list(f, counts.iter().map(|(cause, count)| format!("{count} x {cause}")))
 }
 
 /// Says whether the promises were kept.
@@ -69,7 +64,7 @@ impl Report {
         row(f, "Guests", format!("{moved} of {to_move} moved, {left} left, {lost} lost"))?;
         let in_flight = format!("at most {peak_in_flight} in flight");
         row(f, "Migrations", format!("{committed} committed, {aborted} aborted, {in_flight}"))?;
-        counted(f, &self.abort_reasons)?;
+        list(f, self.abort_reasons.iter().map(|(reason, count)| format!("{count} x {reason}")))?;
         let (rate, mib, cpu) =
             (figure(self.gbit_s, 2), self.wire_bytes >> 20, figure(self.engine_cpu_s, 2));
         row(f, "Copy", format!("{rate} Gb/s, {mib} MiB on the wire, {cpu} s of CPU"))
@@ -86,7 +81,7 @@ impl Report {
         } = self;
         let snapshots = format!("{snapshots_checked} snapshots checked");
         row(f, "Storm", format!("{pause_calls} pauses, {pause_refused} refused, {snapshots}"))?;
-        counted(f, &self.pause_refusals)?;
+        list(f, self.pause_refusals.iter().map(|(code, count)| format!("{count} x {code:?}")))?;
         if faults_fired + faults_unfired > 0 {
             row(f, "Faults", format!("{faults_fired} fired, {faults_unfired} unfired"))?;
         }

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Result};
-use stillpoint_history::Reply;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -112,11 +111,10 @@ impl Errand<'_> {
         {
             let mut tally = self.caller.tally.lock();
             tally.pause_ms.push(took_ms);
-            match outcome.as_ref().map_err(Reply::of_problem) {
+            match &outcome {
                 Ok(paused) if paused.was_executing => tally.pause_executing_ms.push(took_ms),
                 Ok(_) => {}
-                Err(Reply::Refused(code)) => *tally.refusals.entry(code).or_default() += 1,
-                Err(_) => *tally.refusals.entry("unreachable".into()).or_default() += 1,
+                Err(problem) => *tally.refusals.entry(problem.code).or_default() += 1,
             }
         }
         match outcome {

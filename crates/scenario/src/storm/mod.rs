@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use stillpoint_api::Code;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
@@ -32,7 +33,7 @@ pub struct Tally {
     pub pause_ms: Vec<f64>,
     pub pause_executing_ms: Vec<f64>,
     /// Refused pauses by the API's code.
-    pub refusals: BTreeMap<String, u64>,
+    pub refusals: BTreeMap<Code, u64>,
     pub snapshots_checked: u64,
     /// For each kind of call: how many were due, and how many were sent on time.
     load: BTreeMap<Kind, (u64, u64)>,
