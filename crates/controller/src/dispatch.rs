@@ -8,7 +8,7 @@ use stillpoint_handoff::{AttemptId, Side, Verdict};
 use crate::Controller;
 use crate::attempts::describe;
 use crate::chores::Chore;
-use crate::records::{AttemptRecord, DrainId};
+use crate::records::{AttemptRecord, DrainId, Ending};
 use crate::view::{Event, View};
 
 impl Controller {
@@ -50,6 +50,10 @@ impl Controller {
                     if decided {
                         let aborted = record.decision.verdict() == Some(Verdict::Aborted);
                         self.planner.note_verdict(aborted.then_some(id));
+                        if aborted && self.oversees(view, record) {
+                            let (guest, reason) = (&record.attempt.guest.name, &record.reason);
+                            tracing::info!(%id, guest, ?reason, "a migration has aborted");
+                        }
                     }
                     if let Some(observer) = &self.config.on_migration_end
                         && settled
@@ -64,6 +68,14 @@ impl Controller {
                     in_flight.for_each(|id| self.attend_attempt(view, *id));
                     self.planner.note_new_orders();
                     self.attend_drain(view, id);
+                    if let Some(drain) = view.drains.get(&id) {
+                        let state = match drain.ended {
+                            None => "running",
+                            Some(Ending::Done) => "done",
+                            Some(Ending::Cancelled) => "cancelled",
+                        };
+                        tracing::info!(%id, hosts = drain.hosts.len(), "a drain is {state}");
+                    }
                 }
                 Event::Finished => self.attend_trimming(view),
             }

@@ -12,8 +12,8 @@ use tokio::process::{Child, Command};
 
 use crate::report::HostLog;
 
-/// A busy host takes about a dozen open files.
-const HOSTS_EACH: u32 = 1000;
+/// They share one thread, which must keep up with their handshakes when all dial at once.
+const HOSTS_EACH: u32 = 500;
 
 /// Each new host has three connections for a while, so a whole fleet at once would take more
 /// files than a controller may open.

@@ -96,6 +96,7 @@ impl Controller {
             Ok(())
         });
         write.await?;
+        tracing::info!(host = name, cordoned, "the host's cordon is set");
         // A forgotten uncordon is the safe mistake, and a night has thousands, so the archivists
         // learn of those with their next heartbeat.
         self.publish(&[name.to_owned()], cordoned).await;
@@ -126,6 +127,7 @@ impl Controller {
             Ok(())
         });
         write.await?;
+        tracing::warn!(host = name, "the host is retired");
         self.store.transact_in_batches(|edit| super::repair::bury(edit, name)).await?;
         self.publish(&[], true).await;
         self.show_host(name)

@@ -62,6 +62,7 @@ impl Controller {
         self.store.sync().await?;
 
         let memo = Memo::of(&inventory.standing);
+        let was_up = self.store.view().host_is(name, |host| host.is_up());
         let mut is_stale = false;
         let repairs = self.store.transact_in_batches(|edit| {
             let view = edit.view;
@@ -91,6 +92,9 @@ impl Controller {
         drop(permit);
         if is_stale {
             return Err(Problem::unreachable("the inventory is out of date"));
+        }
+        if !was_up && unfiled.is_some() {
+            tracing::info!(host = name, guests = inventory.copies.len(), "the host is up");
         }
         self.tell(name, peer, inventory).await
     }
