@@ -131,8 +131,3 @@ impl Controller {
         since_1970.as_millis().min(LATEST_WALL_MS) as u64
     }
 }
-
-/// Switches a rival design on, for `designs` in the swarm's tests.
-fn rival(name: &str) -> bool {
-    std::env::var("STILLPOINT_RIVAL").is_ok_and(|rival| rival == name)
-}

@@ -95,9 +95,6 @@ impl<'a> Chooser<'a> {
         let sources = self.outlook.drains.get(&drain).map_or(1, |prospects| prospects.sources);
         let sources = sources.min(order.max_hosts_at_once.unwrap_or(u32::MAX)).max(1);
         let seats = order.max_in_flight.unwrap_or(u32::MAX).min(self.limits.fleet);
-        if crate::rival("depth-1") {
-            return 1;
-        }
         order.per_host.unwrap_or(DEPTH.min(seats.div_ceil(sources))).min(self.limits.per_source)
     }
 

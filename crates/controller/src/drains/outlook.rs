@@ -95,11 +95,7 @@ fn plan(view: &View, leavers: &[Leaver], open: &[&HostEntry]) -> BTreeMap<GuestI
     let avoided: Vec<_> = view.running_drains().map(|(_, order)| &order.avoid).collect();
     let open_to_all = open.iter().filter(|host| !avoided.iter().any(|avoid| avoid.matches(host)));
     let sure_rooms: Vec<u64> = open_to_all.map(|host| host.free_bytes()).collect();
-    if crate::rival("never-plan")
-        || crate::rival("best-fit")
-        || !crate::rival("always-plan")
-            && !is_scarce(leavers.iter().map(|leaver| leaver.bytes), &sure_rooms)
-    {
+    if !is_scarce(leavers.iter().map(|leaver| leaver.bytes), &sure_rooms) {
         return BTreeMap::new();
     }
     let open: Vec<_> =

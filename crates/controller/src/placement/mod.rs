@@ -74,15 +74,6 @@ impl<'a> Wish<'a> {
     }
 
     pub fn place<'v>(&self, view: &'v View) -> Place<'v> {
-        if crate::rival("best-fit") || crate::rival("emptiest") {
-            let hosts = view.hosts.values().filter(|host| self.suits(host));
-            let host = if crate::rival("best-fit") {
-                hosts.min_by_key(|host| host.free_bytes())
-            } else {
-                hosts.max_by_key(|host| host.free_bytes())
-            };
-            return host.map_or(Place::NoRoom, |host| self.place_on(host));
-        }
         match self.place_unshunned(view) {
             Place::NoRoom => self.shunning(&|_| false).place_unshunned(view),
             place => place,
@@ -119,7 +110,7 @@ impl<'a> Wish<'a> {
             .flat_map(|source| &source.attempts)
             .map(|id| &view.attempts[id]);
         let fed: Vec<&str> = attempts
-            .filter(|record| record.is_undecided() && !crate::rival("not-sticky"))
+            .filter(|record| record.is_undecided())
             .map(|r| r.ticket().to.as_str())
             .collect();
         fed.clone().into_iter().map(|name| &view.hosts[name]).filter(move |host| {
@@ -130,8 +121,7 @@ impl<'a> Wish<'a> {
     /// The hosts that may have room, idlest and emptiest first. Each shelf is entered at a random
     /// place, so that controllers which choose at the same moment do not choose the same host.
     fn openings<'v>(&self, view: &'v View) -> impl Iterator<Item = &'v HostEntry> {
-        let (fullest, dice) =
-            (self.bytes.leading_zeros(), if crate::rival("no-dice") { 0 } else { self.dice });
+        let (fullest, dice) = (self.bytes.leading_zeros(), self.dice);
         let at = |shelf, place| (shelf, place, String::new());
         let above = |shelf: Shelf| Shelf { fullness: shelf.fullness + 1, ..shelf };
         let first = view.openings.first().map(|(shelf, ..)| *shelf);
