@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_wire::spawn;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::choice::{Choice, Chooser};
 use super::outlook::Outlook;
@@ -105,10 +105,18 @@ impl Controller {
             for drain in planner.queues.keys().copied().collect::<Vec<_>>() {
                 has_more |= planner.serve(&self, drain);
             }
-            match planner.timers.first() {
-                _ if has_more => tokio::task::yield_now().await,
-                Some((due, _)) => self.planner.alarm.sleep_until(*due).await,
-                None => self.planner.alarm.wait().await,
+            if has_more {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let due = planner.timers.first().map(|(due, _)| *due);
+            tokio::select! {
+                biased;
+                () = self.store.released.wait(), if !planner.busy.is_empty() => {
+                    self.planner.news.lock().vacancies += 1;
+                }
+                () = self.planner.alarm.wait() => {}
+                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
             }
         }
     }
@@ -120,7 +128,6 @@ impl Controller {
         self.planner.post(|news| {
             news.sources.insert(source);
             news.writes_ended += 1;
-            news.vacancies += 1;
         });
     }
 }

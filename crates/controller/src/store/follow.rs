@@ -38,7 +38,7 @@ impl Store {
                     tracing::warn!("the ledger's watch ended; reading the ledger again");
                 }
                 Err(cause) => {
-                    let before = self.0.lock().trouble.replace(cause.clone());
+                    let before = self.state.lock().trouble.replace(cause.clone());
                     if before.as_ref() != Some(&cause) {
                         tracing::error!(cause, "cannot read the ledger");
                     }
@@ -49,7 +49,7 @@ impl Store {
     }
 
     fn replace(&self, ledger: Arc<dyn Ledger>, view: View, on_events: impl Fn(&View, Vec<Event>)) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let old = std::mem::replace(&mut state.view, view);
         (state.ledger, state.trouble) = (Some(ledger), None);
         state.at_revision.clear();
@@ -62,7 +62,7 @@ impl Store {
 
     fn apply(&self, change: Change, on_events: impl Fn(&View, Vec<Event>)) {
         let (now, mut events) = (Instant::now(), Vec::new());
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         state.view.revision = change.revision;
         for (key, value) in &change.writes {
             let Some(key) = Key::parse(key) else { continue };

@@ -17,6 +17,7 @@ use stillpoint_ledger::{Entry, Ledger, LedgerError, Revision, Transaction};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::chores::Alarm;
 use crate::key::Key;
 use crate::view::View;
 
@@ -33,7 +34,11 @@ fn enlist(waiters: &mut Waiters) -> oneshot::Receiver<()> {
 }
 
 #[derive(Default)]
-pub struct Store(Mutex<State>);
+pub struct Store {
+    state: Mutex<State>,
+    /// Rings whenever claims are released, for the planner, which never waits for one.
+    pub released: Alarm,
+}
 
 #[derive(Default)]
 struct State {
@@ -76,16 +81,16 @@ pub struct Pending {
 
 impl Store {
     pub fn view(&self) -> MappedMutexGuard<'_, View> {
-        MutexGuard::map(self.0.lock(), |state| &mut state.view)
+        MutexGuard::map(self.state.lock(), |state| &mut state.view)
     }
 
     pub fn check_loaded(&self) -> Result<()> {
-        self.0.lock().ledger().map(drop)
+        self.state.lock().ledger().map(drop)
     }
 
     /// Reads one key from the ledger itself.
     pub async fn get(&self, key: &Key) -> Result<(Option<Entry>, Arc<dyn Ledger>)> {
-        let ledger = self.0.lock().ledger()?;
+        let ledger = self.state.lock().ledger()?;
         let mut entries =
             bounded(async { ledger.get(&[key.to_string()]).await.map_err(problem) }).await?;
         Ok((entries.pop().flatten(), ledger))
@@ -93,7 +98,7 @@ impl Store {
 
     /// Returns when the view has every write that was acknowledged before this call.
     pub async fn sync(&self) -> Result<()> {
-        let ledger = self.0.lock().ledger()?;
+        let ledger = self.state.lock().ledger()?;
         let outcome = bounded(async {
             let (_, revision) = ledger.range(&Key::Format.to_string()).await.map_err(problem)?;
             self.reach(&*ledger, revision).await;
@@ -104,7 +109,7 @@ impl Store {
 
     async fn reach(&self, ledger: &dyn Ledger, revision: Revision) {
         let reached = {
-            let state = &mut *self.0.lock();
+            let state = &mut *self.state.lock();
             if state.view.incarnation != ledger.incarnation() || state.view.revision >= revision {
                 return;
             }
@@ -123,7 +128,7 @@ impl Store {
         let _tidy = Tidy(self, &key);
         loop {
             let written = {
-                let state = &mut *self.0.lock();
+                let state = &mut *self.state.lock();
                 if state.ledger.is_some() && test(&state.view) {
                     return true;
                 }
@@ -140,7 +145,7 @@ impl Store {
         self: &Arc<Self>,
         build: impl FnOnce(&mut Edit) -> Result<T>,
     ) -> Result<(T, Begun)> {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         let ledger = state.ledger()?;
         let mut edit = Edit::new(&state.view, &state.claims);
         let result = build(&mut edit)?;
@@ -228,8 +233,9 @@ impl Pending {
 
 impl Drop for Pending {
     fn drop(&mut self) {
-        let claims = &mut self.store.0.lock().claims;
+        let claims = &mut self.store.state.lock().claims;
         self.claimed.iter().for_each(|key| drop(claims.remove(key)));
+        self.store.released.ring();
     }
 }
 
@@ -238,7 +244,7 @@ struct Tidy<'a>(&'a Store, &'a Key);
 
 impl Drop for Tidy<'_> {
     fn drop(&mut self) {
-        let on_write = &mut self.0.0.lock().on_write;
+        let on_write = &mut self.0.state.lock().on_write;
         if let Some(waiters) = on_write.get_mut(self.1) {
             waiters.retain(|waiter| !waiter.is_closed());
             if waiters.is_empty() {

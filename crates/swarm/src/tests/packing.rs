@@ -31,6 +31,15 @@ async fn three_controllers_pack_a_fleet_that_has_no_room_to_spare() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_first_copies_wait_for_no_timer() {
+    let rig = Rig::start(1, Limits::default(), &roomy(200, 1)).await;
+    let asked_s = crate::report::now_s();
+    rig.outcome(&rig.drain(0..200, NewDrain::default()).await).await;
+    let latest = rig.sent().iter().map(|sending| sending.began_s - asked_s).fold(0.0, f64::max);
+    assert!(latest < 0.1, "a source began after {latest} s");
+}
+
+#[tokio::test(start_paused = true)]
 async fn sources_do_not_share_a_destination_while_another_is_idle() {
     let rig = Rig::start(3, Limits::default(), &roomy(30, 6)).await;
     assert_eq!(
