@@ -170,6 +170,10 @@ impl Backlog {
         self.left_in_round() + self.next_round.len()
     }
 
+    pub fn has_waiting_pages(&self) -> bool {
+        self.waiting.len() > 0
+    }
+
     /// Whether pages are waiting that the guest has not been seen to write.
     pub fn has_cold_pages(&self) -> bool {
         !self.waiting.0[0].is_empty()

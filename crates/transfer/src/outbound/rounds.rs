@@ -114,7 +114,7 @@ impl Rounds {
     pub async fn hand_over(&mut self, saved: &Saved) -> Result<()> {
         let cargo = Cargo::Saved { bytes: state_length(&saved.bytes)?, checksum: saved.checksum };
         self.shared.state.lock().post(cargo, saved.bytes.clone().into());
-        self.shared.work.notify_waiters();
+        self.shared.work.notify_one();
         let outcome = self.wait_until(|state| state.runs_there, false).await;
         self.report();
         // The word may have come while the streams were being replaced.
@@ -126,7 +126,7 @@ impl Rounds {
         state.backlog.begin_round();
         add(&mut state);
         drop(state);
-        self.shared.work.notify_waiters();
+        self.shared.work.notify_one();
     }
 
     async fn finish_round(&mut self, guest_runs: bool) -> Result<()> {

@@ -27,7 +27,8 @@ pub(super) struct Shared {
     pub place: Option<Duration>,
     pub progress: Arc<Mutex<Progress>>,
     pub state: Mutex<State>,
-    /// Wakes the streams when there may be work.
+    /// Wakes one stream when there is work, and that one the next if it leaves some. A short round
+    /// thus wakes one thread.
     pub work: Notify,
     /// Wakes the copy when a round or a stream has ended, or the guest runs.
     pub news: Notify,
@@ -75,12 +76,16 @@ impl Shared {
 
     pub async fn next_work(&self) -> Work {
         loop {
-            // Made before looking, so that no wakeup is missed.
-            let woken = self.work.notified();
-            if let Some(work) = self.state.lock().take_work(self.layout.batch_pages) {
-                return work;
+            {
+                let mut state = self.state.lock();
+                if let Some(work) = state.take_work(self.layout.batch_pages) {
+                    if state.backlog.has_waiting_pages() {
+                        self.work.notify_one();
+                    }
+                    return work;
+                }
             }
-            woken.await;
+            self.work.notified().await;
         }
     }
 
