@@ -9,6 +9,7 @@ use futures_util::future::try_join_all;
 use serde::Serialize;
 use stillpoint_api::{Filter, GuestState, Migration, NewMigration, Outcome, Problem, Span};
 use stillpoint_guest::{Meter, Witness};
+use stillpoint_http::new_request_id;
 use stillpoint_lab::{Cluster, LabConfig, Reached, Role, Step};
 use stillpoint_scenario::{Recorder, harm_of, persist_for};
 use tokio::time::{Instant, sleep};
@@ -102,6 +103,10 @@ impl Trial<'_> {
             recorder.create(guest.clone()).await?;
             recorder.sum(&guest.name).await?;
         }
+        if !case.state.runs() {
+            // Beside its first stop, which never lapses, one with a time to live must travel too.
+            recorder.pause(MOVER, &new_request_id(), Some(Duration::from_secs(3600))).await?;
+        }
 
         let mut routes = vec![recorder.clone()];
         for host in [SOURCE, DESTINATION] {
@@ -186,7 +191,7 @@ impl Trial<'_> {
     }
 
     async fn start_move(&self, deadline: Option<Span>) -> Result<String> {
-        let request_id = Some(stillpoint_http::new_request_id());
+        let request_id = Some(new_request_id());
         let migration =
             NewMigration { guest: MOVER.into(), deadline, request_id, ..NewMigration::default() };
         let started = persist_for(PATIENCE, || self.recorder.client().migrate(migration.clone()));
