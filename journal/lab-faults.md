@@ -87,3 +87,19 @@ The table excuses that one cell, and only if the attempt did commit.
 With three controllers, a pause that one controller had explicitly refused after 1.45 s was sent to the
 next, which could not answer in the time left. A clear refusal became an unknown outcome, once after
 2.02 s. With one controller there is no next, so only the table on etcd could show it.
+
+## Can the table fail?
+
+The first full table passed all 320 cases, which proves little until it is seen to fail. We built four
+of the patches in `crates/sim/planted` into the binary, and played 24 cases on each
+(`--step sealed,verified --node source,destination,ledger --fault partition`).
+
+| Planted bug | Cases that failed |
+| --- | --- |
+| `destination-starts-early` | 14 |
+| `source-resumes-on-timeout` | 4 |
+| `sampled-run-state` | 1, by luck: a pause has to fall inside the final pause |
+| `hold-stays-behind` | 0 at first, then 12 |
+
+The miss was a real gap: no caller in the table gave its hold a time to live. Paused and suspended guests
+now carry such a hold through every case.
