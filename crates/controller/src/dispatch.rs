@@ -63,6 +63,10 @@ impl Controller {
                     }
                     self.attend_attempt(view, id);
                 }
+                Event::Seats(source, seats) if self.keeps_host(view, &source) => {
+                    self.planner.note_seats(seats)
+                }
+                Event::Seats(..) => {}
                 Event::Drain(id) => {
                     let in_flight = view.in_flight.get(&id).into_iter().flatten();
                     in_flight.for_each(|id| self.attend_attempt(view, *id));

@@ -6,6 +6,7 @@ pub(crate) mod choice;
 mod forecast;
 pub(crate) mod outlook;
 mod planner;
+mod rations;
 pub(crate) mod report;
 pub(crate) mod setbacks;
 pub(crate) mod tend;

@@ -56,11 +56,13 @@ impl Outlook {
             let hosts = order.hosts.iter().map(|name| &view.hosts[name]);
             for host in hosts.filter(|host| host.drain() == Some(id) && host.is_usable()) {
                 prospects.sources += u32::from(!host.guests.is_empty() && !host.status.stalled);
+                let undecided = view.attempts_of(host).filter(|record| record.is_undecided());
+                let moving: Vec<GuestId> =
+                    undecided.map(|record| record.attempt.guest.id).collect();
                 // Room is not kept for a guest that has its own reserved, or that will not come.
                 let needs_room = |(bytes, guest): &&(u64, GuestId)| {
                     *bytes <= largest_room
-                        && !(host.outbound > 0
-                            && view.open_attempts(*guest).any(|record| record.is_undecided()))
+                        && !moving.contains(guest)
                         && setbacks
                             .of(view, *guest)
                             .is_none_or(|setback| setback.blocker(now).is_none())

@@ -13,11 +13,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::choice::{Choice, Chooser};
 use super::outlook::Outlook;
+use super::rations::Rations;
 use super::setbacks::Setbacks;
 use crate::Controller;
 use crate::attempts::{Move, record};
 use crate::chores::Alarm;
-use crate::key::{Key, Pool};
+use crate::key::{Key, Pool, Seat};
 use crate::records::{DrainId, Status};
 use crate::store::{Begun, Edit, Pending};
 
@@ -38,6 +39,8 @@ const OFFERS: usize = 16;
 struct News {
     sources: BTreeSet<String>,
     aborted: Vec<AttemptId>,
+    /// Freed by the attempts of hosts that this controller keeps.
+    seats: Vec<Seat>,
     /// Verdicts, and writes that ended: each may have freed a seat or a destination.
     vacancies: usize,
     writes_ended: usize,
@@ -68,6 +71,10 @@ impl Mailbox {
         });
     }
 
+    pub fn note_seats(&self, seats: Vec<Seat>) {
+        self.post(|news| news.seats.extend(seats));
+    }
+
     pub fn note_new_orders(&self) {
         self.post(|news| news.new_orders = true);
     }
@@ -77,7 +84,7 @@ impl Mailbox {
 enum Next {
     /// It will be heard of when there is a reason.
     Nothing,
-    NoSeat,
+    NoSeatBefore(Instant),
     Busy,
     LookAt(Instant),
 }
@@ -92,6 +99,7 @@ struct Planner {
     timer_of: BTreeMap<String, Instant>,
     blocked_since: BTreeMap<String, Instant>,
     setbacks: Setbacks,
+    rations: Rations,
     outlook: Option<Outlook>,
     writes: usize,
 }
@@ -138,6 +146,7 @@ impl Planner {
         let mut news = std::mem::take(&mut *controller.planner.news.lock());
         let now = Instant::now();
         self.writes -= news.writes_ended;
+        self.rations.note_given_back(news.seats, now);
         if news.new_orders {
             self.outlook = None;
             self.setbacks.forget_the_past(&view, now);
@@ -174,8 +183,8 @@ impl Planner {
                     self.writes += 1;
                     spawn(controller.shared().finish_write(pending, name));
                 }
-                Ok((Next::NoSeat, _)) => {
-                    self.set_timer(name.clone(), Instant::now() + BLOCKED_RETRY);
+                Ok((Next::NoSeatBefore(due), _)) => {
+                    self.set_timer(name.clone(), due);
                     self.queues.entry(drain).or_default().insert((rank, name));
                     return false;
                 }
@@ -261,10 +270,11 @@ impl Planner {
             .map(|limit| (Pool::Drain(drain), limit))
             .into_iter()
             .chain([(Pool::Fleet, limits.fleet)]);
-        let Some(seats) = pools.map(|(pool, limit)| edit.free_seat(pool, limit, dice)).collect()
-        else {
-            return Next::NoSeat;
-        };
+        let seats =
+            match pools.map(|(pool, limit)| self.rations.find(edit, pool, limit, dice)).collect() {
+                Ok(seats) => seats,
+                Err(due) => return Next::NoSeatBefore(due),
+            };
         outlook.note_move();
         let step = Move {
             id: AttemptId(controller.entropy.draw()),

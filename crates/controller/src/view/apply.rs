@@ -10,7 +10,7 @@ use stillpoint_wire::digest;
 use tokio::time::Instant;
 
 use super::{HostEntry, Shelf, Stored, View};
-use crate::key::{Key, hash};
+use crate::key::{Key, Seat, hash};
 use crate::records::*;
 
 /// What a write means for those who act on the view.
@@ -28,6 +28,8 @@ pub enum Event {
         decided: bool,
         settled: bool,
     },
+    /// An attempt from this host has given back its seats.
+    Seats(String, Vec<Seat>),
     Drain(DrainId),
     /// A record can be trimmed in time.
     Finished,
@@ -206,6 +208,9 @@ impl View {
         if let Some(record) = record {
             let new = write.store(record, old.as_ref());
             self.count_attempt(&new, true, events);
+            if let Some(old) = old.as_ref().filter(|old| old.seats.len() > new.seats.len()) {
+                events.push(Event::Seats(old.ticket().from.clone(), old.seats.clone()));
+            }
             events.push(Event::Attempt {
                 id,
                 recorded: old.is_none(),

@@ -1,0 +1,53 @@
+//! Keeps controllers from racing for seats.
+//!
+//! When a limit binds, every controller sees each seat come free, and all but one would send a
+//! transaction in vain. So one that has found a pool full takes, for a moment, only the seats that
+//! its own hosts give back. Then it looks for any, in case another controller has no use for its own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::key::{Key, Pool, Seat};
+use crate::store::Edit;
+
+const RATIONED_FOR: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Rations(BTreeMap<Pool, Ration>);
+
+struct Ration {
+    until: Instant,
+    given_back: Vec<Seat>,
+}
+
+impl Rations {
+    pub fn note_given_back(&mut self, seats: Vec<Seat>, now: Instant) {
+        self.0.retain(|_, ration| ration.until > now);
+        for seat in seats {
+            self.0.entry(seat.pool).and_modify(|ration| ration.given_back.push(seat));
+        }
+    }
+
+    /// A seat, or when to ask again.
+    pub fn find(
+        &mut self,
+        edit: &Edit,
+        pool: Pool,
+        limit: u32,
+        dice: u64,
+    ) -> Result<Seat, Instant> {
+        let now = Instant::now();
+        if let Some(ration) = self.0.get_mut(&pool).filter(|ration| ration.until > now) {
+            let is_free = |key: Key| edit.view.revision_of(&key) == 0 && !edit.is_claimed(&key);
+            ration.given_back.retain(|seat| is_free(Key::Seat(*seat)));
+            return ration.given_back.first().copied().ok_or(ration.until);
+        }
+        edit.free_seat(pool, limit, dice).ok_or_else(|| {
+            let until = now + RATIONED_FOR;
+            self.0.insert(pool, Ration { until, given_back: Vec::new() });
+            until
+        })
+    }
+}
