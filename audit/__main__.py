@@ -1,0 +1,58 @@
+"""Runs the audit, or judges an earlier run's record again."""
+
+import argparse
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from audit.lab import Lab
+from audit.record import Expectation, Recorder, load
+from audit.report import report
+from audit.run import run
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument("--binary", type=Path, help="the stillpoint program to check")
+    source.add_argument("--record", type=Path, help="an earlier run's record.jsonl")
+    parser.add_argument("--seed", type=int, default=1, help="seeds the clients and the faults")
+    parser.add_argument("--seconds", type=float, default=30, help="the length of the storm")
+    parser.add_argument("--ledger", choices=("embedded", "etcd"), default="embedded")
+    parser.add_argument("--keep", action="store_true", help="keep a passing run's record and logs")
+    options = parser.parse_args()
+    if not (options.binary or options.record).is_file():
+        parser.error(f"{options.binary or options.record} is not a file")
+    if options.record:
+        return 0 if report(load(options.record)) else 1
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder = Path(tempfile.mkdtemp(prefix="stillpoint-audit-"))
+    print(
+        f"seed {options.seed}, {options.ledger} ledger; a failed run is kept in {folder}",
+        flush=True,
+    )
+    recorder = Recorder(folder / "record.jsonl")
+    lab = Lab(options.binary.resolve(), folder / "lab", options.ledger)
+    try:
+        lab.wait_until_ready()
+        run(lab, recorder, options.seed, options.seconds)
+    finally:
+        left = lab.end()
+        shutil.rmtree(folder / "old-disks", ignore_errors=True)
+    what = "SIGTERM ends every process"
+    recorder.add(Expectation("the lab ends", what, not left, time.monotonic(), str(left)))
+    passed = report(load(folder / "record.jsonl"))
+    if passed and not options.keep:
+        shutil.rmtree(folder)
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except KeyboardInterrupt:
+        sys.exit(130)

@@ -1,0 +1,1 @@
+"""The scripted part of a run: it sets up each situation, so that no promise depends on luck."""

@@ -1,0 +1,100 @@
+"""Breaks nodes from outside, with signals and by replacing their data folders."""
+
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from audit.lab import Lab, Node
+from audit.processes import Handle, guest_processes, handle_of
+from audit.record import Fault, Recorder
+
+FREEZES = ("freeze", "freeze_daemon", "freeze_guests")
+KILLS = ("kill", "power_off", "empty_disk", "old_disk")
+
+
+class Faults:
+    def __init__(self, lab: Lab, recorder: Recorder) -> None:
+        self.lab = lab
+        self._recorder = recorder
+
+    @contextmanager
+    def during(self, kind: str, *names: str) -> Iterator[None]:
+        """Keeps the nodes broken for the length of the block."""
+        nodes = [self.lab.nodes[name] for name in names]
+        began = time.monotonic()
+        stopped = [] if kind == "freeze_guests" else [node.process for node in nodes]
+        stop(stopped)
+        guests = self._guests_on(names) if kind in ("freeze", "freeze_guests", "power_off") else []
+        stopped += [handle for _, handle in guests]
+        stop(stopped)
+        if kind in KILLS:
+            for process in stopped:
+                process.kill()
+        if kind == "power_off":
+            # One that the daemon had only forked did not look like a guest yet.
+            for guest, handle in self._guests_on(names):
+                handle.kill()
+                guests.append((guest, handle))
+        struck = time.monotonic()
+        try:
+            for node in nodes:
+                self._change_disk(kind, node)
+            yield
+        finally:
+            if kind in KILLS:
+                for node in nodes:
+                    self.lab.restart(node)
+            for process in stopped:
+                process.send(signal.SIGCONT)
+            role = nodes[0].role
+            embeds_ledger = role == "controller" and self.lab.ledger == "embedded"
+            self._recorder.add(
+                Fault(
+                    kind,
+                    role,
+                    list(names),
+                    began,
+                    struck,
+                    time.monotonic(),
+                    killed_guests=[guest for guest, _ in guests if kind == "power_off"],
+                    ledger_forgot=embeds_ledger and kind in ("empty_disk", "old_disk"),
+                )
+            )
+
+    def keep_disk(self, node: Node) -> None:
+        """Copies the disk of a node that is not running, for a later `old_disk`."""
+        replace_folder(self._old_disk(node), node.data_dir)
+
+    def _old_disk(self, node: Node) -> Path:
+        return self.lab.folder.parent / "old-disks" / node.name
+
+    def _change_disk(self, kind: str, node: Node) -> None:
+        if kind == "kill":
+            self.keep_disk(node)
+        elif kind == "empty_disk":
+            shutil.rmtree(node.data_dir, ignore_errors=True)
+        elif kind == "old_disk":
+            replace_folder(node.data_dir, self._old_disk(node))
+
+    def _guests_on(self, hosts: tuple[str, ...]) -> list[tuple[str, Handle]]:
+        return [
+            (process.guest, handle)
+            for process in guest_processes(self.lab.cluster)
+            if process.host in hosts and (handle := handle_of(process))
+        ]
+
+
+def stop(processes: list[Handle]) -> None:
+    for process in processes:
+        process.send(signal.SIGSTOP)
+    for process in processes:
+        process.wait_until_stopped()
+
+
+def replace_folder(target: Path, source: Path) -> None:
+    shutil.rmtree(target, ignore_errors=True)
+    if source.exists():
+        shutil.copytree(source, target)

@@ -1,0 +1,127 @@
+"""Doctors a record in one way for each rule, to show that the rule can fail."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+from audit.history import History
+from audit.record import Call, Copy, Event, Fault, Json, Rivalry
+from audit.rules import RULES, fleet, holds, moves, order, replies
+from audit.rules.tally import Rule, apply
+
+Forgery = Callable[[Event], Event | None]  # Returning None drops the event.
+
+
+def edit(verb: str, when: Callable[[Call], object] = bool, **changes: Any) -> Forgery:
+    """Changes keys in the replies to a verb. A change may be a function of the call."""
+
+    def forge(event: Event) -> Event:
+        if not (isinstance(event, Call) and event.verb == verb and event.ok and when(event)):
+            return event
+        new = {key: to(event) if callable(to) else to for key, to in changes.items()}
+        return replace(event, reply=event.reply | new)
+
+    return forge
+
+
+def swap_refusal(code: str, status: int, reply: Json) -> Forgery:
+    def forge(event: Event) -> Event:
+        if isinstance(event, Call) and event.code == code:
+            return replace(event, status=status, reply=reply)
+        return event
+
+    return forge
+
+
+def slow(event: Event) -> Event:
+    return replace(event, took=event.took + 2.01) if isinstance(event, Call) else event
+
+
+def longer_ttl(event: Event) -> Event:
+    if isinstance(event, Call) and event.verb == "pause":
+        return replace(event, body=event.body | {"ttl": "60s"})
+    return event
+
+
+def refuse_pauses(event: Event) -> Event:
+    if isinstance(event, Call) and event.verb == "pause":
+        return replace(event, status=503, reply={"code": "vcpu_unresponsive"})
+    return event
+
+
+def both_run(event: Event) -> Event:
+    return replace(event, busy=[1, 2]) if isinstance(event, Rivalry) else event
+
+
+def no_power_cut(event: Event) -> Event | None:
+    return None if isinstance(event, Fault) and event.kind == "power_off" else event
+
+
+def no_faults_and_no_outcome(event: Event) -> Event | None:
+    return None if isinstance(event, Fault) else edit("migration", outcome=None)(event)
+
+
+def copies_stay(event: Event) -> Event:
+    return replace(event, last_seen=float("inf")) if isinstance(event, Copy) else event
+
+
+def early_deletes(event: Event) -> Event:
+    if isinstance(event, Call) and event.verb == "delete":
+        return replace(event, sent=0, done=0)
+    return event
+
+
+def tick(call: Call) -> int:
+    return int(call.sent * 1e6)
+
+
+def stepped(call: Call) -> list[int]:
+    return [tick(call)] * len(call.reply["steps"])
+
+
+def uncordoned(call: Call) -> list[Json]:
+    return [host | {"cordoned": False} for host in call.reply["hosts"]]
+
+
+FORGERIES: list[tuple[str, Rule, Forgery]] = [
+    ("slow answers", holds.answered_in_time, slow),
+    ("steps under a hold", holds.still_under_holds, edit("look", steps=stepped)),
+    ("writes under a hold", holds.still_under_holds, edit("checksum", memory=tick)),
+    ("an early lapse", holds.end_only_as_promised, longer_ttl),
+    ("a refusal that holds", holds.none_left_behind, refuse_pauses),
+    ("a sleeper woken", holds.sleepers_stay_asleep, edit("look", suspended_at=None)),
+    ("a stale resume served", holds.stale_endings_refused, swap_refusal("stale_epoch", 200, {})),
+    ("no verdict", moves.end_by_deadline, no_faults_and_no_outcome),
+    ("an abort that moved", moves.outcome_is_true, edit("migration", outcome="aborted")),
+    ("two running copies", moves.one_copy_executes, both_run),
+    ("a second start", moves.one_copy_executes, edit("look", pid=tick)),
+    ("a lost write", moves.checksums_agree, edit("checksum", memory="0")),
+    ("a hold left behind", moves.stops_travel, edit("look", lambda c: c.reply["moves"], holds=[])),
+    (
+        "a commit after a crash",
+        moves.crashed_destination_aborts,
+        edit("migration", lambda c: c.reply["outcome"], outcome="committed"),
+    ),
+    ("a count that falls", order.nothing_goes_back, edit("look", reboots=lambda c: -tick(c))),
+    ("an epoch used twice", order.epochs_are_fresh, edit("pause", epoch=1)),
+    ("a lost reboot", order.reboots_run_once, edit("look", reboots=0)),
+    ("a repeated reboot", order.reboots_run_once, edit("look", reboots=tick)),
+    ("a loss without cause", fleet.lost_only_with_machine, no_power_cut),
+    ("life after deletion", fleet.deleted_stays_deleted, early_deletes),
+    ("a wrong snapshot", fleet.snapshots_restore, edit("snapshot", checksum="0")),
+    ("a forgotten cordon", fleet.cordons_last, edit("hosts", hosts=uncordoned)),
+    ("a copy on a safe host", fleet.safe_means_empty, copies_stay),
+    ("a repeat that acts", replies.repeats_agree, edit("reboot", epoch=tick)),
+    ("a wrong state", replies.state_is_derived, edit("look", state="running")),
+    ("a bare refusal", replies.have_their_shape, swap_refusal("not_here", 404, {})),
+]
+
+
+def detections(events: list[Event]) -> Iterator[tuple[str, bool]]:
+    """Each forgery, and whether its rule finds more breaches than in the true record."""
+    truth = History(events)
+    for name, rule, forge in FORGERIES:
+        forged = History([new for event in events if (new := forge(event))])
+        yield name, len(apply(rule, forged).breaches) > len(apply(rule, truth).breaches)
+    for rule in set(RULES.values()) - {rule for _, rule, _ in FORGERIES}:
+        yield f"nothing forges {rule.__name__}", False

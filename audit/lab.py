@@ -1,0 +1,92 @@
+"""Starts and ends `stillpoint lab up`, and restarts its nodes from their `argv`."""
+
+import json
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from audit.processes import Handle, command_lines, guest_processes
+
+HOSTS = 4
+# Slow enough that a small guest's copy lasts long enough for faults to find it.
+LINK = "100Mbit"
+HOST_MEMORY = "256MiB"
+START_S = 120
+
+
+@dataclass
+class Node:
+    name: str
+    role: str
+    api: str
+    data_dir: Path
+    argv: list[str]
+    process: Handle
+
+
+class Lab:
+    def __init__(self, binary: Path, folder: Path, ledger: str) -> None:
+        self.binary = binary
+        self.folder = folder
+        self.ledger = ledger
+        self.config = folder / "lab.json"
+        self.cluster = ""  # Learnt from the first guest's command line.
+        self.ca = ""
+        self.token = ""
+        self.nodes: dict[str, Node] = {}
+        self._restarted: list[subprocess.Popen[bytes]] = []
+        self._log = folder.parent / "lab.log"
+        argv = [str(binary), "lab", "up", "--dir", str(folder), "--hosts", str(HOSTS)]
+        argv += ["--link", LINK, "--host-memory", HOST_MEMORY, "--ledger", ledger]
+        argv += ["--controllers", "3" if ledger == "etcd" else "1"]
+        self._launcher = spawn(argv, self._log)
+
+    def wait_until_ready(self) -> None:
+        deadline = time.monotonic() + START_S
+        while not self.config.exists():
+            if self._launcher.poll() is not None or time.monotonic() > deadline:
+                raise RuntimeError(f"the lab did not start; see {self._log}")
+            time.sleep(0.05)
+        config = json.loads(self.config.read_bytes())
+        self.ca, self.token = config["ca"], config["token"]
+        for node in config["nodes"]:
+            self.nodes[node["name"]] = Node(
+                node["name"],
+                node["role"],
+                node["api"],
+                Path(node["data_dir"]),
+                node["argv"],
+                Handle(node["pid"]),
+            )
+
+    def names(self, role: str) -> list[str]:
+        return [node.name for node in self.nodes.values() if node.role == role]
+
+    def restart(self, node: Node) -> None:
+        self._restarted = [child for child in self._restarted if child.poll() is None]
+        child = spawn(node.argv, self.folder / "logs" / f"{node.name}.log")
+        node.process = Handle(child.pid)
+        self._restarted.append(child)
+
+    def end(self) -> list[str]:
+        """Sends SIGTERM to the lab, and returns whatever outlived it, which it then kills."""
+        self._launcher.terminate()
+        try:
+            self._launcher.wait(60)
+        except subprocess.TimeoutExpired:
+            self._launcher.kill()
+        guests = {process.pid for process in guest_processes(self.cluster)}
+        data_dirs = [str(node.data_dir) for node in self.nodes.values()]
+        left = []
+        for pid, words in command_lines():
+            is_node = "--data-dir" in words and any(name in words for name in data_dirs)
+            if pid in guests or is_node:
+                left.append(" ".join(words))
+                Handle(pid).kill()
+        return left
+
+
+def spawn(argv: list[str], log: Path) -> "subprocess.Popen[bytes]":
+    with log.open("ab") as output:
+        return subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=output, stderr=output)

@@ -1,0 +1,1 @@
+"""The random part of a run: concurrent clients, and the faults that strike meanwhile."""

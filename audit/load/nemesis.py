@@ -1,0 +1,54 @@
+"""Deals random faults, to the hosts and to the control plane at the same time."""
+
+import random
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from audit.faults import FREEZES, KILLS, Faults
+from audit.processes import guest_processes
+
+CONTROL_KINDS = ("kill", "freeze_daemon", "empty_disk", "old_disk")
+# A member with a new disk must have caught up before the next one loses its own.
+ETCD_REJOIN_S = 8.0
+
+Card = tuple[str, str, int]  # The kind, the role, and how many nodes at once.
+
+
+def deal_faults(faults: Faults, seed: int, until: float) -> None:
+    hosts: list[Card] = [(kind, "host", 1) for kind in (*FREEZES, *KILLS)]
+    hosts += [("kill", "host", 2)]
+    control: list[Card] = [(kind, "controller", 1) for kind in CONTROL_KINDS]
+    if faults.lab.ledger == "etcd":
+        control += [(kind, "ledger", 1) for kind in CONTROL_KINDS]
+        control += [("kill", "controller", 3), ("freeze_daemon", "ledger", 2)]
+    with ThreadPoolExecutor() as pool:
+        dealers = [
+            pool.submit(deal, faults, hosts, random.Random(f"{seed} hosts"), 3.0, until),
+            pool.submit(deal, faults, control, random.Random(f"{seed} control"), 9.0, until),
+        ]
+    for dealer in dealers:
+        dealer.result()
+
+
+def deal(faults: Faults, deck: list[Card], rng: random.Random, gap_s: float, until: float) -> None:
+    while True:
+        for kind, role, count in rng.sample(deck, len(deck)):
+            gap, lasts = rng.uniform(0.3, gap_s), rng.choice((0.02, 0.3, 1.2, 2.2, 3.5))
+            names = rng.sample(faults.lab.names(role), count)
+            aimed = role == "host" and count == 1 and rng.random() < 0.7
+            if time.monotonic() + gap + lasts > until:
+                return
+            time.sleep(gap)
+            if aimed and (busy := hosts_in_a_move(faults.lab.cluster)):
+                names = [busy[int(gap * 1000) % len(busy)]]
+            with faults.during(kind, *names):
+                time.sleep(lasts)
+            if role == "ledger" and kind in KILLS:
+                time.sleep(max(0, min(ETCD_REJOIN_S, until - time.monotonic())))
+
+
+def hosts_in_a_move(cluster: str) -> list[str]:
+    processes = guest_processes(cluster)
+    copies = Counter(process.guest for process in processes)
+    return sorted({process.host for process in processes if copies[process.guest] > 1})

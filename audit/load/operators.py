@@ -1,0 +1,114 @@
+"""Clients that create, delete and move guests, and drain hosts."""
+
+import time
+
+from audit.load.actor import Actor, Guest
+from audit.processes import guest_processes
+from audit.record import Call, Json
+
+ROLES: dict[str, Json] = {
+    "plain": {"vcpus": 2, "memory": "4MiB"},
+    "wide": {"vcpus": 64, "memory": "4MiB", "write_rate": "1MiB/s"},
+    "hot": {"vcpus": 4, "memory": "4MiB", "write_rate": "16MiB/s", "working_set": 0.5, "skew": 0},
+    "rebooter": {"vcpus": 4, "memory": "2MiB", "reboot_every": "100ms", "content": "mixed"},
+    "sparse": {"vcpus": 3, "memory": "8MiB", "fill": 0.3, "drift": "200ms", "write_bytes": 4096},
+    "held": {"vcpus": 2, "memory": "2MiB"},
+    "sleeper": {"vcpus": 2, "memory": "2MiB", "reboot_every": "100ms"},
+    "brief": {"vcpus": 2, "memory": "1MiB"},
+}
+
+
+def create(actor: Actor, role: str) -> None:
+    while not (
+        made := actor.insist("create", "", actor.new(name=actor.new_id(), **ROLES[role]))
+    ).ok:
+        actor.wait_to_retry(made)
+    actor.send("create", "", made.body)
+    guest = Guest(made.reply["id"], made.reply["name"], made.reply["host"])
+    actor.stage.guests[role] = guest
+
+
+def keep(actor: Actor, role: str) -> None:
+    """Replaces the role's guest when it is lost and, if it is the brief one, now and then."""
+    actor.rest(0.2)
+    guest = actor.stage.guests[role]
+    if role in ("held", "sleeper") and guest.standing is None:
+        take_standing_stop(actor, guest, role)
+    seen = actor.send("look", guest.id)
+    # A ledger that forgot a guest whose host also lost power can only say `not_found`.
+    dead = seen.reply.get("state") == "lost" or seen.code in ("lost", "not_found")
+    if (dead and not has_process(actor, guest)) or (role == "brief" and actor.chance(0.08)):
+        delete(actor, guest)
+        create(actor, role)
+
+
+def take_standing_stop(actor: Actor, guest: Guest, role: str) -> None:
+    body = {"request_id": f"standing-{guest.name}"}
+    verb, body = ("pause", {**body, "ttl": "forever"}) if role == "held" else ("suspend", body)
+    if (stopped := actor.send(verb, guest.id, body)).ok:
+        guest.standing = stopped
+
+
+def has_process(actor: Actor, guest: Guest) -> bool:
+    return any(found.guest == guest.id for found in guest_processes(actor.stage.lab.cluster))
+
+
+def delete(actor: Actor, guest: Guest) -> None:
+    """Others go on using the guest until the delete is answered."""
+    while not (deleted := actor.send("delete", guest)).ok:
+        if deleted.code == "not_found" and not has_process(actor, guest):
+            break
+        actor.wait_to_retry(deleted)
+    guest.gone = True
+
+
+def migrate(actor: Actor) -> None:
+    actor.rest(0.1)
+    guest = actor.any_guest()
+    body = actor.new(guest=guest.id, deadline=actor.rng.choice(("150ms", "700ms", "3s", "6s")))
+    if actor.chance(0.5):
+        body["to"] = actor.rng.choice(actor.stage.lab.names("host"))
+    if actor.chance(0.2):
+        body["max_blackout"] = actor.rng.choice(("5ms", "30ms"))
+    polled = started = actor.insist("migrate", "", body)
+    if not started.ok:
+        return
+    migration = started.reply["id"]
+    if actor.chance(0.25):
+        actor.rest(0.15)
+        actor.send("cancel", migration, actor.new())
+    while not has_ended(polled):
+        actor.wait_to_retry(polled)
+        polled = actor.send("migration", migration)
+    actor.send("history", guest)
+    actor.send("look", guest)
+    actor.send("migration", migration)
+    if actor.chance(0.3):
+        actor.send("migrate", "", body)
+
+
+def has_ended(polled: Call) -> bool:
+    return polled.reply.get("outcome") is not None or polled.code == "not_found"
+
+
+def drain(actor: Actor) -> None:
+    actor.rest(0.5)
+    host = actor.rng.choice(actor.stage.lab.names("host"))
+    started = actor.insist("drain", "", actor.new(hosts=[host], deadline="5s"))
+    if started.ok:
+        actor.send("drain", "", started.body)
+        patience = time.monotonic() + (0.3 if actor.chance(0.2) else 6)
+        while actor.playing and time.monotonic() < patience:
+            actor.send("drain_migrations", started.reply["id"])
+            if actor.send("drain_status", started.reply["id"]).reply.get("state") == "done":
+                break
+            actor.rest(0.1)
+        actor.insist("cancel_drain", started.reply["id"], actor.new())
+        actor.rest(0.5)
+    while not (lifted := actor.send("uncordon", host, actor.new())).ok:
+        actor.wait_to_retry(lifted)
+
+
+def list_hosts(actor: Actor) -> None:
+    actor.send("hosts")
+    actor.rest(0.05)

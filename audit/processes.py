@@ -1,0 +1,102 @@
+"""Finds a lab's processes in /proc, and signals them without trusting that a pid stays theirs."""
+
+import os
+import select
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+
+class GuestProcess(NamedTuple):
+    """From a command line of the form `PROGRAM guest-process CLUSTER HOST NAME ID ...`."""
+
+    pid: int
+    host: str
+    guest: str
+
+
+class Handle:
+    """One process, even after its pid has gone to another."""
+
+    def __init__(self, pid: int) -> None:
+        self._pid = pid
+        self._fd = os.pidfd_open(pid)
+
+    def send(self, number: signal.Signals) -> None:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self._fd, number)
+
+    def has_ended(self, within_s: float = 0) -> bool:
+        poll = select.poll()
+        poll.register(self._fd, select.POLLIN)
+        return bool(poll.poll(within_s * 1000))
+
+    def wait_until_stopped(self) -> None:
+        """SIGSTOP reaches one thread first, and the others can still answer a call meanwhile."""
+        deadline = time.monotonic() + 30
+        while not self.has_ended() and not thread_states(self._pid) <= {b"T", b"Z"}:
+            if time.monotonic() > deadline:
+                raise TimeoutError("a stopped process still runs after 30 s")
+            time.sleep(0.002)
+
+    def kill(self) -> None:
+        self.send(signal.SIGKILL)
+        if not self.has_ended(within_s=30):
+            raise TimeoutError("a killed process is still there after 30 s")
+
+    def __del__(self) -> None:
+        with suppress(AttributeError):
+            os.close(self._fd)
+
+
+def command_line(pid: int) -> list[str]:
+    """Empty for a process that has ended."""
+    try:
+        with open(f"/proc/{pid}/cmdline", "rb", buffering=0) as file:
+            return os.fsdecode(file.read(4096)).split("\0")[:-1]
+    except OSError:
+        return []
+
+
+def command_lines() -> Iterator[tuple[int, list[str]]]:
+    for entry in os.listdir("/proc"):
+        if entry.isdigit():
+            yield int(entry), command_line(int(entry))
+
+
+def guest_processes(cluster: str) -> list[GuestProcess]:
+    return [
+        GuestProcess(pid, words[3], words[5])
+        for pid, words in command_lines()
+        if words[1:3] == ["guest-process", cluster] and len(words) > 5
+    ]
+
+
+def handle_of(process: GuestProcess) -> Handle | None:
+    try:
+        handle = Handle(process.pid)
+    except OSError:
+        return None
+    return handle if process.guest in command_line(process.pid) else None
+
+
+def thread_states(pid: int) -> set[bytes]:
+    states = set()
+    with suppress(OSError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                states.add((task / "stat").read_bytes().rpartition(b")")[2].split()[0])
+    return states
+
+
+def vcpu_time_ns(pid: int) -> int:
+    """The CPU time of the threads named `vcpu-N`."""
+    total = 0
+    with suppress(OSError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            if (task / "comm").read_bytes().startswith(b"vcpu-"):
+                total += int((task / "schedstat").read_bytes().split()[0])
+    return total

@@ -1,0 +1,116 @@
+"""The record of a run: JSON lines, with every time on the machine's monotonic clock."""
+
+import json
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+VERSION = 1
+
+
+@dataclass(frozen=True)
+class Call:
+    """One delivery of a request, and what came back."""
+
+    verb: str
+    subject: str  # A guest's id, a host's name, or a migration's or drain's id.
+    via: str
+    body: Json
+    sent: float
+    done: float
+    took: float  # By the kernel's clock, so that a starved client blames nobody.
+    status: int  # 0 if no answer came.
+    content_type: str
+    reply: Json
+
+    @property
+    def ok(self) -> bool:
+        return 200 <= self.status < 300
+
+    @property
+    def code(self) -> str:
+        return str(self.reply.get("code", ""))
+
+    @property
+    def request_id(self) -> str:
+        return str(self.body.get("request_id", ""))
+
+    @property
+    def unknown(self) -> bool:
+        """Whether the call may or may not have acted."""
+        return self.status == 0 or self.code == "unreachable"
+
+    @property
+    def final(self) -> bool:
+        """Whether this is the command's answer, and not a passing or routing failure."""
+        passing = self.unknown or self.reply.get("retryable")
+        return not passing and self.code not in ("not_here", "not_found", "lost")
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    role: str
+    nodes: list[str]
+    began: float
+    struck: float  # The fault was in full force from here.
+    ended: float
+    killed_guests: list[str]
+    ledger_forgot: bool
+
+
+@dataclass(frozen=True)
+class Copy:
+    """A guest's process, which /proc showed at both of these times."""
+
+    guest: str
+    host: str
+    pid: int
+    first_seen: float
+    last_seen: float
+
+
+@dataclass(frozen=True)
+class Rivalry:
+    """One window in which a guest had several processes, and those whose vCPUs got a core."""
+
+    guest: str
+    window: int
+    at: float
+    busy: list[int]
+
+
+@dataclass(frozen=True)
+class Expectation:
+    """What a drill expected of a situation that it had set up, and whether that came true."""
+
+    promise: str
+    what: str
+    met: bool
+    at: float
+    seen: str
+
+
+Event = Call | Fault | Copy | Rivalry | Expectation
+KINDS = {kind.__name__: kind for kind in (Call, Fault, Copy, Rivalry, Expectation)}
+
+
+class Recorder:
+    """Appends each event in one write, so threads and forked processes can share it."""
+
+    def __init__(self, path: Path) -> None:
+        path.write_text(json.dumps({"version": VERSION}) + "\n", encoding="utf-8")
+        self._file = os.open(path, os.O_WRONLY | os.O_APPEND)
+
+    def add(self, event: Event) -> None:
+        line = json.dumps([type(event).__name__, vars(event)]) + "\n"
+        os.write(self._file, line.encode())
+
+
+def load(path: Path) -> list[Event]:
+    with path.open(encoding="utf-8") as lines:
+        if json.loads(lines.readline()) != {"version": VERSION}:
+            raise ValueError(f"{path} is not a record of version {VERSION}")
+        return [KINDS[kind](**fields) for kind, fields in map(json.loads, lines)]

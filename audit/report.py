@@ -1,0 +1,59 @@
+"""Judges a record, and prints a line for each promise."""
+
+from collections import Counter, defaultdict
+
+from audit.forgeries import detections
+from audit.history import History
+from audit.record import Call, Event
+from audit.rules import RULES
+from audit.rules.tally import Tally, apply
+
+SHOWN_BREACHES = 2
+SHOWN_CHARACTERS = 1200
+
+
+def report(events: list[Event]) -> bool:
+    history = History(events)
+    summarise(history)
+    tallies: dict[str, Tally] = defaultdict(Tally)
+    for promise, rule in RULES.items():
+        tallies[promise] = apply(rule, history)
+    for expected in history.expectations:
+        breach = f"expected at {expected.at:.3f}: {expected.what}"
+        tallies[f"drill: {expected.promise}"].check(expected.met, breach, expected.seen)
+    for forgery, caught in detections(before_the_storm(history, events)):
+        tallies["doctored records are caught"].check(caught, f"not caught: {forgery}")
+    for promise, tally in tallies.items():
+        print_tally(promise, tally)
+    passed = sum(tally.passed for tally in tallies.values())
+    print(f"{passed} passed, {len(tallies) - passed} failed")
+    return passed == len(tallies)
+
+
+def before_the_storm(history: History, events: list[Event]) -> list[Event]:
+    """The drills' calls, which exercise every rule and are few enough to judge many times."""
+    storm = (call.sent for call in history.calls if call.request_id.startswith("first-"))
+    began = next(storm, float("inf"))
+    return [event for event in events if not isinstance(event, Call) or event.sent < began]
+
+
+def summarise(history: History) -> None:
+    answers = Counter(c.code or ("served" if c.ok else "no answer") for c in history.calls)
+    outcomes = Counter(
+        seen[-1].fields["outcome"] or "unseen" for seen in history.migrations.values()
+    )
+    faults = Counter(f"{fault.role} {fault.kind}" for fault in history.faults)
+    for what, counts in (("calls", answers), ("migrations", outcomes), ("faults", faults)):
+        parts = ", ".join(f"{count} {name}" for name, count in counts.most_common())
+        print(f"{counts.total()} {what}: {parts}")
+    print(f"\n{'':4} {'evidence':>8}  promise")
+
+
+def print_tally(promise: str, tally: Tally) -> None:
+    print(f"{'ok' if tally.passed else 'FAIL':4} {tally.evidence:8}  {promise}")
+    if not tally.evidence:
+        print("    never exercised")
+    for breach, excerpt in tally.breaches[:SHOWN_BREACHES]:
+        print(f"    {breach} (one of {len(tally.breaches)})")
+        for event in excerpt:
+            print(f"      {str(event)[:SHOWN_CHARACTERS]}")

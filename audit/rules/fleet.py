@@ -1,0 +1,97 @@
+"""Rules for the lives of guests, snapshots and hosts."""
+
+import math
+
+from audit.history import RECOVERY_S, History, has_hold, within
+from audit.record import Call
+from audit.rules.tally import Tally
+
+
+def may_have_died(history: History, guest: str, by: float) -> bool:
+    """Whether a process of the guest lost power, and no other was seen to own it afterwards."""
+    return any(
+        all(has_hold(look, "migration") for look in within(looks, fault.struck, math.inf))
+        for fault in history.faults
+        if guest in fault.killed_guests and fault.began < by
+        for looks in [history.looks.get(guest, [])]
+    )
+
+
+def lost_only_with_machine(history: History, tally: Tally) -> None:
+    for guest, made in history.guests.items():
+        calls = history.by_subject[guest]
+        deleted = min([math.inf, *(call.sent for call in calls if call.verb == "delete")])
+        for call in calls:
+            lost = call.code == "lost" or call.reply.get("state") == "lost"
+            if call.done > deleted or not (lost or call.code == "not_found"):
+                continue
+            if lost:
+                died = may_have_died(history, guest, call.done)
+                tally.check(died, "it is lost, though its machine lives", call)
+            else:
+                # A ledger that forgot knows nothing of a guest until its host has reported.
+                forgot = history.ledger_forgot(made.sent - RECOVERY_S, call.done)
+                tally.forbid(not forgot, "a guest that nobody deleted is not found", made, call)
+        last_seen = max([0, *(copy.last_seen for copy in history.copies if copy.guest == guest)])
+        if last_seen and deleted == math.inf:
+            tally.forbid(not may_have_died(history, guest, math.inf), "it has vanished", made)
+
+
+def deleted_stays_deleted(history: History, tally: Tally) -> None:
+    for deleted in history.served("delete"):
+        for call in within(history.by_subject[deleted.subject], deleted.done, math.inf):
+            if call.verb != "delete" and call.status:
+                alive = call.ok and call.reply.get("state") != "lost"
+                tally.check(not alive, "it answers after its deletion", deleted, call)
+
+
+def snapshots_restore(history: History, tally: Tally) -> None:
+    snapshots = {call.reply["id"]: call for call in history.served("snapshot")}
+    for _, restored in history.granted("restore"):
+        taken = snapshots[restored.subject]
+        for call in history.by_subject[restored.reply["id"]]:
+            if call.verb == "checksum" and call.ok:
+                same = call.reply["memory"] == taken.reply["checksum"]
+                tally.check(same, "the file holds other memory", taken, call)
+    for call in history.calls:
+        if call.verb == "restore" and call.code == "not_found":
+            taken = snapshots[call.subject]
+            faults = history.faults_during(taken.sent - RECOVERY_S, call.done)
+            disk_lost = any(fault.kind.endswith("_disk") for fault in faults)
+            tally.forbid(not disk_lost, "the file is gone", taken, call)
+
+
+def cordons_last(history: History, tally: Tally) -> None:
+    listings = list(history.served("hosts"))
+    for command, cordon in history.granted("cordon", "drain"):
+        if cordon.body.get("dry_run"):
+            continue
+        for host in cordon.body.get("hosts", [cordon.subject]):
+            lifts = [call for call in history.by_subject[host] if call.verb == "uncordon"]
+            until = min([math.inf, *(c.sent for c in lifts if may_land_after(c, command[0].sent))])
+            for listing in within(listings, cordon.done, until):
+                for shown in listing.reply["hosts"]:
+                    if shown["name"] == host and not history.ledger_forgot(
+                        cordon.sent, listing.done
+                    ):
+                        tally.check(shown["cordoned"], "the cordon is gone", cordon, listing)
+
+
+def may_land_after(call: Call, time: float) -> bool:
+    return call.done + (2 * RECOVERY_S if call.unknown else 0) > time
+
+
+def safe_means_empty(history: History, tally: Tally) -> None:
+    for call in history.served("hosts", "drain_status"):
+        for host in call.reply["hosts"]:
+            if not host["safe_to_reboot"]:
+                continue
+            fit = host.get("cordoned", True) and host.get("state", "up") == "up"
+            tally.forbid(not fit, "it is silent or has no cordon", call)
+            present = [
+                copy
+                for copy in history.copies
+                if copy.host == host["name"]
+                if copy.first_seen < call.sent and call.done < copy.last_seen
+            ]
+            tally.check(not present, "it has a guest process", call, *present)

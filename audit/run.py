@@ -1,0 +1,111 @@
+"""One run from start to end: the drills, the storm with its faults, and the aftermath."""
+
+import multiprocessing
+import os
+import signal
+import time
+import traceback
+from collections.abc import Callable
+from functools import partial
+from multiprocessing.process import BaseProcess
+
+from audit.client import Client
+from audit.drills import aftermath, calm, outages
+from audit.drills.drill import Drill
+from audit.faults import Faults
+from audit.lab import Lab
+from audit.load import nemesis, storm
+from audit.load.actor import Stage
+from audit.processes import command_line
+from audit.record import Recorder
+from audit.watch import watch
+
+Script = Callable[[Drill], None]
+
+DRILLS: list[tuple[str, Script]] = [
+    ("holds overlap", calm.overlapping_holds),
+    ("holds lapse or are withdrawn", calm.times_to_live),
+    ("run state travels", calm.run_state_travels),
+    ("aborts leave nothing", calm.aborts),
+    ("snapshots restore", calm.snapshots),
+    ("bad input changes nothing", calm.bad_input),
+    ("names are reused, ids are not", calm.names_are_reused),
+    ("drains block and retry", calm.drains),
+    ("the CLI's exit codes", calm.command_line),
+    ("the control plane is away", outages.control_plane_away),
+    ("a host's daemon is away", outages.host_daemon_away),
+    ("replies are lost", outages.lost_replies),
+    ("the destination crashes", outages.destination_crashes),
+    ("the source loses power", outages.source_loses_power),
+]
+# The watcher and the nemesis scan /proc, which would take seconds beside the clients' threads.
+FORK = multiprocessing.get_context("fork")
+
+
+def run(lab: Lab, recorder: Recorder, seed: int, seconds: float) -> None:
+    client = Client(lab, recorder)
+    faults = Faults(lab, recorder)
+    drill = Drill(client, faults, recorder)
+    perform(drill, "the lab starts", learn_cluster)
+    stop_watching, parent = FORK.Event(), os.getpid()
+    watcher = fork(
+        lambda: watch(
+            lab.cluster, recorder, lambda: stop_watching.is_set() or os.getppid() != parent
+        )
+    )
+    try:
+        for promise, script in DRILLS:
+            perform(drill, promise, script)
+        perform(drill, "nothing is left", aftermath.nothing_is_left)
+        stage = Stage(lab, client, seed, time.monotonic())
+        perform(drill, "every command ends", partial(weather, stage=stage, seconds=seconds))
+        survivors = partial(aftermath.survivors_are_whole, guests=list(stage.guests.values()))
+        perform(drill, "the survivors are whole", survivors)
+        perform(drill, "the cluster still drains", aftermath.cluster_still_drains)
+        perform(drill, "nothing is left", aftermath.nothing_is_left)
+    finally:
+        stop_watching.set()
+        watcher.join()
+
+
+def perform(drill: Drill, promise: str, script: Script) -> None:
+    drill.promise = promise
+    try:
+        script(drill)
+    except Exception:  # noqa: BLE001 - whatever stops a drill fails it, and the run goes on.
+        drill.expect("the drill reaches its end", False, traceback.format_exc(limit=-3))
+
+
+def learn_cluster(drill: Drill) -> None:
+    guest = drill.create("host-0")
+    words = command_line(drill.must("look", guest)["pid"])
+    drill.expect("pid is the guest's process", guest in words, words)
+    drill.lab.cluster = words[2]
+    drill.must("delete", guest)
+
+
+def weather(drill: Drill, stage: Stage, seconds: float) -> None:
+    storm.populate(stage)
+    for node in drill.lab.nodes.values():
+        with drill.faults.during("freeze_daemon", node.name):
+            drill.faults.keep_disk(node)
+    stage.until = time.monotonic() + seconds
+    dealer = fork(lambda: nemesis.deal_faults(drill.faults, stage.seed, stage.until))
+    try:
+        errors = storm.play(stage)
+        dealer.join()
+    finally:
+        dealer.kill()
+    for error in errors:
+        drill.expect("every client finishes", False, "".join(traceback.format_exception(error)))
+    drill.expect("every fault was dealt and healed", dealer.exitcode == 0)
+
+
+def fork(work: Callable[[], None]) -> BaseProcess:
+    def child() -> None:
+        signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent ends it.
+        work()
+
+    process = FORK.Process(target=child)
+    process.start()
+    return process
