@@ -42,10 +42,10 @@ impl Guest {
     }
 }
 
-/// `LOOM_MAX_PREEMPTIONS` raises the bound.
-fn check(test: fn(Arc<Guest>)) {
+/// `LOOM_MAX_PREEMPTIONS` overrides `preemptions`.
+fn check(preemptions: usize, test: fn(Arc<Guest>)) {
     let mut model = loom::model::Builder::new();
-    model.preemption_bound.get_or_insert(3);
+    model.preemption_bound.get_or_insert(preemptions);
     model.check(move || test(Arc::default()));
 }
 
@@ -63,7 +63,7 @@ fn resets(vcpus: [JoinHandle<bool>; 2]) -> usize {
 
 #[test]
 fn nothing_runs_after_a_pause_returns() {
-    check(|guest| {
+    check(3, |guest| {
         guest.gate.set(1, Admission::Open);
         let vcpus = start_vcpus(&guest, Gate::try_enter);
         guest.stop(2);
@@ -73,7 +73,7 @@ fn nothing_runs_after_a_pause_returns() {
 
 #[test]
 fn a_resume_wakes_every_vcpu_even_with_a_pause_between() {
-    check(|guest| {
+    check(3, |guest| {
         let vcpus = start_vcpus(&guest, |gate| Some(gate.enter()));
         guest.gate.set(1, Admission::Open);
         guest.stop(2);
@@ -84,7 +84,7 @@ fn a_resume_wakes_every_vcpu_even_with_a_pause_between() {
 
 #[test]
 fn a_reset_runs_at_most_once_alone_and_a_pause_waits_for_it() {
-    check(|guest| {
+    check(3, |guest| {
         guest.gate.set(1, Admission::Open);
         let vcpus = start_vcpus(&guest, Gate::try_enter);
         guest.gate.set(2, Admission::Reset);
@@ -96,7 +96,7 @@ fn a_reset_runs_at_most_once_alone_and_a_pause_waits_for_it() {
 
 #[test]
 fn the_last_vcpu_to_leave_wakes_another_for_the_reset() {
-    check(|guest| {
+    check(3, |guest| {
         guest.gate.set(1, Admission::Open);
         let pass = guest.gate.enter();
         guest.gate.set(2, Admission::Reset);
@@ -109,7 +109,7 @@ fn the_last_vcpu_to_leave_wakes_another_for_the_reset() {
 
 #[test]
 fn a_reset_wakes_an_idle_vcpu() {
-    check(|guest| {
+    check(3, |guest| {
         let idler = guest.clone();
         let idler = spawn(move || {
             idler.gate.nap(NEVER);
@@ -122,7 +122,7 @@ fn a_reset_wakes_an_idle_vcpu() {
 
 #[test]
 fn the_vcpus_go_on_after_a_reset() {
-    check(|guest| {
+    check(3, |guest| {
         let vcpus = [0, 1].map(|vcpu| {
             let guest = guest.clone();
             spawn(move || {
@@ -136,5 +136,20 @@ fn the_vcpus_go_on_after_a_reset() {
         });
         guest.gate.set(1, Admission::Reset);
         assert_eq!(resets(vcpus), 1);
+    });
+}
+
+/// With a third sleeper, some vCPU must be woken by one that was itself woken.
+#[test]
+fn a_relay_of_wakeups_that_meets_a_closed_gate_strands_nobody() {
+    check(1, |guest| {
+        let sleepers = [(); 3].map(|()| {
+            let guest = guest.clone();
+            spawn(move || drop(guest.gate.enter()))
+        });
+        for (epoch, admission) in (1..).zip([Admission::Open, Admission::Closed, Admission::Open]) {
+            guest.gate.set(epoch, admission);
+        }
+        sleepers.into_iter().for_each(|sleeper| sleeper.join().unwrap());
     });
 }

@@ -25,7 +25,7 @@ pub struct Bounds {
     #[arg(long, default_value_t = 1)]
     pub crashes: u8,
     /// Repeats of an earlier request, and used resumes or wakes sent again under a new id.
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 0)]
     pub repeats: u8,
 }
 

@@ -12,8 +12,10 @@ const LONGEST_STALL: Duration = Duration::from_secs(2);
 /// How long controllers may take to pick up their work after a fault among them.
 const TAKEOVER: Nanos = 5_000_000_000;
 
-/// A final pause that ended with the guest still on its source.
-pub struct Stall {
+/// Once nothing disturbs it, a copy of a few pages ends within this.
+const LONGEST_COPY: Duration = Duration::from_secs(15);
+
+pub struct Stretch {
     pub host: String,
     pub from: Nanos,
     pub until: Nanos,
@@ -21,12 +23,16 @@ pub struct Stall {
 
 /// Something that only a fault can excuse.
 pub enum Cost {
-    Stall(Stall),
+    /// A final pause that ended with the guest still on its source.
+    Stall(Stretch),
+    /// From an attempt's start on its source, until the seal or the abort.
+    Copy(Stretch),
     /// An attempt that had time aborted, or a call was turned away.
     Setback(String),
 }
 
 pub fn unexcused(costs: &[Cost], events: &[Event], profile: &Profile) -> Vec<String> {
+    let calm_from = (profile.storm + Duration::from_secs(1)).as_nanos() as Nanos;
     let faults = events.iter().filter_map(|event| match event {
         Event::Fault(fault) => Some(fault),
         _ => None,
@@ -35,6 +41,14 @@ pub fn unexcused(costs: &[Cost], events: &[Event], profile: &Profile) -> Vec<Str
     let noise = profile.noise;
     let loses_time = noise.loss + noise.delay > 0;
     let complaint = |cost: &Cost| match cost {
+        Cost::Copy(copy) => {
+            let disturbed = faults.iter().filter_map(|fault| fault.until).chain([calm_from]);
+            let time = Duration::from_nanos(
+                copy.until.saturating_sub(disturbed.fold(copy.from, Nanos::max)),
+            );
+            (time > LONGEST_COPY)
+                .then(|| format!("a copy from {} took {time:?} of calm", copy.host))
+        }
         _ if loses_time => None,
         Cost::Stall(stall) => {
             let time = Duration::from_nanos(stall.until - stall.from);
@@ -49,7 +63,7 @@ pub fn unexcused(costs: &[Cost], events: &[Event], profile: &Profile) -> Vec<Str
     costs.iter().filter_map(complaint).collect()
 }
 
-fn excuses(fault: &Fault, stall: &Stall) -> bool {
+fn excuses(fault: &Fault, stall: &Stretch) -> bool {
     let on_control = matches!(fault.harm, Harm::ControlDisturbed | Harm::LedgerForgot);
     let has_lasted = fault.until.is_none_or(|until| until + TAKEOVER >= stall.from);
     (on_control || fault.node == stall.host) && fault.from <= stall.until && has_lasted

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::vcpus::{Memory, Vcpus};
 use crate::simulator::CLOCK;
-use crate::simulator::costs::{Cost, Stall};
+use crate::simulator::costs::{Cost, Stretch};
 use crate::simulator::stage::{Stage, note};
 use crate::simulator::truth::Truth;
 
@@ -44,6 +44,7 @@ pub struct Copy {
     truth: Arc<Truth>,
     caught_up: Instant,
     reset_done: Duration,
+    copy_began: Option<Nanos>,
     final_pause_began: Option<Nanos>,
     /// The current stretch of execution, and its epoch.
     stretch: Option<(Epoch, Execution)>,
@@ -82,6 +83,7 @@ impl Process {
             truth: truth.clone(),
             caught_up: now,
             reset_done: Duration::ZERO,
+            copy_began: None,
             final_pause_began: None,
             stretch: None,
         };
@@ -156,20 +158,28 @@ impl Copy {
     fn serve(&mut self, job: impl FnOnce(&mut Self)) {
         self.catch_up();
         job(self);
-        self.time_final_pause();
+        self.time_the_engine();
         if !matches!(self.state().tenure, Tenure::Leaving(_)) {
             self.dirty_limit = None;
         }
         self.truth.observe(self);
     }
 
-    fn time_final_pause(&mut self) {
-        let now = self.stage.now();
-        if self.state().hold_of(HoldKind::Migration).is_some() {
-            self.final_pause_began.get_or_insert(now);
-        } else if let Some(from) = self.final_pause_began.take() {
-            self.stage.charge(Cost::Stall(Stall { host: self.host.clone(), from, until: now }));
-        }
+    fn time_the_engine(&mut self) {
+        let (state, now) = (self.authority.state(), self.stage.now());
+        let time = |began: &mut Option<Nanos>, lasts: bool, cost: fn(Stretch) -> Cost| {
+            if lasts {
+                began.get_or_insert(now);
+            } else if let Some(from) = began.take() {
+                self.stage.charge(cost(Stretch { host: self.host.clone(), from, until: now }));
+            }
+        };
+        time(&mut self.copy_began, matches!(state.tenure, Tenure::Leaving(_)), Cost::Copy);
+        time(
+            &mut self.final_pause_began,
+            state.hold_of(HoldKind::Migration).is_some(),
+            Cost::Stall,
+        );
     }
 
     /// Each turn ends at the next change that the guest makes by itself.
