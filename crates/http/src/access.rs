@@ -160,11 +160,6 @@ impl Checker {
         Self { key: DecodingKey::from_ed_der(public), validation, remembered: RwLock::default() }
     }
 
-    /// Whether [`check`](Self::check) is quick for this token.
-    pub fn remembers(&self, token: &str) -> bool {
-        self.remembered.read().contains_key(token)
-    }
-
     /// The claims of a token that this cluster signed and that has not expired.
     pub fn check(&self, token: &str) -> Result<Arc<Claims>, Problem> {
         let known = self.remembered.read().get(token).cloned();

@@ -74,7 +74,10 @@ impl Servers {
                         let problem = match outcome {
                             Ok(answer) => return Ok(answer),
                             Err(Failure::Refused(problem)) if !problem.retryable => {
-                                return Err(weightier(refusal, problem));
+                                let open = (!trips.is_empty()).then(|| {
+                                    Problem::unreachable(format!("{problem}; one server is silent"))
+                                });
+                                return Err(weightier(open.or(refusal), problem));
                             }
                             Err(Failure::Refused(problem)) => {
                                 // A trip that cannot end in time would only turn this clear

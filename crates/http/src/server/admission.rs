@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -15,8 +16,10 @@ use super::connections::Visitor;
 use super::exchange::Refusal;
 use super::policy::Policy;
 use super::{Api, Shared};
-use crate::access::Claims;
+use crate::access::{Claims, Scope};
 
+pub const MAX_SLOW_BODIES: usize = 8192;
+const LINGER: Duration = Duration::from_secs(2);
 const BODY_WITHIN: Duration = Duration::from_secs(5);
 
 pub async fn admit(State(api): Shared, request: Request, next: Next) -> Response {
@@ -34,19 +37,26 @@ async fn screen_and_serve(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let (mut parts, body) = request.into_parts();
-    let visitor = parts.extensions.remove().expect("each request came on a connection");
-    let claims = authenticate(api, &visitor, bearer_token(&parts.headers)?).await?;
+    let (mut parts, mut unread) = request.into_parts();
     let policy = Policy::of(&parts.method, route);
-    if claims.scope < policy.scope {
-        let (needed, held) = (policy.scope, claims.scope);
-        let detail = format!("this call needs a token of scope {needed}, and this one has {held}");
-        return Err(Problem::new(Code::Forbidden, detail).into());
-    }
-    // The body comes first, so that a slow sender takes up no room.
-    let body = read_body(body, policy.max_body_bytes).await?;
+    // The body comes before the lane, so that a slow sender takes up no room there.
+    let screened = async {
+        let claims = authorize(api, &parts, policy.scope)?;
+        Ok::<_, Refusal>((claims, read_body(api, &mut unread, policy.max_body_bytes).await?))
+    };
+    let (claims, body) = match screened.await {
+        Ok(screened) => screened,
+        Err(refusal) if parts.version < Version::HTTP_2 && !unread.is_end_stream() => {
+            tokio::spawn(discard(unread));
+            return Ok(([(header::CONNECTION, "close")], refusal).into_response());
+        }
+        Err(refusal) => return Err(refusal),
+    };
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
     parts.extensions.insert(claims);
+    // After a freeze, a call and its cancellation are read together. This lets the connection
+    // notice the second, and drop this future before anything has been done.
+    tokio::task::yield_now().await;
     // In a task of its own the call runs to its end even if the client leaves.
     let call = tokio::spawn(async move {
         let _room = room;
@@ -55,13 +65,22 @@ async fn screen_and_serve(
     call.await.map_err(|_| Problem::unreachable("the server failed while serving the call").into())
 }
 
-async fn authenticate(api: &Api, visitor: &Visitor, token: &str) -> Result<Arc<Claims>, Problem> {
-    let _turn = if api.checker.remembers(token) { None } else { Some(visitor.take_turn().await) };
-    let claims = api.checker.check(token)?;
+fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims>, Problem> {
+    let visitor: &Visitor = parts.extensions.get().expect("each request came on a connection");
+    let claims = visitor.screen(|| authenticate(api, &parts.headers))?;
+    if claims.scope < needed {
+        let held = claims.scope;
+        let detail = format!("this call needs a token of scope {needed}, and this one has {held}");
+        return Err(Problem::new(Code::Forbidden, detail));
+    }
+    Ok(claims)
+}
+
+fn authenticate(api: &Api, headers: &HeaderMap) -> Result<Arc<Claims>, Problem> {
+    let claims = api.checker.check(bearer_token(headers)?)?;
     if api.guests.is_revoked(&claims.id) {
         return Err(Problem::new(Code::Unauthorized, "the token has been revoked"));
     }
-    visitor.welcome();
     Ok(claims)
 }
 
@@ -73,7 +92,7 @@ fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {
     }
 }
 
-async fn read_body(body: Body, limit: usize) -> Result<Body, Refusal> {
+async fn read_body(api: &Api, body: &mut Body, limit: usize) -> Result<Body, Refusal> {
     let too_large = || {
         let detail = format!("the body is larger than the limit of {}", Size(limit as u64));
         Refusal::invalid_as(StatusCode::PAYLOAD_TOO_LARGE, detail)
@@ -81,7 +100,9 @@ async fn read_body(body: Body, limit: usize) -> Result<Body, Refusal> {
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large());
     }
-    match tokio::time::timeout(BODY_WITHIN, Limited::new(body, limit).collect()).await {
+    let whole = tokio::time::timeout(BODY_WITHIN, Limited::new(body, limit).collect());
+    let crowded = || Problem::new(Code::Overloaded, "too many bodies are arriving slowly");
+    match api.senders.wait(whole).await.ok_or_else(crowded)? {
         Ok(Ok(whole)) => Ok(whole.to_bytes().into()),
         Ok(Err(cause)) if cause.is::<LengthLimitError>() => Err(too_large()),
         Ok(Err(cause)) => Err(Problem::invalid(format!("the body broke off: {cause}")).into()),
@@ -90,4 +111,9 @@ async fn read_body(body: Body, limit: usize) -> Result<Body, Refusal> {
             format!("the body did not arrive within {BODY_WITHIN:?}"),
         )),
     }
+}
+
+/// Closing a socket with unread bytes resets it, and most clients would then miss the refusal.
+async fn discard(mut body: Body) {
+    _ = tokio::time::timeout(LINGER, async { while let Some(Ok(_)) = body.frame().await {} }).await;
 }

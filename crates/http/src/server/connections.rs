@@ -1,6 +1,5 @@
 //! Accepts connections, and keeps those without a token from crowding out the rest.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,63 +7,68 @@ use axum::Router;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
-use parking_lot::Mutex;
+use stillpoint_api::{Code, Problem};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
+
+use super::lobby::Lobby;
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// Connections that have shown no good token yet. Past this many, the oldest is closed.
 const MAX_STRANGERS: usize = 1024;
 const TOKEN_WITHIN: Duration = Duration::from_secs(10);
+const MAX_TRIES: u32 = 256;
 const IDLE_FOR: Duration = Duration::from_secs(300);
 const MAX_HEAD_BYTES: usize = 16 << 10;
 /// More than the lanes admit, so that a flood gets refusals rather than a queue in its client.
 const MAX_STREAMS: u32 = 40_000;
 
-enum Fate {
-    Welcomed,
-    Evicted,
+/// The connection on which a request came.
+#[derive(Clone, Default)]
+pub struct Visitor(watch::Sender<Standing>);
+
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    is_welcome: bool,
+    refusals: u32,
 }
 
-/// In order of arrival.
-type Strangers = Arc<Mutex<BTreeMap<u64, oneshot::Sender<Fate>>>>;
-
-/// The connection on which a request came.
-#[derive(Clone)]
-pub struct Visitor {
-    number: u64,
-    strangers: Strangers,
-    turn: Arc<tokio::sync::Mutex<()>>,
+impl Standing {
+    fn has_had_its_tries(self) -> bool {
+        !self.is_welcome && self.refusals >= MAX_TRIES
+    }
 }
 
 impl Visitor {
-    fn arrive(number: u64, strangers: &Strangers) -> (Self, oneshot::Receiver<Fate>) {
-        let (sender, fate) = oneshot::channel();
-        let mut waiting = strangers.lock();
-        waiting.insert(number, sender);
-        if waiting.len() > MAX_STRANGERS
-            && let Some((_, oldest)) = waiting.pop_first()
-        {
-            _ = oldest.send(Fate::Evicted);
+    /// Runs `check`, which is costly for a wrong token, unless the connection is being closed.
+    pub fn screen<T>(&self, check: impl FnOnce() -> Result<T, Problem>) -> Result<T, Problem> {
+        let standing = *self.0.borrow();
+        if standing.has_had_its_tries() {
+            return Err(Problem::new(
+                Code::Unauthorized,
+                "too many wrong tokens on one connection",
+            ));
         }
-        (Self { number, strangers: strangers.clone(), turn: Arc::default() }, fate)
+        let outcome = check();
+        if !standing.is_welcome {
+            self.0.send_modify(|standing| match outcome {
+                Ok(_) => standing.is_welcome = true,
+                Err(_) => standing.refusals += 1,
+            });
+        }
+        outcome
     }
 
-    /// Lets costly work go ahead one call at a time, each behind every other task that is ready. So
-    /// a connection full of wrong tokens gets no more of the server than any other.
-    pub async fn take_turn(&self) -> impl Sized {
-        let turn = self.turn.lock().await;
-        tokio::task::yield_now().await;
-        turn
-    }
-
-    /// It has shown a good token, and may stay.
-    pub fn welcome(&self) {
-        if let Some(stranger) = self.strangers.lock().remove(&self.number) {
-            _ = stranger.send(Fate::Welcomed);
+    /// Returns when the connection must be closed, and never once it has shown a good token.
+    async fn is_unwelcome(&self, strangers: &Lobby) {
+        let mut changes = self.0.subscribe();
+        let settled = changes.wait_for(|now| now.is_welcome || now.has_had_its_tries());
+        _ = timeout(TOKEN_WITHIN, strangers.wait(async { drop(settled.await) })).await;
+        if self.0.borrow().is_welcome {
+            std::future::pending().await
         }
     }
 }
@@ -73,18 +77,17 @@ pub async fn serve(listener: TcpListener, mut tls: rustls::ServerConfig, router:
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    let strangers = Strangers::default();
-    for number in 0.. {
+    let strangers = Lobby::new(MAX_STRANGERS);
+    loop {
         let socket = accept(&listener).await;
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
-        let (visitor, fate) = Visitor::arrive(number, &strangers);
+        let (visitor, strangers) = (Visitor::default(), strangers.clone());
         let conversation = converse(socket, acceptor.clone(), router.clone(), visitor.clone());
         tokio::spawn(async move {
             tokio::select! {
                 ending = conversation => tracing::debug!(?ending, "an API connection ended"),
-                () = unwelcome(fate) => {}
+                () = visitor.is_unwelcome(&strangers) => {}
             }
-            visitor.strangers.lock().remove(&number);
             drop(place);
         });
     }
@@ -99,13 +102,6 @@ async fn accept(listener: &TcpListener) -> TcpStream {
                 sleep(Duration::from_millis(100)).await;
             }
         }
-    }
-}
-
-/// Returns when the connection must be closed, and never for one that was welcomed.
-async fn unwelcome(fate: oneshot::Receiver<Fate>) {
-    if let Ok(Ok(Fate::Welcomed)) = timeout(TOKEN_WITHIN, fate).await {
-        std::future::pending().await
     }
 }
 

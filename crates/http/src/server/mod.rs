@@ -11,6 +11,7 @@ mod guests;
 mod health;
 mod joining;
 mod lanes;
+mod lobby;
 mod metrics;
 mod page;
 mod policy;
@@ -67,6 +68,8 @@ pub struct Api {
     side: Side,
     checker: Checker,
     metrics: Arc<Metrics>,
+    /// Calls whose bodies are still arriving.
+    senders: Arc<lobby::Lobby>,
     lanes: Lanes,
     bulk: Bulk,
 }
@@ -88,7 +91,8 @@ impl Api {
         metrics: Arc<Metrics>,
         side: Side,
     ) -> Self {
-        Self { guests, side, checker, metrics, lanes: Lanes::new(), bulk: Bulk::new() }
+        let senders = lobby::Lobby::new(admission::MAX_SLOW_BODIES);
+        Self { guests, side, checker, metrics, senders, lanes: Lanes::new(), bulk: Bulk::new() }
     }
 
     /// Serves HTTP/1.1 and HTTP/2 until it is dropped.

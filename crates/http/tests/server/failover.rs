@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use stillpoint_api::Code;
-use stillpoint_http::{Pause, Resume};
-use tokio::io::AsyncWriteExt;
+use stillpoint_http::{Pause, Plain, Resume};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::rig::{Rig, forever, listener, until};
 
@@ -98,4 +98,30 @@ async fn a_call_runs_to_its_end_when_its_client_leaves() {
     tokio::time::sleep(Duration::from_millis(200)).await;
     rig.guest.gate.send_replace(true);
     until(|| rig.guest.epoch() == 1).await;
+}
+
+#[tokio::test]
+async fn a_server_that_thaws_does_not_serve_what_was_given_up_meanwhile() {
+    let mut rig = Rig::start().await;
+    let (address, freezer) = rig.serve_freezably();
+    rig.address = address;
+    let (http2, mut http1) = (rig.client(), rig.connect().await);
+    http2.resume("vm", Resume::at(9)).await.unwrap_err();
+    let kept_alive = rig.head("GET /healthz", 0).replace("close", "keep-alive");
+    http1.write_all(kept_alive.as_bytes()).await.unwrap();
+    assert!(http1.read(&mut [0; 1024]).await.unwrap() > 0);
+
+    let frozen = freezer.freeze().await;
+    let pause = r#"{"ttl": "forever"}"#;
+    let request = rig.head("POST /v1/guests/vm/pause", pause.len()) + pause;
+    http1.write_all(request.as_bytes()).await.unwrap();
+    http1.shutdown().await.unwrap();
+    assert!(http2.suspend("vm", Plain::default()).await.unwrap_err().outcome_unknown());
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    drop(frozen);
+
+    for _ in 0..10 {
+        http2.resume("vm", Resume::at(9)).await.unwrap_err();
+    }
+    assert_eq!((rig.guest.holds(), rig.guest.epoch()), (0, 0));
 }

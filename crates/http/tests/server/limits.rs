@@ -30,6 +30,29 @@ async fn an_oversized_body_is_refused_before_it_is_sent() {
 }
 
 #[tokio::test]
+async fn a_client_that_sends_all_of_a_refused_body_first_still_reads_why() {
+    let rig = Rig::start().await;
+    let head = rig.head("POST /v1/guests", 16 << 20).replace("close", "keep-alive");
+    let reply = rig.send(&(head + &" ".repeat(16 << 20))).await;
+    reply.assert_problem(413, "invalid", "16KiB");
+    assert!(reply.head.contains("connection: close"), "{}", reply.head);
+}
+
+#[tokio::test]
+async fn a_connection_gets_only_so_many_wrong_tokens() {
+    let rig = Rig::start().await;
+    let tries = "GET /v1/hosts HTTP/1.1\r\nauthorization: Bearer guess\r\n\r\n".repeat(256);
+    let mut stream = rig.connect().await;
+    stream
+        .write_all((tries + &rig.head("POST /v1/guests/vm/suspend", 0)).as_bytes())
+        .await
+        .unwrap();
+    stream.flush().await.unwrap();
+    _ = stream.read_to_end(&mut Vec::new()).await;
+    assert_eq!(rig.guest.epoch(), 0);
+}
+
+#[tokio::test]
 async fn slow_bodies_are_refused_and_hold_up_nobody() {
     let rig = Rig::start().await;
     let unfinished = rig.head("POST /v1/guests/vm/pause", 100) + "{";

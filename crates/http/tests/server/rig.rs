@@ -22,7 +22,7 @@ use stillpoint_wire::Identity;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio_rustls::client::TlsStream;
 
 pub const GUEST_ID: &str = "000000000000000000000000000000ab";
@@ -92,6 +92,19 @@ pub struct Rig {
     dir: TempDir,
 }
 
+/// Dropping it thaws the server.
+pub type Frozen = std::sync::mpsc::Sender<()>;
+
+pub struct Freezer(mpsc::Sender<oneshot::Sender<Frozen>>);
+
+impl Freezer {
+    pub async fn freeze(&self) -> Frozen {
+        let (answer, frozen) = oneshot::channel();
+        self.0.send(answer).await.unwrap();
+        frozen.await.unwrap()
+    }
+}
+
 pub struct Reply {
     pub status: u16,
     pub head: String,
@@ -121,6 +134,27 @@ impl Rig {
     pub fn serve_on(&self, listener: TcpListener) {
         let api = Api::of_host(self.guest.clone(), self.guest.clone(), self.signer.checker());
         tokio::spawn(api.serve(listener, self.credentials.api_server_config()));
+    }
+
+    /// Starts a server on a thread of its own.
+    pub fn serve_freezably(&self) -> (SocketAddr, Freezer) {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let api = Api::of_host(self.guest.clone(), self.guest.clone(), self.signer.checker());
+        let tls = self.credentials.api_server_config();
+        let (freezer, mut orders) = mpsc::channel::<oneshot::Sender<Frozen>>(1);
+        let serve = async move {
+            tokio::spawn(api.serve(TcpListener::from_std(listener).unwrap(), tls));
+            while let Some(answer) = orders.recv().await {
+                let (frozen, thaw) = std::sync::mpsc::channel();
+                answer.send(frozen).unwrap();
+                _ = thaw.recv();
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        std::thread::spawn(move || runtime.block_on(serve));
+        (address, Freezer(freezer))
     }
 
     pub fn token(&self, name: &str, scope: Scope) -> String {

@@ -6,7 +6,7 @@ use stillpoint_api::Code;
 use stillpoint_http::access::{self, Checker, Claims, Scope, Signer};
 use stillpoint_http::{Plain, Resume};
 
-use crate::rig::{Rig, forever};
+use crate::rig::{GUEST_ID, Rig, forever};
 
 #[tokio::test]
 async fn every_route_but_health_needs_a_token() {
@@ -58,7 +58,7 @@ async fn a_scope_allows_its_own_calls_and_no_more() {
         reader.restart_meter::<()>("vm").await.err(),
         backup.suspend("vm", Plain::default()).await.err(),
         backup.reboot("vm", Plain::default()).await.err(),
-        backup.delete_guest("vm").await.err(),
+        backup.delete_guest(GUEST_ID).await.err(),
         backup.cordon("any").await.err(),
     ];
     assert_eq!(refusals.map(|refusal| refusal.unwrap().code), [Code::Forbidden; 8]);
