@@ -49,6 +49,8 @@ recovery code to go stale.
   narrow, a destination writes down the attempts that it has shut out; the note only spares
   waiting, and losing it is safe.
 
+[Another entry](rival-handoff.md) measures a handoff in which the ledger only records.
+
 ## Wrong guesses
 
 The model checker ran on these rules within minutes of their being written, and found two double

@@ -88,7 +88,7 @@ fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status
         vcpus: shape.vcpus,
         memory_bytes: shape.memory_bytes,
         state: state.run_state().into(),
-        executing: state.admission() != Admission::Closed,
+        executing: state.admission() == Admission::Open,
         epoch: state.epoch,
         holds: holds.collect(),
         suspended_at: state.suspended_at,
