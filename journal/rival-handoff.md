@@ -33,8 +33,8 @@ While the leader died, 1 to 5 attempts a run aborted when the ledger decided, an
 
 The rival wins every row. It then failed the simulator, which stopped at its limit of 20 failures.
 In 19 of them a migration outlived its deadline, one by 12.6 s on a deadline of 3 s. The other
-reported a guest as lost whose machine had not died. The commit before it ran 10,000 seeds with
-neither failure.
+reported a guest as lost whose machine had not died. Without the rival, the same code ran 10,000 seeds
+with neither failure (and four others, in guest creation and drains, since fixed).
 
 ## The choice
 
