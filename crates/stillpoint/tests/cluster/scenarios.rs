@@ -88,18 +88,12 @@ async fn a_run_reports_its_drain_and_its_history_can_be_checked_again() {
     assert_eq!(counts.map(figure), [8.0, 8.0, 8.0, 0.0, 0.0, 0.0]);
     assert_eq!(figure("/floor_s"), f64::from(32 << 20) / 50e6);
     assert!(figure("/ratio") > 1.0 && figure("/wire_bytes") > f64::from(64 << 20), "{report:#}");
-    assert!(figure("/stall_ms/max") >= figure("/blackout_ms/max"), "{report:#}");
     assert!((figure("/pause_calls") - 200.0 * figure("/drain_s")).abs() < 20.0, "{report:#}");
-    for positive in [
-        "/peak_in_flight",
-        "/snapshots_checked",
-        "/engine_cpu_s",
-        "/pause_executing_ms/p50",
-        "/groups/busy/blackout_ms/p50",
-    ] {
+    for positive in
+        ["/peak_in_flight", "/snapshots_checked", "/engine_cpu_s", "/pause_executing_ms/p50"]
+    {
         assert!(figure(positive) > 0.0, "{positive} in {report:#}");
     }
-    assert_eq!(report["groups"]["asleep"]["blackout_ms"]["max"], Value::Null);
 
     good_report_of(&dir, "lab check it.jsonl --json").await;
     let path = dir.path().join("it.jsonl");
@@ -108,6 +102,18 @@ async fn a_run_reports_its_drain_and_its_history_can_be_checked_again() {
     let (code, verdict) = report_of(&dir, "lab check it.jsonl --json").await;
     let mut broken = verdict["promises_broken"].as_array().unwrap().iter();
     assert!(code == Some(1) && broken.any(|it| it["promise"] == "P3"), "{verdict:#}");
+}
+
+/// Without a storm or reboots, since a guest that is held when it moves has no blackout.
+#[tokio::test]
+async fn guests_that_run_have_a_blackout_and_sleepers_have_none() {
+    let calm = SMALL.split("[storm]").next().unwrap().replace("300ms", "never");
+    let report = good_report_of(&with_scenario(&calm), "lab run it.toml --json").await;
+    let figure = |pointer| figure(&report, pointer);
+    assert!(figure("/groups/busy/blackout_ms/p50") > 0.0, "{report:#}");
+    assert!(figure("/stall_ms/max") >= figure("/blackout_ms/max"), "{report:#}");
+    assert_eq!(report["groups"]["asleep"]["blackout_ms"]["max"], Value::Null);
+    assert_eq!(figure("/pause_calls"), 0.0);
 }
 
 #[tokio::test]
