@@ -1,8 +1,9 @@
 //! `stillpoint lab up` and `stillpoint lab plan`.
 
+use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use stillpoint_api::{Limit, Problem, Rate, Size};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -50,7 +51,7 @@ pub struct Up {
     #[arg(conflicts_with_all = ["ledger", "controllers"], help_heading = ACROSS)]
     plan: Option<PathBuf>,
     /// The name or IPv4 address under which the other machines reach this one
-    #[arg(long, value_name = "NAME", requires = "plan", help_heading = ACROSS)]
+    #[arg(long, value_name = "NAME", value_parser = machine, requires = "plan", help_heading = ACROSS)]
     machine: Option<String>,
     /// The number of this machine's first host
     #[arg(long, value_name = "N", requires = "plan", help_heading = ACROSS)]
@@ -65,10 +66,10 @@ pub struct NewPlan {
     #[arg(long)]
     dir: PathBuf,
     /// The machine of each controller
-    #[arg(long, value_name = "NAME,..", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',', value_parser = machine, required = true)]
     controllers: Vec<String>,
     /// The machine of each of three etcd members [default: the embedded ledger]
-    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',', value_parser = machine)]
     etcd: Vec<String>,
 }
 
@@ -120,7 +121,9 @@ impl Up {
             () = &mut interruption => return Ok(()),
         };
         let mut orphans = Orphans::adopt()?;
-        eprintln!(
+        // A reader that has gone is no reason to end the lab.
+        let _ = writeln!(
+            std::io::stderr(),
             "The lab is ready, and Ctrl-C ends it. In another shell:\n  export STILLPOINT_CONFIG={}",
             cluster.lab_file().display()
         );
@@ -134,16 +137,23 @@ impl Up {
     }
 }
 
-/// Catches SIGINT, SIGTERM and SIGHUP from this call on, and resolves at the first.
+/// Catches SIGINT and SIGTERM from this call on, and resolves at the first. SIGHUP is left as it
+/// is, for `nohup`.
 pub fn interrupted() -> impl Future<Output = ()> {
-    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
-    let [mut interrupt, mut terminate, mut hangup] =
-        kinds.map(|kind| signal(kind).expect("these signals can be caught"));
+    let [mut interrupt, mut terminate] = [SignalKind::interrupt(), SignalKind::terminate()]
+        .map(|kind| signal(kind).expect("these signals can be caught"));
     async move {
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
-            _ = hangup.recv() => {}
         }
     }
+}
+
+fn machine(text: &str) -> Result<String> {
+    let is_label = |label: &str| {
+        !label.is_empty() && label.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-')
+    };
+    ensure!(text.split('.').all(is_label), "a machine is a DNS name or an IPv4 address");
+    Ok(text.into())
 }

@@ -10,6 +10,7 @@ use stillpoint_api::{Limit, Problem, Rate, Size};
 
 use crate::Needs;
 use crate::addresses::MAX_NODES;
+use crate::plan::Plan;
 
 pub const ETCD_MEMBERS: usize = 3;
 const MAX_CONTROLLERS: usize = 16;
@@ -111,6 +112,7 @@ impl LabConfig {
     /// Fails if this lab makes no sense (with an `invalid` [`Problem`]), or the machine is too small.
     pub fn check(&self) -> Result<()> {
         self.check_values()?;
+        self.share.as_ref().map(|share| Plan::load(&share.plan)).transpose()?;
         (self.daemon_needs() + self.guests).check()
     }
 

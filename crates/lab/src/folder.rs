@@ -12,7 +12,8 @@ use stillpoint_api::Problem;
 use crate::LabFile;
 
 const LOCK: &str = "lab.lock";
-const FILES: [&str; 2] = ["lab.json", "ca.pem"];
+const LAB_FILE: &str = "lab.json";
+const FILES: [&str; 2] = [LAB_FILE, "ca.pem"];
 const FOLDERS: [&str; 4] = ["identity", "data", "logs", "witness"];
 
 /// A lab that was just killed keeps the lock until its processes are gone.
@@ -82,7 +83,7 @@ impl Folder {
     }
 
     pub fn lab_file(&self) -> PathBuf {
-        self.root.join("lab.json")
+        self.root.join(LAB_FILE)
     }
 
     pub fn ca(&self) -> PathBuf {
@@ -129,6 +130,11 @@ impl Folder {
         file.persist(self.lab_file())?;
         Ok(())
     }
+}
+
+/// Removes `lab.json`, which would tell a script that the next lab in this folder is ready.
+pub fn unpublish(all_data: &Path) -> io::Result<()> {
+    unless_missing(fs::remove_file(all_data.with_file_name(LAB_FILE)))
 }
 
 pub fn remove_folder(folder: &Path) -> io::Result<()> {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use stillpoint_api::Problem;
 use stillpoint_http::ClientConfig;
 use stillpoint_http::access::{Claims, Scope, Signer};
 use stillpoint_net::pki::{Authority, CA_FILE, Credentials, write_private};
@@ -92,7 +93,9 @@ impl Plan {
             ensure!(plan.version == VERSION, "it has version {}, not {VERSION}", plan.version);
             Ok(Self { dir: dir.canonicalize()?, ..plan })
         };
-        read().with_context(|| format!("cannot read the plan in {}", dir.display()))
+        read().map_err(|cause| {
+            Problem::invalid(format!("cannot read the plan in {}: {cause}", dir.display())).into()
+        })
     }
 
     pub fn identity(&self, seat: &str) -> PathBuf {

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use stillpoint_net::pki::fingerprint;
 use stillpoint_process::Badge;
 
-use crate::folder::{Folder, remove_folder};
+use crate::folder::{Folder, remove_folder, unpublish};
 use crate::processes::{self, Process};
 
 /// Only somebody who keeps restarting daemons can make a sweep need more than three passes.
@@ -73,8 +73,9 @@ impl Marks {
     }
 
     fn clean_up(&self) -> Result<()> {
+        let unpublished = unpublish(&self.data);
         self.sweep()?;
-        Ok(remove_folder(&self.scratch())?)
+        Ok(remove_folder(&self.scratch()).and(unpublished)?)
     }
 
     /// The body of the reaper process.

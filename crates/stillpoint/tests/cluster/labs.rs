@@ -84,6 +84,7 @@ async fn ends_everything_on(signal: Signal) {
         Ok(())
     })
     .await;
+    assert!(!up.dir.path().join("lab/lab.json").exists());
     neighbour.move_to("on-host-0", B).await;
 }
 
@@ -169,6 +170,8 @@ async fn a_lab_says_up_front_that_the_machine_is_too_small() {
     assert_fails(limited.arg(dir.path()).output().await.unwrap(), 1, "open files");
     let arguments = "--hosts 2 --controllers 2";
     assert_fails(lab_up(dir.path(), arguments).output().await.unwrap(), 2, "etcd");
+    let arguments = "--hosts 2 --plan missing --machine 127.0.0.1 --first-host 0";
+    assert_fails(lab_up(dir.path(), arguments).output().await.unwrap(), 2, "missing");
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }
 
