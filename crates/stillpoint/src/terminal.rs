@@ -14,7 +14,11 @@ pub struct Tame<T>(pub T);
 
 impl<T: Display> Display for Tame<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.to_string().chars().try_for_each(|character| match character {
+        let text = self.0.to_string();
+        if text.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
+            return f.write_str(&text);
+        }
+        text.chars().try_for_each(|character| match character {
             '"' | '\'' | '\\' => write!(f, "{character}"),
             _ => write!(f, "{}", character.escape_debug()),
         })
@@ -57,9 +61,10 @@ pub struct Table(String);
 
 impl Table {
     pub fn row(&mut self, cells: &[&dyn Display]) -> &mut Self {
-        let cells: Vec<_> = cells.iter().map(|cell| Tame(cell).to_string()).collect();
-        self.0 += &cells.join("\t");
-        self.0.push('\n');
+        for (number, cell) in (1..).zip(cells) {
+            let end = if number == cells.len() { '\n' } else { '\t' };
+            _ = fmt::write(&mut self.0, format_args!("{}{end}", Tame(cell)));
+        }
         self
     }
 }
