@@ -28,6 +28,8 @@ pub struct Layout {
     pub batch_pages: usize,
     /// The most bytes that take one turn at the link.
     pub slice_bytes: usize,
+    /// What a slice may add when its stream woke late, and still fit the burst.
+    pub catch_up_bytes: usize,
     /// How often the dirty log is read during a round.
     pub harvest_every: Duration,
     bytes_s: Option<u64>,
@@ -48,6 +50,7 @@ impl Layout {
             streams: rate.div_ceil(STREAM_BYTES_S).min(worthwhile) as usize,
             batch_pages: batch_pages as usize,
             slice_bytes: slice as usize,
+            catch_up_bytes: (burst * 13 / 16).min(LARGEST_SLICE).saturating_sub(slice) as usize,
             harvest_every: Duration::from_secs_f64(two_batches.clamp(0.005, 0.1)),
             bytes_s,
         }
@@ -108,6 +111,8 @@ mod tests {
             let list_of_pages = 5 * layout.batch_pages + 32;
             let cost = Packets::new(576).forward(layout.slice_bytes + list_of_pages);
             assert!(cost <= burst_bytes(rate) * 15 / 16, "{cost} bytes at {rate} B/s");
+            let caught_up = layout.slice_bytes + layout.catch_up_bytes + list_of_pages;
+            assert!(Packets::new(576).forward(caught_up) <= burst_bytes(rate));
             assert!(layout.slice_bytes >= PAGE_BYTES);
         }
     }

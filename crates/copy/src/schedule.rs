@@ -88,6 +88,15 @@ impl Schedule {
         self.busy_until = self.busy_until.max(now) + time_for(bytes, self.bytes_s);
     }
 
+    /// Lets a claim that has just gone take more, if the rate allows that at once.
+    pub fn charge_if_free(&mut self, bytes: u64, now: Duration) -> bool {
+        let is_free = self.due(bytes) <= now;
+        if is_free {
+            self.charge(bytes, now);
+        }
+        is_free
+    }
+
     /// Call it after every change, and at the time that it last gave, until it no longer says `Go`.
     pub fn turn(&mut self, now: Duration) -> Turn {
         let Some(index) = self.best() else { return Turn::Idle };

@@ -1,5 +1,5 @@
-//! LZ4 for the blocks of a slice that shrink. Memory that does not costs one block's try for each
-//! slice, about 5 µs.
+//! LZ4 for the blocks of a slice that shrink. Memory that does not costs one block's try in each
+//! 256 KiB, about 5 µs.
 
 use lz4::block::{CompressionMode, compress_to_buffer, decompress_to_buffer};
 
@@ -9,12 +9,15 @@ use crate::error::{Result, TransferError};
 pub(crate) const BLOCK_BYTES: usize = 32 << 10;
 /// Looks for matches at every fourth byte, which suits memory: most of it is aligned words.
 const MODE: CompressionMode = CompressionMode::FAST(4);
-/// After so many blocks in a row that did not shrink, only the first of each slice is tried.
+/// After so many blocks in a row that did not shrink, one is tried for each `PROBE_EVERY` bytes.
 const MISSES: u32 = 8;
+const PROBE_EVERY: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Packer {
     misses: u32,
+    /// The bytes to let pass before the next try.
+    to_skip: usize,
 }
 
 impl Packer {
@@ -22,6 +25,10 @@ impl Packer {
     /// their packed lengths, with 0 for one that is plain, and the bytes that follow them.
     pub fn pack<'a>(&mut self, slice: &'a [u8], out: &mut Vec<u8>) -> (Vec<u16>, &'a [u8]) {
         let (mut lengths, mut added) = (Vec::new(), 0);
+        self.to_skip = self.to_skip.saturating_sub(slice.len());
+        if self.to_skip > 0 {
+            return (lengths, slice);
+        }
         let mut packed = [0; BLOCK_BYTES * 7 / 8];
         for (index, block) in slice.chunks(BLOCK_BYTES).enumerate() {
             let room = &mut packed[..block.len() * 7 / 8];
@@ -32,6 +39,7 @@ impl Packer {
                 lengths.push(length as u16);
                 (added, self.misses) = (index * BLOCK_BYTES + block.len(), 0);
             } else if self.misses == MISSES {
+                self.to_skip = PROBE_EVERY;
                 break;
             } else {
                 self.misses += 1;

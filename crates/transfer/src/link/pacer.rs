@@ -53,6 +53,14 @@ impl Pacer {
         queue.is_some_and(|queue| queue.schedule.would_delay(bytes, queue.origin.elapsed()))
     }
 
+    /// Counts `bytes` if the rate allows them now, whoever else is waiting.
+    pub fn admit_if_free(&self, bytes: u64) -> bool {
+        self.0.as_ref().map(Mutex::lock).is_none_or(|mut queue| {
+            let now = queue.origin.elapsed();
+            queue.schedule.charge_if_free(bytes, now)
+        })
+    }
+
     /// Counts a few bytes that go at once.
     pub fn charge(&self, bytes: u64) {
         if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {

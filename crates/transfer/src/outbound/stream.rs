@@ -21,6 +21,7 @@ use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The length of `Landed` or `Alive`.
 const REPLY_BYTES: usize = 3;
+const DATA_FRAME_BYTES: usize = 7;
 
 /// The cargoes that were sent whole and are not confirmed yet, oldest first.
 #[derive(Default)]
@@ -177,11 +178,17 @@ impl Sender<'_> {
             } else if bytes > 0 {
                 frame::append(&mut frames, &Frame::Data { bytes, urgency });
             }
-            let mut whole = Buf::chain(&frames[..], &packed[..]).chain(plain);
+            let whole = Buf::chain(&frames[..], &packed[..]).chain(plain);
             let claim = shared.claim(self.packets.forward(whole.remaining()));
             self.ping_until(shared.link.outgoing.admit(claim)).await?;
+            let (extra_frame, extra) = match packed.is_empty() {
+                true => self.make_up_for_lateness(&mut rest, urgency),
+                // What follows is likely to shrink too.
+                false => Default::default(),
+            };
+            let mut whole = whole.chain(&extra_frame[..]).chain(extra);
             shared.link.note_slice_sent(self.packets, whole.remaining());
-            shared.note_sent(claim.bytes);
+            shared.note_sent(self.packets.forward(whole.remaining()));
             if rest.is_empty() {
                 // Before the write, since the confirmation can come before that returns.
                 self.window.cargoes.lock().push_back((cargo, Instant::now()));
@@ -195,6 +202,25 @@ impl Sender<'_> {
             frames.clear();
             packed.clear();
         }
+    }
+
+    /// On a slow link, waking costs more than sending. So a stream that woke late sends a second
+    /// slice in the same write, as large as the link has had time for.
+    fn make_up_for_lateness<'a>(
+        &self,
+        rest: &mut &'a [u8],
+        urgency: Urgency,
+    ) -> (Vec<u8>, &'a [u8]) {
+        let Shared { link, layout, .. } = self.shared;
+        let cost = |bytes| self.packets.forward(bytes + DATA_FRAME_BYTES);
+        let most = layout.catch_up_bytes.min(rest.len());
+        let mut sizes = [most, most / 2].into_iter().filter(|bytes| *bytes > 0);
+        let bytes = sizes.find(|bytes| link.outgoing.admit_if_free(cost(*bytes))).unwrap_or(0);
+        let (mut frame, extra) = (Vec::new(), rest.split_off(..bytes).unwrap_or_default());
+        if bytes > 0 {
+            frame::append(&mut frame, &Frame::Data { bytes: bytes as u32, urgency });
+        }
+        (frame, extra)
     }
 
     /// Shows the destination that the source is there, for as long as it waits for `wait`.
