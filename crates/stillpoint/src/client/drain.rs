@@ -18,7 +18,7 @@ use crate::flags::label;
 use crate::terminal::{self, Progress, Table, Tame, bytes, seconds, word};
 
 #[derive(Args)]
-#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+#[command(subcommand_negates_reqs = true)]
 pub struct Command {
     #[command(subcommand)]
     verb: Option<Verb>,
@@ -97,6 +97,7 @@ impl Command {
         let client = &session.client;
         match self.verb {
             None => self.start.run(session).await?,
+            Some(_) if self.start.dry_run => Err(Problem::invalid("--dry-run is for a new drain"))?,
             Some(Verb::List(narrowing)) => {
                 let page = client.drains(narrowing.into()).await?;
                 session.show_list::<DrainList, _>(page, "ID STATE PROGRESS", |table, drain| {

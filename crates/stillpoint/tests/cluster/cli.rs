@@ -52,6 +52,7 @@ async fn a_drain_prints_each_host_as_it_becomes_safe() {
     let mut lines: Vec<_> = drained.done().lines().collect();
     lines.sort();
     assert_eq!(lines, ["host-0 is safe to reboot", "host-1 is safe to reboot"]);
+    assert_eq!(lab.cli("drain --json list").await.json()["drains"][0]["state"], "done");
     lab.cli("drain host-2 --wait-blocked 100ms").await.assert_fails(1, "BLOCKED BECAUSE");
     assert_eq!(lab.cli("host uncordon host-0").await.done(), "host-0 takes guests again");
 }

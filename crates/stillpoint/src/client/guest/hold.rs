@@ -21,7 +21,7 @@ const DEFAULT_TTL: Span = Span(Duration::from_secs(30));
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const RESUME_WITHIN: Duration = Duration::from_secs(30);
 /// With the call's own limit, a refused pause still ends the command in 2 s.
-const WITHDRAW_WITHIN: Duration = Duration::from_millis(300);
+const WITHDRAW_WITHIN: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
 pub struct Command {
