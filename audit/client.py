@@ -34,6 +34,7 @@ ROUTES = {
     "hosts": "GET /v1/hosts",
     "cordon": "POST /v1/hosts/{}/cordon",
     "uncordon": "POST /v1/hosts/{}/uncordon",
+    "retire": "POST /v1/hosts/{}/retire",
     "ready": "GET /readyz",
 }
 # Shorter than the longest freeze, so that some commands land after their sender has given up.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from audit.lab import Lab, Node
 from audit.processes import Handle, guest_processes, handle_of
-from audit.record import Fault, Recorder
+from audit.record import Expectation, Fault, Recorder
 
 FREEZES = ("freeze", "freeze_daemon", "freeze_guests")
 KILLS = ("kill", "power_off", "empty_disk", "old_disk")
@@ -25,6 +25,9 @@ class Faults:
         """Keeps the nodes broken for the length of the block."""
         nodes = [self.lab.nodes[name] for name in names]
         began = time.monotonic()
+        for node in nodes:
+            alive = not node.process.has_ended()
+            self._recorder.add(Expectation("no node ends by itself", node.name, alive, began, ""))
         stopped = [] if kind == "freeze_guests" else [node.process for node in nodes]
         stop(stopped)
         guests = self._guests_on(names) if kind in ("freeze", "freeze_guests", "power_off") else []

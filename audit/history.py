@@ -95,6 +95,10 @@ class History:
     def ledger_forgot(self, start: float, end: float) -> bool:
         return any(fault.ledger_forgot for fault in self.faults_during(start, end))
 
+    def disk_lost(self, node: str, start: float, end: float) -> bool:
+        faults = self.faults_during(start, end)
+        return any(node in fault.nodes and fault.kind.endswith("_disk") for fault in faults)
+
     @cached_property
     def guests(self) -> dict[str, Call]:
         return {made.reply["id"]: made for _, made in self.granted("create", "restore")}

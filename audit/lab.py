@@ -69,6 +69,15 @@ class Lab:
         node.process = Handle(child.pid)
         self._restarted.append(child)
 
+    def find_nodes(self) -> None:
+        """Looks up the nodes' processes again, after another process has restarted some."""
+        for pid, words in command_lines():
+            for node in self.nodes.values():
+                if "--data-dir" in words and any(
+                    Path(w).is_relative_to(node.data_dir) for w in words
+                ):
+                    node.process = Handle(pid)
+
     def end(self) -> list[str]:
         """Sends SIGTERM to the lab, and returns whatever outlived it, which it then kills."""
         self._launcher.terminate()

@@ -75,6 +75,14 @@ def guest_processes(cluster: str) -> list[GuestProcess]:
     ]
 
 
+def moving_guests(cluster: str) -> list[list[GuestProcess]]:
+    """The processes of each guest that has some on two hosts."""
+    by_guest: dict[str, dict[str, GuestProcess]] = {}
+    for process in guest_processes(cluster):
+        by_guest.setdefault(process.guest, {})[process.host] = process
+    return [list(copies.values()) for copies in by_guest.values() if len(copies) > 1]
+
+
 def handle_of(process: GuestProcess) -> Handle | None:
     try:
         handle = Handle(process.pid)

@@ -27,6 +27,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("holds lapse or are withdrawn", calm.times_to_live),
     ("run state travels", calm.run_state_travels),
     ("aborts leave nothing", calm.aborts),
+    ("late repeats do not act again", calm.late_repeats),
     ("snapshots restore", calm.snapshots),
     ("bad input changes nothing", calm.bad_input),
     ("names are reused, ids are not", calm.names_are_reused),
@@ -63,6 +64,7 @@ def run(lab: Lab, recorder: Recorder, seed: int, seconds: float) -> None:
         perform(drill, "the survivors are whole", survivors)
         perform(drill, "the cluster still drains", aftermath.cluster_still_drains)
         perform(drill, "nothing is left", aftermath.nothing_is_left)
+        perform(drill, "a retired host stays out", outages.host_is_retired)
     finally:
         stop_watching.set()
         watcher.join()
@@ -90,12 +92,14 @@ def weather(drill: Drill, stage: Stage, seconds: float) -> None:
         with drill.faults.during("freeze_daemon", node.name):
             drill.faults.keep_disk(node)
     stage.until = time.monotonic() + seconds
-    dealer = fork(lambda: nemesis.deal_faults(drill.faults, stage.seed, stage.until))
+    drill.client.forget_connections()  # Two processes cannot share one.
+    dealer = fork(lambda: nemesis.deal_faults(drill.faults, drill.client, stage.seed, stage.until))
     try:
         errors = storm.play(stage)
         dealer.join()
     finally:
         dealer.kill()
+    drill.lab.find_nodes()
     for error in errors:
         drill.expect("every client finishes", False, "".join(traceback.format_exception(error)))
     drill.expect("every fault was dealt and healed", dealer.exitcode == 0)

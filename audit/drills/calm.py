@@ -83,6 +83,32 @@ def aborts(drill: Drill) -> None:
     drill.must("delete", guest)
 
 
+def late_repeats(drill: Drill) -> None:
+    made = drill.call("create", name="repeated", vcpus=2, memory="2MiB", host="host-0")
+    guest = made.reply["id"]
+    taken = drill.call("snapshot", guest)
+    moved = drill.call("migrate", guest=guest, to="host-1")
+    drill.outcome(moved.reply["id"])
+    drill.repeat(taken)
+    drill.repeat(made)
+    drill.move(guest, "host-0")
+    drill.repeat(moved)
+    drill.expect("a repeat moves nothing", drill.must("look", guest)["host"] == "host-0")
+    drill.must("delete", guest)
+    drill.repeat(made)
+    drill.has_copies(guest, 0)
+    cordoned, lifted = drill.call("cordon", "host-3"), drill.call("uncordon", "host-3")
+    drained = drill.call("drain", hosts=["host-3"])
+    for old, stays in ((lifted, True), (cordoned, False), (drained, False)):
+        drill.must("cordon" if stays else "uncordon", "host-3")
+        drill.repeat(old)
+        host = host_in(drill.must("hosts"), "host-3")
+        drill.expect(
+            f"a repeated {old.verb} leaves the cordon alone", host["cordoned"] == stays, host
+        )
+    drill.must("uncordon", "host-3")
+
+
 def snapshots(drill: Drill) -> None:
     guest = drill.create("host-0")
     taken = drill.call("snapshot", guest)

@@ -99,3 +99,17 @@ def source_loses_power(drill: Drill) -> None:
     drill.expect("the migration aborts", drill.outcome(migration)["outcome"] == "aborted")
     drill.has_copies(guest, 0)
     drill.must("delete", guest)
+
+
+def host_is_retired(drill: Drill) -> None:
+    drill.must("uncordon", "host-3")
+    guest = drill.create("host-3")
+    with drill.faults.during("power_off", "host-3"):
+        drill.until("hosts", "", lambda seen: host_in(seen, "host-3")["state"] == "silent")
+        drill.refused("unreachable", drill.call("look", guest))
+        drill.must("retire", "host-3")
+        drill.until("look", guest, lambda seen: seen["state"] == "lost")
+    time.sleep(1.5)  # For its daemon to start again, and report.
+    host = host_in(drill.must("hosts"), "host-3")
+    drill.expect("it is still retired", host["state"] == "retired", host)
+    drill.must("delete", guest)

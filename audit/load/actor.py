@@ -19,6 +19,7 @@ class Guest:
     id: str
     name: str
     host: str
+    by_name: bool  # Whether calls may use its name, which no other guest can have been given.
     gone: bool = False  # Lost, or about to be deleted.
     standing: Call | None = None  # The pause or suspension that nobody will end.
     answered: deque[Call] = field(default_factory=lambda: deque(maxlen=200))
@@ -32,6 +33,7 @@ class Stage:
     until: float
     guests: dict[str, Guest] = field(default_factory=dict)  # By role.
     abandoned: deque[tuple[Guest, Call]] = field(default_factory=deque)
+    creations: list[Call] = field(default_factory=list)
     interrupted: bool = False
 
 
@@ -69,7 +71,7 @@ class Actor:
             return client.call(via, verb, subject, body)
         if "/v1/guests/" in ROUTES[verb] and self.chance(0.45):
             via = subject.host if self.chance(0.75) else self.rng.choice(lab.names("host"))
-        alias = subject.name if self.chance(0.3) else ""
+        alias = subject.name if self.chance(0.5) and subject.by_name else ""
         call = client.call(via, verb, subject.id, body, alias=alias)
         if call.ok and verb == "look":
             subject.host = call.reply["host"]

@@ -2,11 +2,12 @@
 
 import random
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
+from audit.client import Client
 from audit.faults import FREEZES, KILLS, Faults
-from audit.processes import guest_processes
+from audit.load.ambush import ambush
+from audit.processes import moving_guests
 
 CONTROL_KINDS = ("kill", "freeze_daemon", "empty_disk", "old_disk")
 # A member with a new disk must have caught up before the next one loses its own.
@@ -15,7 +16,13 @@ ETCD_REJOIN_S = 8.0
 Card = tuple[str, str, int]  # The kind, the role, and how many nodes at once.
 
 
-def deal_faults(faults: Faults, seed: int, until: float) -> None:
+def deal_faults(faults: Faults, client: Client, seed: int, until: float) -> None:
+    """Random faults for the first half of the time, and ambushes for the second."""
+    deal_at_random(faults, seed, (time.monotonic() + until) / 2)
+    ambush(faults, client, random.Random(f"{seed} ambush"), until)
+
+
+def deal_at_random(faults: Faults, seed: int, until: float) -> None:
     hosts: list[Card] = [(kind, "host", 1) for kind in (*FREEZES, *KILLS)]
     hosts += [("kill", "host", 2)]
     control: list[Card] = [(kind, "controller", 1) for kind in CONTROL_KINDS]
@@ -37,18 +44,13 @@ def deal(faults: Faults, deck: list[Card], rng: random.Random, gap_s: float, unt
             gap, lasts = rng.uniform(0.3, gap_s), rng.choice((0.02, 0.3, 1.2, 2.2, 3.5))
             names = rng.sample(faults.lab.names(role), count)
             aimed = role == "host" and count == 1 and rng.random() < 0.7
+            end = rng.randrange(2)
             if time.monotonic() + gap + lasts > until:
                 return
             time.sleep(gap)
-            if aimed and (busy := hosts_in_a_move(faults.lab.cluster)):
-                names = [busy[int(gap * 1000) % len(busy)]]
+            if aimed and (moving := moving_guests(faults.lab.cluster)):
+                names = [moving[0][end].host]
             with faults.during(kind, *names):
                 time.sleep(lasts)
             if role == "ledger" and kind in KILLS:
                 time.sleep(max(0, min(ETCD_REJOIN_S, until - time.monotonic())))
-
-
-def hosts_in_a_move(cluster: str) -> list[str]:
-    processes = guest_processes(cluster)
-    copies = Counter(process.guest for process in processes)
-    return sorted({process.host for process in processes if copies[process.guest] > 1})

@@ -14,18 +14,39 @@ ROLES: dict[str, Json] = {
     "sparse": {"vcpus": 3, "memory": "8MiB", "fill": 0.3, "drift": "200ms", "write_bytes": 4096},
     "held": {"vcpus": 2, "memory": "2MiB"},
     "sleeper": {"vcpus": 2, "memory": "2MiB", "reboot_every": "100ms"},
+    "small": {"vcpus": 2, "memory": "1MiB", "fill": 0.1, "working_set": 0.05},
+    "tiny": {
+        "vcpus": 2,
+        "memory": "1MiB",
+        "fill": 0.1,
+        "working_set": 0.05,
+        "reboot_every": "30ms",
+    },
     "brief": {"vcpus": 2, "memory": "1MiB"},
 }
 
 
 def create(actor: Actor, role: str) -> None:
-    while not (
-        made := actor.insist("create", "", actor.new(name=actor.new_id(), **ROLES[role]))
-    ).ok:
+    while True:
+        body = actor.new(name=actor.new_id(), **ROLES[role])
+        made = first_try = actor.send("create", "", body)
+        if made.unknown:
+            made = actor.insist("create", "", body)
+        if made.ok:
+            break
         actor.wait_to_retry(made)
-    actor.send("create", "", made.body)
-    guest = Guest(made.reply["id"], made.reply["name"], made.reply["host"])
-    actor.stage.guests[role] = guest
+    # Once the ledger has lost its disk, a repeated create may give the name to a second guest.
+    by_name = first_try.ok and actor.chance(0.5)
+    if not by_name:
+        actor.stage.creations.append(made)
+    actor.stage.guests[role] = Guest(made.reply["id"], body["name"], made.reply["host"], by_name)
+
+
+def create_again(actor: Actor) -> None:
+    """Repeats an old create, whose guest may have moved, died or been forgotten since."""
+    actor.rest(0.3)
+    if actor.stage.creations:
+        actor.send("create", "", actor.rng.choice(actor.stage.creations).body)
 
 
 def keep(actor: Actor, role: str) -> None:
@@ -65,7 +86,9 @@ def delete(actor: Actor, guest: Guest) -> None:
 def migrate(actor: Actor) -> None:
     actor.rest(0.1)
     guest = actor.any_guest()
-    body = actor.new(guest=guest.id, deadline=actor.rng.choice(("150ms", "700ms", "3s", "6s")))
+    body = actor.new(
+        guest=guest.id, deadline=actor.rng.choice(("150ms", "700ms", "2s", "3s", "6s", "20s"))
+    )
     if actor.chance(0.5):
         body["to"] = actor.rng.choice(actor.stage.lab.names("host"))
     if actor.chance(0.2):

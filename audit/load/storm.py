@@ -18,7 +18,8 @@ CAST: list[tuple[Turn, int]] = [
     (guest_users.replay, 3),
     (guest_users.snapshot, 2),
     (guest_users.withdraw_abandoned, 1),
-    (operators.migrate, 4),
+    (operators.create_again, 1),
+    (operators.migrate, 5),
     (operators.drain, 1),
     (operators.list_hosts, 1),
 ]

@@ -56,9 +56,9 @@ def snapshots_restore(history: History, tally: Tally) -> None:
     for call in history.calls:
         if call.verb == "restore" and call.code == "not_found":
             taken = snapshots[call.subject]
-            faults = history.faults_during(taken.sent - RECOVERY_S, call.done)
-            disk_lost = any(fault.kind.endswith("_disk") for fault in faults)
-            tally.forbid(not disk_lost, "the file is gone", taken, call)
+            disk_lost = history.disk_lost(taken.reply["host"], taken.sent, call.done)
+            forgot = history.ledger_forgot(taken.sent - RECOVERY_S, call.done)
+            tally.forbid(not (disk_lost or forgot), "the file is gone", taken, call)
 
 
 def cordons_last(history: History, tally: Tally) -> None:
@@ -82,8 +82,8 @@ def may_land_after(call: Call, time: float) -> bool:
 
 
 def safe_means_empty(history: History, tally: Tally) -> None:
-    for call in history.served("hosts", "drain_status"):
-        for host in call.reply["hosts"]:
+    for call in history.served("hosts", "drain_status", "cordon", "uncordon"):
+        for host in call.reply.get("hosts", [call.reply]):
             if not host["safe_to_reboot"]:
                 continue
             fit = host.get("cordoned", True) and host.get("state", "up") == "up"

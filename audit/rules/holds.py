@@ -79,7 +79,7 @@ def none_left_behind(history: History, tally: Tally) -> None:
         if command[0].verb != "pause":
             continue
         over = [c for c in history.naming[command[0].subject, "resume", request_id] if c.final]
-        if not any(call.ok or call.unknown for call in command):
+        if not any(call.ok or (call.unknown and not call.reply.get("unsent")) for call in command):
             over.append(command[-1])
         for ended in over:
             later = [look for look in showing[request_id] if look.sent > ended.done]

@@ -30,7 +30,10 @@ KEYS_IN_LISTS = {
     ("drain_status", "hosts"): "name guests_left safe_to_reboot",
     ("drain_status", "blockers"): "guest reason",
 }
-LEDGER_COMMANDS = ("create", "restore", "migrate", "drain")
+LEDGER_COMMANDS = {
+    **dict.fromkeys(("create", "restore", "migrate", "drain"), "id"),
+    **dict.fromkeys(("cordon", "uncordon"), "cordoned"),
+}
 
 
 def has_keys(reply: Json, keys: str) -> bool:
@@ -59,10 +62,8 @@ def state_is_derived(history: History, tally: Tally) -> None:
             asleep = look.reply["suspended_at"] is not None
             if asleep:
                 states = ["suspended"]
-            elif has_hold(look, "pause"):
+            elif has_hold(look, "pause") or has_hold(look, "snapshot"):
                 states = ["paused"]
-            elif has_hold(look, "snapshot") or has_hold(look, "checksum"):
-                states = ["paused", "running"]  # No document says whether these are outside holds.
             else:
                 states = ["running"]
             tally.check(look.reply["state"] in states, "the state is wrong", look)
@@ -71,19 +72,26 @@ def state_is_derived(history: History, tally: Tally) -> None:
 
 
 def essence(call: Call) -> object:
-    """A created thing is shown as it is now, so only its id must repeat."""
+    """Guests, migrations, drains and hosts are shown as they are now, so only one key repeats."""
     if not call.ok:
         return call.code
-    return call.reply["id"] if call.verb in LEDGER_COMMANDS else call.reply
+    return call.reply[LEDGER_COMMANDS[call.verb]] if call.verb in LEDGER_COMMANDS else call.reply
+
+
+def may_differ(history: History, first: Call, repeat: Call) -> bool:
+    if first.verb in LEDGER_COMMANDS:
+        return history.ledger_forgot(first.sent, repeat.done)
+    if first.verb == "snapshot" and first.ok and repeat.code == "too_late":
+        return history.disk_lost(first.reply["host"], first.sent, repeat.done)
+    mortal = first.verb in ("pause", "renew") and first.body["ttl"] != "forever"
+    return mortal and repeat.code == "hold_lapsed"
 
 
 def repeats_agree(history: History, tally: Tally) -> None:
     for command in history.commands.values():
         answers = sorted((call for call in command if call.final), key=lambda call: call.done)
         for repeat in answers[1:]:
-            first = answers[0]
-            if first.verb in LEDGER_COMMANDS and history.ledger_forgot(first.sent, repeat.done):
-                continue
-            lapsed = first.verb == "pause" and first.body["ttl"] != "forever"
-            lapsed = lapsed and repeat.code == "hold_lapsed"
-            tally.check(lapsed or essence(repeat) == essence(first), "it differs", first, repeat)
+            if not may_differ(history, answers[0], repeat):
+                tally.check(
+                    essence(repeat) == essence(answers[0]), "it differs", answers[0], repeat
+                )

@@ -1,0 +1,52 @@
+"""Strikes in the middle of a switch-over, which is too brief for random faults to find.
+
+It polls a moving guest until the migration's hold shows, and at once freezes the control plane. No
+verdict can be written then, so the hosts wait at their steps while further faults land.
+"""
+
+import random
+import time
+from contextlib import ExitStack
+
+from audit.client import Client
+from audit.faults import FREEZES, KILLS, Faults
+from audit.history import has_hold
+from audit.processes import GuestProcess, moving_guests
+
+STALKING_S = 0.5
+HOST_KINDS = (*FREEZES, *KILLS)
+CONTROL_KINDS = ("kill", "empty_disk", "old_disk")
+
+
+def ambush(faults: Faults, client: Client, rng: random.Random, until: float) -> None:
+    controllers = faults.lab.names("controller")
+    while copies := wait_for_final_pause(faults, client, until):
+        with ExitStack() as control, ExitStack() as first, ExitStack() as second:
+            frozen = rng.choice((controllers, faults.lab.names("ledger") or controllers))
+            control.enter_context(faults.during("freeze_daemon", *frozen))
+            time.sleep(rng.choice((0.01, 0.1, 0.4)))
+            hosts = rng.sample([copy.host for copy in copies], rng.choice((1, 1, 2)))
+            for stack, host in zip((first, second), hosts, strict=False):
+                stack.enter_context(faults.during(rng.choice(HOST_KINDS), host))
+            if rng.random() < 0.5:
+                control.enter_context(faults.during(rng.choice(CONTROL_KINDS), *controllers))
+            for stack in rng.sample((control, first, second), 3):
+                time.sleep(rng.choice((0, 0.05, 0.3, 1.2)))
+                stack.close()
+        client.forget_connections()
+        time.sleep(rng.uniform(0.5, 2))
+
+
+def wait_for_final_pause(faults: Faults, client: Client, until: float) -> list[GuestProcess]:
+    while time.monotonic() < until:
+        for copies in moving_guests(faults.lab.cluster)[:1]:
+            hosts = [copy.host for copy in copies]
+            patience = time.monotonic() + STALKING_S
+            while hosts and time.monotonic() < patience:
+                look = client.call(hosts[0], "look", copies[0].guest)
+                if not look.ok or look.reply["state"] == "lost":
+                    hosts.pop(0)
+                elif has_hold(look, "migration"):
+                    return copies
+        time.sleep(0.01)
+    return []
