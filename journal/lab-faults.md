@@ -103,3 +103,8 @@ of the patches in `crates/sim/planted` into the binary, and played 24 cases on e
 
 The miss was a real gap: no caller in the table gave its hold a time to live. Paused and suspended guests
 now carry such a hold through every case.
+
+A second gap showed in the numbers: freezing "the controller in use" just before commit stalled a guest
+for 81 ms, although a host waits 700 ms for a silent controller. The table had picked the one to which
+the host had sent the most bytes, and most bytes were replies to the callers' pauses, spread evenly. It
+now picks the one that the host last called, and such stalls reach 780 to 980 ms.

@@ -163,6 +163,14 @@ impl Cluster {
         Ok(self.proxy()?.bytes_passed((self.ip_of(from)?, self.ip_of(to)?)))
     }
 
+    /// The controller that a host has last called, as the proxy saw it.
+    pub fn controller_of(&self, host: &str) -> Result<String> {
+        let (proxy, host) = (self.proxy()?, self.ip_of(host)?);
+        let controllers = self.daemons(Role::Controller);
+        let last = controllers.max_by_key(|it| proxy.last_call((host, it.address.ip())));
+        Ok(last.context("there is no controller")?.node.name.clone())
+    }
+
     /// Catches the next `wanted` attempt that reaches `step`.
     pub fn trap(
         &self,

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::diallers::Diallers;
 
 const CHUNK_BYTES: usize = 128 << 10;
+const PING_BYTES: usize = 100;
 const MAX_THREADS: usize = 8;
 
 /// What is wrong with one node's network.
@@ -40,6 +41,8 @@ type Way = (IpAddr, IpAddr);
 #[derive(Default)]
 struct Traffic {
     bytes: u64,
+    /// When more than a ping last passed on a connection that the sender had dialled.
+    last_call: Option<Instant>,
     cut: Option<(u64, oneshot::Sender<()>)>,
     /// Resets the connections that were dialled this way.
     reset: CancellationToken,
@@ -111,6 +114,10 @@ impl Proxy {
         Cut(cut)
     }
 
+    pub fn last_call(&self, way: Way) -> Option<Instant> {
+        self.switch.traffic.lock().get(&way)?.last_call
+    }
+
     pub fn bytes_passed(&self, way: Way) -> u64 {
         self.switch.traffic.lock().get(&way).map_or(0, |traffic| traffic.bytes)
     }
@@ -174,8 +181,8 @@ impl Switch {
             let ((from_dialler, to_dialler), (from_target, to_target)) =
                 (dialler.split(), target.split());
             tokio::try_join!(
-                self.pump(there, from_dialler, to_target),
-                self.pump(home, from_target, to_dialler)
+                self.pump(there, true, from_dialler, to_target),
+                self.pump(home, false, from_target, to_dialler)
             )
         };
         match reset.run_until_cancelled(relay).await {
@@ -192,6 +199,7 @@ impl Switch {
     async fn pump(
         &self,
         way: Way,
+        sender_dialled: bool,
         mut sender: ReadHalf<'_>,
         mut receiver: WriteHalf<'_>,
     ) -> Result<(), Break> {
@@ -204,6 +212,9 @@ impl Switch {
             if read.or(Err(Break::Reset))? == 0 {
                 let _ = receiver.shutdown().await;
                 return Ok(());
+            }
+            if sender_dialled && chunk.len() > PING_BYTES {
+                self.traffic.lock().entry(way).or_default().last_call = Some(Instant::now());
             }
             let before_cut = self.count(way, chunk.len());
             let written = receiver.write_all(&chunk[..before_cut.unwrap_or(chunk.len())]).await;

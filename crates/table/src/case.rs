@@ -18,7 +18,7 @@ pub const STEPS: [Step; 5] =
 pub enum Target {
     Source,
     Destination,
-    /// The one that the host at the step talks to.
+    /// The one that the source last called; from the seal on, the destination.
     Controller,
     /// etcd's leader, or the controller that embeds it.
     Ledger,

@@ -10,7 +10,7 @@ use serde::Serialize;
 use stillpoint_api::{Filter, GuestState, Migration, NewMigration, Outcome, Problem, Span};
 use stillpoint_guest::{Meter, Witness};
 use stillpoint_http::new_request_id;
-use stillpoint_lab::{Cluster, LabConfig, Reached, Role, Step};
+use stillpoint_lab::{Cluster, LabConfig, Reached, Step};
 use stillpoint_scenario::{Recorder, harm_of, persist_for};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -143,7 +143,10 @@ impl Trial<'_> {
         let node = match case.node {
             Target::Source => SOURCE.into(),
             Target::Destination => DESTINATION.into(),
-            Target::Controller => self.controller_in_use()?,
+            Target::Controller => cluster.controller_of(match case.step {
+                Step::Copying | Step::FinalPause => SOURCE,
+                Step::Sealed | Step::Verified | Step::Committed => DESTINATION,
+            })?,
             Target::Ledger => ledger,
         };
         let mark = recorder.fault_begins(&node, harm_of(case.fault, cluster.node(&node)?.role));
@@ -204,15 +207,6 @@ impl Trial<'_> {
         let Migration { activated, reason, .. } = self.recorder.migration(&id).await?;
         ensure!(activated, "{}", reason.unwrap_or_default());
         Ok(())
-    }
-
-    /// The one to which the host that waits at the step has sent the most.
-    fn controller_in_use(&self) -> Result<String> {
-        let at_destination = matches!(self.case.step, Step::Verified | Step::Committed);
-        let host = if at_destination { DESTINATION } else { SOURCE };
-        let controllers = self.cluster.nodes().into_iter().filter(|it| it.role == Role::Controller);
-        let sent = |name: &String| self.cluster.bytes_passed(host, name).unwrap_or(0);
-        controllers.map(|node| node.name).max_by_key(sent).context("there is no controller")
     }
 
     async fn watch_migrations(&self, stop: &CancellationToken) {
