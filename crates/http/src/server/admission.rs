@@ -14,13 +14,25 @@ use stillpoint_api::{Code, Problem, Size};
 
 use super::connections::Visitor;
 use super::exchange::Refusal;
-use super::policy::Policy;
+use super::lobby::Lobby;
+use super::policy::{Policy, SMALL_BODY_BYTES};
 use super::{Api, Shared};
 use crate::access::{Claims, Scope};
 
-pub const MAX_SLOW_BODIES: usize = 8192;
 const LINGER: Duration = Duration::from_secs(2);
 const BODY_WITHIN: Duration = Duration::from_secs(5);
+
+/// Calls whose bodies are still arriving.
+pub struct Senders {
+    small: Lobby,
+    large: Lobby,
+}
+
+impl Senders {
+    pub fn new() -> Self {
+        Self { small: Lobby::new(8192), large: Lobby::new(16) }
+    }
+}
 
 pub async fn admit(State(api): Shared, request: Request, next: Next) -> Response {
     let began = Instant::now();
@@ -100,9 +112,12 @@ async fn read_body(api: &Api, body: &mut Body, limit: usize) -> Result<Body, Ref
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large());
     }
+    let at_most = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64);
+    let Senders { small, large } = &api.senders;
+    let lobby = if at_most > SMALL_BODY_BYTES as u64 { large } else { small };
     let whole = tokio::time::timeout(BODY_WITHIN, Limited::new(body, limit).collect());
     let crowded = || Problem::new(Code::Overloaded, "too many bodies are arriving slowly");
-    match api.senders.wait(whole).await.ok_or_else(crowded)? {
+    match lobby.wait(whole).await.ok_or_else(crowded)? {
         Ok(Ok(whole)) => Ok(whole.to_bytes().into()),
         Ok(Err(cause)) if cause.is::<LengthLimitError>() => Err(too_large()),
         Ok(Err(cause)) => Err(Problem::invalid(format!("the body broke off: {cause}")).into()),

@@ -77,7 +77,7 @@ pub async fn serve(listener: TcpListener, mut tls: rustls::ServerConfig, router:
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    let strangers = Lobby::new(MAX_STRANGERS);
+    let strangers = Arc::new(Lobby::new(MAX_STRANGERS));
     loop {
         let socket = accept(&listener).await;
         let Ok(place) = room.clone().try_acquire_owned() else { continue };

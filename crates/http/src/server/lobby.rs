@@ -2,7 +2,6 @@
 //! dawdlers cannot keep out somebody who is quick.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -16,8 +15,8 @@ pub struct Lobby {
 struct Seat<'a>(&'a Lobby, u64);
 
 impl Lobby {
-    pub fn new(capacity: usize) -> Arc<Self> {
-        Arc::new(Self { capacity, seats: Mutex::default() })
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, seats: Mutex::default() }
     }
 
     /// Returns `None` on eviction. What is ready at once takes no seat.

@@ -68,8 +68,7 @@ pub struct Api {
     side: Side,
     checker: Checker,
     metrics: Arc<Metrics>,
-    /// Calls whose bodies are still arriving.
-    senders: Arc<lobby::Lobby>,
+    senders: admission::Senders,
     lanes: Lanes,
     bulk: Bulk,
 }
@@ -91,7 +90,7 @@ impl Api {
         metrics: Arc<Metrics>,
         side: Side,
     ) -> Self {
-        let senders = lobby::Lobby::new(admission::MAX_SLOW_BODIES);
+        let senders = admission::Senders::new();
         Self { guests, side, checker, metrics, senders, lanes: Lanes::new(), bulk: Bulk::new() }
     }
 

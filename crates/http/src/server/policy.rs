@@ -5,6 +5,8 @@ use axum::http::Method;
 use super::lanes::Lane;
 use crate::access::Scope;
 
+pub const SMALL_BODY_BYTES: usize = 16 << 10;
+
 pub struct Policy {
     pub scope: Scope,
     pub lane: Lane,
@@ -35,7 +37,8 @@ impl Policy {
             _ => (Scope::Admin, Lane::Other),
         };
         // A drain may name 40,000 hosts. Nothing else has a list in it.
-        let max_body_bytes = if route == "/v1/drains" && !reads { 4 << 20 } else { 16 << 10 };
+        let max_body_bytes =
+            if route == "/v1/drains" && !reads { 4 << 20 } else { SMALL_BODY_BYTES };
         Self { scope, lane, max_body_bytes }
     }
 }

@@ -65,6 +65,14 @@ async fn slow_bodies_are_refused_and_hold_up_nobody() {
 }
 
 #[tokio::test]
+async fn only_a_few_large_bodies_arrive_at_once() {
+    let rig = Rig::start().await;
+    let unfinished = rig.head("POST /v1/drains", 4 << 20) + "{";
+    let replies = join_all((0..20).map(|_| rig.send(&unfinished))).await;
+    assert_eq!(replies.iter().filter(|reply| reply.json["code"] == "overloaded").count(), 4);
+}
+
+#[tokio::test]
 async fn connections_without_a_token_make_way_and_then_are_closed() {
     let rig = Rig::start().await;
     let regular = rig.client();

@@ -1,0 +1,46 @@
+# Pauses under a flood
+
+## The problem
+
+A controller must refuse what it cannot serve, and serve pauses first. My first server gave each kind
+of call a lane of 8,192 places, and I took that to be enough. So I wrote `examples/api_load.rs`. It
+pins a controller to two cores, keeps 20,000 calls of one kind open with no backing off, and times
+500 pauses a second on other guests.
+
+## What was measured
+
+These are single runs of the test profile, on 32 cores that other work kept at a load average of 108
+to 186. Only the large differences mean anything. Each cell is the pauses' p50 and p99 in ms.
+
+| Flood | Lanes alone (cabd7fb) | Turns (da4bf22) | Turns, and strangers closed (676d4fd) |
+| --- | --- | --- | --- |
+| None | 2.1, 5.8 | 2.8, 5.5 | 2.5, 10 |
+| Reads of one guest | **339, 905** | 16, 107 | 35, 208 |
+| Lists | 11, 74 | 12, 94 | 14, 81 |
+| Wrong tokens | 62, 418; 71 MiB | 22, 276; 155 MiB | 16, 481; 87 MiB |
+| Pauses of one guest | 73, 477; **141 of 2,000 refused** | 78, 1,200; none refused | 11, 112; none refused |
+
+Lanes keep a flood from taking a pause's place, but not its CPU. The runtime polls ready tasks in
+turn, so with thousands of reads at work a pause queued behind them at each of its steps. Lists gave
+the clue: they were harmless by accident, because they already waited for one of two builders, and a
+task that waits costs nothing.
+
+## Choice
+
+- Reads and lists take turns, 256 at work and the rest asleep. Commands never wait.
+- One guest's commands may fill only an eighth of a lane.
+- A connection that has shown no good token is closed after 256 wrong ones. Checking its tokens one
+  at a time (da4bf22) was no quicker, and the calls that waited for their turn had no bound.
+- Whoever keeps the server waiting, for a token or a body, sits in a lobby from which the **oldest** is
+  evicted. Refusing the newest would let dawdlers lock out a pause.
+
+A second runtime for commands was only reasoned about. Calls of all kinds share connections, so it
+would add a hop between threads to every pause.
+
+## Wrong guesses
+
+- I bounded the number of slow bodies and the size of each, and forgot their product: a drain's body
+  may be 4 MiB. 300 unfinished ones of 1 MB took the controller to 358 MiB. With a lobby of 16 for
+  large bodies the same client took it to 82 MiB.
+- Refusing an oversized body at once is not a clear refusal. Closing a socket with unread bytes resets
+  it, and a client that was still sending saw only that. The server now discards the rest for 2 s.
