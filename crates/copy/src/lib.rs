@@ -2,7 +2,7 @@
 //!
 //! - [`Backlog`] knows which pages are owed, and in which order they go.
 //! - [`Convergence`] says when to stop copying, when to slow the guest and when to give up.
-//! - [`Schedule`] shares one direction of a host's link.
+//! - [`Schedule`] shares one direction of a host's link, and [`Precedence`] a path that is slower.
 //! - [`Layout`] and [`Packets`] size streams and frames, and say what they cost on the wire.
 //!
 //! Time is always an argument. `docs/copy.md` proves that each loop ends.
@@ -11,6 +11,7 @@ mod backlog;
 mod convergence;
 mod layout;
 mod page_set;
+mod precedence;
 mod schedule;
 mod throttle;
 
@@ -18,6 +19,7 @@ pub use backlog::{Backlog, Batch};
 pub use convergence::{Convergence, Next, ROUND_LIMIT, RoundEnd, Sample};
 pub use layout::{HANDSHAKE_BYTES, Layout, Packets, burst_bytes};
 pub use page_set::PageSet;
+pub use precedence::{Place, Precedence};
 pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};
 
 /// A page's index in guest memory.

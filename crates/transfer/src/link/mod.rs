@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 pub use alarm::Timer;
 use pacer::Pacer;
 use parking_lot::Mutex;
-use stillpoint_copy::{Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets};
+use stillpoint_copy::{Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets, Precedence};
 use tokio::time::Instant;
 
 const COPIES_KEPT: usize = 4096;
@@ -23,6 +23,7 @@ pub struct Link {
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
     crowding: Option<Mutex<Crowding>>,
+    pub(crate) precedence: Mutex<Precedence>,
     copies: Mutex<VecDeque<Arc<Mutex<Period>>>>,
 }
 
@@ -43,6 +44,7 @@ impl Link {
             outgoing: Pacer::new(bytes_s, origin, timer),
             incoming: Pacer::new(bytes_s, origin, timer),
             crowding: bytes_s.map(Crowding::new).map(Mutex::new),
+            precedence: Mutex::default(),
             copies: Mutex::default(),
         })
     }

@@ -192,9 +192,17 @@ impl Rounds {
         if state.backlog.left_in_round() == 0 && self.policy.is_near_the_end(owed) {
             self.near_the_end.notify_one();
         }
+        let is_bulk = state.urgency == Urgency::Bulk;
         drop(state);
         self.gauge.add(sample);
         self.report();
+        if is_bulk && confirmed > 0 {
+            let needs = self.shared.progress.lock().time_left_s.unwrap_or_default();
+            let needs = Duration::try_from_secs_f64(needs).unwrap_or(Duration::MAX);
+            self.shared.with_precedence(|precedence, place, now| {
+                precedence.note_progress(place, needs, now)
+            });
+        }
         Ok(())
     }
 
@@ -237,6 +245,7 @@ fn state_length(bytes: &[u8]) -> Result<u32> {
 
 impl Drop for Rounds {
     fn drop(&mut self) {
+        self.shared.with_precedence(|precedence, place, _| precedence.leave(place));
         self.shared.state.lock().copying = None;
     }
 }

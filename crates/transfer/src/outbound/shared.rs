@@ -6,11 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Phase, Progress};
-use stillpoint_copy::{Backlog, Claim, Layout, Page, Urgency};
+use stillpoint_copy::{Backlog, Claim, Layout, Page, Place, Precedence, Urgency};
 use stillpoint_machine::Machine;
 use stillpoint_runstate::AttemptId;
 use stillpoint_wire::{Network, Peer};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::frame::Cargo;
 use crate::link::Copying;
@@ -37,6 +38,8 @@ pub(super) struct Shared {
 pub(super) struct State {
     pub backlog: Backlog,
     pub urgency: Urgency,
+    /// Whether it begins no batch, for the sake of an earlier copy.
+    gives_way: bool,
     /// Opaque state that is owed. One at a time keeps it in order.
     parcel: Option<Parcel>,
     pub confirmed_pages: u64,
@@ -68,10 +71,31 @@ impl Shared {
         Claim { owner: self.attempt.0, urgency, deadline: self.place, bytes }
     }
 
+    /// Also looks whether the copy has to give way, so call it often.
     pub fn set_urgency(&self, urgency: Urgency) {
         self.state.lock().urgency = urgency;
         // Also when it is unchanged, since a claim may have been made up just before the change.
         self.link.outgoing.rerank(self.attempt.0, urgency);
+
+        let gives_way = self.with_precedence(|precedence, place, now| {
+            if urgency != Urgency::Bulk {
+                precedence.leave(place);
+            }
+            urgency <= Urgency::Bulk && precedence.must_wait(place, now)
+        });
+        let gives_way = gives_way.unwrap_or(false);
+        if std::mem::replace(&mut self.state.lock().gives_way, gives_way) && !gives_way {
+            self.work.notify_one();
+        }
+    }
+
+    /// A copy that shares the link has no place, and neither waits nor is waited for.
+    pub fn with_precedence<T>(
+        &self,
+        work: impl FnOnce(&mut Precedence, Place, Duration) -> T,
+    ) -> Option<T> {
+        let (place, now) = ((self.place?, self.attempt.0), self.link.time_of(Instant::now()));
+        Some(work(&mut self.link.precedence.lock(), place, now))
     }
 
     pub async fn next_work(&self) -> Work {
@@ -132,6 +156,7 @@ impl State {
         Self {
             backlog: Backlog::new(pages),
             urgency: Urgency::Bulk,
+            gives_way: false,
             parcel: None,
             confirmed_pages: 0,
             sent_bytes: 0,
@@ -178,6 +203,9 @@ impl State {
         if let Some(parcel) = self.parcel.as_mut().filter(|parcel| !parcel.is_in_flight) {
             parcel.is_in_flight = true;
             return Some(Work::Parcel(parcel.cargo.clone(), parcel.bytes.clone()));
+        }
+        if self.gives_way {
+            return None;
         }
         Some(self.backlog.take(batch_pages)).filter(|pages| !pages.is_empty()).map(Work::Pages)
     }

@@ -1,7 +1,9 @@
 //! Several copies on one link.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use stillpoint_transfer::testing::Fate;
 use tokio::time::{Instant, sleep};
 
@@ -93,4 +95,24 @@ async fn two_sources_share_one_destinations_link() {
     let second = Setup { source_link: link(Some(SLOW)), source_name: "b", ..setup }.rig();
     let (a, b) = tokio::try_join!(first.migrate(), second.migrate()).unwrap();
     assert!(is_about(a.took.max(b.took), 2.0), "{a:?} {b:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_path_slower_than_the_limit_the_first_copy_still_meets_its_deadline() {
+    // Either needs 5.8 s of the path, which is split evenly while both use it.
+    let (first, second) = pair(Setup { deadline: ms(10_000), ..Setup::new(1024, Some(SLOW)) });
+    let last_used = Arc::new(Mutex::new([None; 2]));
+    for (index, rig) in [&first, &second].into_iter().enumerate() {
+        let last_used = last_used.clone();
+        rig.network.decide_fates(move |bytes, _| {
+            let mut last_used = last_used.lock();
+            if bytes.len() > 4096 {
+                last_used[index] = Some(Instant::now());
+            }
+            let is_shared = last_used[1 - index].is_some_and(|at| at.elapsed() < ms(500));
+            Fate::Trickled(if is_shared { 362_000 } else { 724_000 })
+        });
+    }
+    let (moved, _) = tokio::join!(first.migrate(), second.migrate());
+    moved.unwrap();
 }
