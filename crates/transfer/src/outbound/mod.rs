@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rounds::Rounds;
+use rounds::{Clearance, Rounds};
 use shared::{Shared, State};
 use stillpoint_api::Progress;
 use stillpoint_copy::{Convergence, Layout, Next};
@@ -24,7 +24,7 @@ use crate::error::{Result, TransferError};
 
 /// What a handoff or an abort may need beyond the blackout limit.
 const TIME_TO_DECIDE: Duration = Duration::from_millis(200);
-/// A copy that has waited this long for leave to pause makes way for the others.
+/// A copy that has waited this long for clearance makes way for the others.
 const PARK_AFTER: Duration = Duration::from_millis(250);
 
 /// Sends one attempt's pages. Call [`converge`](Self::converge), then under the guest's hold
@@ -83,15 +83,16 @@ impl Outbound {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
         // Whatever was near for an earlier call must be found near again.
         rounds.near_the_end = Arc::default();
-        let (near_the_end, leave) = (rounds.near_the_end.clone(), watch::Sender::new(None));
+        let (near_the_end, clearance) =
+            (rounds.near_the_end.clone(), watch::Sender::new(Clearance::NotAsked));
         let prepare = async {
             near_the_end.notified().await;
-            leave.send_replace(Some(false));
+            clearance.send_replace(Clearance::Awaited);
             let value = meanwhile.await;
-            leave.send_replace(Some(true));
+            clearance.send_replace(Clearance::Given);
             Ok(value)
         };
-        let copy = self.copy_until_ready(&mut rounds, leave.subscribe());
+        let copy = self.copy_until_ready(&mut rounds, clearance.subscribe());
         let both = async { tokio::try_join!(biased; copy, prepare) };
         match timeout_at(self.pause_by, both).await {
             Ok(Err(cause)) => Err(cause),
@@ -99,7 +100,7 @@ impl Outbound {
                 self.rounds = Some(rounds);
                 Ok(value)
             }
-            _ if *leave.borrow() == Some(false) => {
+            _ if *clearance.borrow() == Clearance::Awaited => {
                 Err(TransferError::Late("the ledger or a snapshot, with the copy nearly done"))
             }
             _ => Err(self.out_of_time(&rounds)),
@@ -133,9 +134,9 @@ impl Outbound {
     async fn copy_until_ready(
         &self,
         rounds: &mut Rounds,
-        mut leave: watch::Receiver<Option<bool>>,
+        mut clearance: watch::Receiver<Clearance>,
     ) -> Result<()> {
-        let is_given = |leave: &Option<bool>| *leave == Some(true);
+        let is_given = |clearance: &Clearance| *clearance == Clearance::Given;
         rounds.first().await?;
         let mut ahead = rounds.take_stock().await?;
         loop {
@@ -143,7 +144,7 @@ impl Outbound {
             ahead = rounds.take_stock().await?;
             match rounds.judge(round, &ahead, self.pause_by) {
                 Next::AnotherRound => continue,
-                Next::FinalPause if is_given(&leave.borrow()) => return Ok(()),
+                Next::FinalPause if is_given(&clearance.borrow()) => return Ok(()),
                 Next::FinalPause => rounds.near_the_end.notify_one(),
                 Next::GiveUp(blackout) => {
                     let rounds = rounds.shared.state.lock().backlog.round();
@@ -158,8 +159,10 @@ impl Outbound {
             loop {
                 let waited = ready_at.elapsed();
                 let rest = (waited / 4).clamp(Duration::from_millis(1), Duration::from_millis(100));
-                let is_cleared = timeout(rest, leave.wait_for(is_given)).await.is_ok();
-                rounds.park(!is_cleared && waited >= PARK_AFTER);
+                let is_cleared = timeout(rest, clearance.wait_for(is_given)).await.is_ok();
+                if waited >= PARK_AFTER {
+                    rounds.park(clearance.clone());
+                }
                 ahead = rounds.take_stock().await?;
                 if is_cleared {
                     break;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stillpoint_api::Progress;
 use stillpoint_copy::{Convergence, Next, RoundEnd, Sample, Urgency};
 use stillpoint_machine::{MachineError, PAGE_BYTES, Saved, SavedAhead};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
 use super::gauge::Gauge;
@@ -14,6 +14,14 @@ use super::shared::{Shared, State};
 use super::streams::Streams;
 use crate::error::{Result, TransferError, ask};
 use crate::frame::{Cargo, LARGEST_STATE};
+
+/// Whether the host is ready for the final pause.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Clearance {
+    NotAsked,
+    Awaited,
+    Given,
+}
 
 /// If a call fails or is dropped, pages may have been lost, and this is of no further use.
 pub(super) struct Rounds {
@@ -24,7 +32,7 @@ pub(super) struct Rounds {
     pub near_the_end: Arc<Notify>,
     /// The dirty limit that the guest has.
     limit: Option<u32>,
-    is_parked: bool,
+    parked_until: Option<watch::Receiver<Clearance>>,
     /// The destination has all the state that was saved ahead of this.
     pub cursor: u64,
     gauge: Gauge,
@@ -40,7 +48,7 @@ impl Rounds {
             policy,
             near_the_end: Arc::default(),
             limit: None,
-            is_parked: false,
+            parked_until: None,
             cursor: 0,
             gauge: Gauge::default(),
             sampled: (Instant::now(), 0),
@@ -97,8 +105,9 @@ impl Rounds {
     }
 
     /// A parked copy gets only what the others leave of the link, and does not slow its guest.
-    pub fn park(&mut self, is_parked: bool) {
-        self.is_parked = is_parked;
+    /// That ends with the clearance, even in a round that was getting nowhere.
+    pub fn park(&mut self, clearance: watch::Receiver<Clearance>) {
+        self.parked_until = Some(clearance);
     }
 
     /// The guest is held, so this round spoils nothing.
@@ -208,11 +217,13 @@ impl Rounds {
 
     /// Brings the copy's urgency and the guest's dirty limit into line with the policy.
     async fn steer(&mut self) -> Result<()> {
-        if self.is_parked {
+        self.parked_until.take_if(|clearance| *clearance.borrow() == Clearance::Given);
+        let is_parked = self.parked_until.is_some();
+        if is_parked {
             self.policy.lift_limit();
         }
         let (limit, round) = (self.policy.dirty_limit(), self.shared.state.lock().backlog.round());
-        self.shared.set_urgency(match (self.is_parked, limit, round) {
+        self.shared.set_urgency(match (is_parked, limit, round) {
             (true, ..) => Urgency::Parked,
             (false, None, 1) => Urgency::Bulk,
             _ => Urgency::Tail,

@@ -116,3 +116,19 @@ async fn on_a_path_slower_than_the_limit_the_first_copy_still_meets_its_deadline
     let (moved, _) = tokio::join!(first.migrate(), second.migrate());
     moved.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_parked_copy_finishes_as_soon_as_it_is_cleared_although_the_link_is_busy() {
+    let setup = Setup::new(4096, Some(SLOW));
+    let parked =
+        Setup { pages: 256, filled: 256, working_set: 256, writes_s: 100, ..setup.clone() };
+    let (parked, long) =
+        (parked.rig(), Setup { destination_link: link(Some(SLOW)), ..setup }.rig());
+    let long_copy = async {
+        sleep(ms(1000)).await;
+        long.migrate().await
+    };
+    let (moved, _) =
+        tokio::try_join!(parked.migrate_after(async { sleep(ms(1500)).await }), long_copy).unwrap();
+    assert!(moved.took < ms(2600), "{moved:?}");
+}
