@@ -33,6 +33,6 @@ first host to report is empty and was wiped too, a name can be doubled in the ne
 
 ## Loss has one path
 
-I began with `Stranded` marking a guest lost. But a ledger that forgot sees the same testimonies when the
+The first plan had `Stranded` mark a guest lost. But a ledger that forgot sees the same testimonies when the
 guest has simply moved on to a third host. Attempts now only move placements. A guest is lost only when a
 fresh inventory of its host lacks it, or that host is retired, and no attempt can still deliver it.
