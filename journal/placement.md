@@ -46,5 +46,19 @@ entries, so the cost for each move is constant, and a small cluster plans afresh
 - The queue of three gains only 1% here, where preparing a destination is free. It is there for real
   hosts, which start a process and fault its memory in; that gain was not measured apart.
 
-Scarce room still herds, as the `always-plan` row shows. Swapping equal guests between planned
-destinations would spread the links without changing the packing. It is not built.
+## Scarce room, without the herd
+
+The `always-plan` row shows that packing herds, and a fleet that is merely two-thirds full already packs.
+Three changes followed. The plan first tries the *loosest* fit, which spreads each size over all hosts, and
+takes the tightest only if that leaves a guest out. Guests of one size and one controller may take each
+other's places. And a source sends its largest guest that has a link to itself, and shares one only rather
+than idle. With 30 sources of 212 GiB and 30 destinations:
+
+| Each destination's room | Best fit, fixed places (0ddd4cd) | Now |
+| --- | --- | --- |
+| 212 GiB | 29.8 s, 70% shared | 19.6 s, 9% |
+| 233 GiB | 20.4 s, 69% | 19.6 s, 6% |
+| 275 GiB | 19.5 s, 58% | 19.5 s, 6% |
+
+The 60 tight fleets still all finish. I had feared that a spread plan, half done, would leave a rest that
+neither fit could place; that did not happen in them, but nothing rules it out.

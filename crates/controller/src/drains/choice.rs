@@ -11,7 +11,7 @@ use super::outlook::Outlook;
 use super::setbacks::Setbacks;
 use crate::Limits;
 use crate::attempts::is_movable;
-use crate::placement::{Place, Wish};
+use crate::placement::{Place, Wish, has_to_itself};
 use crate::records::{DrainId, DrainRecord, GuestRecord};
 use crate::view::{HostEntry, View};
 
@@ -62,6 +62,7 @@ impl<'a> Chooser<'a> {
         let mut retry_at = self.setbacks.rests_until(&source.name, self.now);
         let is_resting = retry_at.is_some();
         let (mut blockers, mut is_busy) = (BTreeMap::new(), false);
+        let (has_plan, mut on_shared_link) = (!self.outlook.plan.fits.is_empty(), None);
         for guest in source.guests.iter().rev().map(|(_, id)| &view.guests[id].record) {
             let (id, bytes) = (guest.facts.id, guest.facts.memory_bytes);
             let setback = self.setbacks.of(view, id);
@@ -78,16 +79,25 @@ impl<'a> Chooser<'a> {
             }
             match self.place(drain, source, guest) {
                 Place::At(_) if !self.queue_fits(order, source, bytes) => return Choice::Full,
-                Place::At(to) => return Choice::Move { guest, to },
-                // With a plan, a smaller guest has another destination and cannot take this one's.
-                Place::Busy if self.outlook.plan.is_empty() => return Choice::Busy,
+                Place::At(to) if !has_plan || has_to_itself(view, source, to) => {
+                    return Choice::Move { guest, to };
+                }
+                // With a plan, a smaller guest has other places, and cannot take this one's.
+                Place::At(to) => {
+                    on_shared_link = on_shared_link.or(Some(Choice::Move { guest, to }))
+                }
+                Place::Busy if !has_plan => return Choice::Busy,
                 Place::Busy => is_busy = true,
                 Place::NoRoom => {
                     blockers.insert(id, no_room(bytes, order));
                 }
             }
         }
-        if is_busy { Choice::Busy } else { Choice::Idle { blockers, retry_at } }
+        match on_shared_link {
+            Some(choice) if source.outbound == 0 || order.per_host.is_some() => choice,
+            None if !is_busy => Choice::Idle { blockers, retry_at },
+            _ => Choice::Busy,
+        }
     }
 
     fn depth(&self, drain: DrainId, order: &DrainRecord) -> u32 {
@@ -124,16 +134,19 @@ impl<'a> Chooser<'a> {
             .choosing(preferred, &order.avoid)
             .shunning(&is_shunned)
             .beside(self.is_claimed);
-        match self.outlook.plan.get(&guest.facts.id) {
-            Some(Some(planned)) if !is_shunned(planned) => {
-                match wish.place_on(&view.hosts[planned]) {
+        let plan = &self.outlook.plan;
+        match plan.fits.get(&guest.facts.id) {
+            Some(false) => Place::NoRoom,
+            Some(true) => {
+                let places = &plan.places[&(drain, guest.facts.memory_bytes)];
+                match wish.place_among(view, places) {
+                    Place::NoRoom if places.iter().any(|name| is_shunned(name)) => wish.place(view),
                     // The plan is out of date, and is about to be made again.
                     Place::NoRoom => Place::Busy,
                     place => place,
                 }
             }
-            Some(None) => Place::NoRoom,
-            _ => wish.place(view),
+            None => wish.place(view),
         }
     }
 }

@@ -31,18 +31,34 @@ pub struct Outlook {
     revision: Revision,
     moves_left: usize,
     pub drains: BTreeMap<DrainId, Prospects>,
-    /// Where each guest must go, if it fits anywhere. Empty while room is plentiful.
-    pub plan: BTreeMap<GuestId, Option<String>>,
+    pub plan: Plan,
+}
+
+/// Where this controller's guests must go. It is empty while room is plentiful.
+#[derive(Default)]
+pub struct Plan {
+    /// Whether each guest has been given a place.
+    pub fits: BTreeMap<GuestId, bool>,
+    /// The places, by drain and size, sorted. Guests that are alike can take each other's.
+    pub places: BTreeMap<(DrainId, u64), Vec<String>>,
 }
 
 struct Leaver<'a> {
     id: GuestId,
     bytes: u64,
+    drain: DrainId,
     order: &'a DrainRecord,
+    is_ours: bool,
 }
 
 impl Outlook {
-    pub fn new(view: &View, setbacks: &Setbacks, now: Instant) -> Self {
+    /// `is_kept` tells the hosts that this controller drains.
+    pub fn new(
+        view: &View,
+        setbacks: &Setbacks,
+        is_kept: impl Fn(&str) -> bool,
+        now: Instant,
+    ) -> Self {
         let open: Vec<&HostEntry> =
             view.hosts.values().filter(|host| host.takes_guests()).collect();
         let largest_room = open.iter().map(|host| host.free_bytes()).max().unwrap_or(0);
@@ -67,11 +83,9 @@ impl Outlook {
                             .of(view, *guest)
                             .is_none_or(|setback| setback.blocker(now).is_none())
                 };
-                leavers.extend(host.guests.iter().filter(needs_room).map(|&(bytes, id)| Leaver {
-                    id,
-                    bytes,
-                    order,
-                }));
+                let (drain, is_ours) = (id, is_kept(&host.name));
+                let leaver = |&(bytes, id): &_| Leaver { id, bytes, drain, order, is_ours };
+                leavers.extend(host.guests.iter().filter(needs_room).map(leaver));
             }
             drains.insert(id, prospects);
         }
@@ -88,17 +102,23 @@ impl Outlook {
         view.revision != self.revision && (self.moves_left == 0 || now >= self.made + LIFETIME)
     }
 
-    pub fn note_move(&mut self) {
+    pub fn note_move(&mut self, drain: DrainId, bytes: u64, to: &String) {
+        if let Some(places) = self.plan.places.get_mut(&(drain, bytes))
+            && let Ok(index) = places.binary_search(to)
+        {
+            places.remove(index);
+        }
         self.moves_left = self.moves_left.saturating_sub(1);
     }
 }
 
-fn plan(view: &View, leavers: &[Leaver], open: &[&HostEntry]) -> BTreeMap<GuestId, Option<String>> {
+fn plan(view: &View, leavers: &[Leaver], open: &[&HostEntry]) -> Plan {
+    let mut plan = Plan::default();
     let avoided: Vec<_> = view.running_drains().map(|(_, order)| &order.avoid).collect();
     let open_to_all = open.iter().filter(|host| !avoided.iter().any(|avoid| avoid.matches(host)));
     let sure_rooms: Vec<u64> = open_to_all.map(|host| host.free_bytes()).collect();
     if !is_scarce(leavers.iter().map(|leaver| leaver.bytes), &sure_rooms) {
-        return BTreeMap::new();
+        return plan;
     }
     let open: Vec<_> =
         open.iter().filter(|host| !avoided.iter().all(|avoid| avoid.matches(host))).collect();
@@ -106,9 +126,11 @@ fn plan(view: &View, leavers: &[Leaver], open: &[&HostEntry]) -> BTreeMap<GuestI
     let rooms: Vec<u64> = open.iter().map(|host| host.free_bytes()).collect();
     let places =
         pack(&sizes, &rooms, |guest, room| !leavers[guest].order.avoid.matches(open[room]));
-    leavers
-        .iter()
-        .zip(places)
-        .map(|(leaver, room)| (leaver.id, room.map(|room| open[room].name.clone())))
-        .collect()
+    for (leaver, room) in leavers.iter().zip(places).filter(|(leaver, _)| leaver.is_ours) {
+        plan.fits.insert(leaver.id, room.is_some());
+        let alike = plan.places.entry((leaver.drain, leaver.bytes)).or_default();
+        alike.extend(room.map(|room| open[room].name.clone()));
+    }
+    plan.places.values_mut().for_each(|places| places.sort_unstable());
+    plan
 }

@@ -234,7 +234,12 @@ impl Planner {
 
         let outlook = match &mut self.outlook {
             Some(outlook) if !outlook.is_stale(view, now) => outlook,
-            stale => stale.insert(Outlook::new(view, &self.setbacks, now)),
+            stale => stale.insert(Outlook::new(
+                view,
+                &self.setbacks,
+                |name| controller.keeps_host(view, name),
+                now,
+            )),
         };
         let (limits, dice) = (controller.config.limits, controller.entropy.draw());
         let is_claimed = |name: &str| edit.is_claimed(&Key::HostGuard(name.to_owned()));
@@ -275,7 +280,7 @@ impl Planner {
                 Ok(seats) => seats,
                 Err(due) => return Next::NoSeatBefore(due),
             };
-        outlook.note_move();
+        outlook.note_move(drain, view.guests[&guest].facts.memory_bytes, &to);
         let step = Move {
             id: AttemptId(controller.entropy.draw()),
             guest: &view.guests[&guest],

@@ -15,8 +15,8 @@ use crate::view::{HostEntry, Shelf, View};
 /// Of this many hosts that would do, the one with the most room is taken.
 const SAMPLES: usize = 4;
 
-/// The same, among preferred hosts, which are not ordered by how busy they are.
-const PREFERRED_SAMPLES: usize = 32;
+/// The same, in a list of hosts, which is not ordered by how busy they are.
+const LIST_SAMPLES: usize = 32;
 
 pub enum Place<'v> {
     At(&'v HostEntry),
@@ -80,41 +80,35 @@ impl<'a> Wish<'a> {
         }
     }
 
-    /// For a host that was chosen beforehand.
-    pub fn place_on<'v>(&self, host: &'v HostEntry) -> Place<'v> {
-        self.best_of(std::iter::once(host), 1)
+    /// Among `names` alone, which are sorted.
+    pub fn place_among<'v>(&self, view: &'v View, names: &[String]) -> Place<'v> {
+        let fed = self.fed_alone(view).filter(|host| names.binary_search(&host.name).is_ok());
+        if let Place::At(host) = self.best_of(fed, 1) {
+            return Place::At(host);
+        }
+        let (before, after) = names.split_at(self.dice as usize % names.len().max(1));
+        self.best_of(
+            after.iter().chain(before).filter_map(|name| view.hosts.get(name)),
+            LIST_SAMPLES,
+        )
     }
 
     fn place_unshunned<'v>(&self, view: &'v View) -> Place<'v> {
-        let (before, after) =
-            self.preferred.split_at(self.dice as usize % self.preferred.len().max(1));
-        let preferred = after.iter().chain(before).filter_map(|name| view.hosts.get(name));
-        let first_choice = self.best_of(preferred, PREFERRED_SAMPLES);
-        let is_eligible = |host: &&HostEntry| {
-            matches!(first_choice, Place::NoRoom)
-                || self.preferred.binary_search(&host.name).is_ok()
-        };
-        match (self.best_of(self.fed_alone(view).filter(is_eligible), 1), first_choice) {
-            (Place::At(host), _) => Place::At(host),
-            (_, Place::NoRoom) => self.best_of(self.openings(view), SAMPLES),
-            (_, first_choice) => first_choice,
+        match (self.place_among(view, self.preferred), self.best_of(self.fed_alone(view), 1)) {
+            (Place::NoRoom, Place::At(host)) => Place::At(host),
+            (Place::NoRoom, _) => self.best_of(self.openings(view), SAMPLES),
+            (first_choice, _) => first_choice,
         }
     }
 
     /// The hosts that only this source is sending to. Its attempts take turns at its own link, so
     /// they can share one destination, which leaves the other links to the other sources.
     fn fed_alone<'v>(&self, view: &'v View) -> impl Iterator<Item = &'v HostEntry> {
-        let attempts = self
-            .source
-            .into_iter()
-            .flat_map(|source| &source.attempts)
-            .map(|id| &view.attempts[id]);
-        let fed: Vec<&str> = attempts
-            .filter(|record| record.is_undecided())
-            .map(|r| r.ticket().to.as_str())
-            .collect();
-        fed.clone().into_iter().map(|name| &view.hosts[name]).filter(move |host| {
-            host.inbound as usize == fed.iter().filter(|name| **name == host.name).count()
+        self.source.into_iter().flat_map(move |source| {
+            let attempts = source.attempts.iter().map(|id| &view.attempts[id]);
+            let fed = attempts.filter(|record| record.is_undecided());
+            fed.map(|record| &view.hosts[&record.ticket().to])
+                .filter(move |host| has_to_itself(view, source, host))
         })
     }
 
@@ -153,6 +147,12 @@ impl<'a> Wish<'a> {
             && self.avoid.is_none_or(|avoid| !avoid.matches(host))
             && !(self.is_shunned)(&host.name)
     }
+}
+
+/// Whether no other source is sending to `host`.
+pub fn has_to_itself(view: &View, source: &HostEntry, host: &HostEntry) -> bool {
+    let own = view.attempts_of(source).filter(|r| r.is_undecided() && r.ticket().to == host.name);
+    own.count() == host.inbound as usize
 }
 
 /// Says why a host that the caller named cannot take `bytes`.

@@ -1,5 +1,6 @@
 //! Fits all the guests that must move into the room that there is.
 
+use std::collections::btree_set::Range;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Room counts as scarce when it holds fewer than this many times the guests of some size.
@@ -28,20 +29,37 @@ pub fn is_scarce(sizes: impl Iterator<Item = u64>, rooms: &[u64]) -> bool {
     })
 }
 
-/// Best fit, largest first: for each size, the index of its room, if any is left. Equal sizes keep
-/// their order, so the guests of one source mostly get one destination.
+/// For each size, the index of its room, if any is left. The guests are spread over all the rooms,
+/// and so over all the links, if they fit that way; else each takes the tightest.
 pub fn pack(
     sizes: &[u64],
     rooms: &[u64],
     is_allowed: impl Fn(usize, usize) -> bool,
 ) -> Vec<Option<usize>> {
-    let mut holes: BTreeSet<(u64, usize)> = rooms.iter().copied().zip(0..).collect();
+    let spread = largest_first(sizes, rooms, |guest, mut holes| {
+        holes.rfind(|(_, room)| is_allowed(guest, *room))
+    });
+    if spread.iter().all(Option::is_some) {
+        return spread;
+    }
+    largest_first(sizes, rooms, |guest, mut holes| holes.find(|(_, room)| is_allowed(guest, *room)))
+}
+
+/// Free bytes, and the room that has them.
+type Hole = (u64, usize);
+
+/// `pick` gets the holes that are large enough for a guest, tightest first.
+fn largest_first(
+    sizes: &[u64],
+    rooms: &[u64],
+    pick: impl Fn(usize, Range<'_, Hole>) -> Option<&Hole>,
+) -> Vec<Option<usize>> {
+    let mut holes: BTreeSet<Hole> = rooms.iter().copied().zip(0..).collect();
     let mut order: Vec<usize> = (0..sizes.len()).collect();
     order.sort_by_key(|guest| std::cmp::Reverse(sizes[*guest]));
     let mut places = vec![None; sizes.len()];
     for guest in order {
-        let tightest = holes.range((sizes[guest], 0)..).find(|(_, room)| is_allowed(guest, *room));
-        if let Some((free, room)) = tightest.copied() {
+        if let Some((free, room)) = pick(guest, holes.range((sizes[guest], 0)..)).copied() {
             holes.remove(&(free, room));
             holes.insert((free - sizes[guest], room));
             places[guest] = Some(room);

@@ -14,7 +14,7 @@ impl Fleet {
     /// Records what the source would send next, or gives its blockers.
     fn step(&mut self, source: &str, setbacks: &Setbacks) -> Result<Attempt, Vec<String>> {
         let (view, now) = (&self.view, Instant::now());
-        let outlook = Outlook::new(view, setbacks, now);
+        let outlook = Outlook::new(view, setbacks, |_| true, now);
         let dice = crate::key::hash_with(view.revision, source);
         let chooser = Chooser {
             view,

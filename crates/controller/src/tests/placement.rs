@@ -60,7 +60,9 @@ fn controllers_that_choose_from_one_view_do_not_herd() {
 
 #[test]
 fn packing_keeps_the_large_holes_for_the_large_guests() {
-    assert_eq!(pack(&[1, 4, 4], &[4, 5], |_, _| true), [Some(1), Some(0), Some(1)]);
+    assert_eq!(pack(&[1, 4, 4], &[4, 5], |_, _| true), [Some(1), Some(1), Some(0)]);
+    assert_eq!(pack(&[2, 2, 3], &[3, 4], |_, _| true), [Some(1), Some(1), Some(0)]);
+    assert_eq!(pack(&[1, 1], &[4, 4], |_, _| true), [Some(1), Some(0)], "spread if they can be");
     assert_eq!(pack(&[4, 4], &[4, 5], |_, room| room == 1), [Some(1), None]);
 }
 

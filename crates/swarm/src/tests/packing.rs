@@ -3,6 +3,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::rig::*;
+use crate::report::Sending;
 
 const SOURCES: usize = 8;
 const DESTINATIONS: usize = 40;
@@ -28,6 +29,24 @@ async fn three_controllers_pack_a_fleet_that_has_no_room_to_spare() {
         let drain = rig.outcome(&rig.drain(0..SOURCES as u32, NewDrain::default()).await).await;
         assert_eq!((drain.state, drain.blockers), (DrainState::Done, vec![]), "seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_copies_share_a_link_even_when_every_destination_ends_full() {
+    let guests = vec![64, 32, 16, 16, 16, 16, 8, 8, 8, 8, 8, 4, 4, 2, 2];
+    let shapes = [vec![(212, guests); 30], vec![(212, vec![]); 30]].concat();
+    let rig = Rig::start(3, Limits::default(), &shapes).await;
+    assert_eq!(
+        rig.outcome(&rig.drain(0..30, NewDrain::default()).await).await.state,
+        DrainState::Done
+    );
+    let sent = rig.sent();
+    let is_shared = |own: &&Sending| {
+        let midway = (own.began_s + own.ended_s) / 2.0;
+        let beside = sent.iter().filter(|other| other.to == own.to);
+        beside.filter(|other| (other.began_s..other.ended_s).contains(&midway)).count() > 1
+    };
+    assert!(sent.iter().filter(is_shared).count() < sent.len() / 5);
 }
 
 #[tokio::test(start_paused = true)]
