@@ -1,18 +1,13 @@
 //! Tells a controller that this host lives, and sums up what is on it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use stillpoint_api::OldestHold;
-use stillpoint_wire::{Heartbeat, Inventory, Revocations, Role, digest};
+use stillpoint_wire::{Heartbeat, Inventory, Pulse, Revocations, Role, digest};
 use tokio::time::timeout;
 use tracing::{info, warn};
 
 use crate::Host;
-use crate::uplink::First;
-
-/// A controller that restarts is blind until its hosts have come back.
-const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 impl Host {
     pub(crate) async fn beat(self: Arc<Self>) {
@@ -22,8 +17,7 @@ impl Host {
         let mut revoked = self.learn(&Revocations::default());
         loop {
             let beat = self.heartbeat(boot, revoked.clone());
-            let pulse =
-                self.uplink.call(First::Assigned, |to| Box::pin(to.heartbeat(beat.clone()))).await;
+            let (pulse, rest) = self.uplink.heartbeat(&beat, self.entropy.draw()).await;
             match (&pulse, heard.replace(pulse.is_ok())) {
                 (Ok(_), None | Some(false)) => info!("a controller answers"),
                 (Err(problem), None | Some(true)) => {
@@ -31,17 +25,9 @@ impl Host {
                 }
                 _ => {}
             }
-            let rest = match pulse {
-                Ok(pulse) => {
-                    self.uplink.set_live(pulse.controllers);
-                    if let Some(all) = pulse.revoked {
-                        revoked = self.learn(&all);
-                    }
-                    pulse.interval
-                }
-                // Spread out, so that a fleet does not come back in step.
-                Err(_) => RETRY_AFTER.mul_f64(0.5 + self.entropy.draw::<f64>()),
-            };
+            if let Ok(Pulse { revoked: Some(all), .. }) = pulse {
+                revoked = self.learn(&all);
+            }
             let _ = timeout(rest, self.beat_now.notified()).await;
         }
     }

@@ -9,14 +9,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::*;
 use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side};
-use stillpoint_host::{First, Uplink};
+use stillpoint_host::Uplink;
 use stillpoint_runstate::{Answer, Command, Request};
 use stillpoint_wire::*;
 use tokio::time::sleep;
 
 use crate::report::Sending;
-
-pub const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 pub struct LightHost {
     me: std::sync::Weak<Self>,
@@ -92,15 +90,11 @@ impl LightHost {
                     oldest_hold: None,
                 }
             };
-            match self.uplink.call(First::Assigned, |to| Box::pin(to.heartbeat(beat.clone()))).await
-            {
-                Ok(pulse) => {
-                    revoked.digest = pulse.revoked.map_or(revoked.digest, |news| news.digest);
-                    self.uplink.set_live(pulse.controllers);
-                    sleep(pulse.interval).await;
-                }
-                Err(_) => self.wait_about(RETRY_AFTER).await,
+            let (pulse, rest) = self.uplink.heartbeat(&beat, self.dice.draw()).await;
+            if let Ok(Pulse { revoked: Some(news), .. }) = pulse {
+                revoked.digest = news.digest;
             }
+            sleep(rest).await;
         }
     }
 }
@@ -159,7 +153,7 @@ impl HostService for LightHost {
     }
 
     async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
-        let takes_part = |copy: &CopyReport| matches!(&copy.role, Role::Owner(Some(ticket)) | Role::Sealed(ticket) if ticket.attempt == attempt);
+        let takes_part = |copy: &CopyReport| matches!(&copy.role, Role::Owner(Some(ticket)) | Role::Sealed(ticket) | Role::Incoming(ticket) if ticket.attempt == attempt);
         let known = self.state.lock().copies.values().any(takes_part);
         let copying = Progress { phase: Phase::Copying, ..Progress::default() };
         known.then_some(copying).ok_or_else(|| Problem::new(Code::NotFound, "no such attempt"))

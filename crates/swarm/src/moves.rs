@@ -13,11 +13,13 @@ use stillpoint_wire::{Attempt, ControllerClient, Peer, Plan, Report, Role, Strea
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
-use crate::host::{LightHost, RETRY_AFTER};
+use crate::host::LightHost;
 use crate::report::{Sending, now_s};
 
 /// How long a sealed source waits for its destination before it asks for an abort.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 impl LightHost {
     pub(crate) async fn hand_over(self: Arc<Self>, plan: Plan, destination: Peer) {
