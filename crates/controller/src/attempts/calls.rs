@@ -1,15 +1,20 @@
 //! What hosts ask of a controller.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use stillpoint_api::{Code, Problem, Progress, Result};
 use stillpoint_handoff::{Ruling, Side, Testimony, Verdict};
 use stillpoint_wire::{Attempt, Context, ControllerService, Heartbeat, Identity, Pulse, Report};
 use tokio::time::Instant;
 
-use super::rules::{amend, rebuild};
+use super::rules::amend;
 use crate::Controller;
 use crate::key::Key;
-use crate::records::AttemptRecord;
+
+/// After a commit both hosts testify at the same moment, often to different controllers. The
+/// source's word waits this long for the destination's, rather than conflict with it.
+const DESTINATION_FIRST: Duration = Duration::from_millis(50);
 
 fn forbidden(detail: impl std::fmt::Display) -> Problem {
     Problem::new(Code::Forbidden, detail)
@@ -59,6 +64,10 @@ fn is_decided(ruling: Ruling) -> bool {
     ruling != Ruling::Undecided
 }
 
+fn is_final(ruling: Ruling) -> bool {
+    is_decided(ruling) && ruling != Ruling::Committed
+}
+
 #[async_trait]
 impl ControllerService for Controller {
     async fn heartbeat(&self, context: Context, beat: Heartbeat) -> Result<Pulse> {
@@ -72,12 +81,13 @@ impl ControllerService for Controller {
     async fn probe(&self, context: Context, attempt: Attempt) -> Result<Ruling> {
         let until = Instant::now() + context.budget / 2;
         self.side_of_caller(&context, &attempt)?;
-        let (entry, ledger) = self.store.get(&Key::Attempt(attempt.ticket.attempt)).await?;
-        match entry.and_then(|entry| serde_json::from_slice::<AttemptRecord>(&entry.value).ok()) {
-            Some(record) if !record.decision.is_orphan(ledger.incarnation()) => {
-                return Ok(record.decision.ruling());
-            }
-            _ => self.store.transact(|edit| rebuild(edit, &attempt, self.wall_ms())).await?,
+        self.store.sync().await?;
+        let known = self.store.transact(|edit| {
+            let decision = amend(edit, &attempt, self.wall_ms(), |_| {})?;
+            Ok((!decision.is_orphan(edit.view.incarnation)).then(|| decision.ruling()))
+        });
+        if let Some(ruling) = known.await? {
+            return Ok(ruling);
         }
         let ruling = self.await_ruling(&attempt, Ruling::Undecided, until, is_decided).await;
         let forgotten =
@@ -110,7 +120,7 @@ impl ControllerService for Controller {
         });
         let known = decision.await?.ruling();
         let suffices = match side {
-            Side::Source => |ruling| is_decided(ruling) && ruling != Ruling::Committed,
+            Side::Source => is_final,
             Side::Destination => is_decided,
         };
         Ok(self.await_ruling(&attempt, known, until, suffices).await)
@@ -133,6 +143,10 @@ impl ControllerService for Controller {
         };
         if !possible {
             return Err(Problem::invalid("that testimony cannot be volunteered by this side"));
+        }
+        if side == Side::Source && report.testimony == Testimony::Nothing {
+            let until = Instant::now() + DESTINATION_FIRST;
+            self.await_ruling(&attempt, Ruling::Undecided, until, is_final).await;
         }
         self.hear(&attempt, side, &report, None).await
     }

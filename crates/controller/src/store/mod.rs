@@ -8,12 +8,15 @@ mod follow;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 pub use edit::Edit;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use stillpoint_api::{Problem, Result};
-use stillpoint_ledger::{Entry, Ledger, LedgerError, Revision, Transaction};
+use stillpoint_handoff::Incarnation;
+use stillpoint_ledger::{Ledger, LedgerError, Revision, Transaction};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -38,6 +41,16 @@ pub struct Store {
     state: Mutex<State>,
     /// Rings whenever claims are released, for the planner, which never waits for one.
     pub released: Alarm,
+    reads_begun: AtomicU64,
+    last_read: tokio::sync::Mutex<Read>,
+}
+
+/// The ledger's revision, as one read found it.
+#[derive(Default)]
+struct Read {
+    number: u64,
+    incarnation: Incarnation,
+    revision: Revision,
 }
 
 #[derive(Default)]
@@ -88,23 +101,26 @@ impl Store {
         self.state.lock().ledger().map(drop)
     }
 
-    /// Reads one key from the ledger itself.
-    pub async fn get(&self, key: &Key) -> Result<(Option<Entry>, Arc<dyn Ledger>)> {
-        let ledger = self.state.lock().ledger()?;
-        let mut entries =
-            bounded(async { ledger.get(&[key.to_string()]).await.map_err(problem) }).await?;
-        Ok((entries.pop().flatten(), ledger))
-    }
-
     /// Returns when the view has every write that was acknowledged before this call.
     pub async fn sync(&self) -> Result<()> {
         let ledger = self.state.lock().ledger()?;
         let outcome = bounded(async {
-            let (_, revision) = ledger.range(&Key::Format.to_string()).await.map_err(problem)?;
-            self.reach(&*ledger, revision).await;
+            self.reach(&*ledger, self.read_revision(&*ledger).await?).await;
             Ok(())
         });
         outcome.await.map_err(Problem::unsent)
+    }
+
+    /// One read serves all the callers who were waiting when it began.
+    async fn read_revision(&self, ledger: &dyn Ledger) -> Result<Revision> {
+        let begun_before = self.reads_begun.load(SeqCst);
+        let mut last = self.last_read.lock().await;
+        if last.number <= begun_before || last.incarnation != ledger.incarnation() {
+            let number = self.reads_begun.fetch_add(1, SeqCst) + 1;
+            let (_, revision) = ledger.range(&Key::Format.to_string()).await.map_err(problem)?;
+            *last = Read { number, incarnation: ledger.incarnation(), revision };
+        }
+        Ok(last.revision)
     }
 
     async fn reach(&self, ledger: &dyn Ledger, revision: Revision) {
