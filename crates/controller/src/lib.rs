@@ -37,12 +37,13 @@ mod tokens;
 mod trim;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, UNIX_EPOCH};
 
 pub use config::{ControllerConfig, Limits, MigrationObserver, WallClock};
 use parking_lot::Mutex;
+use stillpoint_handoff::AttemptId;
 use stillpoint_ledger::LedgerSource;
 use stillpoint_wire::{Courier, Entropy, HostClient, Network, Peer, spawn};
 use tokio::sync::Semaphore;
@@ -66,6 +67,8 @@ pub struct Controller {
     admission: admission::Admission,
     chores: chores::Chores,
     planner: drains::Mailbox,
+    /// The attempts whose `prepare` or `send` is under way.
+    launching: Mutex<BTreeSet<AttemptId>>,
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
     audits: Semaphore,
     vigil: Mutex<members::Vigil>,
@@ -91,6 +94,7 @@ impl Controller {
             admission: admission::Admission::new(),
             chores: chores::Chores::default(),
             planner: drains::Mailbox::default(),
+            launching: Mutex::default(),
             presence: Mutex::default(),
             audits: Semaphore::new(MAX_AUDITS),
             vigil: Mutex::new(members::Vigil::new()),

@@ -2,7 +2,9 @@
 
 mod api;
 mod calls;
+mod launch;
 mod oversee;
+mod question;
 mod rules;
 
 pub use api::describe;

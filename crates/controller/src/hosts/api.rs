@@ -100,7 +100,9 @@ impl Controller {
         // A forgotten uncordon is the safe mistake, and a night has thousands, so the archivists
         // learn of those with their next heartbeat.
         self.publish(&[name.to_owned()], cordoned).await;
-        Ok(Host { cordoned, ..self.show_host(name)? })
+        // A repeat gets the first answer's `cordoned`, and the rest must not contradict it.
+        let host = self.show_host(name)?;
+        Ok(Host { cordoned, safe_to_reboot: cordoned && host.safe_to_reboot, ..host })
     }
 
     pub(crate) async fn retire_host(&self, name: &str) -> Result<Host> {
