@@ -37,7 +37,11 @@ struct Thread<'a> {
 
 /// Never returns. The process ends with it.
 pub fn run(guest: &Guest, index: usize) {
-    yield_to_others(Niceness::Vcpu);
+    // `MICROSECONDS,NICENESS`: how long a vCPU runs between yields, and at what priority.
+    let trial = std::env::var("STILLPOINT_TRIAL").unwrap_or_default();
+    let (turn_us, niceness) = trial.split_once(',').unwrap_or(("0", "10"));
+    let (turn_ns, mut turn_began_ns) = (turn_us.parse().unwrap_or(0) * 1000, 0);
+    yield_to_others(if niceness == "19" { Niceness::Background } else { Niceness::Vcpu });
     let mut thread =
         Thread { guest, index, vcpu: &guest.vcpus[index], throttle: Allowance::default() };
     let gate = guest.control.gate();
@@ -53,11 +57,13 @@ pub fn run(guest: &Guest, index: usize) {
         let rest = thread.burst(program, &pass);
         drop(pass);
         match rest {
+            Duration::ZERO if monotonic_ns() - turn_began_ns < turn_ns => continue,
             Duration::ZERO => std::thread::yield_now(),
             // One vCPU must be within reach of a reset.
             _ if index == 0 => gate.nap(rest),
             _ => std::thread::sleep(rest),
         }
+        turn_began_ns = monotonic_ns();
     }
 }
 
