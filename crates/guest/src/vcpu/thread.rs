@@ -2,7 +2,7 @@
 //! the dirty limit without one, so a pause seldom finds it inside the gate.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stillpoint_runstate::Pass;
 
@@ -17,6 +17,9 @@ use crate::{VcpuWitness, monotonic_ns};
 /// A burst writes about this much, in at most so many steps: some 20 µs of work.
 const BURST_BYTES: usize = 64 << 10;
 const BURST_STEPS: usize = 128;
+/// A busy vCPU gives up its core this often, long before the scheduler would take it inside the
+/// gate. Each yield costs it the rest of its time slice.
+const TURN: Duration = Duration::from_micros(200);
 /// A paced vCPU wakes no more often than this.
 const TICK: Duration = Duration::from_millis(2);
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
@@ -37,14 +40,10 @@ struct Thread<'a> {
 
 /// Never returns. The process ends with it.
 pub fn run(guest: &Guest, index: usize) {
-    // `MICROSECONDS,NICENESS`: how long a vCPU runs between yields, and at what priority.
-    let trial = std::env::var("STILLPOINT_TRIAL").unwrap_or_default();
-    let (turn_us, niceness) = trial.split_once(',').unwrap_or(("0", "10"));
-    let (turn_ns, mut turn_began_ns) = (turn_us.parse().unwrap_or(0) * 1000, 0);
-    yield_to_others(if niceness == "19" { Niceness::Background } else { Niceness::Vcpu });
+    yield_to_others(Niceness::Vcpu);
     let mut thread =
         Thread { guest, index, vcpu: &guest.vcpus[index], throttle: Allowance::default() };
-    let gate = guest.control.gate();
+    let (gate, mut turn_began) = (guest.control.gate(), Instant::now());
     loop {
         let pass = gate.enter();
         let program = guest.program.get().expect("the gate opens only for a complete guest");
@@ -57,13 +56,13 @@ pub fn run(guest: &Guest, index: usize) {
         let rest = thread.burst(program, &pass);
         drop(pass);
         match rest {
-            Duration::ZERO if monotonic_ns() - turn_began_ns < turn_ns => continue,
+            Duration::ZERO if turn_began.elapsed() < TURN => continue,
             Duration::ZERO => std::thread::yield_now(),
             // One vCPU must be within reach of a reset.
             _ if index == 0 => gate.nap(rest),
             _ => std::thread::sleep(rest),
         }
-        turn_began_ns = monotonic_ns();
+        turn_began = Instant::now();
     }
 }
 
