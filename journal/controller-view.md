@@ -31,7 +31,9 @@ joins or dies. An attempt instead takes one of 5,000 *seat* keys, on the conditi
 I expected random choice to keep controllers apart. It does not at the limit, where one seat is free and
 all see it. With three controllers and a limit of 50, 1,500 moves cost 2,504 refused transactions,
 against 884 with no limit. Leaving a freed seat to the controller that freed it, for 200 ms, brought that
-to 1,139 (7b942b2; the rig is that of [placement](placement.md)).
+to 1,139 (7b942b2; the rig is that of [placement](placement.md)). Nearly all the rest were not planning at
+all: after each commit, the two hosts testified at once, through different controllers, to one record.
+The source's word now waits up to 50 ms for the destination's, which left 136, and 53 with no limit.
 
 ## Sharing
 
@@ -50,6 +52,11 @@ instead, and aborts only those that were never sent.
 - The planner skips a source whose keys another local transaction has claimed, and I woke it only when
   its *own* writes ended. A drain's own transaction claims those keys, so in two drains of three the
   first move waited for a 250 ms timer: 6% of the `night` scenario. Now any release wakes it (da385f2).
+- Retries knew nothing of each other. On a path slower than its configured link, two large guests copied
+  side by side, missed their deadline together and were retried together, for ever. A guest that was slow
+  is now retried alone.
+- I aborted an attempt whenever a host's boot id changed. A move ordered just after a restart was recorded
+  with the old id and aborted 0.3 ms later. A new boot is now a reason to ask the host.
 - `create` answered once the host had, even if the ledger had not noted it. After a power cut that guest
   was `not_found` instead of `lost`. The simulator found it, and a panic when the ledger forgot a drain
   between two of its transactions.

@@ -12,7 +12,7 @@ use super::setbacks::Setbacks;
 use crate::Limits;
 use crate::attempts::is_movable;
 use crate::placement::{Place, Wish, has_to_itself};
-use crate::records::{DrainId, DrainRecord, GuestRecord};
+use crate::records::{AttemptRecord, DrainId, DrainRecord, GuestRecord};
 use crate::view::{HostEntry, View};
 
 /// Attempts kept recorded for each source: one that copies, and two that are ready for their turn,
@@ -56,7 +56,12 @@ impl<'a> Chooser<'a> {
     /// leave the least time in which the wire waits for a last handoff.
     pub fn choose(&self, drain: DrainId, source: &'a HostEntry) -> Choice<'a> {
         let (view, order) = (self.view, &self.view.drains[&drain].record);
-        if source.outbound >= self.depth(drain, order) {
+        let has_link = |record: &AttemptRecord| {
+            record.is_undecided() && self.setbacks.goes_alone(view, record.attempt.guest.id)
+        };
+        if source.outbound >= self.depth(drain, order)
+            || view.attempts_of(source).any(|record| has_link(record))
+        {
             return Choice::Full;
         }
         let mut retry_at = self.setbacks.rests_until(&source.name, self.now);
@@ -78,6 +83,9 @@ impl<'a> Chooser<'a> {
                 continue;
             }
             match self.place(drain, source, guest) {
+                Place::At(_) if source.outbound > 0 && self.setbacks.goes_alone(view, id) => {
+                    return Choice::Full;
+                }
                 Place::At(_) if !self.queue_fits(order, source, bytes) => return Choice::Full,
                 Place::At(to) if !has_plan || has_to_itself(view, source, to) => {
                     return Choice::Move { guest, to };

@@ -32,6 +32,8 @@ pub struct Setback {
     since: Instant,
     pub retry_at: Instant,
     pub tried: Vec<String>,
+    /// It may have failed for want of the whole link, so its next try has that.
+    goes_alone: bool,
     reason: String,
 }
 
@@ -73,13 +75,22 @@ impl Setbacks {
         tried.insert(0, record.ticket().to.clone());
         tried.truncate(REMEMBERED_DESTINATIONS);
         let wait = FIRST_WAIT.saturating_mul(2u32.saturating_pow(failures - 1)).min(LONGEST_WAIT);
+        let times = record.elapsed.zip(record.terms.as_ref());
+        let was_slow = times.is_some_and(|(elapsed, terms)| elapsed >= terms.deadline / 2);
+        let goes_alone = record.blame.is_none() && (was_slow || failures > 1);
         let reason = record.reason.clone().unwrap_or_else(|| "a host ended it".into());
-        self.guests
-            .insert(id, Setback { occasion, failures, since, retry_at: now + wait, tried, reason });
+        self.guests.insert(
+            id,
+            Setback { occasion, failures, since, retry_at: now + wait, tried, goes_alone, reason },
+        );
     }
 
     pub fn of(&self, view: &View, guest: GuestId) -> Option<&Setback> {
         self.guests.get(&guest).filter(|setback| setback.occasion == occasion(view, guest))
+    }
+
+    pub fn goes_alone(&self, view: &View, guest: GuestId) -> bool {
+        self.of(view, guest).is_some_and(|setback| setback.goes_alone)
     }
 
     pub fn rests_until(&self, host: &str, now: Instant) -> Option<Instant> {

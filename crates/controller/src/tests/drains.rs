@@ -134,6 +134,32 @@ async fn a_guest_that_fails_is_tried_elsewhere_later_and_in_the_end_blocks() {
     fleet.step("a", &setbacks).unwrap();
 }
 
+/// Two guests that each fit the deadline alone would otherwise miss it together for ever.
+#[tokio::test(start_paused = true)]
+async fn guests_that_ran_out_of_time_together_are_tried_one_at_a_time() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8)]);
+    fleet.add_guests("a", &[2, 2, 1]);
+    fleet.drain(&["a"], DrainRecord::default());
+    let mut setbacks = Setbacks::default();
+    let together = [(); 2].map(|()| fleet.step("a", &setbacks).unwrap());
+    tokio::time::advance(Duration::from_secs(90)).await;
+    for attempt in &together {
+        fleet.hear(attempt, Side::Source, Testimony::Kept);
+        fleet.hear(attempt, Side::Destination, Testimony::ShutOut);
+        setbacks.note_abort(
+            &fleet.view,
+            &fleet.view.attempts[&attempt.ticket.attempt],
+            Instant::now(),
+        );
+    }
+    tokio::time::advance(Duration::from_secs(1)).await;
+    for _ in 0..3 {
+        let alone = fleet.step("a", &setbacks).unwrap();
+        fleet.step("a", &setbacks).unwrap_err();
+        fleet.complete(&alone);
+    }
+}
+
 #[test]
 fn a_guest_without_room_does_not_hold_back_the_others() {
     let mut fleet = Fleet::new(&[("a", 16), ("x", 4)]);
