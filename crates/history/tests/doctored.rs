@@ -301,9 +301,10 @@ fn copies_take_turns_with_or_without_a_shared_clock() {
 fn no_write_or_change_is_lost() {
     let differing = |look: &mut MigrationLook| look.destination_checksum = Some("2e".into());
     Night::good().verdict(differing).breaks(P3, "committed with checksums");
-    let missed_page = Night::good().change(|event| match event {
-        Event::Summed(sum) => sum.recomputed = "2e".into(),
-        _ => {}
+    let missed_page = Night::good().change(|event| {
+        if let Event::Summed(sum) = event {
+            sum.recomputed = "2e".into();
+        }
     });
     missed_page.breaks(P3, "memory summed to");
     Night::good().look(150, |look| look.steps[0] = 60).breaks(P3, "fell between");
