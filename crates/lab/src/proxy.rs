@@ -181,8 +181,8 @@ impl Switch {
             let ((from_dialler, to_dialler), (from_target, to_target)) =
                 (dialler.split(), target.split());
             tokio::try_join!(
-                self.pump(there, true, from_dialler, to_target),
-                self.pump(home, false, from_target, to_dialler)
+                self.pump(there, true, &reset, from_dialler, to_target),
+                self.pump(home, false, &reset, from_target, to_dialler)
             )
         };
         match reset.run_until_cancelled(relay).await {
@@ -200,6 +200,7 @@ impl Switch {
         &self,
         way: Way,
         sender_dialled: bool,
+        reset: &CancellationToken,
         mut sender: ReadHalf<'_>,
         mut receiver: WriteHalf<'_>,
     ) -> Result<(), Break> {
@@ -209,6 +210,10 @@ impl Switch {
             let read = sender.read_buf(&mut chunk).await;
             // The news of a close or a reset is held like any other.
             self.passable(way).await;
+            // What was sent after a reset must not pass, even if this task is woken late.
+            if reset.is_cancelled() {
+                return Err(Break::Reset);
+            }
             if read.or(Err(Break::Reset))? == 0 {
                 let _ = receiver.shutdown().await;
                 return Ok(());

@@ -106,3 +106,17 @@ async fn a_cut_passes_exactly_so_many_bytes() {
     }
     assert_eq!(pair.proxy.bytes_passed((pair.a, pair.b)), 300_001);
 }
+
+#[tokio::test]
+async fn nothing_passes_that_is_sent_just_after_a_reset() {
+    let pair = Pair::new().await;
+    for _ in 0..200 {
+        let (mut at_a, mut at_b) = pair.connect().await;
+        at_a.write_u8(1).await.unwrap();
+        at_b.read_u8().await.unwrap();
+        pair.proxy.set(pair.a, Condition { resetting: true, ..Condition::default() });
+        let _ = at_a.write_u8(2).await;
+        timeout(PATIENCE, at_b.read_u8()).await.unwrap().unwrap_err();
+        pair.proxy.set(pair.a, Condition::default());
+    }
+}
