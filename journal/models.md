@@ -18,8 +18,7 @@ for every timeout and for a daemon's crash at every step.
 **Progress is checked as safety.** stateright's `eventually` looks only at paths that end, and a
 protocol with retries has few of those. Instead, in every state, the model drops all messages, lets
 hosts and controller retry for at most eight rounds, and demands a good end. A hang then has a
-shortest trace, like any other failure. Running a whole recovery from each state is a large part of
-the cost, which is about 50 µs of a busy core for each state.
+shortest trace, like any other failure. The price is a whole recovery from each state.
 
 **One spare disk.** "Any older disk, more than once" suggests keeping every past state of the
 ledger, which would make every path a state of its own (reasoned, not built). The model has one spare

@@ -39,7 +39,7 @@ which a task can fall several steps behind.
 | --- | --- |
 | A capture's guard spawned its own release when dropped. If that task was cancelled, it did so again, for ever. | 5 of 3,000 seeds |
 | A daemon stopped withdrawing a pause on `not_found`. The ledger had come back empty, and the guest's frozen host then thawed and granted the pause for good. | 2 of 3,000 |
-| A guest took a snapshot's hold and froze before answering. Nobody knew the epoch, so the guest stayed stopped and could never move. | 2 of 12,000 |
+| A guest took a snapshot's hold and froze before answering. Nobody knew the epoch, so the guest stayed stopped and could never move. | 2 of 17,000 |
 | A repeated `create` that came after the guest's death started it again from step 0. | 3 of 22,000 |
 | A creation was acknowledged before it was recorded, so after a power loss the guest was unknown instead of lost. | 2 of 10,000 |
 | A controller panicked when the ledger forgot a drain between two of its transactions. | 1 of 10,000 |
@@ -52,7 +52,7 @@ It also decided against the rival handoff, which broke P2 in it.
 ## Wrong guesses
 
 - *A guest acts and answers in one instant.* For the first 25,000 seeds it did, and the stuck hold
-  could not happen. It appeared within 12,000 seeds of letting a process freeze between the two. The
+  could not happen. It appeared within 17,000 seeds of letting a process freeze between the two. The
   bugs that remain are most likely behind such a simplification of mine.
 - *A failure is the engine's.* More than half of the kinds of failure were the judges' own: a host
   that was written off but alive, a guest that died between acting and answering, a drain whose

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stillpoint_api::{self as api, Code, GuestCall, GuestReply, Problem, Result, checksum_text};
 use stillpoint_handoff::GuestId;
-use stillpoint_history::{self as history, Call, During, Event, Look, Reply, Sum};
+use stillpoint_history::{self as history, Call, During, Event, Look, Nanos, Reply, Sum};
 use stillpoint_machine::{PAGE_BYTES, snapshot};
 use stillpoint_runstate::{Answer, Command, Epoch};
 use tokio::time::{Instant, sleep, timeout};
@@ -252,10 +252,17 @@ impl Client {
     }
 
     async fn snapshot(&self) {
-        let (stage, request) = (&self.fleet.stage, self.request_id());
-        let (sent, call) = (stage.now(), GuestCall::Snapshot { request_id: request.clone() });
+        let (request, sent) = (self.request_id(), self.fleet.stage.now());
+        self.try_snapshot(&request, sent).await;
+        if self.fleet.stage.dice.percent(25) {
+            self.try_snapshot(&request, sent).await;
+        }
+    }
+
+    async fn try_snapshot(&self, request: &str, sent: Nanos) {
+        let (stage, call) = (&self.fleet.stage, GuestCall::Snapshot { request_id: request.into() });
         let Ok(GuestReply::Snapshot(taken)) =
-            self.record(&request, history::Command::Snapshot, call).await
+            self.record(request, history::Command::Snapshot, call).await
         else {
             return;
         };

@@ -45,12 +45,14 @@ pub enum Kind {
     ClockJump,
     /// The ledger comes back with an old or empty disk.
     LedgerForgets,
+    /// It takes a new incarnation, and has lost nothing.
+    LedgerRestarts,
     LedgerDisk,
     LedgerConnections,
 }
 
 impl Kind {
-    pub const ALL: [Self; 19] = {
+    pub const ALL: [Self; 20] = {
         use Kind::*;
         [
             KillHost,
@@ -70,6 +72,7 @@ impl Kind {
             PartitionController,
             ClockJump,
             LedgerForgets,
+            LedgerRestarts,
             LedgerDisk,
             LedgerConnections,
         ]
@@ -81,7 +84,7 @@ impl Kind {
             PowerOff => Harm::HostDied,
             LedgerForgets => Harm::LedgerForgot,
             KillController | FreezeController | PartitionController | LedgerDisk
-            | LedgerConnections => Harm::ControlDisturbed,
+            | LedgerRestarts | LedgerConnections => Harm::ControlDisturbed,
             ClockJump => return None,
             _ => Harm::HostDisturbed,
         })
@@ -220,6 +223,10 @@ impl Fleet {
             Kind::KillController | Kind::LedgerForgets => {
                 let disk = (kind == Kind::LedgerForgets).then(|| self.old_disks().0);
                 self.restart_control(node, disk, time).await;
+            }
+            Kind::LedgerRestarts => {
+                self.storm.ledger_restarted.store(true, Relaxed);
+                self.store.memory.restart();
             }
             Kind::ClockJump => node.clock_origin.store(dice.range(0..4_000_000_000), Relaxed),
             Kind::LedgerConnections => {

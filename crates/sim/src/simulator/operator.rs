@@ -70,6 +70,30 @@ impl Operator {
         outcome
     }
 
+    /// Sometimes sends a request twice at once. Both must then lead to the same thing.
+    async fn repeat<T, F: Future<Output = Result<T>>>(
+        &self,
+        send: impl Fn() -> F,
+        id: fn(&T) -> &String,
+    ) -> Result<T> {
+        let stage = &self.fleet.stage;
+        if stage.dice.percent(75) {
+            return send().await;
+        }
+        let again = async {
+            sleep(stage.dice.millis(300)).await;
+            send().await
+        };
+        let (first, second) = tokio::join!(biased; send(), again);
+        if let (Ok(first), Ok(second)) = (&first, &second)
+            && id(first) != id(second)
+            && !self.fleet.storm.ledger_forgot.load(Relaxed)
+        {
+            stage.fail(format_args!("one request made both {} and {}", id(first), id(second)));
+        }
+        first.or(second)
+    }
+
     fn name(&self, prefix: &str) -> String {
         format!("{prefix}{}", self.names.fetch_add(1, Relaxed))
     }
@@ -156,7 +180,11 @@ impl Operator {
         let has_time = migration.deadline.is_none() && migration.max_blackout.is_none();
         let sent = stage.now();
         let what = format!("{migration:?}");
-        let started = self.ask(&what, |api| async move { api.migrate(migration).await }).await?;
+        let send = || {
+            let migration = migration.clone();
+            self.ask(&what, |api| async move { api.migrate(migration).await })
+        };
+        let started = self.repeat(send, |started| &started.id).await?;
         self.record(&started, sent);
         if dice.percent(15) {
             sleep(dice.millis(300)).await;
@@ -203,7 +231,11 @@ impl Operator {
         };
         let (hosts, limit) = (drain.hosts.clone(), drain.max_in_flight);
         let what = format!("drain {hosts:?}");
-        let id = self.ask(&what, |api| async move { api.start_drain(drain).await }).await?.id;
+        let send = || {
+            let drain = drain.clone();
+            self.ask(&what, |api| async move { api.start_drain(drain).await })
+        };
+        let id = self.repeat(send, |drain| &drain.id).await?.id;
         self.cordoned.lock().extend(hosts);
         self.most_in_flight.lock().extend(limit.map(|limit| (id.clone(), limit)));
         if dice.percent(20) {

@@ -7,14 +7,15 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_history::{Event, Fault, Harm};
 use stillpoint_machine::*;
-use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Refusal, Request, Tenure};
+use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Refusal, Request};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use super::lane::PageLane;
 use super::process::{Copy, Process, invalid};
-use super::vcpus::Memory;
 use crate::simulator::dice::pass;
 use crate::simulator::scheduler::Life;
+use crate::simulator::stage::Stage;
 use crate::simulator::truth::Truth;
 
 /// The guest processes of one host. They outlive its daemons.
@@ -59,6 +60,17 @@ impl Driver {
         Arc::new(Handle { driver: self.clone(), process })
     }
 
+    /// Now and then the machine is out of memory or descriptors.
+    fn run_short(&self) -> Result<()> {
+        let Computer { host, truth, .. } = &*self.computer;
+        if !truth.stage.strikes(1) {
+            return Ok(());
+        }
+        let (node, harm, now) = (host.clone(), Harm::HostDisturbed, truth.stage.now());
+        truth.stage.record(Event::Fault(Fault { node, harm, from: now, until: Some(now) }));
+        Err(MachineError::Failed("the machine has run short".into()))
+    }
+
     async fn delay(&self, longest: u64) {
         pass(self.computer.truth.stage.dice.millis(longest)).await;
     }
@@ -69,11 +81,7 @@ impl Hypervisor for Driver {
     async fn launch(&self, shape: &Shape, origin: Origin) -> Result<Arc<dyn Machine>> {
         let Computer { host, truth, processes } = &*self.computer;
         self.delay(50).await;
-        if truth.stage.strikes(2) {
-            let (node, harm, now) = (host.clone(), Harm::HostDisturbed, truth.stage.now());
-            truth.stage.record(Event::Fault(Fault { node, harm, from: now, until: Some(now) }));
-            return Err(MachineError::Failed("cannot allocate memory".into()));
-        }
+        self.run_short()?;
         let process = Process::new(truth, host, shape, origin)?;
         processes.lock().push(process.clone());
         Ok(self.handle(process))
@@ -86,13 +94,23 @@ impl Hypervisor for Driver {
 }
 
 #[derive(Clone)]
-struct Handle {
+pub(super) struct Handle {
     driver: Driver,
     process: Arc<Process>,
 }
 
 impl Handle {
-    async fn ask<T: Send + 'static>(
+    pub fn stage(&self) -> &Stage {
+        &self.driver.computer.truth.stage
+    }
+
+    pub async fn thawed(&self) {
+        let (thawed, has_thawed) = oneshot::channel::<()>();
+        self.process.post(|_| drop(thawed));
+        drop(has_thawed.await);
+    }
+
+    pub async fn ask<T: Send + 'static>(
         &self,
         call: impl FnOnce(&mut Copy) -> Result<T> + Send + 'static,
     ) -> Result<T> {
@@ -103,9 +121,7 @@ impl Handle {
         let outcome = replied.await.unwrap_or(Err(MachineError::Gone));
         self.driver.delay(1).await;
         // A process can freeze between acting and answering.
-        let (thawed, has_thawed) = oneshot::channel::<()>();
-        self.process.post(|_| drop(thawed));
-        drop(has_thawed.await);
+        self.thawed().await;
         if self.process.gone.is_cancelled() { Err(MachineError::Gone) } else { outcome }
     }
 
@@ -168,7 +184,7 @@ impl Machine for Handle {
 
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
         if pages_per_second.is_some() {
-            self.driver.computer.truth.stage.mark("guest: it is throttled");
+            self.stage().mark("guest: it is throttled");
         }
         self.ask(move |copy| {
             copy.dirty_limit = pages_per_second;
@@ -179,7 +195,8 @@ impl Machine for Handle {
 
     async fn open_lane(&self) -> Result<Box<dyn Lane>> {
         self.ask(|_| Ok(())).await?;
-        Ok(Box::new(PageLane { handle: self.clone(), buffer: Buffer::take() }))
+        self.driver.run_short()?;
+        Ok(Box::new(PageLane::new(self.clone())))
     }
 
     async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead> {
@@ -224,73 +241,5 @@ impl Machine for Handle {
 
     async fn gone(&self) {
         self.process.gone.cancelled().await;
-    }
-}
-
-/// A lane's buffer. Clearing a new megabyte for each lane would be much of a seed's cost.
-struct Buffer(Vec<u8>);
-
-thread_local! {
-    static SPARE_BUFFERS: std::cell::RefCell<Vec<Vec<u8>>> = const { std::cell::RefCell::new(Vec::new()) };
-}
-
-impl Buffer {
-    fn take() -> Self {
-        Self(
-            SPARE_BUFFERS
-                .with_borrow_mut(Vec::pop)
-                .unwrap_or_else(|| vec![0; LANE_PAGES * PAGE_BYTES]),
-        )
-    }
-}
-
-impl Drop for Buffer {
-    fn drop(&mut self) {
-        SPARE_BUFFERS.with_borrow_mut(|spare| spare.push(std::mem::take(&mut self.0)));
-    }
-}
-
-struct PageLane {
-    handle: Handle,
-    buffer: Buffer,
-}
-
-impl PageLane {
-    fn check(&self, pages: &[PageNumber]) -> Result<()> {
-        let fits = pages.iter().all(|page| *page < self.handle.shape().pages());
-        (fits && pages.len() <= LANE_PAGES).then_some(()).ok_or_else(|| invalid("bad page numbers"))
-    }
-}
-
-#[async_trait]
-impl Lane for PageLane {
-    async fn read(&mut self, pages: &[PageNumber]) -> Result<Vec<bool>> {
-        self.check(pages)?;
-        let words = self.handle.ask(|copy| Ok(copy.memory.words.clone())).await?;
-        let filled = pages.iter().filter(|page| words[**page as usize] != 0);
-        for (page, bytes) in filled.zip(self.buffer.0.chunks_mut(PAGE_BYTES)) {
-            Memory::spell(*page, words[*page as usize], bytes);
-        }
-        Ok(pages.iter().map(|page| words[*page as usize] == 0).collect())
-    }
-
-    async fn write(&mut self, pages: &[PageNumber], zeroed: &[PageNumber]) -> Result<()> {
-        self.check(pages).and(self.check(zeroed))?;
-        let mut words: Vec<_> = zeroed.iter().map(|page| (*page, 0)).collect();
-        for (page, bytes) in pages.iter().zip(self.buffer.0.chunks(PAGE_BYTES)) {
-            words.push((*page, Memory::read(*page, bytes).unwrap_or(u64::MAX)));
-        }
-        let store = move |copy: &mut Copy| match copy.state().tenure {
-            Tenure::Incoming(_) => {
-                words.into_iter().for_each(|(page, word)| copy.memory.store(page, word));
-                Ok(())
-            }
-            _ => Err(Refusal::WrongAttempt.into()),
-        };
-        self.handle.ask(store).await
-    }
-
-    fn buffer(&mut self) -> &mut [u8] {
-        &mut self.buffer.0
     }
 }

@@ -1,5 +1,6 @@
 //! Guests: the production `Authority` over a few pages of memory.
 
+mod lane;
 mod machine;
 mod process;
 mod vcpus;
