@@ -29,7 +29,8 @@ metrics() {
     "$STILLPOINT" guest create vm --memory 8MiB
     "$STILLPOINT" migrate vm
     "$STILLPOINT" guest pause vm --holder $'"} 1\nforged{a="'
-    sleep 4
+    # Long enough for a host to survey its holds twice, and to report.
+    sleep 8
     for node in $(jq -r '.nodes[].api' "$STILLPOINT_CONFIG"); do
         curl -fsS --noproxy "*" --cacert "$lab/ca.pem" -H "$bearer" "$node/metrics" | tee -a "$lab/all" |
             promtool check metrics
@@ -67,7 +68,7 @@ openapi() {
 # Runs the manual's own script against a guest that is moving.
 backup() {
     start_lab --hosts 2 --link 40Mbit
-    "$STILLPOINT" guest create vm --memory 32MiB --write-rate 1MiB/s
+    "$STILLPOINT" guest create vm --memory 64MiB --write-rate 1MiB/s
     local migration token
     token=$("$STILLPOINT" token create backup --scope holds)
     migration=$("$STILLPOINT" migrate vm --detach)

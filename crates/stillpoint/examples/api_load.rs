@@ -1,8 +1,8 @@
 //! Times pauses through the API, alone and while a controller on few cores is flooded.
 //!
 //! ```text
-//! cargo build --release
-//! cargo run --release --example api_load -- target/release/stillpoint
+//! cargo build --release --bins --example api_load
+//! target/release/examples/api_load target/release/stillpoint
 //! ```
 
 use std::collections::BTreeMap;
