@@ -13,15 +13,13 @@ use stillpoint_process::Badge;
 use stillpoint_runstate::{Authority, Command, Request, RunControl};
 
 use crate::control::Doorbell;
-use crate::memory::{Memory, SWEEP_THREADS};
+use crate::memory::Memory;
 use crate::meter::Gauges;
 use crate::snapshot;
-use crate::threads::{self, Niceness, for_each_chunk};
+use crate::threads::{self, Niceness};
 use crate::vcpu::{self, AtomicOption, Vcpu};
 use crate::witness::Recorder;
 use crate::workload::{Program, Recipe};
-
-const BYTES_PER_FAULTING_THREAD: u64 = 4 << 30;
 
 pub struct Guest {
     pub shape: Shape,
@@ -123,14 +121,9 @@ impl Guest {
     /// fault in whatever this has not reached.
     pub fn fault_in_ahead(self: &Arc<Self>) {
         let guest = self.clone();
-        let count = 2 + (self.shape.memory_bytes / BYTES_PER_FAULTING_THREAD) as usize;
         let fault_in = move || {
             threads::yield_to_others(Niceness::Background);
-            for_each_chunk(guest.memory.pages(), count.min(SWEEP_THREADS), |chunk| {
-                if guest.intake.is_open() {
-                    guest.memory.fault_in(chunk);
-                }
-            });
+            guest.memory.fault_in_ahead(|| guest.intake.is_open());
         };
         if self.intake.is_open() {
             drop(threads::spawn("helper", fault_in));

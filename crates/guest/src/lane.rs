@@ -111,6 +111,7 @@ impl Lane {
         let written = self.guest.intake.while_open(|| {
             let mut writer = memory.writer();
             for (page, slot) in pages.iter().zip(self.buffer.chunks(PAGE_WORDS)) {
+                memory.fault_in(*page);
                 writer.place(*page, |words| load_words(slot, words));
             }
             for page in zeroed.iter().filter(|page| memory.was_ever_written(**page)) {

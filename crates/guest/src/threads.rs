@@ -10,7 +10,7 @@ use stillpoint_machine::PageNumber;
 
 const STACK_BYTES: usize = 256 << 10;
 /// One huge page, so that two threads do not fault the same one.
-const CHUNK_PAGES: PageNumber = 512;
+pub const CHUNK_PAGES: PageNumber = 512;
 /// Less than this is not worth a thread.
 const PAGES_PER_THREAD: PageNumber = 8 * CHUNK_PAGES;
 

@@ -12,6 +12,7 @@ pub const PAGE_WORDS: usize = PAGE_BYTES / 8;
 const KEY_STEP: u64 = 0x3c6e_f372_fe94_f82a;
 
 /// SplitMix64's output function, a bijection that looks random.
+#[inline]
 pub fn mix(x: u64) -> u64 {
     let x = x.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);

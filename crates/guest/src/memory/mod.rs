@@ -1,5 +1,6 @@
 //! Guest memory. Every change goes through a [`Writer`], which keeps the checksum current.
 
+mod backing;
 mod bitmap;
 pub mod checksum;
 pub mod words;
@@ -11,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use stillpoint_machine::PageNumber;
 
+use self::backing::Backing;
 use self::bitmap::{Bitmap, DirtyLog};
 pub use self::checksum::PAGE_WORDS;
 use self::checksum::checksum_of_words;
@@ -28,6 +30,7 @@ pub struct Memory {
     claimed: Bitmap,
     /// The others are known to be zero, so their first writer need not read them.
     ever_written: Bitmap,
+    backing: Backing,
     pub dirty: DirtyLog,
 }
 
@@ -41,6 +44,7 @@ impl Memory {
             checksum: AtomicU64::new(0),
             claimed: Bitmap::new(pages)?,
             ever_written: Bitmap::new(pages)?,
+            backing: Backing::new(pages)?,
             dirty: DirtyLog::new(pages)?,
         })
     }
@@ -79,13 +83,6 @@ impl Memory {
             total.fetch_add(sums.fold(0, u64::wrapping_add), Relaxed);
         });
         total.into_inner()
-    }
-
-    /// Makes the kernel back these pages, without changing them or disturbing a writer.
-    pub fn fault_in(&self, pages: Range<PageNumber>) {
-        for page in pages {
-            let _ = self.page(page)[0].compare_exchange(0, 0, Relaxed, Relaxed);
-        }
     }
 }
 
