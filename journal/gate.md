@@ -10,7 +10,7 @@ The gate is one atomic word that holds what it admits and how many vCPUs are ins
 for that count, not for each thread, so a vCPU that is asleep or preempted outside costs it nothing.
 The questions were how to make sure that vCPUs are outside, and how to wake them.
 
-All variants are in commit 1dc319f, behind an environment variable. The figures are from
+The first variants are in commit 1dc319f, behind an environment variable. The figures are from
 `cargo bench -p stillpoint-guest -- gate` on a quiet 32-core AMD EPYC virtual machine with Linux
 6.18: real guest processes whose vCPUs write as fast as they can, paused every 4 ms or so for 2 s.
 Times are round trips through the driver. Where a variant ran twice, both runs are given.
@@ -73,7 +73,24 @@ priority in the caller's session:
 We chose the process group, and guests ignore `SIGHUP`. It is also how they behave under systemd,
 where a control group overrides autogroups.
 
-The second column is the price, and it is steep. A yield gives up the rest of the slice, so while
-threads of normal priority want *every* core, an unpaced vCPU keeps about 2% of its speed. A host
-that is doing its job has cores to spare, and paced vCPUs sleep instead of yielding. Yielding once a
-millisecond should soften this, at the cost of longer waits behind other guests; I did not build it.
+The second column is the price, and it was steep. A yield gives up the rest of the time slice, so
+while threads of normal priority wanted *every* core, an unpaced vCPU kept 2% of its speed.
+
+## How often to yield
+
+So I tried yielding less often, while still leaving the gate after every burst of some 20 µs (commit
+5cedba7). I expected to buy speed with latency. Up to a point, both improved. Each cell is million
+writes a second, then the pause's p99 in ms:
+
+| A busy vCPU yields | One guest | Six guests | Six, and 32 busy threads | `storm.toml`: `pause_executing_ms.p99` |
+| --- | --- | --- | --- | --- |
+| after every burst | 55.3, 3.2 | 12.0, 3.5 | 0.30, 4.1 | 8.1, 13.4 |
+| **every 200 µs** | 60.3, 0.56 | 13.8, 0.77 | 1.3, 4.0 | 9.0, 9.0 |
+| every 1 ms | 63.2, 1.3 | 14.8, 4.4 | 7.1, 5.6 | 11.2, 9.1 |
+
+At 200 µs a lone guest is as fast as if it never yielded. My guess at the better tail is that a vCPU
+which is preempted inside the gate now gets its core back first; I did not trace it. Nice 19 instead
+of 10 gave `storm.toml` 8.5 and 9.9 ms, so no gain. Its p99 was 48 to 52 ms before these changes. It
+hardly follows the gate any more: a pause there also crosses a client, a controller and a daemon.
+
+An unpaced guest still gets only a tenth of its speed on a host with no core to spare.

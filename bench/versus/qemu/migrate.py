@@ -45,33 +45,17 @@ class Tuning:
         )
 
 
+# journal/qemu-settings.md has the others that were tried.
 TUNINGS = {
     "host": [
-        Tuning("one at a time", channels=8),
-        Tuning("2", at_once=2, channels=4),
-        Tuning("3", at_once=3, channels=2),
-        Tuning("3p", at_once=3),
-        Tuning("5p", at_once=5),
-        Tuning("5c", at_once=5, link_share=0.198),
-        Tuning("all at once", at_once=15, link_share=0.97 / 15),
+        Tuning("tuned for time", at_once=2, channels=4),
+        Tuning("tuned for blackout", at_once=5, link_share=0.198),
         Tuning("without TLS", tls=False),
     ],
     "hot": [
-        Tuning(
-            "80% throttle", channels=8, downtime_limit_ms=30, first_throttle_percent=80
-        ),
-        Tuning("4ch", channels=4, downtime_limit_ms=30, first_throttle_percent=80),
-        Tuning("70", channels=8, downtime_limit_ms=30, first_throttle_percent=70),
-        Tuning(
-            "99% throttle", channels=8, downtime_limit_ms=5, first_throttle_percent=99
-        ),
+        Tuning("tuned", channels=8, downtime_limit_ms=30, first_throttle_percent=80)
     ],
-    "unlimited": [
-        Tuning("8 channels", channels=8),
-        Tuning("12 channels", channels=12),
-        Tuning("16 channels", channels=16),
-        Tuning("24 channels", channels=24),
-    ],
+    "unlimited": [Tuning("tuned", channels=12)],
 }
 
 
