@@ -53,4 +53,11 @@ cannot disturb a lane and does not hold the address space's lock as `MADV_POPULA
 
 My first version used 8 threads of normal priority, started before the launch was answered. A drain
 launches nine such copies at once, and in a profile its first page left 300 ms after the request.
-They now start after the answer, at nice 19, and there are two, plus one for each 4 GiB.
+They now start after the answer, at nice 19, and there are two, plus one for each GiB.
+
+With no limit on the link, the lanes catch up with those threads, and clearing pages was 69% of a
+profile that included filling the source. Threads that fault one huge page together each get one
+cleared, and all but one is thrown away. A destination of 1,536 huge pages took 1,629 and 2,199
+faults in two runs (`perf record -e page-faults` on a busy machine; some 25 are for other memory).
+Lanes now take turns at a huge page, and the threads ahead jump 64 MiB when they are caught: 1,574
+and 1,588.
