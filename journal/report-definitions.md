@@ -38,6 +38,12 @@ is. Unless a number is given, the options below were reasoned about and not buil
 - **The run shares the machine** with what it measures. Its polls and its storm take CPU from the
   engine, and the controller's time spent on them is in `engine_cpu_s`.
 
+## Changes since the baseline
+
+While more than 500 guests are left, and more than two a host, the run polls every 100 ms instead of
+every millisecond: showing a drain of thousands of hosts holds up the controller. The end is polled as
+before. No scenario that was measured on the baseline has that many guests.
+
 ## Wrong guesses
 
 The first version waited 30 s for an unreachable guest in each of three closing steps. A guest that

@@ -16,6 +16,8 @@ use crate::retry::persist_for;
 /// With the time of one call, this bounds the error of `drain_s`, which only ever adds to it.
 const POLL_EVERY: Duration = Duration::from_millis(1);
 const POLL_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
+/// With more guests left than this, and over two a host, the end is more than a slow poll away.
+const MANY_LEFT: u64 = 500;
 const ASK_WITHIN: Duration = Duration::from_secs(30);
 /// A drain that stands still this long, with no fault left to heal, gets its dead hosts retired.
 const RETIRE_AFTER: Duration = Duration::from_secs(3);
@@ -71,7 +73,9 @@ impl Operator<'_> {
                 self.retire(&damage.dead, &mut retired).await;
             }
             // A large drain is costly to show, so polling takes half of the time at most.
-            sleep(last_poll.clamp(POLL_EVERY, POLL_AT_LEAST_EVERY)).await;
+            let far_from_done = left > MANY_LEFT.max(3 * drain.hosts.len() as u64);
+            let wait = if far_from_done { POLL_AT_LEAST_EVERY } else { last_poll };
+            sleep(wait.clamp(POLL_EVERY, POLL_AT_LEAST_EVERY)).await;
             let asked = Instant::now();
             if let Some(newer) = self.poll(&drain.id, &request).await {
                 drain = newer;
