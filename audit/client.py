@@ -35,6 +35,8 @@ ROUTES = {
     "cordon": "POST /v1/hosts/{}/cordon",
     "uncordon": "POST /v1/hosts/{}/uncordon",
     "retire": "POST /v1/hosts/{}/retire",
+    "new_token": "POST /v1/tokens",
+    "revoke": "POST /v1/tokens/{}/revoke",
     "ready": "GET /readyz",
 }
 # Shorter than the longest freeze, so that some commands land after their sender has given up.

@@ -24,6 +24,7 @@ class Faults:
     def during(self, kind: str, *names: str) -> Iterator[None]:
         """Keeps the nodes broken for the length of the block."""
         nodes = [self.lab.nodes[name] for name in names]
+        whole_ledger = list(names) == (self.lab.names("ledger") or self.lab.names("controller"))
         began = time.monotonic()
         for node in nodes:
             alive = not node.process.has_ended()
@@ -45,6 +46,10 @@ class Faults:
         try:
             for node in nodes:
                 self._change_disk(kind, node)
+                if whole_ledger and kind == "empty_disk":
+                    # docs/deployment.md: without this, members wait for a majority that has disks.
+                    identity = Path(node.argv[node.argv.index("--identity") + 1])
+                    (identity / "etcd-formed").unlink(missing_ok=True)
             yield
         finally:
             if kind in KILLS:
@@ -52,18 +57,16 @@ class Faults:
                     self.lab.restart(node)
             for process in stopped:
                 process.send(signal.SIGCONT)
-            role = nodes[0].role
-            embeds_ledger = role == "controller" and self.lab.ledger == "embedded"
             self._recorder.add(
                 Fault(
                     kind,
-                    role,
+                    nodes[0].role,
                     list(names),
                     began,
                     struck,
                     time.monotonic(),
                     killed_guests=[guest for guest, _ in guests if kind == "power_off"],
-                    ledger_forgot=embeds_ledger and kind in ("empty_disk", "old_disk"),
+                    ledger_forgot=whole_ledger and kind in ("empty_disk", "old_disk"),
                 )
             )
 

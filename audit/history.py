@@ -108,7 +108,7 @@ class History:
         """Resumes, wakes and renewals, by guest, verb and the epoch or request id they name."""
         found = defaultdict(list)
         for call in self.calls:
-            if call.verb in ("resume", "wake", "renew"):
+            if call.verb in ("resume", "wake", "renew") and call.code != "forbidden":
                 named = call.body.get("epoch", call.body.get("pause_request_id"))
                 found[call.subject, call.verb, named].append(call)
         return found

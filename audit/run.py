@@ -10,7 +10,7 @@ from functools import partial
 from multiprocessing.process import BaseProcess
 
 from audit.client import Client
-from audit.drills import aftermath, calm, outages
+from audit.drills import access, aftermath, calm, outages
 from audit.drills.drill import Drill
 from audit.faults import Faults
 from audit.lab import Lab
@@ -33,6 +33,10 @@ DRILLS: list[tuple[str, Script]] = [
     ("names are reused, ids are not", calm.names_are_reused),
     ("drains block and retry", calm.drains),
     ("the CLI's exit codes", calm.command_line),
+    ("tokens keep to their scopes", access.scopes),
+    ("limits are kept", access.limits),
+    ("the CLI outlasts a frozen cluster", outages.command_line_gives_up),
+    ("the ledger is rebuilt", outages.ledger_is_lost),
     ("the control plane is away", outages.control_plane_away),
     ("a host's daemon is away", outages.host_daemon_away),
     ("replies are lost", outages.lost_replies),
@@ -93,7 +97,7 @@ def weather(drill: Drill, stage: Stage, seconds: float) -> None:
             drill.faults.keep_disk(node)
     stage.until = time.monotonic() + seconds
     drill.client.forget_connections()  # Two processes cannot share one.
-    dealer = fork(lambda: nemesis.deal_faults(drill.faults, drill.client, stage.seed, stage.until))
+    dealer = fork(lambda: nemesis.deal_faults(drill, stage.seed, stage.until))
     try:
         errors = storm.play(stage)
         dealer.join()

@@ -200,6 +200,8 @@ def command_line(drill: Drill) -> None:
     exits(0, "guest", "resume", "typed", "--epoch", "1")
     exits(0, "guest", "pause", "typed", "--", "true")
     exits(1, "guest", "pause", "typed", "--", "false")
+    break_hold = f'"$0" --config "{drill.lab.config}" guest resume typed --epoch $STILLPOINT_EPOCH'
+    exits(1, "guest", "pause", "typed", "--", "sh", "-c", break_hold, str(drill.lab.binary))
     shown = json.loads(exits(0, "guest", "show", "typed", "--json"))
     drill.expect("a hold around a command ends with it", not shown["holds"], shown)
     for verb in ("reboot", "snapshot", "suspend", "delete"):

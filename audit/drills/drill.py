@@ -31,9 +31,12 @@ class Drill:
     def expect(self, what: str, met: object, seen: object = "") -> None:
         self._recorder.add(Expectation(self.promise, what, bool(met), time.monotonic(), str(seen)))
 
+    def new_id(self) -> str:
+        return f"drill-{next(self._ids)}"
+
     def call(self, verb: str, subject: str = "", via: str = "", **body: object) -> Call:
         if ROUTES[verb].startswith("POST"):
-            body.setdefault("request_id", f"drill-{next(self._ids)}")
+            body.setdefault("request_id", self.new_id())
         return self.client.call(via or self.controller, verb, subject, body)
 
     def must(self, verb: str, subject: str = "", via: str = "", **body: object) -> Json:
@@ -60,7 +63,7 @@ class Drill:
         return call.reply
 
     def create(self, host: str, memory: str = "2MiB", **more: object) -> str:
-        keys: Json = {"name": f"drilled-{next(self._ids)}", "vcpus": 2, **more}
+        keys: Json = {"name": self.new_id(), "vcpus": 2, **more}
         return str(self.must("create", host=host, memory=memory, **keys)["id"])
 
     def outcome(self, migration: str) -> Json:

@@ -36,6 +36,53 @@ def control_plane_away(drill: Drill) -> None:
     drill.until("delete", guest, bool)
 
 
+def ledger_is_lost(drill: Drill) -> None:
+    guest = drill.create("host-3")
+    drill.must("pause", guest, ttl="forever")
+    drill.must("cordon", "host-2")
+    # With nowhere to go, the drain is still running when the ledger goes.
+    drain = drill.must("drain", hosts=["host-3"], avoid=["host-0", "host-1"])["id"]
+    revoked = drill.must("new_token", name="revoked", scope="read")
+    drill.must("revoke", revoked["id"])
+    time.sleep(2.5)  # Hosts learn of these with their heartbeats.
+    with drill.faults.during("empty_disk", *(drill.lab.names("ledger") or [drill.controller])):
+        pass
+    drill.wait_until_healed()
+    # Only the new ledger can serve a write, so no old view can answer what follows.
+    drill.until("uncordon", "host-0", bool)
+    drill.until("look", guest, lambda seen: seen["state"] == "paused")
+    drill.until("drain_status", drain, lambda seen: seen["state"] != "cancelled")
+    cordoned = [host["name"] for host in drill.must("hosts")["hosts"] if host["cordoned"]]
+    drill.expect("the cordons are back", cordoned == ["host-2", "host-3"], cordoned)
+    drill.refused(
+        "unauthorized", drill.client.call(drill.controller, "hosts", token=revoked["token"])
+    )
+    drill.client.forget_connections()
+    drill.must("uncordon", "host-2")
+    drill.until("drain_status", drain, lambda seen: seen["state"] == "done")
+    drill.expect("the drain went on", drill.must("look", guest)["host"] == "host-2")
+    drill.must("uncordon", "host-3")
+    drill.must("delete", guest)
+
+
+def command_line_gives_up(drill: Drill) -> None:
+    guest = drill.create("host-0")
+    with drill.faults.during("freeze_daemon", *drill.lab.names("controller")):
+        began = time.monotonic()
+        result = drill.cli("guest", "pause", guest, "--request-id", "typed-in-vain")
+        took = time.monotonic() - began
+        drill.cli("--version")
+        starting = time.monotonic() - began - took
+    drill.expect("pause ends in 2 s, once started", took - starting <= 2, (took, starting))
+    drill.expect("it says how to withdraw", "typed-in-vain" in result.stderr, result)
+    drill.expect("it exits with 3", result.returncode == 3, result)
+    drill.wait_until_healed()
+    drill.until("look", guest, bool)
+    drill.must("resume", guest, pause_request_id="typed-in-vain")
+    drill.is_running(guest)
+    drill.must("delete", guest)
+
+
 def host_daemon_away(drill: Drill) -> None:
     held, timed = drill.create("host-0"), drill.create("host-0")
     drill.must("pause", held, ttl="forever")

@@ -8,8 +8,8 @@ import random
 import time
 from contextlib import ExitStack
 
-from audit.client import Client
-from audit.faults import FREEZES, KILLS, Faults
+from audit.drills.drill import EVENTUALLY_S, Drill
+from audit.faults import FREEZES, KILLS
 from audit.history import has_hold
 from audit.processes import GuestProcess, moving_guests
 
@@ -18,9 +18,11 @@ HOST_KINDS = (*FREEZES, *KILLS)
 CONTROL_KINDS = ("kill", "empty_disk", "old_disk")
 
 
-def ambush(faults: Faults, client: Client, rng: random.Random, until: float) -> None:
+def ambush(drill: Drill, rng: random.Random, until: float) -> None:
+    drill.promise = "ambushed guests recover"
+    faults = drill.faults
     controllers = faults.lab.names("controller")
-    while copies := wait_for_final_pause(faults, client, until):
+    while copies := wait_for_final_pause(drill, until):
         with ExitStack() as control, ExitStack() as first, ExitStack() as second:
             frozen = rng.choice((controllers, faults.lab.names("ledger") or controllers))
             control.enter_context(faults.during("freeze_daemon", *frozen))
@@ -33,17 +35,33 @@ def ambush(faults: Faults, client: Client, rng: random.Random, until: float) -> 
             for stack in rng.sample((control, first, second), 3):
                 time.sleep(rng.choice((0, 0.05, 0.3, 1.2)))
                 stack.close()
-        client.forget_connections()
-        time.sleep(rng.uniform(0.5, 2))
+        drill.client.forget_connections()
+        comes_out_of_it(drill, copies[0].guest)
+        time.sleep(rng.uniform(0.2, 1.5))
 
 
-def wait_for_final_pause(faults: Faults, client: Client, until: float) -> list[GuestProcess]:
+def comes_out_of_it(drill: Drill, guest: str) -> None:
+    """Waits before the next fault, which might free a stuck guest, or kill it."""
+    deadline = time.monotonic() + EVENTUALLY_S
+    while True:
+        look = drill.call("look", guest)
+        if look.ok and look.reply["state"] != "lost":
+            settled = not has_hold(look, "migration")
+        else:
+            settled = not look.unknown and not drill.copies(guest)
+        if settled or time.monotonic() > deadline:
+            drill.expect("an ambushed guest is released, or is gone", settled, look)
+            return
+        time.sleep(0.05)
+
+
+def wait_for_final_pause(drill: Drill, until: float) -> list[GuestProcess]:
     while time.monotonic() < until:
-        for copies in moving_guests(faults.lab.cluster)[:1]:
+        for copies in moving_guests(drill.lab.cluster)[:1]:
             hosts = [copy.host for copy in copies]
             patience = time.monotonic() + STALKING_S
             while hosts and time.monotonic() < patience:
-                look = client.call(hosts[0], "look", copies[0].guest)
+                look = drill.call("look", copies[0].guest, hosts[0])
                 if not look.ok or look.reply["state"] == "lost":
                     hosts.pop(0)
                 elif has_hold(look, "migration"):

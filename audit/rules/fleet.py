@@ -71,9 +71,7 @@ def cordons_last(history: History, tally: Tally) -> None:
             until = min([math.inf, *(c.sent for c in lifts if may_land_after(c, command[0].sent))])
             for listing in within(listings, cordon.done, until):
                 for shown in listing.reply["hosts"]:
-                    if shown["name"] == host and not history.ledger_forgot(
-                        cordon.sent, listing.done
-                    ):
+                    if shown["name"] == host:
                         tally.check(shown["cordoned"], "the cordon is gone", cordon, listing)
 
 
