@@ -17,7 +17,7 @@ const HOSTS_EACH: u32 = 500;
 
 /// Each new host has three connections for a while, so a whole fleet at once would take more
 /// files than a controller may open.
-const STARTS_A_SECOND: u32 = 1000;
+const STARTS_A_SECOND: u32 = 700;
 
 pub struct Workers(Vec<Child>);
 

@@ -22,4 +22,5 @@ mod scenarios;
 mod settings;
 mod silence;
 mod snapshots;
+mod swarm;
 mod table;
