@@ -18,7 +18,7 @@ use crate::report::{HostLog, Report, peak_in_flight};
 use crate::worker::{GUESTS, MAX_HOSTS, guest_name, host_name};
 use crate::workers::Workers;
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const PATIENCE: Duration = Duration::from_secs(150);
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const PAUSE_EVERY: Duration = Duration::from_millis(5);
 const IDLE_SAMPLE: Duration = Duration::from_secs(4);
@@ -87,7 +87,16 @@ struct Night<'a> {
 }
 
 impl Night<'_> {
+    /// A run that fails half-way still reports what it has measured.
     async fn play(mut self) -> Result<Report> {
+        if let Err(error) = self.measure().await {
+            let census = self.api.census().await;
+            self.report.failures.push(format!("{error:#}; the census is {census:?}"));
+        }
+        Ok(self.report)
+    }
+
+    async fn measure(&mut self) -> Result<()> {
         self.join().await?;
         let before = self.workers.logs().await?;
         // Spread over the workers, as a night's hosts are over the racks.
@@ -105,8 +114,7 @@ impl Night<'_> {
         self.drain(order, &drained).await?;
         let after = self.workers.logs().await?;
         self.judge(&before, &after, &drained).await?;
-        self.start_cold().await?;
-        Ok(self.report)
+        self.start_cold().await
     }
 
     async fn join(&mut self) -> Result<()> {
