@@ -1,8 +1,14 @@
 //! Limits on the calls being served at once. Each kind has its own, so a flood of one cannot keep
 //! out another, and hosts' calls, which end blackouts, have none.
 
+use std::time::Duration;
+
 use stillpoint_api::{Code, Problem, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use crate::Controller;
+use crate::store::Edit;
 
 const COMMANDS: usize = 32_768;
 const OTHERS: usize = 4096;
@@ -10,7 +16,13 @@ const OTHERS: usize = 4096;
 /// A list can hold the whole fleet, so few are built at once. The rest wait, as `OTHERS`.
 const LISTS: usize = 4;
 
+/// Clients' transactions at the ledger at once. A handoff's commit queues behind no more than these,
+/// and the planner's and the audits' own few.
+const WRITES: usize = 256;
+const WRITE_PATIENCE: Duration = Duration::from_secs(2);
+
 pub struct Admission {
+    writes: Semaphore,
     commands: Semaphore,
     others: Semaphore,
     lists: Semaphore,
@@ -29,6 +41,7 @@ fn admit<'a>(limit: &'a Semaphore, what: &str) -> Result<SemaphorePermit<'a>> {
 impl Admission {
     pub fn new() -> Self {
         Self {
+            writes: Semaphore::new(WRITES),
             commands: Semaphore::new(COMMANDS),
             others: Semaphore::new(OTHERS),
             lists: Semaphore::new(LISTS),
@@ -45,5 +58,19 @@ impl Admission {
 
     pub async fn list(&self) -> Option<SemaphorePermit<'_>> {
         self.lists.acquire().await.ok()
+    }
+}
+
+impl Controller {
+    /// A transaction that begins what a client has asked for.
+    pub(crate) async fn transact_for_client<T>(
+        &self,
+        build: impl FnMut(&mut Edit) -> Result<T>,
+    ) -> Result<T> {
+        let refusal =
+            |_| Problem::new(Code::Overloaded, "too many calls are waiting for the ledger");
+        let _turn =
+            timeout(WRITE_PATIENCE, self.admission.writes.acquire()).await.map_err(refusal)?;
+        self.store.transact(build).await
     }
 }

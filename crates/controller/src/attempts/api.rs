@@ -104,7 +104,7 @@ impl Controller {
         let fresh = FreshId::new(order.request_id.as_deref(), &self.entropy);
         let patience = Instant::now() + SETTLING;
         loop {
-            match self.store.transact(|edit| self.record_order(edit, &order, fresh)).await {
+            match self.transact_for_client(|edit| self.record_order(edit, &order, fresh)).await {
                 Ok(id) => return self.find(&id.to_string(), describe),
                 // The caller may have seen the last verdict before the hosts have acted on it.
                 Err(problem)

@@ -38,7 +38,7 @@ impl Controller {
             let homeless = rehearsal.homeless();
             return Ok(rehearsal.finish(&self.store.view(), &order, &homeless));
         }
-        let recorded = self.store.transact(|edit| {
+        let recorded = self.transact_for_client(|edit| {
             let view = edit.view;
             if let Some((id, first)) = view.drains.range(fresh.siblings(DrainId)).next() {
                 let listed: BTreeSet<_> = first.hosts.iter().collect();

@@ -34,14 +34,16 @@ impl Controller {
         let mut refusers = Vec::new();
         loop {
             let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
-            let record =
-                match self.store.transact(|edit| self.claim(edit, &new, fresh, &refusers)).await? {
-                    Claim::Taken(record) => record,
-                    Claim::Repeat(id) if self.await_creation(id, deadline).await? => {
-                        return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
-                    }
-                    Claim::Repeat(_) => continue,
-                };
+            let record = match self
+                .transact_for_client(|edit| self.claim(edit, &new, fresh, &refusers))
+                .await?
+            {
+                Claim::Taken(record) => record,
+                Claim::Repeat(id) if self.await_creation(id, deadline).await? => {
+                    return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
+                }
+                Claim::Repeat(_) => continue,
+            };
             match self.start_on_host(&record, &new, deadline).await {
                 Err(problem) if problem.unsent || problem.code == Code::NoCapacity => {
                     refusers.push(record.host);

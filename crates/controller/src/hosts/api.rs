@@ -77,7 +77,7 @@ impl Controller {
     ) -> Result<Host> {
         self.caught_up().await?;
         let request = request_id.map(|id| hash(id) ^ u64::from(cordoned));
-        let write = self.store.transact(|edit| {
+        let write = self.transact_for_client(|edit| {
             let host = self.host_named(edit.view, name)?;
             let mut mark = host.mark.clone();
             if request.is_some_and(|request| mark.requests.contains(&request)) {
