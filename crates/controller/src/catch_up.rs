@@ -36,11 +36,13 @@ impl CatchUp {
 
     pub fn on_load(&mut self, view: &View) {
         if self.incarnation != Some(view.incarnation) {
-            let tally = view.tally;
+            // The hosts may all report to other controllers, so their past need not show here.
+            let (tally, saw_another) = (view.tally, self.incarnation.is_some());
+            let all_heard = tally.audited > 0 && tally.usable + tally.silent == tally.hosts;
             *self = Self {
                 incarnation: Some(view.incarnation),
-                has_past: tally.hosts > 0,
-                was_done: tally.audited > 0 && tally.usable + tally.silent == tally.hosts,
+                has_past: tally.hosts > 0 || saw_another,
+                was_done: all_heard && !saw_another,
                 ..Self::new()
             };
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Filter, Page, Problem, Result, Snapshot, snapshot_host};
+use tokio::time::Instant;
 
 use crate::Controller;
 
@@ -11,6 +12,7 @@ const LIST_BUDGET: Duration = Duration::from_secs(2);
 
 /// A snapshot that is still being written is waited for.
 const FILE_BUDGET: Duration = Duration::from_secs(600);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(20);
 
 const HOSTS_AT_ONCE: usize = 256;
 
@@ -22,12 +24,18 @@ fn host_of(id: &str) -> Result<&str> {
 impl Controller {
     pub(crate) async fn show_snapshot(&self, id: &str) -> Result<Snapshot> {
         let (host, peer) = (host_of(id)?, self.peer_named(host_of(id)?)?);
-        self.unless_silent(
-            host,
-            FILE_BUDGET,
-            self.host_client(&peer, FILE_BUDGET).snapshot(id.into()),
-        )
-        .await
+        // Asks again now and then, so that one lost message does not cost the whole budget.
+        let deadline = Instant::now() + FILE_BUDGET;
+        let wait = async {
+            loop {
+                let again = Instant::now() + ASK_AGAIN_AFTER;
+                let found = self.host_client(&peer, ASK_AGAIN_AFTER).snapshot(id.into()).await;
+                if found.is_ok() || !(again..deadline).contains(&Instant::now()) {
+                    return found;
+                }
+            }
+        };
+        self.unless_silent(host, FILE_BUDGET, wait).await
     }
 
     pub(crate) async fn remove_snapshot(&self, id: &str) -> Result<()> {

@@ -131,14 +131,15 @@ impl Client {
         if problem.retryable {
             fleet.stage.charge(Cost::Setback(format!("a call for {name} was refused: {problem}")));
         }
-        let may_be_mistaken = fleet.storm.ledger_forgot.load(Relaxed)
-            || fleet.hosts.iter().any(|host| host.is_written_off());
         let may_run = |copy: &Copy| copy.state().tenure.has_right();
-        if problem.code == Code::Lost
-            && !may_be_mistaken
+        if matches!(problem.code, Code::Lost | Code::NotFound)
+            && !problem.detail.contains("snapshot")
+            && !fleet.hosts.iter().any(|host| host.is_written_off())
             && fleet.copies_of(self.guest).any(|process| process.inspect(may_run))
         {
-            fleet.stage.fail(format_args!("{name} lives, and a client is told: {problem}"));
+            fleet
+                .stage
+                .charge(Cost::Mistake(format!("{name} lives, and a client is told: {problem}")));
         }
     }
 

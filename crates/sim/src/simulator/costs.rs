@@ -29,6 +29,9 @@ pub enum Cost {
     Copy(Stretch),
     /// An attempt that had time aborted, or a call was turned away.
     Setback(String),
+    /// A living guest was called lost or unknown. Only a ledger that has forgotten, and has been
+    /// kept from hearing a host since, may do that.
+    Mistake(String),
 }
 
 pub fn unexcused(costs: &[Cost], events: &[Event], profile: &Profile) -> Vec<String> {
@@ -48,6 +51,12 @@ pub fn unexcused(costs: &[Cost], events: &[Event], profile: &Profile) -> Vec<Str
             );
             (time > LONGEST_COPY)
                 .then(|| format!("a copy from {} took {time:?} of calm", copy.host))
+        }
+        Cost::Mistake(what) => {
+            let forgot = |fault: &&Fault| fault.harm == Harm::LedgerForgot;
+            let is_excused =
+                faults.iter().any(forgot) && (loses_time || !faults.iter().all(forgot));
+            (!is_excused).then(|| what.clone())
         }
         _ if loses_time => None,
         Cost::Stall(stall) => {

@@ -66,6 +66,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Records {
         stage.outside.kill();
         let mut records = stage.take_records();
         records.failures.extend(costs::unexcused(&records.costs, &records.events, &fleet.profile));
+        records.events.extend(excuse_for_orphans(&fleet));
         records
     });
     let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };
@@ -86,7 +87,6 @@ async fn play(fleet: Arc<Fleet>) {
     stage.set_stormy(false);
     operator.habits.lock().extend(work);
     operator.see_it_end().await;
-    excuse_orphans(&fleet);
 }
 
 async fn populate(operator: &Operator) -> bool {
@@ -105,14 +105,8 @@ async fn populate(operator: &Operator) -> bool {
 
 /// A new incarnation of the ledger decides an earlier attempt only once its hosts have answered. So
 /// after a restart, their faults may put off a verdict just as the ledger's own do.
-fn excuse_orphans(fleet: &Fleet) {
-    if fleet.storm.ledger_restarted.load(Relaxed) {
-        let (node, harm) = (ledger::LEDGER.into(), Harm::ControlDisturbed);
-        fleet.stage.record(Event::Fault(Fault {
-            node,
-            harm,
-            from: 0,
-            until: Some(fleet.stage.now()),
-        }));
-    }
+fn excuse_for_orphans(fleet: &Fleet) -> Option<Event> {
+    let (node, harm) = (ledger::LEDGER.into(), Harm::ControlDisturbed);
+    let fault = Fault { node, harm, from: 0, until: Some(fleet.stage.now()) };
+    fleet.storm.ledger_restarted.load(Relaxed).then_some(Event::Fault(fault))
 }
