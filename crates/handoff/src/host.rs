@@ -80,19 +80,22 @@ pub fn is_party(side: Side, ticket: &Ticket, state: &State) -> bool {
                 && matches!(state.tenure, Tenure::Owner | Tenure::Leaving(_) | Tenure::Sealed(_))
         }
         Side::Destination => {
-            state.tenure.ticket() == Some(ticket) || state.arrived_by == Some(ticket.attempt)
+            state.tenure.ticket() == Some(ticket)
+                || [state.arrived_by, state.shut_out].contains(&Some(ticket.attempt))
         }
     }
 }
 
 /// What a host says of a party to the attempt, from its `state` after an order. None while that
-/// copy could still go either way, and for an ended copy, of which only the accepted order tells
-/// (see [`testimony_of_order`]).
+/// copy could still go either way, and for a source that has ended.
 pub fn testimony(side: Side, ticket: &Ticket, state: &State) -> Option<Testimony> {
     let takes_part = state.tenure.ticket() == Some(ticket);
     match (side, &state.tenure) {
         (Side::Destination, _) if state.arrived_by == Some(ticket.attempt) => {
             Some(Testimony::TookOver)
+        }
+        (Side::Destination, _) if state.shut_out == Some(ticket.attempt) => {
+            Some(Testimony::ShutOut)
         }
         (Side::Source, Tenure::Sealed(_)) if takes_part => Some(Testimony::Sealed),
         (Side::Source, _) if !takes_part && is_party(side, ticket, state) => Some(Testimony::Kept),

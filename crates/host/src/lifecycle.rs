@@ -118,7 +118,12 @@ impl Host {
         };
         self.beat_now.notify_one();
         match state.tenure {
-            Tenure::Ended => self.discard(&copy).await,
+            Tenure::Ended => {
+                if let Some(attempt) = state.shut_out {
+                    self.note_shut_out(attempt).await;
+                }
+                self.discard(&copy).await;
+            }
             tenure => self.recover_attempt(&copy, &tenure).await,
         }
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_wire::Standing;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::recent::Recent;
@@ -21,6 +21,7 @@ use crate::{Disk, Host};
 const FILE: &str = "notes.json";
 const VERSION: u32 = 1;
 const MAX_BYTES: usize = 64 << 20;
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
 const REST: Duration = Duration::from_millis(100);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
@@ -77,6 +78,14 @@ impl Host {
         self.notes_changed.notify_one();
     }
 
+    /// The ended process is the only witness of a shut-out until the disk is, so it is kept that long,
+    /// unless the disk is slow.
+    pub(crate) async fn note_shut_out(&self, attempt: AttemptId) {
+        self.note(|notes| notes.shut_out.insert(attempt, ()));
+        let stored = self.until(|registry| registry.stored_notes.shut_out.get(&attempt).copied());
+        let _ = timeout(DISK_PATIENCE, stored).await;
+    }
+
     pub(crate) async fn keep_notes(self: Arc<Self>) {
         loop {
             self.notes_changed.notified().await;
@@ -91,7 +100,9 @@ impl Host {
     async fn store_notes(&self) -> io::Result<()> {
         let notes = self.registry.lock().notes.clone();
         let mut file = self.disk.create(FILE).await?;
-        file.append(serde_json::to_vec(&Stored { version: VERSION, notes })?).await?;
-        file.commit().await
+        file.append(serde_json::to_vec(&Stored { version: VERSION, notes: &notes })?).await?;
+        file.commit().await?;
+        self.update(|registry| registry.stored_notes = notes);
+        Ok(())
     }
 }

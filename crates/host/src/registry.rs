@@ -25,6 +25,8 @@ pub struct Registry {
     /// Guests that this daemon was asked to create. One that has died must not start afresh.
     pub created: Recent<GuestId, ()>,
     pub notes: Notes,
+    /// As this daemon last wrote them.
+    pub stored_notes: Notes,
 }
 
 impl Registry {

@@ -140,6 +140,8 @@ pub struct State {
     pub generation: u64,
     /// The attempt that brought it here.
     pub arrived_by: Option<AttemptId>,
+    /// The attempt whose copy this was, if it ended without having run.
+    pub shut_out: Option<AttemptId>,
     /// Time spent with the right to run. It stands still during a handoff, so no hold lapses early.
     pub clock: Duration,
 }

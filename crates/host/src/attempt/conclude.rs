@@ -55,7 +55,7 @@ impl Host {
             *part.copy.moved_to.lock() = None;
         }
         if testimony == Testimony::ShutOut {
-            self.note(|notes| notes.shut_out.insert(part.id(), ()));
+            self.note_shut_out(part.id()).await;
         }
         // Only the guest process's own word ends it, never an inference from the testimony.
         if part.copy.has_ended() {
@@ -100,12 +100,9 @@ impl Host {
                 },
             };
             if state.tenure.ticket() != Some(ticket) {
-                return proven.or(rules::testimony(part.side, ticket, &state)).unwrap_or(
-                    match part.side {
-                        Side::Source => Testimony::Nothing,
-                        Side::Destination => Testimony::ShutOut,
-                    },
-                );
+                return proven
+                    .or(rules::testimony(part.side, ticket, &state))
+                    .unwrap_or(Testimony::Nothing);
             }
             let word = part.word();
             let forced = word

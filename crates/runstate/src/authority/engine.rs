@@ -74,6 +74,7 @@ impl Authority {
                     if ticket.attempt == *attempt =>
                 {
                     self.state.tenure = Tenure::Ended;
+                    self.state.shut_out = Some(*attempt);
                 }
                 _ => return Err(Refusal::WrongAttempt),
             },

@@ -49,6 +49,7 @@ impl Authority {
             generation: tenure.ticket().map_or(0, |ticket| ticket.generation + 1),
             tenure,
             arrived_by: None,
+            shut_out: None,
             clock: Duration::ZERO,
         };
         Self { state, receipts: Receipts::new(RECEIPT_WINDOW), history: History::default() }
