@@ -46,6 +46,9 @@ pub struct HostRecord {
     pub silent: bool,
     /// The incarnation in which the ledger was last put right from this host's inventory.
     pub audited: Incarnation,
+    /// Whether it had guests or a standing at that audit, so that the cluster is not a new one.
+    #[serde(default)]
+    pub had_past: bool,
     /// The controller that hears this host, if the one that it hashes to does not.
     pub keeper: Option<String>,
 }

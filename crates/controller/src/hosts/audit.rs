@@ -84,7 +84,7 @@ impl Controller {
                 return;
             }
             match &unfiled {
-                Some((facts, boot)) => self.file(edit, name, facts, *boot),
+                Some((facts, boot)) => self.file(edit, evidence, facts, *boot),
                 None => note_if_empty(edit, evidence),
             }
         });
@@ -100,15 +100,17 @@ impl Controller {
     }
 
     /// Records the host as up. Last, so that nothing is placed on it before its guests are known.
-    fn file(&self, edit: &mut Edit, name: &str, facts: &HostFacts, boot: u64) {
-        let view = edit.view;
+    fn file(&self, edit: &mut Edit, evidence: &Evidence, facts: &HostFacts, boot: u64) {
+        let (view, name, inventory) = (edit.view, evidence.host, evidence.inventory);
         let old = view.hosts.get(name).and_then(|host| host.record.as_ref());
         let keeper = match old {
             _ if self.inherits(view, name) => None,
             Some(old) if old.silent => Some(self.config.address.clone()),
             _ => old.and_then(|old| old.keeper.clone()),
         };
+        let had_past = inventory.standing.version != 0 || !inventory.copies.is_empty();
         let record = HostRecord {
+            had_past,
             facts: facts.clone(),
             boot,
             silent: false,

@@ -39,7 +39,14 @@ impl Fleet {
                 link_bytes_s: Some(GIB),
                 labels: [("initial".to_owned(), name[..1].to_owned())].into(),
             };
-            let record = HostRecord { facts, boot: 1, silent: false, audited: NOW, keeper: None };
+            let record = HostRecord {
+                facts,
+                boot: 1,
+                silent: false,
+                audited: NOW,
+                had_past: false,
+                keeper: None,
+            };
             fleet.edit(|edit| edit.put(Key::Host(name.to_string()), &record));
         }
         fleet

@@ -18,6 +18,8 @@ use crate::records::*;
 pub enum Event {
     /// A controller joined or left.
     Members,
+    /// Some controller has audited a host with a past, for the first time in this incarnation.
+    Stranger,
     /// The host's record or mark changed.
     Host(String),
     /// Its guests, its attempts, its status or its turn changed.
@@ -113,7 +115,11 @@ impl View {
             Key::Host(name) => {
                 let (record, incarnation) = (write.decode::<HostRecord>()?, self.incarnation);
                 self.change_host(name, |host| {
-                    host.audited = record.as_ref().is_some_and(|new| new.audited == incarnation);
+                    let audited = record.as_ref().filter(|new| new.audited == incarnation);
+                    if !host.audited && audited.is_some_and(|new| new.had_past) {
+                        events.push(Event::Stranger);
+                    }
+                    host.audited = audited.is_some();
                     host.record = record.map(|new| write.store(new, host.record.as_ref()));
                 });
                 events.push(Event::Host(name.clone()));

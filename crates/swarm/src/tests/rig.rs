@@ -141,6 +141,13 @@ pub struct Rig {
 impl Rig {
     /// Copies take about a second.
     pub async fn start(controllers: usize, limits: Limits, shapes: &[Shape]) -> Self {
+        let rig = Self::begin(controllers, limits, shapes).await;
+        sleep(SECOND * 5).await;
+        rig
+    }
+
+    /// Returns before any host has reported.
+    pub async fn begin(controllers: usize, limits: Limits, shapes: &[Shape]) -> Self {
         let (nodes, writes) =
             (Arc::<Mutex<BTreeMap<String, Node>>>::default(), Arc::<Writes>::default());
         let ledger = Arc::new(SlowLedger(Memory::new().open().await.unwrap(), writes.clone()));
@@ -188,7 +195,6 @@ impl Rig {
             spawn_in(tasks.clone(), host.clone().beat());
             rig.hosts.push((host, tasks));
         }
-        sleep(SECOND * 5).await;
         rig
     }
 

@@ -95,3 +95,15 @@ async fn finished_records_are_trimmed() {
     assert_eq!(rig.api().drain(&id).await.unwrap_err().code, Code::NotFound);
     assert!(rig.api().hosts(Filter::default()).await.unwrap().items[0].safe_to_reboot);
 }
+
+/// Every host calls the first controller first, so the others learn only from the ledger.
+#[tokio::test(start_paused = true)]
+async fn no_controller_takes_an_empty_ledger_for_a_new_cluster_once_a_host_has_guests() {
+    for (guests, code) in [(1, Code::Unreachable), (0, Code::NotFound)] {
+        let rig = Rig::begin(3, Limits::default(), &roomy(2, guests)).await;
+        sleep(SECOND / 2).await;
+        for (api, _) in &rig.controllers {
+            assert_eq!(api.guest_call("unheard-of", GuestCall::Show).await.unwrap_err().code, code);
+        }
+    }
+}
