@@ -72,7 +72,11 @@ impl Profile {
                 reset: sometimes(dice.range(1..10)),
                 latency: dice.pick(&[0, 1, 3, 10]),
             },
-            faults: some_of(dice, &Kind::ALL),
+            // With only one or two kinds, little is excused, so the judges are strictest.
+            faults: match dice.percent(30) {
+                true => (0..dice.range(1..=2)).map(|_| dice.pick(&Kind::ALL)).collect(),
+                false => some_of(dice, &Kind::ALL),
+            },
             fault_gap: dice.pick(&[300, 1500, 6000]),
             step_faults: dice.pick(&[0, 5, 15, 40]),
             aftershocks: dice.pick(&[0, 30, 60]),
