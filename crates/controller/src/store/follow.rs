@@ -51,6 +51,12 @@ impl Store {
     fn replace(&self, ledger: Arc<dyn Ledger>, view: View, on_events: impl Fn(&View, Vec<Event>)) {
         let mut state = self.state.lock();
         let old = std::mem::replace(&mut state.view, view);
+        // Reading the ledger again must not put off a deadline.
+        for (_, id) in &old.open {
+            if let Some(record) = state.view.attempts.get_mut(id) {
+                record.since = old.attempts[id].since;
+            }
+        }
         (state.ledger, state.trouble) = (Some(ledger), None);
         state.at_revision.clear();
         state.on_write.clear();
