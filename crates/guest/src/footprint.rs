@@ -3,7 +3,7 @@
 
 use std::ffi::{c_int, c_void};
 
-/// Unmaps the code and tables that were needed only to start, such as relocations. They stay in the
+/// Unmaps the code and tables that were needed only to start or to arrive. They stay in the
 /// page cache, and whatever is used again comes back by a minor fault.
 pub fn drop_startup_pages() {
     // SAFETY: the callback keeps nothing that it is given.

@@ -9,6 +9,7 @@ use stillpoint_process::protocol::{Call, Reply};
 use stillpoint_runstate::{Admission, AttemptId, Authority, Epoch, Order, Refusal, State, Tenure};
 
 use super::RebootTimer;
+use crate::footprint::drop_startup_pages;
 use crate::guest::Guest;
 use crate::meter::Counts;
 use crate::saved::{SavedGuest, SavedVcpus, damaged, decode, encode};
@@ -19,11 +20,16 @@ use crate::{Meter, monotonic_ns};
 /// However large a budget is, the control thread waits no longer than this for a vCPU.
 const LONGEST_STOP: Duration = Duration::from_secs(10);
 
+/// How long after taking over a copy drops the code that received it, well clear of the blackout.
+const SETTLING: Duration = Duration::from_millis(100);
+
 pub struct Monitor {
     pub guest: Arc<Guest>,
     reboot_timer: RebootTimer,
     /// The attempt that set the dirty limit.
     limited_by: Option<AttemptId>,
+    /// On the authority's clock, which starts again when an arrived copy takes over.
+    settled_at: Option<Duration>,
 }
 
 /// What the guest needs of the control thread now.
@@ -50,12 +56,12 @@ fn in_time(deadline_ns: u64) -> Result<Instant, Refusal> {
 
 impl Monitor {
     pub fn new(guest: Arc<Guest>) -> Self {
-        Self { guest, reboot_timer: RebootTimer::default(), limited_by: None }
+        Self { guest, reboot_timer: RebootTimer::default(), limited_by: None, settled_at: None }
     }
 
     /// Does whatever has fallen due: lapses, the end of a reset or of a limit, the next reboot.
     pub fn upkeep(&mut self) -> Needs {
-        let Self { guest, reboot_timer, limited_by } = self;
+        let Self { guest, reboot_timer, limited_by, settled_at } = self;
         // Brings the running time up to date.
         guest.control.settle();
         let (running_ns, is_running) = guest.gauges.running_time();
@@ -66,8 +72,13 @@ impl Monitor {
             if limited_by.take_if(|attempt| leaving_by(state) != Some(*attempt)).is_some() {
                 guest.dirty_limit.set(None);
             }
+            if settled_at.take_if(|at| *at <= state.clock).is_some() {
+                drop_startup_pages();
+            }
+            let settling =
+                settled_at.filter(|_| state.tenure.has_right()).map(|at| at - state.clock);
             let has_engine_hold = state.holds.iter().any(|hold| hold.kind.is_engines());
-            let timers = [state.next_lapse(), next_reboot.filter(|_| is_running)];
+            let timers = [state.next_lapse(), next_reboot.filter(|_| is_running), settling];
             Needs {
                 next_timer: timers.into_iter().flatten().min(),
                 depends_on_engine: limited_by.is_some()
@@ -170,7 +181,7 @@ impl Monitor {
     }
 
     fn arrive(&mut self, saved: &Saved) -> Result<u64> {
-        let Self { guest, reboot_timer, .. } = self;
+        let Self { guest, reboot_timer, settled_at, .. } = self;
         let state: SavedGuest = decode(&saved.bytes)?;
         if state.vcpus.len() != guest.vcpus.len() {
             return Err(damaged("it has another number of vCPUs"));
@@ -192,6 +203,7 @@ impl Monitor {
                 guest.vcpus.iter().zip(&state.vcpus).for_each(|(vcpu, saved)| vcpu.load(saved));
                 guest.gauges.load(state.gauges);
                 *reboot_timer = state.reboot_timer;
+                *settled_at = Some(authority.state().clock.saturating_add(SETTLING));
                 Ok(checksum)
             })
         })
