@@ -29,21 +29,29 @@ impl GuestService for Controller {
         self.store.check_loaded()?;
         let look_up =
             || self.guest_named(&self.store.view(), guest).map(|found| found.facts.clone());
-        let outcome = match look_up() {
-            Ok(facts) => self.call_guest(&facts, call.clone(), deadline).await,
-            Err(problem) => Err(problem),
+        // Before `not_found`: another controller may have just given the name to a new guest.
+        let look_up_afresh = async || {
+            let unsure =
+                |_| Problem::unsent(format!("the ledger does not answer, so {guest:?} may exist"));
+            timeout(DOUBLE_CHECK, self.store.sync()).await.map_err(unsure)??;
+            let facts = look_up()?;
+            let has_time = deadline.saturating_duration_since(Instant::now()) >= DOUBLE_CHECK;
+            has_time.then_some(facts).ok_or_else(|| Problem::unsent("the guest was found too late"))
         };
-        if !outcome.as_ref().is_err_and(|problem| problem.code == Code::NotFound) {
-            return outcome;
+        let facts = match look_up() {
+            Err(problem) if problem.code == Code::NotFound => look_up_afresh().await?,
+            found => found?,
+        };
+        match self.call_guest(&facts, call.clone(), deadline).await {
+            Err(gone) if gone.code == Code::NotFound => match look_up_afresh().await {
+                Ok(other) if other.id != facts.id => {
+                    let outcome = self.call_guest(&other, call, deadline).await;
+                    outcome.map_err(|problem| Problem { unsent: false, ..problem })
+                }
+                _ => Err(gone),
+            },
+            outcome => outcome,
         }
-        // Another controller may have just given the name to a new guest.
-        let unsure =
-            |_| Problem::unsent(format!("the ledger does not answer, so {guest:?} may exist"));
-        timeout(DOUBLE_CHECK, self.store.sync()).await.map_err(unsure)??;
-        if deadline.saturating_duration_since(Instant::now()) < DOUBLE_CHECK {
-            return look_up().and(Err(Problem::unsent("the guest was found too late")));
-        }
-        self.call_guest(&look_up()?, call, deadline).await
     }
 
     fn is_revoked(&self, token_id: &str) -> bool {

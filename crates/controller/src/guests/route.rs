@@ -55,7 +55,7 @@ impl Controller {
     }
 
     /// The guest's host, and the other host of its attempt, if it has one.
-    fn whereabouts(&self, id: GuestId) -> Result<(String, Option<String>)> {
+    fn whereabouts(&self, id: GuestId, has_left: bool) -> Result<(String, Option<String>)> {
         let view = self.store.view();
         match view.guests.get(&id) {
             Some(guest) if guest.life == Life::Deleted => {
@@ -67,6 +67,9 @@ impl Controller {
             Some(guest) => {
                 let mut tickets = view.open_attempts(id).filter(|record| record.is_undecided());
                 Ok((guest.host.clone(), tickets.next().map(|record| record.ticket().to.clone())))
+            }
+            None if has_left => {
+                Err(Problem::unreachable("the ledger has just forgotten the guest"))
             }
             None => Err(self.absent(&view, "guest", &id.to_string())),
         }
@@ -86,7 +89,7 @@ impl Controller {
         let mut has_left = false;
         loop {
             let (placed, heading) =
-                self.whereabouts(id).map_err(|problem| as_sent(problem, has_left))?;
+                self.whereabouts(id, has_left).map_err(|problem| as_sent(problem, has_left))?;
             let host: String = hint.take().unwrap_or_else(|| placed.clone());
             let outcome = match self.peer_named(&host) {
                 Ok(peer) => {
@@ -109,7 +112,7 @@ impl Controller {
                 Err(problem) if problem.code == Code::SwitchingOver => problem,
                 Err(problem)
                     if problem.unsent
-                        && !self.whereabouts(id).is_ok_and(|(now, _)| now == host) =>
+                        && !self.whereabouts(id, has_left).is_ok_and(|(now, _)| now == host) =>
                 {
                     problem
                 }

@@ -12,7 +12,7 @@ use crate::key::Key;
 use crate::records::{FORMAT, Format};
 use crate::view::{Event, View};
 
-const OPEN_BUDGET: Duration = Duration::from_secs(10);
+const OPEN_BUDGET: Duration = Duration::from_secs(15);
 const LOAD_BUDGET: Duration = Duration::from_secs(120);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
