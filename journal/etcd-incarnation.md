@@ -30,6 +30,10 @@ read every 100 ms for each controller, and no writes while nothing reconnects. I
 alarms. If all controllers are down at once, or etcd restarts as a whole, the incarnation changes
 although nothing was lost. That is what the embedded ledger does at every restart.
 
+One false alarm was avoidable. `open` returned as soon as one connection was trusted, and a test on a
+loaded machine that froze the leader at once got a new incarnation. That this connection was the leader's
+is inferred, not seen. `open` now waits up to 3 s for a majority of them.
+
 `a_restored_or_emptied_cluster_is_a_new_incarnation` puts copies of all three data folders back, with
 the same ids and the same incarnation key, and the old handle is shut out.
 

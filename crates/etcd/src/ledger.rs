@@ -97,6 +97,7 @@ impl LedgerSource for Etcd {
             }
         });
         let incarnation = incarnation.await?;
+        self.session.spread_trust().await;
         let guard = Arc::new(Guard {
             session: self.session.clone(),
             incarnation,

@@ -22,6 +22,8 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 
 /// How long a request waits for some member to be fit to serve.
 const CHOICE_TIME: Duration = Duration::from_secs(10);
+/// Enough for a slow member to connect, knock and be answered.
+const SPREAD_TIME: Duration = Duration::from_secs(3);
 /// How long a request may still take once its member or its leader has been replaced.
 const GRACE: Duration = Duration::from_millis(100);
 
@@ -60,6 +62,14 @@ impl Session {
             let reasons = errors().map(reason).collect::<Vec<_>>().join("; ");
             invalid.cloned().unwrap_or(LedgerError::Unavailable(reasons))
         })
+    }
+
+    /// Gives a majority of the connections a moment to be trusted. While only one is, the loss of
+    /// that member alone would end the incarnation.
+    pub async fn spread_trust(&self) {
+        let is_spread =
+            |seats: &Vec<Result<Seat>>| seats.iter().flatten().count() * 2 > seats.len();
+        let _ = timeout(SPREAD_TIME, self.seats.subscribe().wait_for(is_spread)).await;
     }
 
     /// Runs `work` until its seat is replaced. etcd tells nobody when an election has dropped a
