@@ -67,7 +67,8 @@ impl Link {
 
     /// Whether the streams of such a copy get threads of their own. A simulation has none.
     pub(crate) fn wants_threads(&self, layout: &Layout) -> bool {
-        self.timer == Timer::Precise && layout.streams > 1
+        let least = stillpoint_copy::trial("THREADS_FROM").unwrap_or(2.0) as usize;
+        self.timer == Timer::Precise && layout.streams >= least
     }
 
     /// `instant` on the schedule's clock.
