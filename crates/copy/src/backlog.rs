@@ -83,10 +83,10 @@ impl Backlog {
     /// Takes in a reading of the dirty log. Returns how many pages it spoiled: those that were
     /// read since they were last owed, and now have to cross again.
     pub fn note_dirty(&mut self, pages: &[Page]) -> u32 {
-        let (mut spoiled, by_address) = (0, crate::trial("ADDRESS_ORDER").is_some());
+        let mut spoiled = 0;
         for &page in pages {
             let before = self.heat[page as usize];
-            let after = before.saturating_add(if by_address { 0 } else { 1 });
+            let after = before.saturating_add(1);
             self.heat[page as usize] = after;
             // A waiting page will be read after this write, so it only moves back in the queue.
             if self.waiting.at(before).remove(page) {
@@ -155,10 +155,6 @@ impl Backlog {
         self.round += 1;
     }
 
-    pub fn is_hot(&self, page: Page) -> bool {
-        self.heat[page as usize] > 0
-    }
-
     /// Counts from 1.
     pub fn round(&self) -> u32 {
         self.round
@@ -180,9 +176,6 @@ impl Backlog {
 
     /// Whether pages are waiting that the guest has not been seen to write.
     pub fn has_cold_pages(&self) -> bool {
-        if crate::trial("ADDRESS_ORDER").is_some() {
-            return self.round == 1;
-        }
         !self.waiting.0[0].is_empty()
     }
 }

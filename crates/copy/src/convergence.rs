@@ -131,7 +131,6 @@ impl Convergence {
                 throttle.note_dirty_rate(rate(dirtied));
                 throttle.note_capacity(self.capacity);
             }
-            None if crate::trial("PAUSE_WHEN_IT_FITS").is_some() => {}
             None if losing && has_the_link && !has_cold_pages => self.tighten(self.stronger()),
             None => {}
         }
@@ -155,9 +154,7 @@ impl Convergence {
         let is_stuck = self.stuck.0 >= 2;
         let is_last = self.rounds_asked == ROUND_LIMIT;
         let hurried = is_last || end.time_left.as_secs_f64() < 4.0 * blackout;
-        if fits
-            && (sending <= NEGLIGIBLE_S || hurried || crate::trial("PAUSE_WHEN_IT_FITS").is_some())
-        {
+        if fits && (sending <= NEGLIGIBLE_S || hurried) {
             return Next::FinalPause;
         }
         let stronger = self.stronger();
@@ -180,9 +177,8 @@ impl Convergence {
     }
 
     fn stronger(&self) -> Throttle {
-        let share = crate::trial("ALLOWANCE").unwrap_or(ALLOWANCE);
         let least_limit = (2.0 / self.max_blackout_s).clamp(1.0, 1000.0);
-        let first = || Throttle::new(self.capacity, share, self.vcpus, least_limit);
+        let first = || Throttle::new(self.capacity, ALLOWANCE, self.vcpus, least_limit);
         self.throttle.map_or_else(first, |throttle| throttle.tightened(self.capacity))
     }
 
@@ -197,9 +193,7 @@ impl Convergence {
             let seconds = elapsed.as_secs_f64().max(1e-6);
             let remembered = self.capacity * 0.5f64.powf(seconds / HALF_LIFE_S);
             let best = remembered.max(pages as f64 / seconds);
-            self.capacity = best.min(
-                self.link.filter(|_| crate::trial("DIFFERENCES").is_none()).unwrap_or(f64::MAX),
-            );
+            self.capacity = best.min(self.link.unwrap_or(f64::MAX));
         }
     }
 }

@@ -39,8 +39,7 @@ impl Layout {
     /// `bytes_s` is the slower of the two hosts' links.
     pub fn new(bytes_s: Option<u64>, pages: u32) -> Self {
         let rate = bytes_s.unwrap_or(u64::MAX).clamp(1, 1 << 40);
-        let worthwhile = (u64::from(pages) / PAGES_PER_STREAM)
-            .clamp(1, crate::trial("STREAMS").map_or(MOST_STREAMS, |n| n as u64));
+        let worthwhile = (u64::from(pages) / PAGES_PER_STREAM).clamp(1, MOST_STREAMS);
         let burst = burst_bytes(rate);
         let batch_pages =
             (burst / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end());
@@ -48,11 +47,9 @@ impl Layout {
         let slice = (burst - rate * 65 / 100_000).min(burst * 3 / 4).min(LARGEST_SLICE);
         let two_batches = (2 * batch_pages * PAGE_BYTES as u64) as f64 / rate as f64;
         Self {
-            streams: crate::trial("STREAMS")
-                .map_or(rate.div_ceil(STREAM_BYTES_S), |n| n as u64)
-                .min(worthwhile) as usize,
-            batch_pages: crate::trial("BATCH").map_or(batch_pages as usize, |n| n as usize),
-            slice_bytes: crate::trial("SLICE").map_or(slice as usize, |n| (n as usize) << 10),
+            streams: rate.div_ceil(STREAM_BYTES_S).min(worthwhile) as usize,
+            batch_pages: batch_pages as usize,
+            slice_bytes: slice as usize,
             catch_up_bytes: (burst * 13 / 16).min(LARGEST_SLICE).saturating_sub(slice) as usize,
             harvest_every: Duration::from_secs_f64(two_batches.clamp(0.005, 0.1)),
             bytes_s,

@@ -26,14 +26,3 @@ pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};
 pub type Page = u32;
 
 pub const PAGE_BYTES: usize = 4096;
-
-/// A switch for comparing designs: the number in the environment's `TRY_<name>`.
-pub fn trial(name: &str) -> Option<f64> {
-    static SWITCHES: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        let switch = |(key, value): (String, String)| {
-            Some((key.strip_prefix("TRY_")?.to_owned(), value.parse().ok()?))
-        };
-        std::env::vars().filter_map(switch).collect()
-    });
-    SWITCHES.iter().find(|(key, _)| key == name).map(|(_, value)| *value)
-}

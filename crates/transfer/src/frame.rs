@@ -58,8 +58,6 @@ pub(crate) enum Frame {
         urgency: Urgency,
         blocks: Vec<u16>,
     },
-    /// These pages of the next cargo are differences.
-    Differences(Vec<u32>),
 }
 
 /// What is stored and confirmed as a whole.

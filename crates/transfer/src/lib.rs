@@ -4,7 +4,6 @@
 //! [`Link`]. What to send and when to stop is decided by `stillpoint-copy`; this crate does the
 //! waiting. `docs/copy.md` describes the protocol and proves that each loop ends.
 
-mod differences;
 mod error;
 mod frame;
 mod inbound;

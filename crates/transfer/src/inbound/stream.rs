@@ -77,11 +77,7 @@ impl Receiver<'_> {
         inbound.heard_source();
         self.reply(&Reply::Welcome).await?;
         loop {
-            let (mut frame, mut known) = (self.next_frame().await?, Vec::new());
-            if let Frame::Differences(pages) = frame {
-                (frame, known) = (self.next_frame().await?, pages);
-            }
-            let Frame::Begin(cargo) = frame else {
+            let Frame::Begin(cargo) = self.next_frame().await? else {
                 return Err(TransferError::Malformed("data came before its description".into()));
             };
             cargo.check(self.greeting.pages)?;
@@ -89,17 +85,7 @@ impl Receiver<'_> {
                 Cargo::Pages(batch) => {
                     let late = || TransferError::Malformed("pages after the saved state".into());
                     let lane: &mut dyn Lane = lane.as_deref_mut().ok_or_else(late)?;
-                    let mut old = Vec::new();
-                    if !known.is_empty() {
-                        lane.read(&known).await?;
-                        old = lane.buffer()[..known.len() * 4096].to_vec();
-                    }
                     self.fill(&mut lane.buffer()[..cargo.bytes()], 5 * batch.len()).await?;
-                    for (page, old) in known.iter().zip(old.chunks(4096)) {
-                        let slot = batch.filled.binary_search(page).unwrap_or(0);
-                        let new = &mut lane.buffer()[slot * 4096..][..4096];
-                        new.iter_mut().zip(old).for_each(|(new, old)| *new ^= old);
-                    }
                     inbound.store_pages(generation, lane, batch).await?;
                 }
                 Cargo::Ahead { .. } => {

@@ -67,8 +67,7 @@ impl Link {
 
     /// Whether the streams of such a copy get threads of their own. A simulation has none.
     pub(crate) fn wants_threads(&self, layout: &Layout) -> bool {
-        let least = stillpoint_copy::trial("THREADS_FROM").unwrap_or(2.0) as usize;
-        self.timer == Timer::Precise && layout.streams >= least
+        self.timer == Timer::Precise && layout.streams > 1
     }
 
     /// `instant` on the schedule's clock.

@@ -56,8 +56,7 @@ impl Outbound {
         let layout = Layout::new(bytes_s, shape.pages());
         let policy = Convergence::new(&layout, bytes_s, shape.vcpus, plan.max_blackout);
         let shared = Shared {
-            place: (!plan.shares_link && stillpoint_copy::trial("ALL_AT_ONCE").is_none())
-                .then(|| link.time_of(deadline)),
+            place: (!plan.shares_link).then(|| link.time_of(deadline)),
             state: Mutex::new(State::new(shape.pages())),
             attempt: plan.attempt.ticket.attempt,
             link,
@@ -66,7 +65,6 @@ impl Outbound {
             destination,
             layout,
             progress,
-            sent: crate::differences::SentBytes::new(),
             work: Notify::new(),
             news: Notify::new(),
         };

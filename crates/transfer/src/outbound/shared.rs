@@ -28,7 +28,6 @@ pub(super) struct Shared {
     pub place: Option<Duration>,
     pub progress: Arc<Mutex<Progress>>,
     pub state: Mutex<State>,
-    pub sent: crate::differences::SentBytes,
     /// Wakes one stream when there is work, and that one the next if it leaves some. A short round
     /// thus wakes one thread.
     pub work: Notify,

@@ -152,23 +152,6 @@ impl Sender<'_> {
                     }
                     let batch = shared.settle(|state| state.backlog.note_read(&pages, &is_zero));
                     if !batch.is_empty() {
-                        if let Some(mode) = stillpoint_copy::trial("DIFFERENCES") {
-                            let keep: Vec<_> = {
-                                let backlog = &shared.state.lock().backlog;
-                                batch
-                                    .filled
-                                    .iter()
-                                    .map(|page| mode == 1.0 || backlog.is_hot(*page))
-                                    .collect()
-                            };
-                            let known = shared.sent.subtract(&batch, lane.buffer(), &keep);
-                            if !known.is_empty() {
-                                let mut bytes = Vec::new();
-                                frame::append(&mut bytes, &Frame::Differences(known));
-                                shared.link.note_small_sent(self.packets, bytes.len());
-                                self.write(&mut &bytes[..]).await?;
-                            }
-                        }
                         let cargo = Cargo::Pages(batch);
                         let bytes = &lane.buffer()[..cargo.bytes()];
                         self.send(cargo, bytes).await?;
@@ -186,10 +169,7 @@ impl Sender<'_> {
             let slice;
             (slice, rest) = rest.split_at(rest.len().min(shared.layout.slice_bytes));
             // Time spent packing is free only while the slice would have had to wait anyway.
-            let packs = match stillpoint_copy::trial("PACK") {
-                Some(mode) => mode == 1.0,
-                None => shared.link.outgoing.would_delay(slice.len() as u64),
-            };
+            let packs = shared.link.outgoing.would_delay(slice.len() as u64);
             let (blocks, plain) =
                 if packs { self.packer.pack(slice, &mut packed) } else { (Vec::new(), slice) };
             let (bytes, urgency) = (slice.len() as u32, shared.state.lock().urgency);

@@ -67,7 +67,6 @@ impl Streams {
                 self.down_since = None;
             }
             state.link_lost();
-            shared.sent.forget();
             cause
         };
         let down_for = self.down_since.get_or_insert_with(Instant::now).elapsed();
