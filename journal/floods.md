@@ -37,7 +37,29 @@ task that waits costs nothing.
 A second runtime for commands was only reasoned about. Calls of all kinds share connections, so it
 would add a hop between threads to every pause.
 
+## When pauses themselves are too many
+
+With `--flood none` and more pauses than the controller's cores can serve, each with its resume, a
+full lane came too late: the queue grew in the sockets, callers gave up, and their withdrawals added to
+it. The server now refuses new holds when the lane is crowded **and** the call has just waited long
+for a thread. Either sign alone would misfire, on a frozen host or on a busy machine. Releases are
+never refused this way. Two runs each of `--rate 12500 --cores 2`, 50,000 pauses, under the same noise:
+
+| Refuse beyond | p99, ms | `overloaded` | Outcome unknown | Controller, MiB |
+| --- | --- | --- | --- | --- |
+| A full lane only | 459; 1,500 | 0; 167 | 0; 637 | 192; 280 |
+| 1,024 calls and 10 ms | 287; 609 | 6,809; 12,677 | 0; 0 | 121; 134 |
+| **2,048 calls and 40 ms** | 748; 1,400 | 7,793; 10,632 | 0; 333 | 206; 222 |
+
+The stricter rule is better here, but it also refused 14% in a run beside which the first rule served
+everything. A refused pause counts against a storm on a busy machine, which is far more common than a
+controller out of CPU, so I took the milder rule. That last step is judgement, not measurement.
+
 ## Wrong guesses
+
+- One HTTP/2 connection carried 10,000 commands a second, and at 25,000 left up to 66% of pauses
+  unanswered with no refusal at all. My first comparison with four connections showed no gain, and I
+  nearly dropped them. With the refusals above in place, four served all 50,000 on 16 cores.
 
 - I bounded the number of slow bodies and the size of each, and forgot their product: a drain's body
   may be 4 MiB. 300 unfinished ones of 1 MB took the controller to 358 MiB. With a lobby of 16 for

@@ -1,6 +1,7 @@
 //! One trip to one server.
 
 use std::error::Error;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -89,8 +90,10 @@ type Connection = legacy::Client<Dialer, Full<Bytes>>;
 pub struct Server {
     pub url: String,
     authorization: HeaderValue,
-    /// Commands have an HTTP/2 connection of their own, so that none waits behind a long list.
-    commands: Connection,
+    /// Commands have HTTP/2 connections of their own, so that none waits behind a long list. One
+    /// connection is one task at each end, and so no faster than a core.
+    commands: [Connection; 4],
+    turn: AtomicUsize,
     others: Connection,
     standing: Mutex<Standing>,
 }
@@ -113,7 +116,8 @@ impl Server {
         Ok(Self {
             url: url.trim_end_matches('/').into(),
             authorization,
-            commands: connection(tls),
+            commands: std::array::from_fn(|_| connection(tls)),
+            turn: AtomicUsize::new(0),
             others: connection(tls),
             standing: Mutex::default(),
         })
@@ -141,7 +145,12 @@ impl Server {
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .body(Full::new(call.body.clone()))
             .map_err(|cause| Failure::Refused(Problem::invalid(cause)))?;
-        let connection = if call.pace == Pace::Command { &self.commands } else { &self.others };
+        let connection = match call.pace {
+            Pace::Command => {
+                &self.commands[self.turn.fetch_add(1, Ordering::Relaxed) % self.commands.len()]
+            }
+            _ => &self.others,
+        };
         let response = connection.request(request).await.map_err(|error| {
             Failure::Broken(Problem { unsent: error.is_connect(), ..self.broken(&error) })
         })?;

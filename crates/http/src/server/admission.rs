@@ -68,7 +68,9 @@ async fn screen_and_serve(
     parts.extensions.insert(claims);
     // After a freeze, a call and its cancellation are read together. This lets the connection
     // notice the second, and drop this future before anything has been done.
+    let yielded = Instant::now();
     tokio::task::yield_now().await;
+    api.lanes.keep_up(policy.lane, yielded.elapsed())?;
     // In a task of its own the call runs to its end even if the client leaves.
     let call = tokio::spawn(async move {
         let _room = room;

@@ -15,6 +15,8 @@ const COMMANDS_PER_PATH: usize = 1024;
 /// Tasks are polled in turn, so each call at work delays every pause a little. One that waits for
 /// its turn does not.
 const AT_WORK: usize = 256;
+const MAX_LAG: Duration = Duration::from_millis(40);
+const CROWDED: usize = 2048;
 const TURN_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,6 +73,17 @@ impl Lanes {
         Ok(Place { _permits: [Some(place), turn], crowd })
     }
 
+    /// Refuses a new hold while the server is short of CPU, since a quick refusal is better than an
+    /// answer that comes after its caller has given up. `lag` is how long the call has just waited
+    /// for a thread. A busy machine causes that too, so only a crowded lane counts.
+    pub fn keep_up(&self, lane: Lane, lag: Duration) -> Result<()> {
+        let in_service = CALLS_PER_LANE - self.places[lane as usize].available_permits();
+        if lane == Lane::Stop && lag > MAX_LAG && in_service > CROWDED {
+            return Err(overloaded(format!("the server is behind with {in_service} commands")));
+        }
+        Ok(())
+    }
+
     fn join_crowd(&self, path: &str) -> Result<(Crowds, String)> {
         let mut crowds = self.crowds.lock();
         let crowd = crowds.entry(path.into()).or_default();
@@ -91,5 +104,26 @@ impl Drop for Place {
             Some(crowd @ 2..) => *crowd -= 1,
             _ => drop(crowds.remove(path)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_crowd_and_a_lag_together_refuse_and_never_a_release() {
+        let (lanes, mut places) = (Lanes::new(), Vec::new());
+        assert!(lanes.keep_up(Lane::Stop, MAX_LAG * 9).is_ok());
+        for lane in [Lane::Stop, Lane::Release] {
+            for guest in 0..=CROWDED {
+                places.push(lanes.enter(lane, &guest.to_string()).await.unwrap());
+            }
+        }
+        assert!(lanes.keep_up(Lane::Stop, MAX_LAG).is_ok());
+        assert!(lanes.keep_up(Lane::Release, MAX_LAG * 9).is_ok());
+        assert_eq!(lanes.keep_up(Lane::Stop, MAX_LAG * 2).unwrap_err().code, Code::Overloaded);
+        places.clear();
+        assert!(lanes.crowds.lock().is_empty());
     }
 }

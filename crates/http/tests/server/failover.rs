@@ -106,7 +106,13 @@ async fn a_server_that_thaws_does_not_serve_what_was_given_up_meanwhile() {
     let (address, freezer) = rig.serve_freezably();
     rig.address = address;
     let (http2, mut http1) = (rig.client(), rig.connect().await);
-    http2.resume("vm", Resume::at(9)).await.unwrap_err();
+    // Enough calls to open each of the client's connections, or to follow the thaw on each.
+    let use_all_connections = async || {
+        for _ in 0..12 {
+            http2.resume("vm", Resume::at(9)).await.unwrap_err();
+        }
+    };
+    use_all_connections().await;
     let kept_alive = rig.head("GET /healthz", 0).replace("close", "keep-alive");
     http1.write_all(kept_alive.as_bytes()).await.unwrap();
     assert!(http1.read(&mut [0; 1024]).await.unwrap() > 0);
@@ -120,8 +126,6 @@ async fn a_server_that_thaws_does_not_serve_what_was_given_up_meanwhile() {
     tokio::time::sleep(Duration::from_millis(200)).await;
     drop(frozen);
 
-    for _ in 0..10 {
-        http2.resume("vm", Resume::at(9)).await.unwrap_err();
-    }
+    use_all_connections().await;
     assert_eq!((rig.guest.holds(), rig.guest.epoch()), (0, 0));
 }

@@ -4,6 +4,10 @@ use anyhow::Result;
 use stillpoint_etcd::member;
 
 pub fn run(args: member::Args) -> Result<()> {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false).init();
+    tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_ansi(false)
+        .log_internal_errors(false)
+        .init();
     match crate::runtime::on_one_thread(member::run(args))? {}
 }

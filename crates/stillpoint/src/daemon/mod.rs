@@ -115,6 +115,7 @@ impl NodeFlags {
             .finish(std::io::stderr());
         let logger = tracing_subscriber::fmt()
             .with_writer(writer)
+            .with_ansi(false)
             .with_max_level(self.log_level)
             // A full disk must not turn a log line into a panic.
             .log_internal_errors(false);
