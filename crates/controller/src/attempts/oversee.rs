@@ -69,6 +69,7 @@ enum Duty {
         side: Side,
         peer: Peer,
         boot: u64,
+        abort_at: Instant,
     },
     FreeSeats(Attempt),
     WaitUntil(Instant),
@@ -109,8 +110,9 @@ impl Controller {
                         .transact(|edit| amend(edit, &attempt, self.wall_ms(), free).map(drop))
                         .await
                 }
-                Duty::Check { side, peer, boot } => {
-                    match self.host_client(&peer, CHECK_BUDGET).progress(id).await {
+                Duty::Check { side, peer, boot, abort_at } => {
+                    let left = || abort_at.saturating_duration_since(Instant::now());
+                    match self.host_client(&peer, CHECK_BUDGET.min(left())).progress(id).await {
                         Err(problem) if problem.code != Code::Unreachable => {
                             let host = if side == Side::Source { "source" } else { "destination" };
                             let reason = format!(
@@ -118,7 +120,14 @@ impl Controller {
                             );
                             self.abort(id, &(reason, None)).await
                         }
-                        answer => answer.map(|_| checked.push((side, boot))),
+                        Err(_) => {
+                            alarm.sleep(RETRY_AFTER.min(left())).await;
+                            continue;
+                        }
+                        Ok(_) => {
+                            checked.push((side, boot));
+                            continue;
+                        }
                     }
                 }
             };
@@ -143,6 +152,7 @@ impl Controller {
         if let Some(grounds) = grounds_for_abort(&view, record, terms) {
             return Some(Duty::Abort(grounds));
         }
+        let abort_at = terms.abort_at(record.since);
         let is_launching = self.launching.lock().contains(&id);
         let launched_here = self.started(record) && !record.inherited;
         let told = [
@@ -154,8 +164,8 @@ impl Controller {
             let boot = host
                 .boot()
                 .filter(|boot| Some(*boot) != told && !checked.contains(&(side, *boot)))?;
-            Some(Duty::Check { side, peer: host.peer()?, boot })
+            Some(Duty::Check { side, peer: host.peer()?, boot, abort_at })
         });
-        Some(check.unwrap_or(Duty::WaitUntil(terms.abort_at(record.since))))
+        Some(check.unwrap_or(Duty::WaitUntil(abort_at)))
     }
 }
