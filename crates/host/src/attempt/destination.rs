@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, checksum_text};
 use stillpoint_handoff::Side;
+use stillpoint_handoff::host::is_party;
 use stillpoint_machine::{MachineError, Origin};
 use stillpoint_runstate::Tenure;
 use stillpoint_transfer::{Inbound, read_greeting};
@@ -14,6 +15,7 @@ use tracing::warn;
 
 use super::{Failure, Part, Step};
 use crate::Host;
+use crate::copy::GuestCopy;
 
 const GREETING_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -30,13 +32,20 @@ impl Host {
             role: Role::Incoming(ticket.clone()),
         };
         self.update(|registry| {
-            let seen = registry.reports.get(&(ticket.attempt, Side::Destination)).is_some()
+            // A second copy's shut-out would be taken for the first one's, which may have run.
+            let may_be_party = |copy: &Arc<GuestCopy>| {
+                copy.state().is_none_or(|state| is_party(Side::Destination, ticket, &state))
+            };
+            let seen = registry.parts.contains_key(&ticket.attempt)
+                || registry.copies_of(launch.guest.id).iter().any(may_be_party)
+                || registry.reports.get(&(ticket.attempt, Side::Destination)).is_some()
                 || registry.notes.shut_out.get(&ticket.attempt).is_some()
                 || registry.reports().any(|copy| copy.role == launch.role);
             match seen {
-                true => {
-                    Err(Problem::new(Code::TooLate, "the destination has seen this attempt before"))
-                }
+                true => Err(Problem::new(
+                    Code::TooLate,
+                    "the destination may have seen this attempt before",
+                )),
                 false => self.reserve(registry, &launch),
             }
         })?;

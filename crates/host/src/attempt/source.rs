@@ -74,6 +74,17 @@ impl Host {
                     format!("{} does not run the copy that the attempt names", self.config.name),
                 )
             })?;
+            // Two copies would each take pages out of the other's dirty log.
+            if registry
+                .parts
+                .values()
+                .any(|part| part.side == Side::Source && Arc::ptr_eq(&part.copy, owner))
+            {
+                return Err(Problem::new(
+                    Code::AlreadyMigrating,
+                    "the source has not finished an earlier attempt",
+                ));
+            }
             let part = Part::new(plan.attempt.clone(), Side::Source, owner, None);
             registry.parts.insert(id, part.clone());
             Ok::<_, Problem>(Some(part))
