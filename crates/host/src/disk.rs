@@ -1,6 +1,6 @@
 //! The host's folder: its snapshots and its notes.
 
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,6 +35,9 @@ pub trait NewFile: Send {
 }
 
 const PARTIAL: &str = ".partial";
+
+/// One long flush would hold up a ledger on the same disk, and with it other guests' blackouts.
+const FLUSH_EVERY: u64 = 4 << 20;
 
 pub struct FileDisk {
     folder: PathBuf,
@@ -127,7 +130,16 @@ struct Draft {
 impl NewFile for Arc<Draft> {
     async fn append(&mut self, bytes: Vec<u8>) -> io::Result<()> {
         let draft = self.clone();
-        blocking(move || (&draft.file).write_all(&bytes)).await
+        blocking(move || {
+            let mut file = &draft.file;
+            let before = file.stream_position()?;
+            file.write_all(&bytes)?;
+            if (before + bytes.len() as u64) / FLUSH_EVERY > before / FLUSH_EVERY {
+                file.sync_data()?;
+            }
+            Ok(())
+        })
+        .await
     }
 
     async fn commit(self: Box<Self>) -> io::Result<()> {
