@@ -170,8 +170,8 @@ impl Backlog {
         self.left_in_round() + self.next_round.len()
     }
 
-    pub fn has_waiting_pages(&self) -> bool {
-        self.waiting.len() > 0
+    pub fn waiting(&self) -> u32 {
+        self.waiting.len()
     }
 
     /// Whether pages are waiting that the guest has not been seen to write.

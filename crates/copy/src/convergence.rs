@@ -207,7 +207,7 @@ mod tests {
     const ROUND_TRIP: Duration = Duration::from_micros(100);
 
     fn policy(max_blackout: Duration) -> Convergence {
-        Convergence::new(&Layout::new(Some(LINK), 1 << 20), Some(LINK), 8, max_blackout)
+        Convergence::new(&Layout::new(Some(LINK), 1 << 20, 32), Some(LINK), 8, max_blackout)
     }
 
     fn round(pages: u64, rest: u64) -> RoundEnd {

@@ -7,11 +7,13 @@ use crate::PAGE_BYTES;
 /// What opening a stream may cost each way: TCP, TLS with certificates, and the greeting.
 pub const HANDSHAKE_BYTES: u64 = 4096;
 
-const MOST_STREAMS: u64 = 8;
+const MOST_STREAMS: u64 = 32;
 /// What one stream is trusted to carry while its host is busy.
 const STREAM_BYTES_S: u64 = 210_000_000;
 /// A further stream must have this much to carry, to be worth its handshake.
 const PAGES_PER_STREAM: u64 = 4096;
+/// Past this many streams, it must have eight times as much.
+const FEW_STREAMS: u64 = 8;
 const BATCH_PAGES: std::ops::RangeInclusive<u64> = 32..=256;
 /// Encrypting one slice keeps a worker for about 0.1 ms.
 const LARGEST_SLICE: u64 = 256 << 10;
@@ -37,9 +39,12 @@ pub struct Layout {
 
 impl Layout {
     /// `bytes_s` is the slower of the two hosts' links.
-    pub fn new(bytes_s: Option<u64>, pages: u32) -> Self {
+    pub fn new(bytes_s: Option<u64>, pages: u32, cores: usize) -> Self {
         let rate = bytes_s.unwrap_or(u64::MAX).clamp(1, 1 << 40);
-        let worthwhile = (u64::from(pages) / PAGES_PER_STREAM).clamp(1, MOST_STREAMS);
+        let shares = u64::from(pages) / PAGES_PER_STREAM;
+        // A stream keeps most of a core busy, and the guests need some too.
+        let affordable = (cores as u64 * 5 / 8).clamp(2, MOST_STREAMS);
+        let worthwhile = shares.clamp(1, FEW_STREAMS).max(shares / 8).min(affordable);
         let burst = burst_bytes(rate);
         let batch_pages =
             (burst / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end());
@@ -54,6 +59,11 @@ impl Layout {
             harvest_every: Duration::from_secs_f64(two_batches.clamp(0.005, 0.1)),
             bytes_s,
         }
+    }
+
+    /// How many of the `waiting` pages one stream takes. All share the end of a round.
+    pub fn next_batch(&self, waiting: u32) -> usize {
+        (waiting as usize / self.streams).clamp(*BATCH_PAGES.start() as usize, self.batch_pages)
     }
 
     /// A stream begins no batch while it has this many bytes unconfirmed. That bounds what a lost
@@ -78,8 +88,7 @@ impl Packets {
     const HEADERS: u64 = Self::IP_AND_TCP + 14;
 
     pub fn new(mtu: u32) -> Self {
-        // Writes end packets early, so the largest are counted as half full.
-        Self { payload_bytes: u64::from(mtu.clamp(576, 32 << 10)) - Self::IP_AND_TCP }
+        Self { payload_bytes: u64::from(mtu.clamp(576, 65_535)) - Self::IP_AND_TCP }
     }
 
     /// The bytes that one write of `bytes` puts on the wire.
@@ -107,7 +116,7 @@ mod tests {
     #[test]
     fn a_slice_and_its_headers_fit_the_burst_at_every_rate() {
         for rate in (0..40).map(|power| 1 << power) {
-            let layout = Layout::new(Some(rate), 1 << 20);
+            let layout = Layout::new(Some(rate), 1 << 20, 32);
             let list_of_pages = 5 * layout.batch_pages + 32;
             let cost = Packets::new(576).forward(layout.slice_bytes + list_of_pages);
             assert!(cost <= burst_bytes(rate) * 15 / 16, "{cost} bytes at {rate} B/s");
@@ -119,9 +128,11 @@ mod tests {
 
     #[test]
     fn only_large_guests_on_fast_links_get_several_streams() {
-        assert_eq!(Layout::new(Some(2_500_000), 1 << 23).streams, 1);
-        assert_eq!(Layout::new(None, 1024).streams, 1);
-        assert_eq!(Layout::new(None, 1 << 23).streams, 8);
+        assert_eq!(Layout::new(Some(2_500_000), 1 << 23, 32).streams, 1);
+        assert_eq!(Layout::new(None, 1024, 32).streams, 1);
+        assert_eq!(Layout::new(None, 1 << 16, 32).streams, 8);
+        assert_eq!(Layout::new(None, 1 << 23, 32).streams, 20);
+        assert_eq!(Layout::new(None, 1 << 23, 2).streams, 2);
     }
 
     #[test]

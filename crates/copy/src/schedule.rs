@@ -62,7 +62,7 @@ impl Schedule {
     pub fn new(bytes_s: u64) -> Self {
         let bytes_s = bytes_s.max(1);
         // The rest of the burst is left for what `charge` lets through.
-        let burst = time_for(burst_bytes(bytes_s) * 15 / 16, bytes_s);
+        let burst = time_for(burst_bytes(bytes_s) - 1024, bytes_s);
         Self { bytes_s, burst, busy_until: Duration::ZERO, claims: Vec::new(), issued: 0 }
     }
 
@@ -108,10 +108,6 @@ impl Schedule {
         self.claims.remove(index);
         self.charge(bytes, now);
         Turn::Go(id)
-    }
-
-    pub fn would_delay(&self, bytes: u64, now: Duration) -> bool {
-        !self.claims.is_empty() || self.due(bytes) > now
     }
 
     fn due(&self, bytes: u64) -> Duration {

@@ -128,7 +128,7 @@ proptest! {
             resets: 0,
         };
         let max_blackout = Duration::from_micros(blackout_micros);
-        let mut policy = Convergence::new(&Layout::new(None, pages), None, 2, max_blackout);
+        let mut policy = Convergence::new(&Layout::new(None, pages, 2), None, 2, max_blackout);
         let mut script = script.iter().cycle();
         let mut micros = micros.into_iter().map(Duration::from_micros).cycle();
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_copy::{Batch, Layout};
+use stillpoint_copy::Batch;
 use stillpoint_machine::{Lane, Machine, Saved};
 use stillpoint_runstate::Ticket;
 use stillpoint_wire::{Plan, Stream};
@@ -56,7 +56,7 @@ impl Inbound {
     pub fn new(link: Arc<Link>, machine: Arc<dyn Machine>, plan: &Plan) -> Arc<Self> {
         Arc::new(Self {
             wants_threads: link
-                .wants_threads(&Layout::new(plan.link_bytes_s, machine.shape().pages())),
+                .wants_threads(&link.layout(plan.link_bytes_s, machine.shape().pages())),
             link,
             machine,
             ticket: plan.attempt.ticket.clone(),

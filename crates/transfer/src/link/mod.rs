@@ -20,6 +20,7 @@ pub struct Link {
     bytes_s: Option<u64>,
     origin: Instant,
     timer: Timer,
+    cores: usize,
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
     crowding: Option<Mutex<Crowding>>,
@@ -41,6 +42,11 @@ impl Link {
             bytes_s,
             origin,
             timer,
+            cores: match timer {
+                Timer::Precise => std::thread::available_parallelism().map_or(1, usize::from),
+                // A simulation must not depend on the machine that runs it.
+                Timer::Runtime => 8,
+            },
             outgoing: Pacer::new(bytes_s, origin, timer),
             incoming: Pacer::new(bytes_s, origin, timer),
             crowding: bytes_s.map(Crowding::new).map(Mutex::new),
@@ -63,6 +69,10 @@ impl Link {
 
     pub(crate) fn bytes_s(&self) -> Option<u64> {
         self.bytes_s
+    }
+
+    pub(crate) fn layout(&self, bytes_s: Option<u64>, pages: u32) -> Layout {
+        Layout::new(bytes_s, pages, self.cores)
     }
 
     /// Whether the streams of such a copy get threads of their own. A simulation has none.

@@ -47,12 +47,6 @@ impl Pacer {
         poll_fn(|context| place.poll(claim, context)).await;
     }
 
-    /// Whether a claim for `bytes` could not go at once.
-    pub fn would_delay(&self, bytes: u64) -> bool {
-        let queue = self.0.as_ref().map(Mutex::lock);
-        queue.is_some_and(|queue| queue.schedule.would_delay(bytes, queue.origin.elapsed()))
-    }
-
     /// Counts `bytes` if the rate allows them now, whoever else is waiting.
     pub fn admit_if_free(&self, bytes: u64) -> bool {
         self.0.as_ref().map(Mutex::lock).is_none_or(|mut queue| {

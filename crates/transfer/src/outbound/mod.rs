@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rounds::{Clearance, Rounds};
 use shared::{Shared, State};
 use stillpoint_api::Progress;
-use stillpoint_copy::{Convergence, Layout, Next};
+use stillpoint_copy::{Convergence, Next};
 use stillpoint_machine::{Machine, Saved};
 use stillpoint_wire::{Network, Peer, Plan};
 use tokio::sync::{Notify, watch};
@@ -53,7 +53,7 @@ impl Outbound {
     ) -> Self {
         let shape = machine.shape();
         let bytes_s = plan.link_bytes_s.into_iter().chain(link.bytes_s()).min();
-        let layout = Layout::new(bytes_s, shape.pages());
+        let layout = link.layout(bytes_s, shape.pages());
         let policy = Convergence::new(&layout, bytes_s, shape.vcpus, plan.max_blackout);
         let shared = Shared {
             place: (!plan.shares_link).then(|| link.time_of(deadline)),

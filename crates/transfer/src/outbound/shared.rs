@@ -102,8 +102,8 @@ impl Shared {
         loop {
             {
                 let mut state = self.state.lock();
-                if let Some(work) = state.take_work(self.layout.batch_pages) {
-                    if state.backlog.has_waiting_pages() {
+                if let Some(work) = state.take_work(&self.layout) {
+                    if state.backlog.waiting() > 0 {
                         self.work.notify_one();
                     }
                     return work;
@@ -199,7 +199,7 @@ impl State {
         (self.welcomed, self.failure) = (0, None);
     }
 
-    fn take_work(&mut self, batch_pages: usize) -> Option<Work> {
+    fn take_work(&mut self, layout: &Layout) -> Option<Work> {
         if let Some(parcel) = self.parcel.as_mut().filter(|parcel| !parcel.is_in_flight) {
             parcel.is_in_flight = true;
             return Some(Work::Parcel(parcel.cargo.clone(), parcel.bytes.clone()));
@@ -207,6 +207,8 @@ impl State {
         if self.gives_way {
             return None;
         }
-        Some(self.backlog.take(batch_pages)).filter(|pages| !pages.is_empty()).map(Work::Pages)
+        Some(self.backlog.take(layout.next_batch(self.backlog.waiting())))
+            .filter(|pages| !pages.is_empty())
+            .map(Work::Pages)
     }
 }

@@ -168,11 +168,11 @@ impl Sender<'_> {
         loop {
             let slice;
             (slice, rest) = rest.split_at(rest.len().min(shared.layout.slice_bytes));
-            // Time spent packing is free only while the slice would have had to wait anyway.
-            let packs = shared.link.outgoing.would_delay(slice.len() as u64);
+            let (bytes, urgency) = (slice.len() as u32, shared.state.lock().urgency);
+            // A fast link carries a few pages sooner than a core packs them.
+            let packs = urgency != Urgency::FinalPause || shared.layout.streams == 1;
             let (blocks, plain) =
                 if packs { self.packer.pack(slice, &mut packed) } else { (Vec::new(), slice) };
-            let (bytes, urgency) = (slice.len() as u32, shared.state.lock().urgency);
             if !blocks.is_empty() {
                 frame::append(&mut frames, &Frame::Packed { bytes, urgency, blocks });
             } else if bytes > 0 {

@@ -149,13 +149,13 @@ async fn several_streams_on_real_threads_keep_to_the_precise_timer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pages_that_shrink_are_packed_only_when_the_link_is_the_limit() {
-    for (bytes_s, share) in [(Some(SLOW), 0.5..0.6), (None, 1.0..1.1)] {
+async fn pages_that_shrink_are_packed() {
+    for bytes_s in [Some(SLOW), None] {
         let rig = Setup::new(512, bytes_s).rig();
         (0..512).for_each(|page| rig.source.write(page, |page| page.copy_within(..2048, 2048)));
         rig.migrate().await.unwrap();
         let sent = rig.progress.lock().sent_bytes as f64 / (512.0 * 4096.0);
-        assert!(share.contains(&sent), "{sent} of the memory was sent at {bytes_s:?} B/s");
+        assert!((0.5..0.6).contains(&sent), "{sent} of the memory was sent at {bytes_s:?} B/s");
     }
 }
 
