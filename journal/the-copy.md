@@ -30,7 +30,7 @@ The price is that followers trickle whenever the leader is late, so `peak_in_fli
 
 Tokio's timer ticks once a millisecond, which is the whole burst. A sender that sleeps on it loses whatever it oversleeps. The pacer uses one timerfd for each direction instead, and has no task: whoever touches the queue sets the timer for the best claim.
 
-Headers are 4.9% of the bytes at an MTU of 1,500 and about 0.4% on loopback. Charging the worst case everywhere would have spent the whole 5% that the target allows, and charging the best would break the limit on Ethernet. So the source asks the kernel for the path's MTU.
+Headers are 4.9% of the bytes at an MTU of 1,500 and about 0.3% on loopback. Charging the worst case everywhere would have spent the whole 5% that the target allows, and charging the best would break the limit on Ethernet. So the source asks the kernel for the path's MTU.
 
 Pacing the destination's reads as strictly as the source's writes looked right, and is not. Two buckets of the same rate in a row multiply their losses: each moment in which the destination is late to read is rate that it can never make up, although a real link would have delivered those bytes into the socket. So the destination paces only when a second host is sending, or the sender's link is faster than its own.
 

@@ -1,0 +1,46 @@
+# What a byte costs
+
+## The problem
+
+The first whole runs on a quiet machine moved `night` at 1.11 to 1.18 times the floor, with pauses of 32 ms at the 99th percentile, and `giant` at 32 Gb/s against a target of 80. The engine used 3.4 to 4.8 CPU seconds a GB.
+
+## What was found, worst first
+
+| Finding | How it showed | Change |
+| --- | --- | --- |
+| In most drains the first attempt began 250 ms late: 6% of `night`. | `drain_s` minus the time from the first page to the last exit was either 0.04 s or 0.28 s. I first blamed the threads that fault memory in, but it stayed with those switched off. | The planner had met the drain's own cordon being written, and slept. It is now woken when that write ends. |
+| The vCPUs' low priority did nothing. | Each guest had its own session, and with `sched_autogroup_enabled` each session is a scheduling group of equal weight. All of a lab's daemons shared one. | Guests stay in their daemon's session. `storm` went from 1.32 to 1.15, and its pauses from 64 to 23 ms (one run each, on two machines, with vCPUs at nice 19 in the second). |
+| Memory that the machine's own hypervisor has not backed yet costs 3 CPU seconds a GiB to touch, and 0.1 after that. | 64% of all samples were in clearing pages. | None is possible. The first `night` on a fresh machine took 1.22 times the floor, and the next 1.05. |
+| Six workers capped a daemon at about 34 Gb/s. | Below. | A fast stream has its own thread. |
+| `night`'s longest blackouts are the ledger's flush, behind a snapshot's on the same disk. | The handoff's part reached 41 to 79 ms, and 8 to 12 ms with the lab on tmpfs. | See [performance.md](../docs/performance.md) for what remains. |
+
+## Threads or workers
+
+Measured with the copy as of commit a544e87, which has every rival behind a `TRY_*` variable, with `stillpoint lab run scenarios/NAME.toml --json` on a quiet 32-core AMD EPYC virtual machine (AVX2, no AVX-512) whose memory had been touched once. Each number is one run; where there are several, all are given.
+
+| Scenario | Streams run on | Result | `pause_executing_ms.p99` | Engine CPU, s |
+| --- | --- | --- | --- | --- |
+| `night` | Workers (`TRY_THREADS_FROM=99`) | `ratio` 1.053 | 13.0 | 80 |
+| `night` | Threads | `ratio` 1.049, 1.052, 1.053 | 8.1, 13.1, 10.6 | 87, 86, 87 |
+| `giant` at 8 GiB | Workers, 8 streams | 33.6 Gb/s | 5.2 | 23 |
+| `giant` at 8 GiB | Threads, 8 streams | 35.8 Gb/s | 5.6 | 24 |
+| `giant` at 8 GiB | Threads, 16 streams | 56.1 Gb/s | 5.2 | 27 |
+
+I built the threads to shorten pauses. On an earlier machine, whose own host was busy, they halved the 99th percentile (14 against 29 ms). On this one they did not, and they cost 8% more CPU, since each wakeup passes through a worker. They stay because they lift the cap of six cores without making an idle daemon larger.
+
+## What is left
+
+`perf` on `giant` with 12 streams, in shares of the engine's samples, before the guest's lanes were reduced to one copy:
+
+| Work | Share |
+| --- | --- |
+| Copies between guest memory and the lanes' buffers, and the checksum | 12% |
+| Clearing the destination's new pages | 9% |
+| AES-GCM | 15% |
+| Copies inside rustls | 11% |
+| Copies into and out of sockets | 8% |
+| TCP, and waking threads, which in a virtual machine costs an exit | most of the rest |
+
+Tried without gain: Reno in place of BBR with a larger unsent queue (`night`, on the busy machine), and batches of 64 pages to stay in cache (28 against 36 Gb/s, since each batch costs four wakeups).
+
+Not built: a TLS record layer of our own on keys taken from rustls, which would save at most the 11%, for cryptographic code that we would have to keep. Kernel TLS is not in this kernel.
