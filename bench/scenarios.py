@@ -86,7 +86,8 @@ def main() -> None:
             runs.append(play(options.program, scenario, seed))
             if options.each:
                 show(f"{scenario} seed {seed}:", runs[-1])
-        columns = {name: [run[name] for run in runs if name in run] for name in runs[0]}
+        columns = {name: [run[name] for run in runs if name in run] for name in FIGURES}
+        columns = {name: column for name, column in columns.items() if column}
         if options.median:
             show(
                 f"{scenario} median:",
