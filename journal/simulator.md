@@ -43,18 +43,28 @@ which a task can fall several steps behind.
 | A repeated `create` that came after the guest's death started it again from step 0. | 3 of 22,000 |
 | A creation was acknowledged before it was recorded, so after a power loss the guest was unknown instead of lost. | 2 of 10,000 |
 | A controller panicked when the ledger forgot a drain between two of its transactions. | 1 of 10,000 |
+| A destination's daemon died between shutting its copy out and writing that down, and the ledger restarted. The guest was lost, though no machine had died. | 1 of 100,000 |
+| After the ledger came back empty, a controller to which no host had reported took it for a new cluster. It called a living guest lost, and acknowledged its deletion. | 1 of 100,000 |
+| A repeated `prepare` came just after a committed copy had died, and made a second one. Shutting that out turned the commit into an abort, and the source ran its older copy. | 3 of 30,000 |
+| A late `send` started a second copy of one guest, and each took pages from the other's dirty log. Only the checksum stopped the commit. | 1 of 30,000 |
+| Reading the ledger again after a compaction reset each attempt's age, so a deadline was missed by seconds. | 1 of 30,000 |
+| A call to a restarted host outlasted a short deadline. | 1 of 30,000 |
+| One lost message held up a repeated snapshot request for ten minutes. | 1 of 8,000 |
 
 Reading the host's code in order to drive it found a worse one, before the first seed ran: a late
 `send` for a guest that had left and come back made the daemon discard the running guest.
 
-It also decided against the rival handoff, which broke P2 in it.
+It also decided against [the rival handoff](rival-handoff.md), which broke P2 in it.
 
 ## Wrong guesses
 
 - *A guest acts and answers in one instant.* For the first 25,000 seeds it did, and the stuck hold
   could not happen. It appeared within 17,000 seeds of letting a process freeze between the two. The
   bugs that remain are most likely behind such a simplification of mine.
-- *A failure is the engine's.* More than half of the kinds of failure were the judges' own: a host
+- *More kinds of fault at once find more.* They also excuse more. The guest that was wrongly called
+  lost took 100,000 mixed seeds. With a forgetful ledger as the only fault, and a judge that then
+  excuses nothing, it took 15 of 2,000. Three seeds in ten now have only one or two kinds.
+- *A failure is the engine's.* Many early failures were the judges' own: a host
   that was written off but alive, a guest that died between acting and answering, a drain whose
   answer was lost and that moved a guest during the last look.
 - *Ending in five minutes is progress.* A planted scan that never finishes passed, because the

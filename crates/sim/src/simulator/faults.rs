@@ -23,7 +23,7 @@ use super::stage::note;
 /// The longest fault, in milliseconds. It outlasts every timeout that detects one.
 const LONGEST: u64 = 16_000;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 pub enum Kind {
     KillHost,
     /// The daemon comes back with an old or empty disk.
@@ -52,32 +52,6 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Self; 20] = {
-        use Kind::*;
-        [
-            KillHost,
-            WipeHost,
-            PowerOff,
-            WriteOff,
-            FreezeHost,
-            FreezeDaemon,
-            FreezeGuest,
-            KillGuest,
-            WedgeVcpu,
-            PartitionHost,
-            ResetLinks,
-            HostDisk,
-            KillController,
-            FreezeController,
-            PartitionController,
-            ClockJump,
-            LedgerForgets,
-            LedgerRestarts,
-            LedgerDisk,
-            LedgerConnections,
-        ]
-    };
-
     fn harm(self) -> Option<Harm> {
         use Kind::*;
         Some(match self {

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use strum::VariantArray;
+
 use super::clients::Habit;
 use super::dice::Dice;
 use super::faults::Kind;
@@ -74,8 +76,8 @@ impl Profile {
             },
             // With only one or two kinds, little is excused, so the judges are strictest.
             faults: match dice.percent(30) {
-                true => (0..dice.range(1..=2)).map(|_| dice.pick(&Kind::ALL)).collect(),
-                false => some_of(dice, &Kind::ALL),
+                true => (0..dice.range(1..=2)).map(|_| dice.pick(Kind::VARIANTS)).collect(),
+                false => some_of(dice, Kind::VARIANTS),
             },
             fault_gap: dice.pick(&[300, 1500, 6000]),
             step_faults: dice.pick(&[0, 5, 15, 40]),

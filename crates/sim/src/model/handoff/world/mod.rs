@@ -1,5 +1,7 @@
 //! One guest, its hosts, the ledger and everything that has been said.
 
+mod recovery;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
@@ -7,12 +9,9 @@ use std::sync::Arc;
 use stillpoint_handoff::host::{self, Step};
 use stillpoint_handoff::ledger::Decision;
 use stillpoint_handoff::{AttemptId, Incarnation, Ruling, Side, Testimony, Ticket, Verdict};
-use stillpoint_runstate::{Admission, Answer, Authority, Order, Parcel, Tenure};
+use stillpoint_runstate::{Answer, Authority, Order, Parcel, Tenure};
 
 use super::{Action, Bounds, Disk, SIDES};
-
-/// More rounds of retries than any recovery needs.
-const ROUNDS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Message {
@@ -127,6 +126,7 @@ impl World {
                 let parcel = self.attempt(attempt).parcel.take()?;
                 let copy = Arc::make_mut(self.party(attempt, Side::Destination)?);
                 copy.arrive((*parcel).clone()).ok()?;
+                self.owner_died |= self.is_retired(attempt, Side::Destination);
                 self.act(attempt, Side::Destination, Ruling::Undecided);
             }
             Action::Propose { attempt, verdict } => self.propose(attempt, verdict),
@@ -369,70 +369,6 @@ impl World {
                     self.say(attempt, Message::Question);
                 }
             }
-        }
-    }
-
-    /// Whether retries alone, with every message so far lost, bring all attempts to a good end.
-    pub fn ends_well(bounds: &Bounds, world: &Self) -> bool {
-        let mut world = world.clone();
-        let has_ended = (0..ROUNDS).any(|_| {
-            world.is_at_rest() || {
-                world.retry();
-                false
-            }
-        });
-        // A ledger that may have forgotten a commit cannot tell a destination that never ran from
-        // one that did, once that host has forgotten too.
-        let both_forgot =
-            world.left.restarts < bounds.restarts && world.left.host_faults < bounds.host_faults;
-        has_ended
-            && (world.owners().count() == 1
-                || world.owner_died
-                || both_forgot
-                || !world.ledger.retired.is_empty())
-    }
-
-    fn is_at_rest(&self) -> bool {
-        let mut living =
-            self.copies.iter().filter(|((on, _), _)| !self.ledger.retired.contains(on));
-        self.ledger.records.values().all(Decision::is_settled)
-            && living.all(|(_, copy)| {
-                copy.state().tenure == Tenure::Owner && copy.state().admission() == Admission::Open
-            })
-    }
-
-    /// Each host and the controller try once more, and nothing is lost.
-    fn retry(&mut self) {
-        for attempt in 0..self.attempts.len() as u8 {
-            for side in SIDES {
-                if self.is_retired(attempt, side) {
-                    continue;
-                }
-                let mut ruling = Ruling::Undecided;
-                if let Step::Propose(verdict) = self.next_step(attempt, side, ruling) {
-                    self.propose(attempt, verdict);
-                    ruling = self.ledger.records[&attempt].ruling();
-                }
-                self.act(attempt, side, ruling);
-            }
-            if self.ledger.records.get(&attempt).is_some_and(|record| !record.is_settled()) {
-                self.propose(attempt, Verdict::Aborted);
-                SIDES.into_iter().for_each(|side| self.question(attempt, side));
-            }
-        }
-    }
-
-    fn question(&mut self, attempt: u8, side: Side) {
-        let record = &self.ledger.records[&attempt];
-        if !record.may_question(side, self.incarnation()) {
-            return;
-        }
-        let testimony = match self.is_retired(attempt, side) {
-            true => Some(Testimony::Nothing),
-            false => self.answer(attempt, side, record.ruling()),
-        };
-        if let Some(testimony) = testimony {
-            self.write(attempt, |record, _| record.hear(side, testimony));
         }
     }
 }
