@@ -41,9 +41,19 @@ the same ids and the same incarnation key, and the old handle is shut out.
 
 Connections cannot see this, because the other members stay up. Nothing on a disk shows that it is an
 old copy either: a marker kept elsewhere matches any copy made since the member's last start. So
-`etcd-member` treats every disk as old. If the others have a majority, it removes the member, adds it
-as a learner, and waits for its promotion. The price is that each restart copies the store, and for
-that time the cluster has two voters.
+`etcd-member` treats every disk as old. At first, if the others had a majority, it always removed the
+member, added it as a learner, and waited for its promotion. Each restart copied the store, and for that
+time the cluster had two voters.
+
+That price was too high. `faults.toml` restarts one member and wipes the leader half a second later, and
+in one run of six the wipe came before the promotion. One voter of two was left, and the ledger never
+came back, although plain etcd would have survived. Polling faster would only have made it rarer.
+
+Now a member that has its disk stays a voter. Before it starts, it has the others move their leader and
+commit in the new term. It is down meanwhile, so every committed entry is on a majority without it, and
+no election can drop one. The new leader has no record of its acknowledgements, and its old votes are for
+past terms. An old disk is then just a follower that is behind. Only an empty disk, or one from an
+earlier membership, still goes through a learner.
 
 If the others have no majority, the member must vote with the disk that it has. With three faults at
 once (that disk is old, a second member is dead, and the third lags) acknowledged writes are lost under

@@ -117,6 +117,10 @@ messages! {
         is_learner: bool = [bool, tag = "10"],
     }
 
+    MoveLeader("Maintenance/MoveLeader" -> ()) {
+        target_id: u64 = [uint64, tag = "1"],
+    }
+
     Member {
         id: u64 = [uint64, tag = "1"],
         name: String = [string, tag = "2"],

@@ -1,9 +1,10 @@
 //! `stillpoint etcd-member`: starts one etcd member, whatever has happened to its disk.
 //!
 //! Raft trusts a voter to remember what it has acknowledged, and nothing on a disk shows that it is
-//! an old copy. So if the others can do without this member, it discards its disk and rejoins as a
-//! learner, which has no vote until it has caught up. If they cannot, it starts from its disk. If it
-//! has none either, it waits for them.
+//! an old copy. So if the others can do without this member, it has them begin a new term first,
+//! after which nothing rests on its memory. With an empty disk, or one from before it last rejoined,
+//! it comes back as a learner, which has no vote until it has caught up. If they cannot do without
+//! it, it starts from its disk. If it has none either, it waits for them.
 
 mod rejoin;
 
@@ -28,6 +29,9 @@ pub const FORMED_FILE: &str = "etcd-formed";
 
 /// In its data folder, while it is a learner.
 const LEARNER_FILE: &str = "learner";
+
+/// In both folders once it has rejoined. They differ if the disk belongs to an earlier membership.
+const SEAT_FILE: &str = "etcd-seat";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -112,6 +116,13 @@ impl Plan<'_> {
 
     fn has_log(&self) -> bool {
         self.disk().join("member/wal").exists()
+    }
+
+    /// Whether the disk is that of the voter that the others know, however old it is.
+    fn has_voters_disk(&self) -> bool {
+        let [noted, on_disk] = [&self.args.identity, &self.args.data_dir]
+            .map(|dir| fs::read(dir.join(SEAT_FILE)).ok());
+        self.has_log() && noted == on_disk && !self.learner_file().exists()
     }
 
     fn learner_file(&self) -> PathBuf {

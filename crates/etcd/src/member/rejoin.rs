@@ -1,20 +1,22 @@
-//! Asks the other members to take this one back as a learner, and to promote it.
+//! Asks the other members to take this one back: under a new term, or as a learner.
 
 use std::fs;
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stillpoint_net::pki::write_private;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{FORMED_FILE, LEARNER_FILE, Plan};
+use super::{FORMED_FILE, LEARNER_FILE, Plan, SEAT_FILE};
 use crate::connection::{Connection, Route};
 use crate::proto::*;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// Short, since the cluster has only two voters meanwhile.
+const PROMOTE_AFTER: Duration = Duration::from_millis(25);
 const READ_TIME: Duration = Duration::from_secs(1);
 const CHANGE_TIME: Duration = Duration::from_secs(5);
 /// How long members that are up get to elect a leader, before they count as needing this one.
@@ -48,7 +50,7 @@ impl<'a> Others<'a> {
         let ask = async |route: &Route| {
             let connection = route.connect().await.ok()?;
             let members = timeout(READ_TIME, async {
-                connection.call(Txn::of(vec![Operation::get(b"stillpoint".into())])).await?;
+                connection.call(linearizable_read()).await?;
                 connection.call(ListMembers {}).await
             });
             Some(match members.await {
@@ -67,7 +69,7 @@ impl<'a> Others<'a> {
         members.iter().find(|member| member.peer_urls.contains(&self.plan.me.peer_url))
     }
 
-    /// Returns when the member is a founder, a new learner, or needed with the disk that it has.
+    /// Returns when the member is a founder, a new learner, or can start from the disk that it has.
     pub async fn make_safe(&self) -> Result<()> {
         let formed_file = self.plan.args.identity.join(FORMED_FILE);
         let has_run = formed_file.exists() || self.plan.has_log();
@@ -80,7 +82,15 @@ impl<'a> Others<'a> {
                     if !has_run && self.myself(&members).is_some_and(is_unborn) {
                         return Ok(());
                     }
-                    match self.become_learner(&connection, &members).await {
+                    // Leaving the voters is the last resort: until it is promoted again, the loss
+                    // of one more disk would end the cluster.
+                    let is_voter = self.myself(&members).is_some_and(|me| !me.is_learner);
+                    let made_safe = if is_voter && self.plan.has_voters_disk() {
+                        self.begin_new_term().await
+                    } else {
+                        self.become_learner(&connection, &members).await
+                    };
+                    match made_safe {
                         Ok(()) => return Ok(()),
                         Err(error) => reporter.waiting(format_args!("to rejoin: {error:#}")),
                     }
@@ -98,7 +108,30 @@ impl<'a> Others<'a> {
         }
     }
 
+    /// Has the others elect a leader, and commit in its term, while this member is down. Every entry
+    /// that it may have forgotten is then on a majority without it, and its old votes and
+    /// acknowledgements are void, so an old disk is no worse than one that has missed messages.
+    async fn begin_new_term(&self) -> Result<()> {
+        let ask = async |route: &Route| {
+            let connection = route.connect().await.ok()?;
+            let status = timeout(READ_TIME, connection.call(Status {})).await.ok()?.ok()?;
+            (!status.is_learner).then_some((connection, status))
+        };
+        let voters = join_all(self.routes.iter().map(ask)).await.into_iter().flatten();
+        let (leaders, followers): (Vec<_>, Vec<_>) =
+            voters.partition(|(_, status)| status.leader == status.header.member_id);
+        let (leader, before) = leaders.first().context("the others have no leader")?;
+        let (heir, status) = followers.first().context("no other voter answers")?;
+        change(leader, MoveLeader { target_id: status.header.member_id }).await?;
+        let after = timeout(READ_TIME, heir.health()).await.context("no answer")??;
+        ensure!(after.is_leader && after.term > before.raft_term, "the leader has not changed");
+        // A leader serves a linearizable read only once it has committed in its own term.
+        change(heir, linearizable_read()).await
+    }
+
     async fn become_learner(&self, connection: &Connection, members: &[Member]) -> Result<()> {
+        let seat = format!("{:x}", rand::random::<u128>());
+        write_private(&self.plan.args.identity, SEAT_FILE, &seat)?;
         if let Some(me) = self.myself(members) {
             change(connection, RemoveMember { id: me.id }).await?;
         }
@@ -118,7 +151,8 @@ impl<'a> Others<'a> {
         let everybody =
             others.filter(|(_, url)| **url != me.peer_url).chain([(&me.name, &me.peer_url)]);
         let everybody: Vec<_> = everybody.map(|(name, url)| format!("{name}={url}")).collect();
-        Ok(write_private(&self.plan.args.data_dir, LEARNER_FILE, everybody.join(","))?)
+        write_private(&self.plan.args.data_dir, LEARNER_FILE, everybody.join(","))?;
+        Ok(write_private(&self.plan.args.data_dir, SEAT_FILE, seat)?)
     }
 
     /// Runs etcd as a child until it has been promoted, which the leader allows only once it has
@@ -138,7 +172,7 @@ impl<'a> Others<'a> {
     async fn promote(&self) {
         let mut reporter = Reporter::default();
         loop {
-            sleep(RETRY_AFTER).await;
+            sleep(PROMOTE_AFTER).await;
             if let Found::Quorum(connection, members) = self.ask().await
                 && let Some(me) = self.myself(&members)
                 // It publishes these once it has applied the log, so its disk is fit to restart from.
@@ -154,6 +188,10 @@ impl<'a> Others<'a> {
             }
         }
     }
+}
+
+fn linearizable_read() -> Txn {
+    Txn::of(vec![Operation::get(b"stillpoint".into())])
 }
 
 async fn change(connection: &Connection, request: impl Call) -> Result<()> {

@@ -54,6 +54,21 @@ async fn nothing_is_forgotten_when_each_member_in_turn_has_an_old_or_empty_disk(
     move_somehow(&lab, "g", C).await;
 }
 
+/// The second fault comes at each stage of the first member's return.
+#[tokio::test]
+async fn the_leader_can_lose_its_disk_just_after_another_member_has_restarted() {
+    let lab = start().await;
+    lab.create(small("g")).await;
+    for delay_ms in [0, 100, 200, 400, 800] {
+        let outage = lab.fault(FaultKind::Kill, &lab.ledger_node().await.unwrap()).await;
+        let leader = lab.ledger_node().await.unwrap();
+        lab.undo(outage).await.unwrap();
+        sleep(Duration::from_millis(delay_ms)).await;
+        lab.bounce(FaultKind::Wipe, &leader).await;
+    }
+    move_somehow(&lab, "g", B).await;
+}
+
 #[tokio::test]
 async fn pauses_go_on_while_all_of_etcd_is_down() {
     let lab = start().await;
