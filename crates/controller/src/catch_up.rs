@@ -94,6 +94,12 @@ impl Controller {
         Problem::new(Code::NotFound, format!("there is no {kind} {name:?}"))
     }
 
+    /// Waits while a ledger that has restarted may have cordons wrong. A new cluster has none.
+    pub(crate) async fn cordons_known(&self) -> Result<()> {
+        let has_past = self.catch_up.lock().has_past;
+        if has_past { self.caught_up().await } else { Ok(()) }
+    }
+
     /// Returns when the view is current, and the ledger has heard from the hosts that are alive.
     pub(crate) async fn caught_up(&self) -> Result<()> {
         let deadline = Instant::now() + PATIENCE;

@@ -146,7 +146,11 @@ impl<'a> Chooser<'a> {
         match plan.fits.get(&guest.facts.id) {
             Some(false) => Place::NoRoom,
             Some(true) => {
-                let places = &plan.places[&(drain, guest.facts.memory_bytes)];
+                // Without places, the host has changed drains since the plan was made.
+                let places = plan
+                    .places
+                    .get(&(drain, guest.facts.memory_bytes))
+                    .map_or(&[][..], Vec::as_slice);
                 match wish.place_among(view, places) {
                     Place::NoRoom if places.iter().any(|name| is_shunned(name)) => wish.place(view),
                     // The plan is out of date, and is about to be made again.

@@ -47,6 +47,7 @@ impl Controller {
 
     pub(crate) async fn list_hosts(&self, filter: Filter) -> Result<Page<Host>> {
         let state = wanted_state(&filter, &STATES)?;
+        self.cordons_known().await?;
         let has_state = |view: &View, host: &HostEntry| match state {
             None => true,
             Some("cordoned") => host.is_cordoned(),
