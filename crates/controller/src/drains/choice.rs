@@ -17,7 +17,7 @@ use crate::view::{HostEntry, View};
 
 /// Attempts kept recorded for each source: one that copies, and two that are ready for their turn,
 /// since a small guest crosses faster than the next is prepared.
-const DEPTH: u32 = 3;
+pub const DEPTH: u32 = 3;
 
 /// A guest may take this many times its memory to send, when it is asked whether a queue fits.
 const COPY_FACTOR: f64 = 2.0;

@@ -8,6 +8,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_ledger::Revision;
 use tokio::time::Instant;
 
+use super::choice::DEPTH;
 use super::setbacks::Setbacks;
 use crate::placement::packing::{is_scarce, pack};
 use crate::records::{DrainId, DrainRecord};
@@ -24,6 +25,21 @@ pub struct Prospects {
     pub sources: u32,
     /// Sorted.
     pub preferred: Vec<String>,
+    /// The attempts that all the sources could use, and those that this controller's could.
+    wanted: u64,
+    wanted_here: u64,
+    /// The attempts that this controller's sources have.
+    held_here: u64,
+}
+
+impl Prospects {
+    /// Whether this controller's sources have their part of too few `seats`. A controller keeps the
+    /// seats that it frees, so the last to ask would otherwise have few until the others are done.
+    pub fn has_its_share(&self, seats: u32) -> bool {
+        let seats = u64::from(seats);
+        self.wanted > seats
+            && self.held_here >= (seats * self.wanted_here).div_ceil(self.wanted).max(1)
+    }
 }
 
 pub struct Outlook {
@@ -66,8 +82,8 @@ impl Outlook {
         for (id, order) in view.running_drains() {
             let preferred = open.iter().filter(|host| order.prefer.matches(host));
             let mut prospects = Prospects {
-                sources: 0,
                 preferred: preferred.map(|host| host.name.clone()).collect(),
+                ..Prospects::default()
             };
             let hosts = order.hosts.iter().map(|name| &view.hosts[name]);
             for host in hosts.filter(|host| host.drain() == Some(id) && host.is_usable()) {
@@ -84,6 +100,14 @@ impl Outlook {
                             .is_none_or(|setback| setback.blocker(now).is_none())
                 };
                 let (drain, is_ours) = (id, is_kept(&host.name));
+                let is_sending = !host.status.stalled && view.has_turn(id, &host.name);
+                let depth = if is_sending { order.per_host.unwrap_or(DEPTH) } else { 0 };
+                let wanted = u64::from(depth).min(host.guests.len() as u64);
+                prospects.wanted += wanted;
+                if is_ours {
+                    prospects.wanted_here += wanted;
+                    prospects.held_here += u64::from(host.outbound);
+                }
                 let leaver = |&(bytes, id): &_| Leaver { id, bytes, drain, order, is_ours };
                 leavers.extend(host.guests.iter().filter(needs_room).map(leaver));
             }
@@ -108,7 +132,12 @@ impl Outlook {
         {
             places.remove(index);
         }
+        self.drains.entry(drain).and_modify(|prospects| prospects.held_here += 1);
         self.moves_left = self.moves_left.saturating_sub(1);
+    }
+
+    pub fn note_end(&mut self, drain: DrainId) {
+        self.drains.entry(drain).and_modify(|it| it.held_here = it.held_here.saturating_sub(1));
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! It looks at a source only when something about that source has changed, or a wait has ended.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use crate::chores::Alarm;
 use crate::key::{Key, Pool, Seat};
 use crate::records::{DrainId, Status};
 use crate::store::{Begun, Edit, Pending};
+use crate::view::HostEntry;
 
 /// Transactions of the planner at the ledger at once. More would only queue before handoffs' own.
 const MAX_WRITES: usize = 128;
@@ -41,6 +43,7 @@ struct News {
     aborted: Vec<AttemptId>,
     /// Freed by the attempts of hosts that this controller keeps.
     seats: Vec<Seat>,
+    ended: Vec<DrainId>,
     /// Verdicts, and writes that ended: each may have freed a seat or a destination.
     vacancies: usize,
     writes_ended: usize,
@@ -71,8 +74,11 @@ impl Mailbox {
         });
     }
 
-    pub fn note_seats(&self, seats: Vec<Seat>) {
-        self.post(|news| news.seats.extend(seats));
+    pub fn note_seats(&self, drain: Option<DrainId>, seats: Vec<Seat>) {
+        self.post(|news| {
+            news.seats.extend(seats);
+            news.ended.extend(drain);
+        });
     }
 
     pub fn note_new_orders(&self) {
@@ -89,11 +95,19 @@ enum Next {
     LookAt(Instant),
 }
 
+type Rank = (u32, Reverse<usize>);
+
+/// Idle links first. A further seat goes to the source with the most guests left, which would
+/// otherwise end the drain alone.
+fn rank(source: &HostEntry) -> Rank {
+    (source.outbound, Reverse(if source.outbound == 0 { 0 } else { source.guests.len() }))
+}
+
 #[derive(Default)]
 struct Planner {
-    /// Sources to look at, those with the fewest attempts first. None is for hosts that have left
+    /// Sources to look at. None is for hosts that have left
     /// their drain and still show blockers.
-    queues: BTreeMap<Option<DrainId>, BTreeSet<(u32, String)>>,
+    queues: BTreeMap<Option<DrainId>, BTreeSet<(Rank, String)>>,
     busy: VecDeque<String>,
     timers: BTreeSet<(Instant, String)>,
     timer_of: BTreeMap<String, Instant>,
@@ -147,6 +161,9 @@ impl Planner {
         let now = Instant::now();
         self.writes -= news.writes_ended;
         self.rations.note_given_back(news.seats, now);
+        if let Some(outlook) = &mut self.outlook {
+            news.ended.iter().for_each(|drain| outlook.note_end(*drain));
+        }
         if news.new_orders {
             self.outlook = None;
             self.setbacks.forget_the_past(&view, now);
@@ -162,7 +179,7 @@ impl Planner {
             news.sources.insert(name);
         }
         for host in news.sources.iter().filter_map(|name| view.hosts.get(name)) {
-            self.queues.entry(host.drain()).or_default().insert((host.outbound, host.name.clone()));
+            self.queues.entry(host.drain()).or_default().insert((rank(host), host.name.clone()));
         }
     }
 
@@ -226,8 +243,7 @@ impl Planner {
             return Next::Busy;
         }
         let order = &view.drains[&drain];
-        let has_turn = order.max_hosts_at_once.is_none()
-            || view.turns.get(&drain).is_some_and(|turns| turns.contains(name));
+        let has_turn = view.has_turn(drain, name);
         if !has_turn && !source.status.stalled {
             return Next::Nothing;
         }
@@ -271,6 +287,10 @@ impl Planner {
         };
 
         let own_limit = order.max_in_flight.filter(|limit| *limit < limits.fleet);
+        let limit = own_limit.unwrap_or(limits.fleet);
+        if outlook.drains.get(&drain).is_some_and(|prospects| prospects.has_its_share(limit)) {
+            return Next::NoSeatBefore(now + BUSY_RETRY);
+        }
         let pools = own_limit
             .map(|limit| (Pool::Drain(drain), limit))
             .into_iter()

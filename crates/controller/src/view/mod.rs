@@ -136,6 +136,11 @@ impl View {
         host.attempts.iter().map(|id| &self.attempts[id])
     }
 
+    pub fn has_turn(&self, drain: DrainId, host: &str) -> bool {
+        self.drains[&drain].max_hosts_at_once.is_none()
+            || self.turns.get(&drain).is_some_and(|turns| turns.contains(host))
+    }
+
     pub fn running_drains(&self) -> impl Iterator<Item = (DrainId, &DrainRecord)> {
         let running = self.drains.iter().filter(|(_, drain)| drain.ended.is_none());
         running.map(|(id, drain)| (*id, &drain.record))

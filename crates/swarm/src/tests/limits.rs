@@ -98,3 +98,16 @@ async fn a_patch_night_by_label_fills_the_preferred_hosts_and_never_the_avoided(
         ["host-1", "host-3"].into()
     );
 }
+
+/// The seats allow no less than 9 s. A source that is kept to one of them needs 15 s.
+#[tokio::test(start_paused = true)]
+async fn scarce_seats_are_shared_so_that_no_source_is_left_for_last() {
+    let rig = Rig::start(5, Limits::default(), &roomy(150, 15)).await;
+    let terms = NewDrain { max_in_flight: Some(250), per_host: Some(2), ..NewDrain::default() };
+    let start = Instant::now();
+    assert_eq!(rig.outcome(&rig.drain(0..150, terms).await).await.state, DrainState::Done);
+    let took = start.elapsed();
+    println!("took {took:?}");
+    assert_eq!(peak_in_flight(rig.sent().iter()), 250);
+    assert!(took < SECOND * 12, "it took {took:?}");
+}
