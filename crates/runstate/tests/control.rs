@@ -2,7 +2,8 @@
 
 mod common;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -66,38 +67,34 @@ fn a_lapsed_hold_opens_the_gate_and_not_early() {
 
 #[test]
 fn no_vcpu_steps_under_contended_holds_and_reboots() {
-    let control = RunControl::new(Authority::owner());
-    let (steps, done) = (AtomicU64::new(0), AtomicBool::new(false));
+    static CONTROL: LazyLock<RunControl> = LazyLock::new(|| RunControl::new(Authority::owner()));
+    static STEPS: AtomicU64 = AtomicU64::new(0);
     let vcpu = || {
-        while !done.load(Relaxed) {
-            let pass = control.gate().enter();
-            steps.fetch_add(1, Relaxed);
+        loop {
+            let pass = CONTROL.gate().enter();
+            STEPS.fetch_add(1, Relaxed);
             if pass.is_reset() {
                 drop(pass);
-                control.settle();
+                CONTROL.settle();
             }
         }
     };
-    let stepped_under_hold = |caller: u32, round: u32| {
-        let id = |verb| format!("{verb}-{caller}-{round}");
-        let epoch = stamp(send(&control, &id("pause"), pause(None)));
-        let before = steps.load(Relaxed);
-        if round.is_multiple_of(7) {
-            send(&control, &id("reboot"), Command::Reboot).unwrap();
+    let caller = |caller: u32| {
+        for round in 0..500u32 {
+            let id = |verb| format!("{verb}-{caller}-{round}");
+            let epoch = stamp(send(&CONTROL, &id("pause"), pause(None)));
+            let before = STEPS.load(Relaxed);
+            if round.is_multiple_of(7) {
+                send(&CONTROL, &id("reboot"), Command::Reboot).unwrap();
+            }
+            thread::yield_now();
+            assert_eq!(STEPS.load(Relaxed), before);
+            send(&CONTROL, &id("resume"), Command::Resume { epoch }).unwrap();
         }
-        thread::yield_now();
-        let stepped = steps.load(Relaxed) != before;
-        send(&control, &id("resume"), Command::Resume { epoch }).unwrap();
-        stepped
     };
-    let faults: usize = thread::scope(|scope| {
-        (0..4).for_each(|_| drop(scope.spawn(vcpu)));
-        let callers = [0, 1, 2].map(|caller| {
-            scope.spawn(move || (0..500).filter(|round| stepped_under_hold(caller, *round)).count())
-        });
-        let faults = callers.map(|caller| caller.join().unwrap()).iter().sum();
-        done.store(true, Relaxed);
-        faults
-    });
-    assert_eq!(faults, 0);
+    // The vCPUs are never joined, so that a failure cannot turn into a hang.
+    (0..4).for_each(|_| drop(thread::spawn(vcpu)));
+    let callers = [0, 1, 2].map(|index| thread::spawn(move || caller(index)));
+    callers.into_iter().for_each(|caller| caller.join().unwrap());
+    send(&CONTROL, "the end", Command::Suspend).unwrap();
 }
