@@ -121,7 +121,23 @@ impl<S: Send + Sync> FromRequestParts<S> for Narrowed {
         if filter.limit == Some(0) {
             return Err(invalid("bad query", "limit is at least 1"));
         }
+        let given = [("guest", &filter.guest), ("drain", &filter.drain), ("state", &filter.state)];
+        let is_stray = |key| !narrows(key, parts.uri.path());
+        if let Some((key, _)) = given.iter().find(|(key, value)| value.is_some() && is_stray(key)) {
+            return Err(invalid("bad query", format!("this list cannot be narrowed by {key}")));
+        }
         Ok(Self(filter))
+    }
+}
+
+/// Whether the list at `path` heeds this key. Any other is refused: a script would take the whole
+/// list for the few items that it asked for.
+pub fn narrows(key: &str, path: &str) -> bool {
+    match key {
+        "guest" => !matches!(path, "/v1/hosts" | "/v1/drains"),
+        "drain" => path == "/v1/migrations",
+        "state" => path != "/v1/snapshots",
+        _ => true,
     }
 }
 

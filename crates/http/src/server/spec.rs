@@ -9,11 +9,13 @@ use stillpoint_api::Problem;
 use utoipa::OpenApi as _;
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{Content, ObjectBuilder, OpenApi, Ref, Required, ResponseBuilder, Type};
+use utoipa::openapi::{
+    Content, ObjectBuilder, OpenApi, Ref, RefOr, Required, ResponseBuilder, Type,
+};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::exchange::PROBLEM_JSON;
+use super::exchange::{PROBLEM_JSON, narrows};
 use super::policy::Policy;
 use super::{Api, constraints};
 
@@ -58,11 +60,14 @@ fn for_each_operation(document: &mut OpenApi, visit: impl Fn(&Method, &str, &mut
     }
 }
 
-/// Adds what all routes have alike: a tag, the name in the path, and refusals.
+/// Adds what all routes have alike: a tag, the keys that apply, the name in the path, and refusals.
 fn complete(path: &str, operation: &mut Operation) {
     let collection = path.strip_prefix("/v1/").and_then(|rest| rest.split('/').next());
     let tag = collection.filter(|name| name.ends_with('s')).unwrap_or("daemon");
     operation.tags = Some(vec![tag.into()]);
+    if let Some(parameters) = &mut operation.parameters {
+        parameters.retain(|it| !matches!(it, RefOr::T(key) if !narrows(&key.name, path)));
+    }
     if let Some((name, _)) = path.split_once('{').and_then(|(_, rest)| rest.split_once('}')) {
         let parameter = ParameterBuilder::new()
             .name(name)

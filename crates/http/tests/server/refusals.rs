@@ -32,6 +32,10 @@ async fn bad_input_is_named_and_changes_nothing() {
     rig.call("POST /v1/guests", &deep).await.assert_problem(400, "invalid", "recursion limit");
     rig.call("GET /v1/guests/%ff", "").await.assert_problem(400, "invalid", "UTF-8");
     rig.call("GET /v1/hosts?limt=1", "").await.assert_problem(400, "invalid", "`limt`");
+    for query in ["hosts?guest", "drains?guest", "guests?drain", "snapshots?state"] {
+        let reply = rig.call(&format!("GET /v1/{query}=x"), "").await;
+        reply.assert_problem(400, "invalid", "cannot be narrowed");
+    }
     assert_eq!(rig.guest.epoch(), 0);
 }
 
