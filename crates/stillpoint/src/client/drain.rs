@@ -160,9 +160,10 @@ fn hosts_in(file: &Path) -> Result<Vec<String>, Problem> {
 async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patience) -> Result<()> {
     let mut bar = Progress::new();
     let (mut announced, mut blocked_since) = (HashSet::new(), None);
+    let told = &mut announced;
     let look = move |drain: &Drain| {
         for host in drain.hosts.iter().filter(|host| host.safe_to_reboot) {
-            if !session.json && announced.insert(host.name.clone()) {
+            if !session.json && told.insert(host.name.clone()) {
                 bar.above(|| terminal::print(format!("{} is safe to reboot", Tame(&host.name))));
             }
         }
@@ -185,6 +186,13 @@ async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patience)
     }
     let failure = match drain.state {
         DrainState::Done => {
+            let untold = drain.hosts.iter().filter(|host| !announced.contains(&host.name));
+            for host in untold.filter(|host| !host.safe_to_reboot) {
+                let name = Tame(&host.name);
+                terminal::note(format!(
+                    "{name} is done, but not safe to reboot now; see `host list`"
+                ));
+            }
             let (time, size) = (seconds(drain.elapsed_s), bytes(drain.moved_bytes));
             terminal::note(format!(
                 "drained in {time}; guests moved: {} ({size})",

@@ -41,9 +41,14 @@ impl Command {
 
 fn add_row(table: &mut Table, host: &Host) {
     let labels: Vec<_> = host.labels.iter().map(|(key, value)| format!("{key}={value}")).collect();
+    let standing = match (host.cordoned, host.safe_to_reboot) {
+        (_, true) => ", cordoned, safe to reboot",
+        (true, false) => ", cordoned",
+        (false, false) => "",
+    };
     table.row(&[
         &host.name,
-        &(word(&host.state) + if host.cordoned { ", cordoned" } else { "" }),
+        &(word(&host.state) + standing),
         &host.guests,
         &bytes(host.used_bytes),
         &bytes(host.reserved_bytes),

@@ -53,8 +53,14 @@ async fn a_drain_prints_each_host_as_it_becomes_safe() {
     lines.sort();
     assert_eq!(lines, ["host-0 is safe to reboot", "host-1 is safe to reboot"]);
     assert_eq!(lab.cli("drain --json list").await.json()["drains"][0]["state"], "done");
+    assert_eq!(lab.cli("host list").await.done().matches("safe to reboot").count(), 2);
     lab.cli("drain host-2 --wait-blocked 100ms").await.assert_fails(1, "BLOCKED BECAUSE");
     assert_eq!(lab.cli("host uncordon host-0").await.done(), "host-0 takes guests again");
+    let drains = lab.cli("drain list --json --state done --host host-0").await.json();
+    let id = drains["drains"][0]["id"].as_str().unwrap();
+    let watched = lab.cli(&format!("drain watch {id}")).await;
+    assert!(watched.stderr.contains("host-0 is done, but not safe"), "{}", watched.stderr);
+    assert!(!watched.done().contains("host-0"));
 }
 
 #[tokio::test]
