@@ -65,7 +65,7 @@ impl Site {
 
     fn join_and_start(&mut self, name: &str, address: &str) {
         let invitation = self.ok(&format!("invite {name} --address {address}"));
-        self.ok(&format!("join {invitation} --dir {name} --memory 1GiB"));
+        self.ok(&format!("join {invitation} --dir {name} --memory 1GiB --label rack=12"));
         self.start(&format!("host --config {name}/host.toml"));
         self.run("host list", |hosts| hosts.contains(name));
     }
@@ -108,6 +108,7 @@ fn an_invitation_admits_one_host_to_one_cluster_for_a_while() {
     site.refused("add controller --address @2 --dir first --out second", 2, "embedded ledger");
     site.start("controller --config first/controller.toml");
     site.join_and_start("Rack_1", "@11");
+    assert!(site.ok("host list").contains("rack=12"));
     site.refused("host --config Rack_1/host.toml --name b", 2, "certificate of host Rack_1");
     site.refused("invite b --address @12 --ttl 8d", 2, "7 days");
 

@@ -15,6 +15,7 @@ use stillpoint_net::pki::{CA_FILE, NewKey, write_private};
 use super::Outcome;
 use super::folder::*;
 use crate::client::Session;
+use crate::flags::label;
 use crate::terminal;
 
 /// Names the format and its version.
@@ -86,6 +87,9 @@ pub struct Join {
     /// The most that migrations may send, and receive, such as 10Gbit
     #[arg(long, value_name = "RATE", default_value = "unlimited")]
     link: Limit<Rate>,
+    /// A label by which drains can choose it. Repeat it for several
+    #[arg(long, value_name = "KEY=VALUE", value_delimiter = ',', value_parser = label)]
+    label: Vec<(String, String)>,
     /// Where to write the keys and the config file
     #[arg(long, default_value = SYSTEM_DIR)]
     dir: PathBuf,
@@ -116,6 +120,10 @@ impl Join {
             ("memory".to_owned(), memory.to_string().into()),
             ("link".to_owned(), self.link.to_string().into()),
         ]);
+        // A list, since a table would capture any key that an operator appends to the file.
+        let labels: Vec<_> =
+            self.label.iter().map(|(key, value)| format!("{key}={value}")).collect();
+        settings.extend((!labels.is_empty()).then(|| ("label".to_owned(), labels.into())));
         let config = draft.finish(settings, is_system(&self.dir))?;
         let (name, start) = (joined.name, HOST.how_to_start(&self.dir));
         Ok(Outcome {
