@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use aws_lc_rs::digest::{SHA256, digest};
 use axum::extract::State;
 use axum::{Extension, Json};
 use stillpoint_api::{Problem, Token, check_name, is_token_id};
+use stillpoint_net::pki::fingerprint;
 use tracing::info;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -87,8 +87,7 @@ async fn revoke_token(
 }
 
 fn id_for(request_id: &str) -> String {
-    let hash = digest(&SHA256, request_id.as_bytes());
-    hash.as_ref()[..16].iter().map(|byte| format!("{byte:02x}")).collect()
+    fingerprint(request_id.as_bytes())[..32].to_owned()
 }
 
 impl NewToken {
