@@ -75,18 +75,6 @@ impl Claims {
     }
 }
 
-/// Makes a cluster's token key, writes it to the nodes' identity folders, and returns an
-/// administrator's token.
-pub fn provision(
-    controllers: impl IntoIterator<Item = impl AsRef<Path>>,
-    hosts: impl IntoIterator<Item = impl AsRef<Path>>,
-) -> io::Result<String> {
-    let signer = Signer::generate();
-    controllers.into_iter().try_for_each(|dir| signer.save_for_controller(dir.as_ref()))?;
-    hosts.into_iter().try_for_each(|dir| signer.save_for_host(dir.as_ref()))?;
-    Ok(signer.sign(&Claims::new("admin", Scope::Admin, None)))
-}
-
 /// Makes tokens.
 pub struct Signer {
     pkcs8: Vec<u8>,

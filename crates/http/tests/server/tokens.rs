@@ -70,7 +70,10 @@ async fn a_scope_allows_its_own_calls_and_no_more() {
 fn hosts_can_check_tokens_but_not_make_them() {
     let dir = tempfile::tempdir().unwrap();
     let (controller, host) = (dir.path().join("controller"), dir.path().join("host"));
-    let token = access::provision([&controller], [&host]).unwrap();
+    let signer = Signer::generate();
+    signer.save_for_controller(&controller).unwrap();
+    signer.save_for_host(&host).unwrap();
+    let token = signer.sign(&Claims::new("admin", Scope::Admin, None));
     assert_eq!(Checker::load(&host).unwrap().check(&token).unwrap().scope, Scope::Admin);
     assert!(Signer::load(&host).is_err());
     Signer::load(&controller).unwrap().checker().check(&token).unwrap();
