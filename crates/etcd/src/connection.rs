@@ -14,6 +14,7 @@ use http::Uri;
 use http::uri::PathAndQuery;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
+use tokio::io::AsyncBufReadExt;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tonic::client::Grpc;
@@ -65,7 +66,13 @@ impl Route {
         let turn = rand::random::<u8>().into();
         let tcp = stillpoint_net::connect_tcp(self.from, &self.address, turn).await?;
         tcp.set_nodelay(true)?;
-        let mut only = Some(TokioIo::new(self.connector.connect(self.name.clone(), tcp).await?));
+        let mut tls = self.connector.connect(self.name.clone(), tcp).await?;
+        // A member judges our certificate only after our side of the handshake has ended. It speaks
+        // first either way, and a write before that could hide its refusal behind a broken pipe.
+        if let Ok(first_word) = timeout(CONNECT_TIME / 2, tls.fill_buf()).await {
+            first_word?;
+        }
+        let mut only = Some(TokioIo::new(tls));
         let once = tower::service_fn(move |_| {
             ready(only.take().ok_or_else(|| io::Error::other("the connection has ended")))
         });
