@@ -1,0 +1,44 @@
+# An audit that has not seen the code
+
+## The problem
+
+The history checker was written beside the engine, and can share its assumptions. The audit in
+`audit/` was written by a model from the documents and the API's replies alone. It has no failpoints,
+no proxies and no record from the vCPUs, so it had to find other ways to aim, to time and to judge.
+
+## Reaching the switch-over from outside
+
+A quiet handoff lasts about 3 ms, so a random fault seldom lands in one.
+
+| Option | Result |
+| --- | --- |
+| Aim faults at hosts that have two copies of a guest | Five runs of 25 to 45 s drew 0 to 5 `switching_over` refusals each, and mostly hit the copy. Kept for the first half of the storm. |
+| Poll until the migration's hold shows, freeze the control plane, then strike | Six runs of 70 s, half of it spent so, drew 0 to 26. One reached the rarest path, where a source saves the last copy of a lost guest. Chosen for the second half. |
+| Failpoints | Not built: the audit must run on the binary that users get. |
+
+The counts are a rough sign only, since the runs differ in length and a refusal needs a long stall.
+
+## Timing a pause from a starved client
+
+With 49 Python threads on a machine at a load of 200 to 400, one call took 1.93 s by the client's clock
+and 1.70 s by the kernel's. Slack on the 2 s would have weakened the rule. The audit reads the times of
+the last bytes sent and received from `TCP_INFO` instead, and allows none.
+
+## What it found
+
+No run broke P1 to P5. Every finding was a reply that was wrong or undocumented:
+
+- `executing` was true under a reboot's hold, in 4 of 5,867 looks of the first run.
+- A repeated uncordon answered `cordoned: false` with `safe_to_reboot: true`.
+- For about 0.2 s after the ledger came back old or empty, the list of hosts showed wrong cordons.
+  Three of four runs of two minutes on the embedded ledger saw it, and no shorter run did.
+- A 401 closed its connection without saying so.
+- The documents lacked three exceptions for repeats: a lapsed renewal, a snapshot whose file is gone,
+  and a create after the ledger lost its disk.
+
+## Wrong guesses
+
+- That a process is frozen when `kill(SIGSTOP)` returns. A "frozen" daemon granted a pause 2 ms later.
+  A fault now waits until every thread has stopped.
+- That a name means one guest for a whole run. A repeated create after a lost ledger gave the name to a
+  second guest, and five rules blamed the first. Guests whose create is repeated are now called by id.
