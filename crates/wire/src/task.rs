@@ -1,10 +1,12 @@
 //! Starts a daemon's tasks, so that a simulator can freeze or kill all those of one node.
 
 use std::future::poll_fn;
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use futures_util::FutureExt;
 use tokio::task::{AbortHandle, JoinHandle};
 
 /// Watches over the tasks of one node.
@@ -20,10 +22,17 @@ tokio::task_local! {
 }
 
 /// Like `tokio::spawn`, and the new task joins the current one's [`Scope`], if it has one.
+///
+/// Outside a scope, a panic ends the process. A daemon is built to be restarted, whereas one that had
+/// lost a task would look healthy and never finish its work.
 pub fn spawn<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
     match SCOPE.try_with(Arc::clone) {
         Ok(scope) => spawn_in(scope, Box::pin(task)),
-        Err(_) => tokio::spawn(task),
+        Err(_) => tokio::spawn(
+            AssertUnwindSafe(task)
+                .catch_unwind()
+                .map(|ended| ended.unwrap_or_else(|_| std::process::abort())),
+        ),
     }
 }
 
