@@ -61,7 +61,10 @@ pub struct SnapshotStore {
 impl SnapshotStore {
     pub async fn open(disk: Arc<dyn Disk>) -> Self {
         let mut index = Index::default();
-        for (name, bytes) in disk.list().await.unwrap_or_default() {
+        // Guests must be adopted even if the disk is broken.
+        let files =
+            disk.list().await.inspect_err(|error| warn!(%error, "could not look for snapshots"));
+        for (name, bytes) in files.unwrap_or_default() {
             let Some(id) = name.strip_suffix(EXTENSION) else { continue };
             let start = disk.read(&name, 0, HEADER_BYTES).await;
             match start.and_then(|start| Ok(Reader::open(start.as_slice())?.header().clone())) {

@@ -171,11 +171,6 @@ impl State {
         }
     }
 
-    /// Whether the guest would be executing but for a migration.
-    pub fn meant_to_run(&self) -> bool {
-        self.suspended_at.is_none() && self.holds.iter().all(|h| h.kind == HoldKind::Migration)
-    }
-
     /// The oldest live hold of a kind.
     pub fn hold_of(&self, kind: HoldKind) -> Option<&Hold> {
         self.holds.iter().find(|hold| hold.kind == kind)
