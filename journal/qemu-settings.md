@@ -25,7 +25,9 @@ Fifteen guests of 256 MiB at 10 Gb/s, with a downtime limit of 1 ms:
 
 So the first figure was our mistake. One migration at a time leaves the link idle for half of the
 time, and a second one fills the gaps. Capping each keeps the shaper's queue empty, which the last
-pages would otherwise wait in. Neither setting wins both columns, so the comparison shows both.
+pages would otherwise wait in. Neither setting won both columns here, so the comparison shows both.
+The 1.09 was one lucky run, or a faster machine: three later runs gave 1.20 to 1.35, and the capped
+setting repeated its 1.13.
 
 One guest that writes at twice the link's rate:
 

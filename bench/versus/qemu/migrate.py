@@ -48,8 +48,8 @@ class Tuning:
 # journal/qemu-settings.md has the others that were tried.
 TUNINGS = {
     "host": [
-        Tuning("tuned for time", at_once=2, channels=4),
-        Tuning("tuned for blackout", at_once=5, link_share=0.198),
+        Tuning("2 at once", at_once=2, channels=4),
+        Tuning("5 at once", at_once=5, link_share=0.198),
         Tuning("without TLS", tls=False),
     ],
     "hot": [
