@@ -76,7 +76,12 @@ impl Saboteur<'_> {
         {
             self.links.read_before_restart(self.cluster, &node).await;
         }
-        let harm = harm_of(fault.kind, role);
+        let on_etcd = self.cluster.nodes().iter().any(|node| node.role == Role::Ledger);
+        let harm = match harm_of(fault.kind, role) {
+            // etcd must remember through the loss of any one disk.
+            Harm::LedgerForgot if on_etcd => Harm::ControlDisturbed,
+            harm => harm,
+        };
         let mark = self.recorder.fault_begins(&node, harm);
         let in_force = self.cluster.inject(fault.kind, &node).await?;
         drop(reached);

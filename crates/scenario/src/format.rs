@@ -284,10 +284,10 @@ impl Scenario {
         let Target::Node(name) = &table.as_ref().target else { return Ok(()) };
         let number = |prefix| name.strip_prefix(prefix)?.parse::<usize>().ok();
         let known = number("host-").is_some_and(|host| host < self.fleet().hosts)
-            || number("controller-").or(number("etcd-")).is_some();
+            || number("controller-").or(number("ledger-")).is_some();
         let cause = format!(
             "the target {name:?} is none of source, destination, controller, ledger, host-0 to {}, \
-             controller-N and etcd-N",
+             controller-N and ledger-N",
             host_name(self.fleet().hosts - 1)
         );
         rule(table, known, cause)

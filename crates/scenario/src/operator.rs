@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_api::{Blocker, Code, Drain, DrainState, NewDrain};
 use stillpoint_http::{Client, new_request_id};
@@ -11,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Scenario;
 use crate::faults::Damage;
+use crate::inspection::CALLS_AT_ONCE;
 use crate::retry::persist_for;
 
 /// With the time of one call, this bounds the error of `drain_s`, which only ever adds to it.
@@ -94,9 +96,9 @@ impl Operator<'_> {
             _ = persist_for(ASK_WITHIN, || self.client.cancel_drain(&ending.id)).await;
         }
         let dead = self.damage.lock().dead.clone();
-        for host in &dead {
-            _ = persist_for(ASK_WITHIN, || self.client.retire(host)).await;
-        }
+        let retire =
+            async |host: String| _ = persist_for(ASK_WITHIN, || self.client.retire(&host)).await;
+        stream::iter(dead).map(retire).buffer_unordered(CALLS_AT_ONCE).collect::<()>().await;
     }
 
     fn request(&self) -> NewDrain {
@@ -128,10 +130,10 @@ impl Operator<'_> {
 
     /// A source keeps its stopped copy for a silent destination until somebody says that it is dead.
     async fn retire(&self, dead: &BTreeSet<String>, retired: &mut BTreeSet<String>) {
-        for host in dead {
-            if !retired.contains(host) && self.client.retire(host).await.is_ok() {
-                retired.insert(host.clone());
-            }
-        }
+        let due: Vec<_> = dead.difference(retired).cloned().collect();
+        let tries =
+            stream::iter(due).map(async |host| self.client.retire(&host).await.ok().map(|_| host));
+        let done: Vec<_> = tries.buffer_unordered(CALLS_AT_ONCE).collect().await;
+        retired.extend(done.into_iter().flatten());
     }
 }

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_api::{Drain, Filter, Migration, Outcome, Size};
 use stillpoint_history::{Event, History};
-use stillpoint_http::{Client, new_request_id};
+use stillpoint_http::{Client, ClientConfig, new_request_id};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -28,6 +28,8 @@ const CREATE_WITHIN: Duration = Duration::from_secs(30);
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// One connection carries this many storm calls a second with room to spare.
 const CALLS_PER_CONNECTION: f64 = 1500.0;
+/// A call for a guest that is out of reach is tried on every controller that its client knows.
+const CONTROLLERS_PER_CALLER: usize = 3;
 
 pub struct Run {
     pub report: Report,
@@ -154,8 +156,15 @@ impl<'a> Performance<'a> {
         let storm = self.scenario.storm();
         let calls = 2.0 * (storm.pause + storm.suspend) + storm.late_resume;
         let connections = (calls / CALLS_PER_CONNECTION).ceil().max(1.0) as usize;
-        (0..connections)
-            .map(|_| Ok(self.recorder.through(Client::new(self.venue.access())?)))
+        let access = self.venue.access();
+        let caller = |index: usize| {
+            let controllers = access.api.iter().cycle().skip(index * CONTROLLERS_PER_CALLER);
+            let api =
+                controllers.take(access.api.len().min(CONTROLLERS_PER_CALLER)).cloned().collect();
+            Ok(self.recorder.through(Client::new(&ClientConfig { api, ..access.clone() })?))
+        };
+        (0..connections.max(access.api.len().div_ceil(CONTROLLERS_PER_CALLER)))
+            .map(caller)
             .collect()
     }
 

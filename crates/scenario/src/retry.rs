@@ -12,7 +12,7 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// A guest that the lab made may be unknown for a while, as a ledger that forgot catches up.
-fn may_pass(problem: &Problem) -> bool {
+pub fn may_pass(problem: &Problem) -> bool {
     problem.retryable || matches!(problem.code, Code::NotFound | Code::NotHere)
 }
 

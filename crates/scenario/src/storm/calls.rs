@@ -12,7 +12,7 @@ use super::schedule::{Due, Kind};
 use super::{ON_TIME, Tally};
 use crate::Recorder;
 use crate::population::Member;
-use crate::retry::persist;
+use crate::retry::{may_pass, persist};
 
 /// What the runtime's timer adds to a sleep, on average.
 const TIMER_SLACK: Duration = Duration::from_micros(500);
@@ -35,6 +35,8 @@ pub struct Caller {
     files_are_local: bool,
     /// Each guest's last resume and last wake.
     used: Vec<Mutex<[Option<Used>; 2]>>,
+    /// For each guest: held by the one errand that may retry.
+    retrying: Vec<tokio::sync::Mutex<()>>,
     last_used: watch::Sender<Option<Used>>,
     pub tally: Mutex<Tally>,
     /// Holds end now, however long they were to last.
@@ -57,6 +59,7 @@ impl Caller {
         Self {
             names: members.iter().map(|member| member.name().into()).collect(),
             used: members.iter().map(|_| Mutex::default()).collect(),
+            retrying: members.iter().map(|_| Default::default()).collect(),
             recorders,
             files_are_local,
             last_used: Default::default(),
@@ -76,9 +79,9 @@ impl Caller {
         // The history has every outcome, so a failure only ends the errand.
         _ = match due.kind {
             Kind::Pause => errand.pause().await,
-            Kind::Suspend => errand.suspend().await,
+            Kind::Suspend => Box::pin(errand.suspend()).await,
             Kind::Snapshot => Box::pin(errand.snapshot()).await,
-            Kind::LateResume => errand.resume_late().await,
+            Kind::LateResume => Box::pin(errand.resume_late()).await,
         };
     }
 }
@@ -88,11 +91,20 @@ impl Errand<'_> {
         format!("{verb}-{}", self.number)
     }
 
+    /// After a first try, a guest's errands take turns. Thousands can be waiting for one that is out
+    /// of reach, and their retries would swamp the calls that are due.
     async fn persist<T, F: Future<Output = Result<T>>>(
         &self,
-        call: impl FnMut() -> F,
+        mut call: impl FnMut() -> F,
     ) -> Result<T> {
-        persist(self.caller.give_up.cancelled(), call).await
+        let Caller { retrying, give_up, .. } = self.caller;
+        let problem = match Box::pin(call()).await {
+            Err(problem) if may_pass(&problem) => problem,
+            outcome => return outcome,
+        };
+        let turn = give_up.run_until_cancelled(retrying[self.due.guest].lock()).await;
+        let _turn = turn.ok_or(problem)?;
+        Box::pin(persist(give_up.cancelled(), call)).await
     }
 
     /// Takes a first refusal as final, but repeats a request that may have acted.
@@ -106,7 +118,7 @@ impl Errand<'_> {
     async fn pause(&self) -> Result<()> {
         let Self { recorder, guest, .. } = *self;
         let request = self.request("pause");
-        let outcome = recorder.pause(guest, &request, None).await;
+        let outcome = Box::pin(recorder.pause(guest, &request, None)).await;
         let took_ms = self.due_at.elapsed().as_secs_f64() * 1e3;
         {
             let mut tally = self.caller.tally.lock();

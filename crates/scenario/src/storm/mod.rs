@@ -24,6 +24,8 @@ use crate::{Recorder, Scenario};
 
 /// A call that is sent later than this does not count as delivered.
 const ON_TIME: Duration = Duration::from_millis(250);
+/// Past this a call is not sent, and lowers the load delivered, so that memory stays bounded.
+const MAX_UNFINISHED: usize = 500_000;
 const LAST_TRIES_WITHIN: Duration = Duration::from_secs(30);
 
 /// What the storm's clients saw.
@@ -122,6 +124,8 @@ fn keep_time(
             return;
         }
         caller.tally.lock().load.entry(due.kind).or_default().0 += 1;
-        calls.spawn_on(caller.clone().serve(number, due, start + due.at), &runtime);
+        if calls.len() < MAX_UNFINISHED {
+            calls.spawn_on(caller.clone().serve(number, due, start + due.at), &runtime);
+        }
     }
 }
