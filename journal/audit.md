@@ -41,4 +41,4 @@ No run broke P1 to P5. Every finding was a reply that was wrong or undocumented:
 - That a process is frozen when `kill(SIGSTOP)` returns. A "frozen" daemon granted a pause 2 ms later.
   A fault now waits until every thread has stopped.
 - That a name means one guest for a whole run. A repeated create after a lost ledger gave the name to a
-  second guest, and five rules blamed the first. Guests whose create is repeated are now called by id.
+  second guest, and six rules blamed the first. Guests whose create is repeated are now called by id.
