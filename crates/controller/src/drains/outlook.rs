@@ -122,8 +122,9 @@ impl Outlook {
         }
     }
 
+    /// It ages even while the ledger stands still, since a move that it counted may have failed.
     pub fn is_stale(&self, view: &View, now: Instant) -> bool {
-        view.revision != self.revision && (self.moves_left == 0 || now >= self.made + LIFETIME)
+        now >= self.made + LIFETIME || view.revision != self.revision && self.moves_left == 0
     }
 
     pub fn note_move(&mut self, drain: DrainId, bytes: u64, to: &String) {

@@ -9,7 +9,7 @@ use stillpoint_api::{self as api, Code, GuestCall, GuestReply, Problem, Result, 
 use stillpoint_handoff::GuestId;
 use stillpoint_history::{self as history, Call, During, Event, Look, Nanos, Reply, Sum};
 use stillpoint_machine::{PAGE_BYTES, snapshot};
-use stillpoint_runstate::{Answer, Command, Epoch};
+use stillpoint_runstate::{Answer, Command, Epoch, Tenure};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::costs::Cost;
@@ -187,7 +187,9 @@ impl Client {
     }
 
     fn is_gone(&self) -> bool {
-        self.fleet.copies_of(self.guest).next().is_none()
+        let is_whole =
+            |copy: &Copy| !matches!(copy.state().tenure, Tenure::Incoming(_) | Tenure::Ended);
+        !self.fleet.copies_of(self.guest).any(|process| process.peek(is_whole))
     }
 
     /// Repeats a command until the guest itself has answered. The run's own deadline ends it.

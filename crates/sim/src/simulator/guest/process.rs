@@ -106,6 +106,11 @@ impl Process {
     /// Looks at the copy from outside, even while it is frozen.
     pub fn inspect<T>(&self, look: impl FnOnce(&Copy) -> T) -> T {
         self.post(|_| {});
+        self.peek(look)
+    }
+
+    /// Like [`inspect`](Self::inspect), without making up for time. The tenure is always current.
+    pub fn peek<T>(&self, look: impl FnOnce(&Copy) -> T) -> T {
         look(&self.copy.lock())
     }
 
