@@ -33,6 +33,8 @@ Measured with the copy as of commit a544e87, which has every rival behind a `TRY
 
 **On won, against my guess.** I had taken packing for a cost to be paid only when the link is the limit. But a byte that is packed away skips TLS and TCP on both hosts, and those cost more than LZ4 does. So sending a slice plain to use an idle link took more CPU than it saved, on a machine that was short of CPU. On is also simpler, and it works when no link limit is set and the real network is slow, which adaptive could not see.
 
+The margin is thin, though. Five later runs of on, on another machine of the same kind, gave 0.69 to 0.77, which spans both rows. The bytes saved and the simpler rule are the firmer reasons.
+
 The one exception is the final pause on a fast link, where a few pages cross sooner than one core packs them. That was reasoned, not measured.
 
 The first version stopped packing a slice at its first block that did not shrink. A test with runs of both kinds of page saved under a tenth where half of the pages were nearly empty. Real memory is like that, so now each block is judged alone.

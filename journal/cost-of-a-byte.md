@@ -12,7 +12,7 @@ The first whole runs on a quiet machine moved `night` at 1.11 to 1.18 times the 
 | The vCPUs' low priority did nothing. | Each guest had its own session, and with `sched_autogroup_enabled` each session is a scheduling group of equal weight. All of a lab's daemons shared one. | Guests stay in their daemon's session. `storm` went from 1.32 to 1.15, and its pauses from 64 to 23 ms (one run each, on two machines, with vCPUs at nice 19 in the second). |
 | Memory that the machine's own hypervisor has not backed yet costs 3 CPU seconds a GiB to touch, and 0.1 after that. | 64% of all samples were in clearing pages. | None is possible. The first `night` on a fresh machine took 1.22 times the floor, and the next 1.05. |
 | Six workers capped a daemon at about 34 Gb/s. | Below. | A fast stream has its own thread. |
-| `night`'s longest blackouts are the ledger's flush, behind a snapshot's on the same disk. | The handoff's part reached 41 to 79 ms, and 8 to 12 ms with the lab on tmpfs. | See [performance.md](../docs/performance.md) for what remains. |
+| `night`'s longest blackouts are the ledger's flush, behind a snapshot's on the same disk. | The handoff's part reached 41 to 79 ms, and 8 to 12 ms with the lab on tmpfs. | Snapshots are flushed every 4 MiB. The longest stall of a run went from 44 to 84 ms to 13 to 43 ms, on another machine. |
 
 ## Threads or workers
 
