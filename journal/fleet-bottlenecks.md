@@ -11,7 +11,10 @@ guest is only 3.6 MiB, so this measures the fixed cost of a move, and how a crow
 process among 400 daemons, fell behind, and final pauses overran by the hundred. A tenth of it under `perf`,
 built without LTO, cost about 40 ms a move in the host daemons, 14 in etcd, 12 in the controllers, 10 in the
 guests and 7 in the run itself. The daemons' share is mostly waking up, not bytes: a slow link is paced in
-slices of 16 KiB, 230 of them a move.
+slices of 16 KiB, 230 of them a move. On a quiet machine the final code still needs 110 ms a move, takes three
+times the floor, and starves the run's own client so badly that P1 is broken there. That is open. Not tried:
+giving the lab's hosts a lower priority than its client and control plane, which have machines of their own in a
+fleet; and admitting fewer copies when final pauses begin to overrun.
 
 **2. The same on virtual machines, only dearer.** The rehearsal at a tenth put 600 hosts, etcd and three
 controllers on three machines of 8 cores. Hundreds of threads were runnable on each; the ratio was 3.47, 1,143
