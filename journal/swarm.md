@@ -26,10 +26,16 @@ with handoffs of 3 ms, also took 41 s, and one source had idled for 13.5 s. The 
 cause: a controller kept the seats that it freed, so the last to ask had few until the others had finished.
 Second seats also went by name, so the same hosts always had only one. A controller now holds no more than
 its sources' part of the seats, and a second seat goes to the source with the most guests left. On the
-simulated clock, 2,250 moves for which the seats allow 9 s went from 12.4 to 10.6 s (3010b50).
+simulated clock, 2,250 moves for which the seats allow 9 s went from 12.4 to 10.6 s (3010b50). At full size the
+drain fell to 36.6 s, or 1,230 a second (23790c0; that build also had LTO, so the gain is not this change's
+alone). The peak fell from 4,997 to 4,848, presumably because a seat is now empty for a moment as it passes
+between controllers.
+
+That change had a hang, which the simulator found in 1 seed of 100,000: a move whose write had failed was
+counted against the share until the ledger next changed, and with one controller it never did.
 
 ## Left alone
 
-A cold start takes 12 s at 600,000 guests and 1.3 s at 60,000. I did not profile it. It reads the ledger
+A cold start takes 11 to 12 s at 600,000 guests and 1.3 s at 60,000. I did not profile it. It reads the ledger
 page by page and then decodes it on one thread, and those could overlap. A controller that restarts is
 covered by the others meanwhile.
