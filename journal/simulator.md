@@ -49,6 +49,7 @@ which a task can fall several steps behind.
 | A late `send` started a second copy of one guest, and each took pages from the other's dirty log. Only the checksum stopped the commit. | 1 of 30,000 |
 | Reading the ledger again after a compaction reset each attempt's age, so a deadline was missed by seconds. | 1 of 30,000 |
 | A call to a restarted host outlasted a short deadline. | 1 of 30,000 |
+| A drain counted a move whose write had failed on a full disk. With one controller the ledger then stood still, so the count never expired and the drain never started. | 1 of 100,000 |
 | One lost message held up a repeated snapshot request for ten minutes. | 1 of 8,000 |
 
 Reading the host's code in order to drive it found a worse one, before the first seed ran: a late
