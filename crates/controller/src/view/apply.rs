@@ -340,10 +340,7 @@ impl View {
         if let Some(shelf) = filing.shelf {
             toggle(&mut self.openings, (shelf, hash(name), name.to_owned()), add);
         }
-        let Some(state) = filing.state else { return };
-        if state == HostState::Retired {
-            return shift(&mut self.tally.retired, 1, add);
-        }
+        let Some(state) = filing.state.filter(|state| *state != HostState::Retired) else { return };
         shift(&mut self.tally.hosts, 1, add);
         shift(&mut self.tally.audited, filing.audited.into(), add);
         if state == HostState::Silent {

@@ -53,7 +53,6 @@ pub struct Tally {
     pub silent: usize,
     pub usable: usize,
     pub audited: usize,
-    pub retired: usize,
     pub lost_guests: usize,
     pub undecided: usize,
 }
