@@ -27,6 +27,7 @@ pub use commands::{CheckArgs, RunArgs, WitnessArgs, demo};
 pub use faults::harm_of;
 pub use format::Scenario;
 pub use inspection::steps_often;
+pub use links::most_at_once;
 pub use narrator::Narrator;
 pub use recorder::{FaultMark, Recorder};
 pub use report::{Impact, LostWork, Report, Spread};

@@ -42,17 +42,20 @@ impl Links {
     /// The most copies that were sending pages at one instant.
     pub fn peak_in_flight(&self) -> u64 {
         let stats = self.0.lock();
-        let copies = stats.iter().flat_map(|stats| &stats.copies);
-        let mut changes: Vec<_> =
-            copies.flat_map(|(start, end)| [(*start, 1), (*end, -1)]).collect();
-        // At equal times an end comes first.
-        changes.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
-        let counts = changes.iter().scan(0i64, |count, (_, change)| {
-            *count += change;
-            Some(*count)
-        });
-        counts.max().unwrap_or(0).unsigned_abs()
+        most_at_once(stats.iter().flat_map(|stats| &stats.copies).copied()).unsigned_abs()
     }
+}
+
+/// The most of these spans, each a start and an end, that overlap at one instant.
+pub fn most_at_once(spans: impl Iterator<Item = (f64, f64)>) -> i64 {
+    let mut changes: Vec<_> = spans.flat_map(|(start, end)| [(start, 1), (end, -1)]).collect();
+    // At equal times an end comes first.
+    changes.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+    let counts = changes.iter().scan(0, |count, (_, change)| {
+        *count += change;
+        Some(*count)
+    });
+    counts.max().unwrap_or(0)
 }
 
 #[cfg(test)]

@@ -61,14 +61,7 @@ impl HostLog {
 
 /// The most copies that were being sent at one instant.
 pub fn peak_in_flight<'a>(sent: impl Iterator<Item = &'a Sending>) -> i64 {
-    let mut edges: Vec<(f64, i64)> = sent.flat_map(|s| [(s.began_s, 1), (s.ended_s, -1)]).collect();
-    edges.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
-    let mut now = 0;
-    let levels = edges.iter().map(|(_, step)| {
-        now += step;
-        now
-    });
-    levels.max().unwrap_or(0)
+    stillpoint_scenario::most_at_once(sent.map(|sending| (sending.began_s, sending.ended_s)))
 }
 
 #[derive(Default, Serialize)]
