@@ -1,0 +1,84 @@
+//! `init`, `add`, `invite` and `join`.
+
+use std::fs;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde_json::Value;
+
+use crate::site::Site;
+
+fn opened(invitation: &str) -> Value {
+    let encoded = invitation.strip_prefix("stillpoint1-").unwrap();
+    serde_json::from_slice(&URL_SAFE_NO_PAD.decode(encoded).unwrap()).unwrap()
+}
+
+/// The invitation, with one field changed.
+fn forged(invitation: &str, key: &str, value: &str) -> String {
+    let mut envelope = opened(invitation);
+    envelope[key] = value.into();
+    format!("stillpoint1-{}", URL_SAFE_NO_PAD.encode(envelope.to_string()))
+}
+
+#[test]
+fn an_invitation_admits_one_host_to_one_cluster_for_a_while() {
+    let mut site = Site::new();
+    site.ok("init --address @1 --dir first");
+    site.refused("init --address @1 --dir first", 3, "never replaced");
+    site.refused("init --address a_b!c --dir other", 2, "neither an IP address nor a DNS name");
+    site.refused("add controller --address @2 --dir first --out second", 2, "embedded ledger");
+    site.start("controller --config first/controller.toml");
+    site.join_and_start("Rack_1", "@11");
+    assert!(site.ok("host list").contains("rack=12"));
+    site.refused("host --config Rack_1/host.toml --name b", 2, "certificate of host Rack_1");
+    site.refused("invite b --address @12 --ttl 8d", 2, "7 days");
+
+    let brief = site.ok("invite b --address @12 --ttl 1s");
+    let invitation = site.ok("invite b --address @12");
+    let join = |invitation: &str| format!("join {invitation} --dir b");
+    site.refused(&join(&invitation[..500]), 2, "damaged or cut short");
+    site.ok("init --address @1 --dir other");
+    let other_authority = fs::read_to_string(site.path("other/ca.pem")).unwrap();
+    site.refused(&join(&forged(&invitation, "ca_pem", &other_authority)), 3, "certificate");
+    std::thread::sleep(Duration::from_secs(2));
+    site.refused(&join(&brief), 3, "expired");
+    let leaked = site.json("invite b --address @12");
+    site.ok(&format!("token revoke {}", leaked["id"].as_str().unwrap()));
+    site.refused(&join(leaked["invitation"].as_str().unwrap()), 3, "revoked");
+
+    let admin = site.edit_client("token", opened(&invitation)["token"].clone());
+    site.refused("host list", 3, "this one has join");
+    site.refused("invite c --address @13", 3, "this one has join");
+    site.refused(&join(&forged(&invitation, "token", admin.as_str().unwrap())), 3, "only an invit");
+    assert_eq!(fs::read_dir(site.path("b")).unwrap().count(), 0);
+    assert!(site.ok(&join(&invitation)).starts_with("Joined as b"));
+}
+
+#[test]
+fn a_fleet_forms_on_etcd_and_outlives_its_first_controller() {
+    let mut site = Site::new();
+    let etcd = stillpoint_etcd::find_program().unwrap();
+    site.ok("init --address @21 --etcd @31,@32,@33 --dir first");
+    site.refused("add etcd-member --address @34 --dir first --out m", 2, "not among");
+    site.start("controller --config first/controller.toml");
+    for member in 31..=33 {
+        // On one machine, members dial each other from 127.0.0.1.
+        site.ok(&format!(
+            "add etcd-member --address @{member},127.0.0.1 --dir first --out {member}"
+        ));
+        site.start(&format!(
+            "etcd-member --config {member}/etcd-member.toml --etcd {}",
+            etcd.display()
+        ));
+    }
+    site.ok("add controller --address @22 --dir first --out second");
+    site.start("controller --config second/controller.toml");
+    site.join_and_start("early", "@41");
+
+    site.daemons[0].kill().unwrap();
+    let second = format!("https://{}.22:7400", site.network);
+    site.edit_client("api", vec![second]);
+    site.join_and_start("late", "@42");
+    assert!(site.ok("host list").contains("early"));
+}

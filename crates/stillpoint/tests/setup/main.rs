@@ -1,0 +1,5 @@
+//! Tests on clusters that are formed as an operator forms them.
+
+mod joining;
+mod released;
+mod site;
