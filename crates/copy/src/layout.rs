@@ -17,10 +17,16 @@ const FEW_STREAMS: u64 = 8;
 const BATCH_PAGES: std::ops::RangeInclusive<u64> = 32..=256;
 /// Encrypting one slice keeps a worker for about 0.1 ms.
 const LARGEST_SLICE: u64 = 256 << 10;
+const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
 /// The most that a link may send above its rate: 1 ms or 16 KiB, whichever is more.
 pub fn burst_bytes(bytes_s: u64) -> u64 {
     (bytes_s / 1000).max(16 << 10)
+}
+
+pub(crate) fn batch_pages(bytes_s: u64) -> usize {
+    (burst_bytes(bytes_s) / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end())
+        as usize
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,8 +38,7 @@ pub struct Layout {
     pub slice_bytes: usize,
     /// What a slice may add when its stream woke late, and still fit the burst.
     pub catch_up_bytes: usize,
-    /// How often the dirty log is read during a round.
-    pub harvest_every: Duration,
+    harvest_every: Duration,
     bytes_s: Option<u64>,
 }
 
@@ -46,18 +51,27 @@ impl Layout {
         let affordable = (cores as u64 * 5 / 8).clamp(2, MOST_STREAMS);
         let worthwhile = shares.clamp(1, FEW_STREAMS).max(shares / 8).min(affordable);
         let burst = burst_bytes(rate);
-        let batch_pages =
-            (burst / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end());
+        let batch_pages = batch_pages(rate);
         // What a slice leaves of the burst is how late its sender may wake without losing rate.
         let slice = (burst - rate * 65 / 100_000).min(burst * 3 / 4).min(LARGEST_SLICE);
-        let two_batches = (2 * batch_pages * PAGE_BYTES as u64) as f64 / rate as f64;
+        let two_batches = (2 * batch_pages * PAGE_BYTES) as f64 / rate as f64;
         Self {
             streams: rate.div_ceil(STREAM_BYTES_S).min(worthwhile) as usize,
-            batch_pages: batch_pages as usize,
+            batch_pages,
             slice_bytes: slice as usize,
             catch_up_bytes: (burst * 13 / 16).min(LARGEST_SLICE).saturating_sub(slice) as usize,
             harvest_every: Duration::from_secs_f64(two_batches.clamp(0.005, 0.1)),
             bytes_s,
+        }
+    }
+
+    /// The time between readings of the dirty log during a round. A copy that waits for its turn
+    /// reads no pages, so none can be spoiled, and the log only tells it which are hot.
+    pub fn harvest_after(&self, stands_still: bool) -> Duration {
+        if stands_still {
+            (self.harvest_every * 10).min(RAREST_HARVEST)
+        } else {
+            self.harvest_every
         }
     }
 

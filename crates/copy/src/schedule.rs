@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::burst_bytes;
+use crate::layout::batch_pages;
+use crate::{PAGE_BYTES, burst_bytes};
 
 /// A more urgent claim always goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,10 +60,21 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(bytes_s: u64) -> Self {
-        let bytes_s = bytes_s.max(1);
+    /// For what a host sends, a slice at a time.
+    pub fn outgoing(bytes_s: u64) -> Self {
         // The rest of the burst is left for what `charge` lets through.
-        let burst = time_for(burst_bytes(bytes_s) - 1024, bytes_s);
+        Self::new(bytes_s, burst_bytes(bytes_s) - 1024)
+    }
+
+    /// For what a host receives. The kernel takes in a whole batch whenever the daemon reads it, so
+    /// finer turns would cost wake-ups and change nothing on the wire.
+    pub fn incoming(bytes_s: u64) -> Self {
+        Self::new(bytes_s, burst_bytes(bytes_s) + (batch_pages(bytes_s) * PAGE_BYTES) as u64)
+    }
+
+    fn new(bytes_s: u64, burst_bytes: u64) -> Self {
+        let bytes_s = bytes_s.max(1);
+        let burst = time_for(burst_bytes, bytes_s);
         Self { bytes_s, burst, busy_until: Duration::ZERO, claims: Vec::new(), issued: 0 }
     }
 
@@ -108,6 +120,16 @@ impl Schedule {
         self.claims.remove(index);
         self.charge(bytes, now);
         Turn::Go(id)
+    }
+
+    /// The best claim and the further ones of its copy, with the times at which they will be due.
+    pub fn upcoming(&self) -> impl Iterator<Item = (ClaimId, Duration)> {
+        let claims = &self.claims[self.best().unwrap_or_default()..];
+        let of_one_copy = claims.iter().filter(move |(_, claim)| claim.owner == claims[0].1.owner);
+        of_one_copy.scan(0, |bytes, (id, claim)| {
+            *bytes += claim.bytes;
+            Some((*id, self.due(*bytes)))
+        })
     }
 
     fn due(&self, bytes: u64) -> Duration {
@@ -174,7 +196,7 @@ mod tests {
 
     /// The owners of the first slices, when each copy claims again as soon as it has gone.
     fn order(copies: &[Claim], slices: usize) -> Vec<u128> {
-        let (mut schedule, mut now) = (Schedule::new(1_000_000), Duration::ZERO);
+        let (mut schedule, mut now) = (Schedule::outgoing(1_000_000), Duration::ZERO);
         let mut ids: Vec<_> = copies.iter().map(|copy| schedule.claim(*copy)).collect();
         let mut owners = Vec::new();
         while owners.len() < slices {
@@ -212,7 +234,7 @@ mod tests {
 
     #[test]
     fn a_waiting_claim_follows_its_owners_urgency() {
-        let mut schedule = Schedule::new(1_000_000);
+        let mut schedule = Schedule::outgoing(1_000_000);
         schedule.claim(claim(1, Urgency::Bulk, Some(1)));
         let parked = schedule.claim(claim(2, Urgency::Parked, Some(2)));
         schedule.rerank(2, Urgency::Tail);
@@ -235,7 +257,7 @@ mod tests {
             bytes_s in 100_000u64..20_000_000_000,
             slices in prop::collection::vec((1u64..=75, 0u64..3000), 1..60),
         ) {
-            let (mut schedule, mut now, mut gone) = (Schedule::new(bytes_s), Duration::ZERO, vec![]);
+            let (mut schedule, mut now, mut gone) = (Schedule::outgoing(bytes_s), Duration::ZERO, vec![]);
             for (percent, idle_us) in slices {
                 let bytes = burst_bytes(bytes_s) * percent / 100;
                 now += Duration::from_micros(idle_us.saturating_sub(1500));

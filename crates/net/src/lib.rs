@@ -6,12 +6,15 @@
 
 mod caller;
 mod dial;
+#[macro_use]
+mod forward;
 mod frame;
 mod hello;
 mod network;
 pub mod pki;
 mod server;
 mod socket;
+mod stream;
 
 pub use frame::MAX_MESSAGE_BYTES;
 pub use hello::PROTOCOL_VERSION;

@@ -107,7 +107,7 @@ impl Network for TlsNetwork {
             paths.clear();
         }
         paths.insert(to.address.clone(), socket.packet_bytes().unwrap_or(USUAL_PACKET_BYTES));
-        Ok(Box::new(connection))
+        Ok(crate::stream::boxed(connection))
     }
 
     fn packet_bytes(&self, to: &Peer) -> u32 {

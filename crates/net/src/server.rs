@@ -85,7 +85,10 @@ impl Server {
         // Boxed, because a handshake is large and brief, and this task is neither.
         let Err(error) = match Box::pin(self.admit(tcp, place)).await {
             Ok((identity, Purpose::Stream, connection)) => {
-                return self.endpoint.serve_stream(&identity, connection).await;
+                return self
+                    .endpoint
+                    .serve_stream(&identity, crate::stream::boxed(*connection))
+                    .await;
             }
             Ok((identity, Purpose::Calls, connection)) => {
                 let (reader, writer) = tokio::io::split(connection);

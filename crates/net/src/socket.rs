@@ -1,12 +1,13 @@
 //! The TCP connection beneath TLS, and the kernel's count of what page streams have sent.
 
 use std::collections::BTreeSet;
+use std::ffi::c_int;
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
 use rustix::net::sockopt;
@@ -51,7 +52,8 @@ async fn connect_from(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     let can_reach =
         from.is_ipv4() == to.is_ipv4() && (to.ip().is_loopback() || !from.is_loopback());
     if can_reach && !from.is_unspecified() {
-        choose_port_at_connect(&socket)?;
+        // Otherwise `bind` reserves a port for this connection alone, and a controller runs out.
+        set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
         socket.bind(SocketAddr::new(from, 0))?;
     }
     socket.connect(to).await
@@ -71,6 +73,9 @@ struct StreamState {
     tally: Arc<Tally>,
     read_ahead: Box<[u8]>,
     unread: std::ops::Range<usize>,
+    /// How many bytes should wake the reader, and how many the kernel has been told.
+    wake_for: usize,
+    kernel_wakes_for: usize,
 }
 
 impl Socket {
@@ -90,7 +95,26 @@ impl Socket {
         SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         tally.0.lock().open.insert(self.tcp.as_raw_fd());
         let read_ahead = vec![0; READ_AHEAD_BYTES].into();
-        self.stream = Some(StreamState { tally, read_ahead, unread: 0..0 });
+        self.stream =
+            Some(StreamState { tally, read_ahead, unread: 0..0, wake_for: 1, kernel_wakes_for: 1 });
+        Ok(())
+    }
+
+    pub fn wake_for(&mut self, bytes: usize) {
+        if let Some(stream) = &mut self.stream {
+            stream.wake_for = bytes.max(1);
+        }
+    }
+
+    /// Registers the socket with the current runtime instead.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        let twin = TcpStream::from_std(self.tcp.as_fd().try_clone_to_owned()?.into())?;
+        if let Some(stream) = &self.stream {
+            let open = &mut stream.tally.0.lock().open;
+            open.remove(&self.tcp.as_raw_fd());
+            open.insert(twin.as_raw_fd());
+        }
+        self.tcp = twin;
         Ok(())
     }
 }
@@ -112,12 +136,19 @@ impl AsyncRead for Socket {
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let Self { tcp, stream } = &mut *self;
-        let Some(StreamState { read_ahead, unread, .. }) = stream else {
+        let Some(StreamState { read_ahead, unread, wake_for, kernel_wakes_for, .. }) = stream
+        else {
             return Pin::new(tcp).poll_read(context, into);
         };
         if unread.start == unread.end {
             let mut buffer = ReadBuf::new(read_ahead);
-            ready!(Pin::new(tcp).poll_read(context, &mut buffer))?;
+            if Pin::new(&mut *tcp).poll_read(context, &mut buffer)?.is_pending() {
+                // The kernel wakes the reader at once if that many are there already.
+                if std::mem::replace(kernel_wakes_for, *wake_for) != *wake_for {
+                    set_option(tcp, libc::SOL_SOCKET, libc::SO_RCVLOWAT, *wake_for as _)?;
+                }
+                return Poll::Pending;
+            }
             *unread = 0..buffer.filled().len();
         }
         let count = unread.len().min(into.remaining());
@@ -128,33 +159,7 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_shutdown(context)
-    }
+    forward_writes!(tcp);
 }
 
 /// Sums the bytes that a node's streams have sent, TLS and retransmissions included.
@@ -190,14 +195,12 @@ fn bytes_sent(socket: RawFd) -> u64 {
     info.tcpi_bytes_sent + u64::from(info.tcpi_notsent_bytes)
 }
 
-/// Otherwise `bind` reserves a port for this connection alone, and a controller runs out of them.
+/// For the options that neither rustix nor socket2 has.
 #[allow(unsafe_code)]
-fn choose_port_at_connect(socket: &TcpSocket) -> io::Result<()> {
-    let on: libc::c_int = 1;
-    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
-    let (level, option) = (libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT);
-    // SAFETY: the socket is open, and the kernel reads `length` bytes at `value`, which is `on`.
-    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, value, length) } {
+fn set_option(socket: &impl AsRawFd, level: c_int, option: c_int, value: c_int) -> io::Result<()> {
+    let (place, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the socket is open, and the kernel reads `length` bytes at `place`, which is `value`.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, place, length) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }

@@ -4,15 +4,16 @@
 //! source                                destination
 //!   "SPPG", version, Greeting  ───────►
 //!                              ◄───────  Welcome
-//!   Begin(cargo), Data, Data…  ───────►
+//!   Cargo, and its bytes       ───────►
 //!                              ◄───────  Landed       once for each cargo, in order
 //!   Ping                       ───────►               between any two frames
 //!                              ◄───────  Alive
 //!                              ◄───────  Runs or Refused, as the last word
 //! ```
 //!
-//! A frame is a 16-bit length and that many bytes of postcard. The bytes of a cargo follow each
-//! `Data` or `Packed` frame. The first six bytes and the form of `Refused` are the same in every version.
+//! A frame is a 16-bit length and that many bytes of postcard. A source that has to wait within a
+//! cargo sends its next byte in place of a ping. The first six bytes and the form of `Refused` are the
+//! same in every version.
 
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::error::{Result, TransferError, within};
 
 const MAGIC: [u8; 4] = *b"SPPG";
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const LONGEST_FRAME: usize = 2048;
 const LONGEST_REASON: usize = 1024;
 /// The most opaque state in one cargo.
@@ -47,14 +48,9 @@ pub struct Greeting {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Frame {
     Ping,
-    Begin(Cargo),
-    Data {
-        bytes: u32,
-        urgency: Urgency,
-    },
-    /// Like `Data`, but the first blocks of those bytes come packed to these lengths, unless 0.
-    Packed {
-        bytes: u32,
+    /// The cargo's first blocks come packed to these lengths, unless 0. The rest comes plain.
+    Cargo {
+        cargo: Cargo,
         urgency: Urgency,
         blocks: Vec<u16>,
     },

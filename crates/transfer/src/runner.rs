@@ -1,11 +1,11 @@
 //! Where a stream's work runs.
 //!
-//! Encrypting and packing a fast stream takes most of a core. On the runtime's workers that would
-//! keep pauses and handoffs waiting, so such a stream gets a thread for as long as it lives.
+//! On the daemon's runtime, pages would keep pauses and handoffs waiting, and each wake-up would pass
+//! through a second thread. So a stream has a thread and a runtime to itself for as long as it lives.
 
 use std::sync::mpsc;
 
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 /// Dropping it stops the work.
@@ -16,7 +16,7 @@ pub(crate) struct Runner {
 }
 
 impl Runner {
-    pub fn start(wants_thread: bool, work: impl Future<Output = ()> + Send + 'static) -> Self {
+    pub fn start(has_threads: bool, work: impl Future<Output = ()> + Send + 'static) -> Self {
         let ((leash, dropped), (ending, ended)) = (oneshot::channel(), oneshot::channel());
         let work = Box::pin(async move {
             tokio::select! {
@@ -28,10 +28,10 @@ impl Runner {
         });
         // The work is handed over only to a thread that exists. Without one it is merely slower.
         let (hand, handed) = mpsc::channel();
-        if wants_thread {
-            let runtime = Handle::current();
+        if has_threads {
+            let daemons = Handle::current();
             let thread = std::thread::Builder::new().name("pages".into());
-            drop(thread.spawn(move || handed.recv().map(|work| runtime.block_on(work))));
+            drop(thread.spawn(move || handed.recv().map(|work| run_here(work, &daemons))));
         } else {
             drop(handed);
         }
@@ -48,5 +48,13 @@ impl Runner {
     /// Returns once the work has finished or been dropped.
     pub async fn ended(mut self) {
         let _ = (&mut self.ended).await;
+    }
+}
+
+fn run_here(work: impl Future<Output = ()> + Send + 'static, daemons: &Handle) {
+    match Builder::new_current_thread().enable_all().build() {
+        // As a task, so that a panic ends the daemon.
+        Ok(own) => drop(own.block_on(async { stillpoint_wire::spawn(work).await })),
+        Err(_) => daemons.block_on(work),
     }
 }

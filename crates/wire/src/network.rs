@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Result;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Join};
 
 /// Who a node is, as its certificate proves.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,9 +24,19 @@ pub struct Peer {
 }
 
 /// An ordered byte stream of its own, for pages.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
+    /// From now on it waits on the caller's runtime, and no longer on the one that opened it.
+    fn move_here(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+    /// So many more bytes are sure to come, and a reader need not be woken for fewer.
+    fn expect(&mut self, _bytes: usize) {}
+}
+
+impl Stream for DuplexStream {}
+
+impl<R: AsyncRead + Send + Unpin, W: AsyncWrite + Send + Unpin> Stream for Join<R, W> {}
 
 #[async_trait]
 pub trait Network: Send + Sync {

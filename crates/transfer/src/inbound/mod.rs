@@ -27,7 +27,7 @@ pub struct Inbound {
     link: Arc<Link>,
     machine: Arc<dyn Machine>,
     ticket: Ticket,
-    wants_threads: bool,
+
     /// Every write to the guest is made under its read lock, from the check to the guest's answer.
     /// So whoever changes it knows that no earlier write is still under way.
     fence: RwLock<Fence>,
@@ -55,8 +55,6 @@ struct Writing<'a> {
 impl Inbound {
     pub fn new(link: Arc<Link>, machine: Arc<dyn Machine>, plan: &Plan) -> Arc<Self> {
         Arc::new(Self {
-            wants_threads: link
-                .wants_threads(&link.layout(plan.link_bytes_s, machine.shape().pages())),
             link,
             machine,
             ticket: plan.attempt.ticket.clone(),
@@ -71,7 +69,7 @@ impl Inbound {
     pub async fn serve(self: &Arc<Self>, greeting: Greeting, stream: Box<dyn Stream>) {
         let inbound = self.clone();
         let work = async move { stream::serve(&inbound, greeting, stream).await };
-        Runner::start(self.wants_threads, work).ended().await;
+        Runner::start(self.link.has_threads(), work).ended().await;
     }
 
     /// The sealed guest's state. Every page sent before it has landed, and no other can.

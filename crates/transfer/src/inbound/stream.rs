@@ -1,6 +1,7 @@
 //! One stream, as the destination reads it.
 
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -9,11 +10,12 @@ use stillpoint_copy::{Claim, Packets, Urgency};
 use stillpoint_machine::{Lane, Saved};
 use stillpoint_wire::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Inbound;
 use crate::error::{Result, TransferError, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, Reply};
+use crate::link::Alarm;
 use crate::packing::{BLOCK_BYTES, unpack};
 use crate::{Greeting, PING_EVERY, SILENCE};
 
@@ -23,6 +25,8 @@ const ABANDONED: Duration = SILENCE.saturating_mul(2);
 const ANSWER_EVERY: Duration = PING_EVERY.saturating_sub(Duration::from_millis(50));
 /// About the length of a frame that has no list of pages.
 const FRAME_BYTES: usize = 8;
+/// Waiting for more would save few wake-ups, and leave the cache.
+const WAKE_FOR_BYTES: usize = 256 << 10;
 
 struct Receiver<'a> {
     inbound: &'a Inbound,
@@ -32,14 +36,26 @@ struct Receiver<'a> {
     /// Outlives a cancelled reply, so that the last word starts on a frame's boundary.
     unsent: BytesMut,
     replied_at: Instant,
-    packed: Vec<u8>,
+    alarm: Alarm,
+    /// The bytes of the present cargo that have not been read.
+    due: usize,
 }
 
-pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, stream: Box<dyn Stream>) {
+pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box<dyn Stream>) {
     inbound.link.note_handshake(false);
-    let packets = Packets::new(greeting.mtu);
-    let (unsent, replied_at, packed) = (BytesMut::new(), Instant::now(), Vec::new());
-    let mut receiver = Receiver { inbound, greeting, packets, stream, unsent, replied_at, packed };
+    if let Err(cause) = stream.move_here() {
+        tracing::debug!(%cause, "a page stream waits through the daemon's runtime");
+    }
+    let mut receiver = Receiver {
+        inbound,
+        packets: Packets::new(greeting.mtu),
+        greeting,
+        stream,
+        unsent: BytesMut::new(),
+        replied_at: Instant::now(),
+        alarm: inbound.link.alarm(),
+        due: 0,
+    };
     let word = tokio::select! {
         biased;
         word = inbound.last_word() => word,
@@ -56,6 +72,7 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, stream: Box<dyn
         Err(TransferError::Refused(reason)) => Reply::refusal(&reason),
         Err(cause) => Reply::refusal(&cause.to_string()),
     };
+    receiver.stream.expect(0);
     // Closing a socket with unread bytes resets it, which could destroy the reply on its way.
     if receiver.reply(&reply).await.is_ok() {
         let _ =
@@ -77,23 +94,22 @@ impl Receiver<'_> {
         inbound.heard_source();
         self.reply(&Reply::Welcome).await?;
         loop {
-            let Frame::Begin(cargo) = self.next_frame().await? else {
-                return Err(TransferError::Malformed("data came before its description".into()));
-            };
+            let (cargo, urgency, blocks) = self.next_cargo().await?;
             cargo.check(self.greeting.pages)?;
+            self.admit(&cargo, urgency, &blocks).await?;
             match &cargo {
                 Cargo::Pages(batch) => {
                     let late = || TransferError::Malformed("pages after the saved state".into());
                     let lane: &mut dyn Lane = lane.as_deref_mut().ok_or_else(late)?;
-                    self.fill(&mut lane.buffer()[..cargo.bytes()], 5 * batch.len()).await?;
+                    self.fill(&mut lane.buffer()[..cargo.bytes()], &blocks).await?;
                     inbound.store_pages(generation, lane, batch).await?;
                 }
                 Cargo::Ahead { .. } => {
-                    let bytes = self.state(cargo.bytes()).await?;
+                    let bytes = self.state(cargo.bytes(), &blocks).await?;
                     inbound.store_ahead(generation, &bytes).await?;
                 }
                 &Cargo::Saved { checksum, .. } => {
-                    let bytes = self.state(cargo.bytes()).await?;
+                    let bytes = self.state(cargo.bytes(), &blocks).await?;
                     inbound.store_saved(generation, Saved { bytes, checksum }).await?;
                 }
             }
@@ -101,60 +117,64 @@ impl Receiver<'_> {
         }
     }
 
-    async fn state(&mut self, length: usize) -> Result<Vec<u8>> {
+    /// Works out how many bytes a cargo has on the wire, and waits until the link allows them.
+    async fn admit(&mut self, cargo: &Cargo, urgency: Urgency, blocks: &[u16]) -> Result<()> {
+        let bytes = cargo.bytes();
+        if blocks.len() > bytes.div_ceil(BLOCK_BYTES) {
+            return Err(TransferError::Malformed("a cargo has more blocks than fit it".into()));
+        }
+        self.due = blocks.iter().zip((0..bytes).step_by(BLOCK_BYTES)).fold(
+            bytes,
+            |due, (&length, start)| match length {
+                0 => due,
+                _ => due + usize::from(length) - BLOCK_BYTES.min(bytes - start),
+            },
+        );
+        let listed = if let Cargo::Pages(batch) = cargo { batch.len() } else { 0 };
+        let bytes = FRAME_BYTES + 5 * listed + 3 * blocks.len() + self.due;
+        if self.due == 0 {
+            self.inbound.link.note_small_received(self.packets, bytes);
+            return Ok(());
+        }
+        self.wait_for_link(bytes, urgency).await
+    }
+
+    async fn state(&mut self, length: usize, blocks: &[u16]) -> Result<Vec<u8>> {
         let mut bytes = vec![0; length];
-        self.fill(&mut bytes, 0).await?;
+        self.fill(&mut bytes, blocks).await?;
         Ok(bytes)
     }
 
-    /// Reads a cargo's bytes. Its description had about `described_in` bytes, still to be counted.
-    async fn fill(&mut self, mut rest: &mut [u8], mut described_in: usize) -> Result<()> {
-        if rest.is_empty() {
-            self.inbound.link.note_small_received(self.packets, FRAME_BYTES + described_in);
+    /// Reads a cargo's bytes, of which the first `blocks` come packed to those lengths.
+    async fn fill(&mut self, cargo: &mut [u8], blocks: &[u16]) -> Result<()> {
+        let (front, plain) = cargo.split_at_mut(cargo.len().min(blocks.len() * BLOCK_BYTES));
+        let mut packed = Vec::new();
+        for (block, &length) in front.chunks_mut(BLOCK_BYTES).zip(blocks) {
+            if length == 0 {
+                self.read(block).await?;
+            } else {
+                packed.resize(length.into(), 0);
+                self.read(&mut packed).await?;
+                unpack(&packed, block)?;
+            }
         }
-        while !rest.is_empty() {
-            let left = rest.len();
-            let (bytes, urgency, blocks) = match self.next_frame().await? {
-                Frame::Data { bytes, urgency } => (bytes, urgency, Vec::new()),
-                Frame::Packed { bytes, urgency, blocks } => (bytes, urgency, blocks),
-                _ => {
-                    return Err(TransferError::Malformed(format!(
-                        "a cargo stops {left} bytes short"
-                    )));
-                }
-            };
-            let slice = rest.split_off_mut(..bytes as usize).filter(|slice| !slice.is_empty());
-            let slice = slice.ok_or_else(|| {
-                TransferError::Malformed(format!("a slice has {bytes} bytes, where {left} are due"))
-            })?;
-            let headers = FRAME_BYTES + std::mem::take(&mut described_in);
-            let on_the_wire = slice.chunks(BLOCK_BYTES).enumerate().map(|(index, block)| {
-                match blocks.get(index) {
-                    Some(&length @ 1..) => length.into(),
-                    _ => block.len(),
-                }
-            });
-            let on_the_wire = headers + 3 * blocks.len() + on_the_wire.sum::<usize>();
-            self.wait_for_link(on_the_wire, urgency).await?;
-            self.read_slice(slice, &blocks).await?;
-        }
-        Ok(())
+        self.read(plain).await
     }
 
-    /// Answers between blocks, since on a network far slower than the link's limit a slice takes
-    /// longer than the source waits.
-    async fn read_slice(&mut self, slice: &mut [u8], packed_lengths: &[u16]) -> Result<()> {
-        if packed_lengths.len() > slice.len().div_ceil(BLOCK_BYTES) {
-            return Err(TransferError::Malformed("a slice has more blocks than fit it".into()));
-        }
-        for (index, block) in slice.chunks_mut(BLOCK_BYTES).enumerate() {
-            if let Some(&length @ 1..) = packed_lengths.get(index) {
-                self.packed.resize(length.into(), 0);
-                within(ABANDONED, self.stream.read_exact(&mut self.packed)).await?;
-                unpack(&self.packed, block)?;
-            } else {
-                within(ABANDONED, self.stream.read_exact(block)).await?;
+    /// Sleeps through slices for as long as it has no answer to give.
+    async fn read(&mut self, mut rest: &mut [u8]) -> Result<()> {
+        while !rest.is_empty() {
+            self.stream.expect(self.due.min(WAKE_FOR_BYTES));
+            let read = timeout_at(self.replied_at + ANSWER_EVERY, self.stream.read(rest)).await;
+            self.stream.expect(0);
+            let count = match read {
+                Ok(count) => count?,
+                Err(_) => within(ABANDONED, self.stream.read(rest)).await?,
+            };
+            if count == 0 {
+                return Err(std::io::Error::from(ErrorKind::UnexpectedEof).into());
             }
+            (rest, self.due) = (&mut rest[count..], self.due - count);
             self.answer_if_due().await?;
         }
         Ok(())
@@ -171,7 +191,7 @@ impl Receiver<'_> {
 
     async fn wait_for_link(&mut self, bytes: usize, urgency: Urgency) -> Result<()> {
         let Inbound { link, ticket, .. } = self.inbound;
-        // Sources take turns here. A slice that starved would block the more urgent ones behind it.
+        // Sources take turns here. A cargo that starved would block the more urgent ones behind it.
         let claim = Claim {
             owner: ticket.attempt.0,
             urgency: urgency.max(Urgency::Bulk),
@@ -179,7 +199,8 @@ impl Receiver<'_> {
             bytes: self.packets.forward(bytes),
         };
         link.outgoing.charge(self.packets.backward(bytes));
-        let mut turn = pin!(link.receive(&ticket.from, self.greeting.link_bytes_s, claim));
+        let alarm = self.alarm.clone();
+        let mut turn = pin!(link.receive(&ticket.from, self.greeting.link_bytes_s, claim, &alarm));
         loop {
             tokio::select! {
                 biased;
@@ -190,14 +211,13 @@ impl Receiver<'_> {
         }
     }
 
-    /// The next frame that is not a ping.
-    async fn next_frame(&mut self) -> Result<Frame> {
+    async fn next_cargo(&mut self) -> Result<(Cargo, Urgency, Vec<u16>)> {
         loop {
             let frame = within(ABANDONED, frame::read(&mut self.stream)).await?;
             self.answer_if_due().await?;
             match frame {
                 Frame::Ping => self.inbound.link.note_small_received(self.packets, FRAME_BYTES),
-                frame => return Ok(frame),
+                Frame::Cargo { cargo, urgency, blocks } => return Ok((cargo, urgency, blocks)),
             }
         }
     }

@@ -7,10 +7,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+pub(crate) use alarm::Alarm;
 pub use alarm::Timer;
 use pacer::Pacer;
 use parking_lot::Mutex;
-use stillpoint_copy::{Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets, Precedence};
+use stillpoint_copy::{Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets, Precedence, Schedule};
 use tokio::time::Instant;
 
 const COPIES_KEPT: usize = 4096;
@@ -47,8 +48,8 @@ impl Link {
                 // A simulation must not depend on the machine that runs it.
                 Timer::Runtime => 8,
             },
-            outgoing: Pacer::new(bytes_s, origin, timer),
-            incoming: Pacer::new(bytes_s, origin, timer),
+            outgoing: Pacer::new(bytes_s.map(Schedule::outgoing), origin),
+            incoming: Pacer::new(bytes_s.map(Schedule::incoming), origin),
             crowding: bytes_s.map(Crowding::new).map(Mutex::new),
             precedence: Mutex::default(),
             copies: Mutex::default(),
@@ -75,9 +76,13 @@ impl Link {
         Layout::new(bytes_s, pages, self.cores)
     }
 
-    /// Whether the streams of such a copy get threads of their own. A simulation has none.
-    pub(crate) fn wants_threads(&self, layout: &Layout) -> bool {
-        self.timer == Timer::Precise && layout.streams > 1
+    /// Whether streams get threads of their own. A simulation has none.
+    pub(crate) fn has_threads(&self) -> bool {
+        self.timer == Timer::Precise
+    }
+
+    pub(crate) fn alarm(&self) -> Alarm {
+        Alarm::new(self.timer)
     }
 
     /// `instant` on the schedule's clock.
@@ -102,11 +107,20 @@ impl Link {
         self.incoming.charge(packets.backward(bytes));
     }
 
-    /// Waits until a slice from `sender`, whose own link has `sender_bytes_s`, may be read.
-    pub(crate) async fn receive(&self, sender: &str, sender_bytes_s: Option<u64>, claim: Claim) {
+    /// Waits until a cargo from `sender`, whose own link has `sender_bytes_s`, may be read.
+    pub(crate) async fn receive(
+        &self,
+        sender: &str,
+        sender_bytes_s: Option<u64>,
+        claim: Claim,
+        alarm: &Alarm,
+    ) {
         let is_no_faster = sender_bytes_s.is_some() && sender_bytes_s <= self.bytes_s;
-        if !(self.is_alone(sender) && is_no_faster) {
-            self.incoming.admit(claim).await;
+        if self.is_alone(sender) && is_no_faster {
+            // A second sender must not find the burst unspent.
+            self.incoming.admit_if_free(claim.bytes);
+        } else {
+            self.incoming.admit(claim, alarm).await;
         }
     }
 

@@ -1,8 +1,8 @@
 //! Makes slices wait until one direction's [`Schedule`] lets them go.
 //!
 //! It has no task of its own. Whoever changes the queue lets go what is due, and then sets the
-//! alarm to wake the best claim that remains. That claim does the same when it wakes or is dropped,
-//! so the queue never waits without an alarm.
+//! alarms of the best claims that remain. Each of those does the same when it wakes or is dropped,
+//! so the queue never waits without an alarm, and one stream that wakes late costs no rate.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -12,7 +12,10 @@ use parking_lot::Mutex;
 use stillpoint_copy::{Claim, ClaimId, Schedule, Turn, Urgency};
 use tokio::time::Instant;
 
-use super::alarm::{Alarm, Timer};
+use super::alarm::Alarm;
+
+/// How many claims have their alarms set.
+const ALARMS: usize = 3;
 
 /// Without a limit, nothing waits.
 pub(crate) struct Pacer(Option<Mutex<Queue>>);
@@ -21,9 +24,7 @@ struct Queue {
     schedule: Schedule,
     origin: Instant,
     /// A claim has gone when it is no longer here.
-    waiting: BTreeMap<ClaimId, Waker>,
-    timer: Timer,
-    alarm: Option<Alarm>,
+    waiting: BTreeMap<ClaimId, (Waker, Alarm)>,
 }
 
 /// Withdraws a claim whose wait is dropped.
@@ -33,18 +34,18 @@ struct Place<'a> {
 }
 
 impl Pacer {
-    pub(super) fn new(bytes_s: Option<u64>, origin: Instant, timer: Timer) -> Self {
-        Self(bytes_s.map(|bytes_s| {
-            let schedule = Schedule::new(bytes_s);
-            Mutex::new(Queue { schedule, origin, waiting: BTreeMap::new(), timer, alarm: None })
-        }))
+    pub(super) fn new(schedule: Option<Schedule>, origin: Instant) -> Self {
+        Self(
+            schedule
+                .map(|schedule| Mutex::new(Queue { schedule, origin, waiting: BTreeMap::new() })),
+        )
     }
 
     /// Returns when the claim's bytes may be sent.
-    pub async fn admit(&self, claim: Claim) {
+    pub async fn admit(&self, claim: Claim, alarm: &Alarm) {
         let Some(queue) = &self.0 else { return };
         let mut place = Place { queue, id: None };
-        poll_fn(|context| place.poll(claim, context)).await;
+        poll_fn(|context| place.poll(claim, alarm, context)).await;
     }
 
     /// Counts `bytes` if the rate allows them now, whoever else is waiting.
@@ -79,14 +80,19 @@ impl Queue {
             match self.schedule.turn(self.origin.elapsed()) {
                 Turn::Idle => return,
                 Turn::Go(id) => {
-                    if let Some(waker) = self.waiting.remove(&id).filter(|_| Some(id) != awake) {
+                    if let Some((waker, _)) = self.waiting.remove(&id).filter(|_| Some(id) != awake)
+                    {
                         waker.wake();
                     }
                 }
-                Turn::Wait(id, due) => {
-                    let alarm = self.alarm.get_or_insert_with(|| Alarm::new(self.timer));
-                    let mut context = Context::from_waker(&self.waiting[&id]);
-                    if alarm.poll_until(self.origin + due, &mut context).is_pending() {
+                Turn::Wait(..) => {
+                    let has_rung = |(id, due)| {
+                        let (waker, alarm) = &self.waiting[&id];
+                        alarm
+                            .poll_until(self.origin + due, &mut Context::from_waker(waker))
+                            .is_ready()
+                    };
+                    if !self.schedule.upcoming().take(ALARMS).any(has_rung) {
                         return;
                     }
                 }
@@ -96,11 +102,11 @@ impl Queue {
 }
 
 impl Place<'_> {
-    fn poll(&mut self, claim: Claim, context: &mut Context<'_>) -> Poll<()> {
+    fn poll(&mut self, claim: Claim, alarm: &Alarm, context: &mut Context<'_>) -> Poll<()> {
         let mut queue = self.queue.lock();
         if self.id.is_none_or(|id| queue.waiting.contains_key(&id)) {
             let id = *self.id.get_or_insert_with(|| queue.schedule.claim(claim));
-            queue.waiting.insert(id, context.waker().clone());
+            queue.waiting.insert(id, (context.waker().clone(), alarm.clone()));
             queue.advance(Some(id));
             if queue.waiting.contains_key(&id) {
                 return Poll::Pending;
@@ -118,7 +124,7 @@ impl Drop for Place<'_> {
         queue.schedule.withdraw(id);
         queue.waiting.remove(&id);
         // The alarm may have been set to wake this claim, so the next one must set it again.
-        if let Some((_, next)) = queue.waiting.first_key_value() {
+        if let Some((_, (next, _))) = queue.waiting.first_key_value() {
             next.wake_by_ref();
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use stillpoint_api::Progress;
 use stillpoint_copy::{Convergence, Next, RoundEnd, Sample, Urgency};
 use stillpoint_machine::{MachineError, PAGE_BYTES, Saved, SavedAhead};
@@ -14,6 +15,9 @@ use super::shared::{Shared, State};
 use super::streams::Streams;
 use crate::error::{Result, TransferError, ask};
 use crate::frame::{Cargo, LARGEST_STATE};
+
+/// A confirmation is fresh for this long, or two round trips.
+const FRESH: Duration = Duration::from_millis(2);
 
 /// Whether the host is ready for the final pause.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,7 +118,13 @@ impl Rounds {
     pub async fn last(&mut self) -> Result<()> {
         self.shared.set_urgency(Urgency::FinalPause);
         self.harvest().await?;
-        self.begin_round(|_| {});
+        self.begin_round(|state| {
+            // A source that seals without a fresh word could be cut off already.
+            let fresh = FRESH.max(2 * state.round_trip.unwrap_or_default());
+            if state.backlog.left_in_round() == 0 && state.confirmed_at.elapsed() > fresh {
+                state.post(Cargo::Ahead { bytes: 0 }, Bytes::new());
+            }
+        });
         self.finish_round(false).await?;
         self.shared.state.lock().copying = None;
         Ok(())
@@ -161,11 +171,11 @@ impl Rounds {
     async fn wait_until(&mut self, is_done: fn(&State) -> bool, harvests: bool) -> Result<()> {
         let shared = self.shared.clone();
         loop {
-            let (done, failed) = {
+            let (done, failed, stands_still) = {
                 let state = shared.state.lock();
-                (is_done(&state), state.failure.is_some())
+                (is_done(&state), state.failure.is_some(), state.stands_still)
             };
-            let harvest_at = self.sampled.0 + shared.layout.harvest_every;
+            let harvest_at = self.sampled.0 + shared.layout.harvest_after(stands_still);
             if done {
                 return Ok(());
             } else if failed {
@@ -193,6 +203,7 @@ impl Rounds {
         let (then, confirmed_then) =
             std::mem::replace(&mut self.sampled, (Instant::now(), state.confirmed_pages));
         let confirmed = state.confirmed_pages - confirmed_then;
+        state.stands_still = confirmed == 0;
         let sample =
             Sample { elapsed: then.elapsed(), confirmed, dirtied: dirty.len() as u64, spoiled };
         let owed = state.backlog.owed().into();

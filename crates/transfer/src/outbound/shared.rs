@@ -43,6 +43,9 @@ pub(super) struct State {
     /// Opaque state that is owed. One at a time keeps it in order.
     parcel: Option<Parcel>,
     pub confirmed_pages: u64,
+    pub confirmed_at: Instant,
+    /// Nothing has happened since the reading of the dirty log before the last.
+    pub stands_still: bool,
     pub sent_bytes: u64,
     /// The shortest seen.
     pub round_trip: Option<Duration>,
@@ -113,11 +116,11 @@ impl Shared {
         }
     }
 
-    /// Changes the state, and tells the copy if that ends the round.
+    /// Changes the state, and tells the copy if that ends the round or a standstill.
     pub fn settle<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
-        if state.is_round_over() {
+        if std::mem::take(&mut state.stands_still) || state.is_round_over() {
             self.news.notify_one();
         }
         result
@@ -159,6 +162,8 @@ impl State {
             gives_way: false,
             parcel: None,
             confirmed_pages: 0,
+            confirmed_at: Instant::now(),
+            stands_still: false,
             sent_bytes: 0,
             round_trip: None,
             welcomed: 0,
@@ -178,6 +183,7 @@ impl State {
 
     pub fn confirm(&mut self, cargo: &Cargo, round_trip: Duration) {
         self.note_round_trip(round_trip);
+        self.confirmed_at = Instant::now();
         if let Cargo::Pages(batch) = cargo {
             self.backlog.confirm(batch);
             self.confirmed_pages += batch.len() as u64;

@@ -11,17 +11,17 @@ use stillpoint_machine::{Lane, MachineError};
 use stillpoint_wire::Stream;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use super::shared::{Shared, Work};
 use crate::error::{Result, TransferError, ask, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, Reply};
+use crate::link::Alarm;
 use crate::packing::Packer;
 use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The length of `Landed` or `Alive`.
 const REPLY_BYTES: usize = 3;
-const DATA_FRAME_BYTES: usize = 7;
 
 /// The cargoes that were sent whole and are not confirmed yet, oldest first.
 #[derive(Default)]
@@ -37,22 +37,16 @@ struct Sender<'a> {
     writer: WriteHalf<Box<dyn Stream>>,
     wrote_at: Instant,
     packer: Packer,
+    alarm: &'a Alarm,
 }
 
 /// Carries work until something fails or the destination says that the guest runs.
 pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
     // A handshake that waited behind whole copies would be taken for a dead link.
-    let claim = shared.claim(HANDSHAKE_BYTES);
-    shared
-        .link
-        .outgoing
-        .admit(Claim {
-            owner: 0,
-            urgency: claim.urgency.max(Urgency::Tail),
-            deadline: None,
-            ..claim
-        })
-        .await;
+    let (claim, alarm) = (shared.claim(HANDSHAKE_BYTES), shared.link.alarm());
+    let claim =
+        Claim { owner: 0, urgency: claim.urgency.max(Urgency::Tail), deadline: None, ..claim };
+    shared.link.outgoing.admit(claim, &alarm).await;
     let open_lane = async { shared.machine.open_lane().await.map_err(lane_refused) };
     let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };
     let ((stream, packets), mut lane) = within(SILENCE * 2, open).await?;
@@ -66,6 +60,7 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
         writer,
         wrote_at: greeted_at,
         packer: Packer::default(),
+        alarm: &alarm,
     };
     let welcome = Notify::new();
     let speak = async {
@@ -138,12 +133,12 @@ impl Window {
 impl Sender<'_> {
     /// Each pass takes work from the round, which nothing refills while this stream lives.
     async fn carry_work(&mut self, lane: &mut dyn Lane) -> Result<Infallible> {
-        let (shared, window) = (self.shared, self.window);
+        let (shared, window, mut packed) = (self.shared, self.window, Vec::new());
         loop {
             let round_trip = shared.state.lock().round_trip.unwrap_or_default();
             self.ping_until(window.room(shared.layout.window_bytes(round_trip))).await?;
             match self.ping_until(shared.next_work()).await? {
-                Work::Parcel(cargo, bytes) => self.send(cargo, &bytes).await?,
+                Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
                 Work::Pages(pages) => {
                     let is_zero = self.ping_until(ask(lane.read(&pages))).await??;
                     if is_zero.len() != pages.len() {
@@ -154,73 +149,72 @@ impl Sender<'_> {
                     if !batch.is_empty() {
                         let cargo = Cargo::Pages(batch);
                         let bytes = &lane.buffer()[..cargo.bytes()];
-                        self.send(cargo, bytes).await?;
+                        self.send(cargo, bytes, &mut packed).await?;
                     }
                 }
             }
         }
     }
 
-    /// Each pass sends a slice of `rest`.
-    async fn send(&mut self, cargo: Cargo, mut rest: &[u8]) -> Result<()> {
-        let (shared, mut frames, mut packed) = (self.shared, Vec::new(), Vec::new());
-        frame::append(&mut frames, &Frame::Begin(cargo.clone()));
-        loop {
-            let slice;
-            (slice, rest) = rest.split_at(rest.len().min(shared.layout.slice_bytes));
-            let (bytes, urgency) = (slice.len() as u32, shared.state.lock().urgency);
-            // A fast link carries a few pages sooner than a core packs them.
-            let packs = urgency != Urgency::FinalPause || shared.layout.streams == 1;
-            let (blocks, plain) =
-                if packs { self.packer.pack(slice, &mut packed) } else { (Vec::new(), slice) };
-            if !blocks.is_empty() {
-                frame::append(&mut frames, &Frame::Packed { bytes, urgency, blocks });
-            } else if bytes > 0 {
-                frame::append(&mut frames, &Frame::Data { bytes, urgency });
+    /// Each pass sends at least a byte of the cargo.
+    async fn send(&mut self, cargo: Cargo, plain: &[u8], packed: &mut Vec<u8>) -> Result<()> {
+        let (shared, alarm, mut head) = (self.shared, self.alarm, Vec::new());
+        let urgency = shared.state.lock().urgency;
+        packed.clear();
+        // A fast link carries a few pages sooner than a core packs them.
+        let packs = urgency != Urgency::FinalPause || shared.layout.streams == 1;
+        let (blocks, plain) =
+            if packs { self.packer.pack(plain, packed) } else { (Vec::new(), plain) };
+        frame::append(&mut head, &Frame::Cargo { cargo: cargo.clone(), urgency, blocks });
+        let mut rest = Buf::chain(&head[..], &packed[..]).chain(plain);
+        let mut cargo = Some(cargo);
+        while rest.has_remaining() {
+            let head_left = rest.first_ref().first_ref().len();
+            let slice = rest.remaining().min(head_left + shared.layout.slice_bytes);
+            let claim = shared.claim(self.packets.forward(slice));
+            let mut turn = pin!(shared.link.outgoing.admit(claim, alarm));
+            if head_left > 0 {
+                self.ping_until(turn).await?;
+            } else {
+                while timeout_at(self.wrote_at + PING_EVERY, &mut turn).await.is_err() {
+                    shared.link.note_small_sent(self.packets, 1);
+                    self.write_part(&mut rest, 1, &mut cargo).await?;
+                    if cargo.is_none() {
+                        return Ok(());
+                    }
+                }
             }
-            let whole = Buf::chain(&frames[..], &packed[..]).chain(plain);
-            let claim = shared.claim(self.packets.forward(whole.remaining()));
-            self.ping_until(shared.link.outgoing.admit(claim)).await?;
-            let (extra_frame, extra) = match packed.is_empty() {
-                true => self.make_up_for_lateness(&mut rest, urgency),
-                // What follows is likely to shrink too.
-                false => Default::default(),
-            };
-            let mut whole = whole.chain(&extra_frame[..]).chain(extra);
-            shared.link.note_slice_sent(self.packets, whole.remaining());
-            shared.note_sent(self.packets.forward(whole.remaining()));
-            if rest.is_empty() {
-                // Before the write, since the confirmation can come before that returns.
-                self.window.cargoes.lock().push_back((cargo, Instant::now()));
-                return self.write(&mut whole).await;
-            }
-            self.write(&mut whole).await?;
-            if !packed.is_empty() {
-                // The worker also serves pauses.
-                tokio::task::yield_now().await;
-            }
-            frames.clear();
-            packed.clear();
+            let slice = slice.min(rest.remaining());
+            let slice = slice + self.make_up_for_lateness(slice, rest.remaining() - slice);
+            shared.link.note_slice_sent(self.packets, slice);
+            shared.note_sent(self.packets.forward(slice));
+            self.write_part(&mut rest, slice, &mut cargo).await?;
         }
+        Ok(())
     }
 
-    /// On a slow link, waking costs more than sending. So a stream that woke late sends a second
-    /// slice in the same write, as large as the link has had time for.
-    fn make_up_for_lateness<'a>(
-        &self,
-        rest: &mut &'a [u8],
-        urgency: Urgency,
-    ) -> (Vec<u8>, &'a [u8]) {
+    /// On a slow link, waking costs more than sending. So a stream that woke late adds to its slice
+    /// as many bytes as the link has had time for, out of those that are `left`.
+    fn make_up_for_lateness(&self, slice: usize, left: usize) -> usize {
         let Shared { link, layout, .. } = self.shared;
-        let cost = |bytes| self.packets.forward(bytes + DATA_FRAME_BYTES);
-        let most = layout.catch_up_bytes.min(rest.len());
+        let cost = |bytes| self.packets.forward(slice + bytes) - self.packets.forward(slice);
+        let most = layout.catch_up_bytes.min(left);
         let mut sizes = [most, most / 2].into_iter().filter(|bytes| *bytes > 0);
-        let bytes = sizes.find(|bytes| link.outgoing.admit_if_free(cost(*bytes))).unwrap_or(0);
-        let (mut frame, extra) = (Vec::new(), rest.split_off(..bytes).unwrap_or_default());
-        if bytes > 0 {
-            frame::append(&mut frame, &Frame::Data { bytes: bytes as u32, urgency });
+        sizes.find(|bytes| link.outgoing.admit_if_free(cost(*bytes))).unwrap_or(0)
+    }
+
+    /// Writes some of a cargo, which joins the window if they are its last `bytes`.
+    async fn write_part(
+        &mut self,
+        rest: &mut impl Buf,
+        bytes: usize,
+        cargo: &mut Option<Cargo>,
+    ) -> Result<()> {
+        if let Some(cargo) = cargo.take_if(|_| bytes == rest.remaining()) {
+            // Before the write, since the confirmation can come before that returns.
+            self.window.cargoes.lock().push_back((cargo, Instant::now()));
         }
-        (frame, extra)
+        self.write(&mut rest.take(bytes)).await
     }
 
     /// Shows the destination that the source is there, for as long as it waits for `wait`.
@@ -233,10 +227,8 @@ impl Sender<'_> {
                 self.shared.link.note_small_sent(self.packets, ping.len());
                 self.write(&mut &ping[..]).await?;
             }
-            tokio::select! {
-                biased;
-                value = &mut wait => return Ok(value),
-                () = sleep_until(self.wrote_at + PING_EVERY) => {}
+            if let Ok(value) = timeout_at(self.wrote_at + PING_EVERY, &mut wait).await {
+                return Ok(value);
             }
         }
     }

@@ -37,7 +37,7 @@ impl Streams {
         let generation = self.generation;
         self.tasks.extend((0..shared.layout.streams).map(|_| {
             let shared = shared.clone();
-            Runner::start(shared.link.wants_threads(&shared.layout), async move {
+            Runner::start(shared.link.has_threads(), async move {
                 match stream::run(&shared, generation).await {
                     Ok(()) => {
                         shared.state.lock().runs_there = true;

@@ -26,16 +26,15 @@ fn frame(body: &[u8]) -> Vec<u8> {
 
 /// Announces pages that are not zero, and their bytes.
 fn pages(numbers: &[u8]) -> Vec<u8> {
-    let begin = frame(&[&[1, 0, numbers.len() as u8], numbers, &[0]].concat());
-    let data = [frame(&[2, 0x80, 0x20, 1]), vec![0xab; 4096]].concat();
-    [begin, data.repeat(numbers.len())].concat()
+    let cargo = frame(&[&[1, 0, numbers.len() as u8], numbers, &[0, 1, 0]].concat());
+    [cargo, vec![0xab; 4096 * numbers.len()]].concat()
 }
 
 /// The source's writes in a whole copy, addressed to `rig`. The first is the greeting.
 async fn sound_stream(rig: &Rig) -> Vec<Vec<u8>> {
     let (recorded, writes) =
         (Setup::new(PAGES, Some(RATE)).rig(), Arc::new(Mutex::new(Vec::new())));
-    // The first slice goes plain, and the second packed.
+    // So that the cargo is packed.
     recorded.source.write(3, |page| page[100..].fill(0));
     let tap = writes.clone();
     recorded.network.decide_fates(move |bytes, _| {
@@ -78,18 +77,17 @@ async fn a_malformed_stream_is_told_why_and_changes_nothing() {
         (then(&[0xff, 0xff]), "is longer than"),
         (then(&frame(&[77])), "cannot be read"),
         (then(&frame(&[0, 0])), "has 1 to spare"),
-        (then(&frame(&[2, 1, 1])), "data came before its description"),
         (then(&pages(&[0, 4])), "page 4 is outside a guest of 4 pages"),
-        (then(&frame(&[&[1, 0, 0, 0x81, 2][..], &[0; 257]].concat())), "a batch has 257 pages"),
-        (then(&frame(&[1, 1, 0xff, 0xff, 0xff, 0x7f])), "bytes of saved state, and the most is"),
-        (then(&[frame(&[1, 1, 5]), frame(&[2, 6, 1])].concat()), "6 bytes, where 5 are due"),
-        (then(&[frame(&[1, 1, 5]), frame(&[2, 0, 1])].concat()), "0 bytes, where 5 are due"),
-        (then(&[frame(&[1, 1, 5]), frame(&[1, 1, 5])].concat()), "stops 5 bytes short"),
-        (then(&[frame(&[1, 1, 5]), frame(&[3, 5, 1, 2, 1, 1])].concat()), "more blocks than fit"),
         (
-            then(&[frame(&[1, 1, 5]), frame(&[3, 5, 1, 1, 2]), vec![0x10, 7]].concat()),
-            "does not unpack",
+            then(&frame(&[&[1, 0, 0, 0x81, 2][..], &[0; 257], &[1, 0]].concat())),
+            "a batch has 257 pages",
         ),
+        (
+            then(&frame(&[1, 1, 0xff, 0xff, 0xff, 0x7f, 1, 0])),
+            "bytes of saved state, and the most is",
+        ),
+        (then(&frame(&[1, 1, 5, 1, 2, 1, 1])), "more blocks than fit"),
+        (then(&[frame(&[1, 1, 5, 1, 1, 2]), vec![0x10, 7]].concat()), "does not unpack"),
     ];
     for (bytes, cause) in cases {
         let answer = answer(&rig, &bytes).await;
