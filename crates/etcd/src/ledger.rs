@@ -167,6 +167,14 @@ impl Ledger for EtcdLedger {
         }
     }
 
+    async fn revision(&self) -> Result<Revision> {
+        match self.batcher.revision().await {
+            // The writes that it went with may have been the trouble.
+            Err(_) => Ok(self.read(Vec::new()).await?.header.revision),
+            revision => revision,
+        }
+    }
+
     async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>> {
         transaction.check()?;
         self.batcher.commit(&self.guard.session.layout, transaction).await

@@ -116,6 +116,12 @@ pub trait Ledger: Send + Sync {
     /// from an earlier revision reaches that one.
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)>;
 
+    /// A revision that has every write which was acknowledged before this call.
+    async fn revision(&self) -> Result<Revision> {
+        // Any range gives it, and this one is empty.
+        Ok(self.range("\u{10FFFF}").await?.1)
+    }
+
     /// Returns the revision once the writes are durable, or `None` if a condition failed. Every
     /// success has a new revision and a [`Change`], even if it wrote nothing. Concurrent
     /// transactions that write different keys may share them.

@@ -8,14 +8,11 @@ mod follow;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 pub use edit::Edit;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use stillpoint_api::{Problem, Result};
-use stillpoint_handoff::Incarnation;
 use stillpoint_ledger::{Ledger, LedgerError, Revision, Transaction};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -41,16 +38,6 @@ pub struct Store {
     state: Mutex<State>,
     /// Rings whenever claims are released, for the planner, which never waits for one.
     pub released: Alarm,
-    reads_begun: AtomicU64,
-    last_read: tokio::sync::Mutex<Read>,
-}
-
-/// The ledger's revision, as one read found it.
-#[derive(Default)]
-struct Read {
-    number: u64,
-    incarnation: Incarnation,
-    revision: Revision,
 }
 
 #[derive(Default)]
@@ -105,22 +92,10 @@ impl Store {
     pub async fn sync(&self) -> Result<()> {
         let ledger = self.state.lock().ledger()?;
         let outcome = bounded(async {
-            self.reach(&*ledger, self.read_revision(&*ledger).await?).await;
+            self.reach(&*ledger, ledger.revision().await.map_err(problem)?).await;
             Ok(())
         });
         outcome.await.map_err(Problem::unsent)
-    }
-
-    /// One read serves all the callers who were waiting when it began.
-    async fn read_revision(&self, ledger: &dyn Ledger) -> Result<Revision> {
-        let begun_before = self.reads_begun.load(SeqCst);
-        let mut last = self.last_read.lock().await;
-        if last.number <= begun_before || last.incarnation != ledger.incarnation() {
-            let number = self.reads_begun.fetch_add(1, SeqCst) + 1;
-            let (_, revision) = ledger.range(&Key::Format.to_string()).await.map_err(problem)?;
-            *last = Read { number, incarnation: ledger.incarnation(), revision };
-        }
-        Ok(last.revision)
     }
 
     async fn reach(&self, ledger: &dyn Ledger, revision: Revision) {

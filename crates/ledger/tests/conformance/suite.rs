@@ -57,6 +57,7 @@ pub async fn run(ledger: Arc<dyn Ledger>) {
     racing_writers_lose_no_update(&*ledger).await;
     a_crowd_of_transactions_is_decided_one_by_one(&*ledger).await;
     a_long_range_is_of_one_instant(&*ledger).await;
+    the_revision_has_every_acknowledged_write(&*ledger).await;
 }
 
 /// `old` and its `watch` were opened before the ledger began the incarnation of `new`.
@@ -219,6 +220,20 @@ async fn a_crowd_of_transactions_is_decided_one_by_one(ledger: &dyn Ledger) {
         outcomes.iter().enumerate().filter_map(|(number, at)| Some((key(number), (*at)?)));
     let (entries, _) = ledger.range("crowd/").await.unwrap();
     assert!(entries.into_iter().map(|entry| (entry.key, entry.revision)).eq(winners));
+}
+
+/// Alone, and in a crowd whose reads and writes share requests.
+async fn the_revision_has_every_acknowledged_write(ledger: &dyn Ledger) {
+    let write_and_read = async |number: usize| {
+        for _ in 0..5 {
+            let written = commit(ledger, put(&format!("revision/{number}"), "x")).await;
+            assert!(ledger.revision().await.unwrap() >= written);
+        }
+    };
+    write_and_read(0).await;
+    join_all((0..100).map(write_and_read)).await;
+    let revision = ledger.revision().await.unwrap();
+    assert!(commit(ledger, put("revision/0", "y")).await > revision);
 }
 
 /// The range takes several pages, while its first and last keys change together.
