@@ -65,7 +65,7 @@ impl Controller {
                     self.attend_attempt(view, id);
                 }
                 Event::Seats(source, seats) if self.keeps_host(view, &source) => {
-                    self.planner.note_seats(view.hosts[&source].drain(), seats)
+                    self.planner.note_seats(seats)
                 }
                 Event::Seats(..) => {}
                 Event::Drain(id) => {

@@ -28,17 +28,24 @@ pub struct Prospects {
     /// The attempts that all the sources could use, and those that this controller's could.
     wanted: u64,
     wanted_here: u64,
-    /// The attempts that this controller's sources have.
+    /// The attempts that each of this controller's sources has, and their sum.
+    held: BTreeMap<String, u32>,
     held_here: u64,
 }
 
 impl Prospects {
     /// Whether this controller's sources have their part of too few `seats`. A controller keeps the
     /// seats that it frees, so the last to ask would otherwise have few until the others are done.
-    pub fn has_its_share(&self, seats: u32) -> bool {
+    /// `unwritten` attempts are on their way to the ledger.
+    pub fn has_its_share(&self, seats: u32, unwritten: u64) -> bool {
         let seats = u64::from(seats);
         self.wanted > seats
-            && self.held_here >= (seats * self.wanted_here).div_ceil(self.wanted).max(1)
+            && self.held_here + unwritten >= (seats * self.wanted_here).div_ceil(self.wanted).max(1)
+    }
+
+    fn note_source(&mut self, source: &HostEntry) {
+        let before = self.held.insert(source.name.clone(), source.outbound).unwrap_or(0);
+        self.held_here = self.held_here + u64::from(source.outbound) - u64::from(before);
     }
 }
 
@@ -106,7 +113,7 @@ impl Outlook {
                 prospects.wanted += wanted;
                 if is_ours {
                     prospects.wanted_here += wanted;
-                    prospects.held_here += u64::from(host.outbound);
+                    prospects.note_source(host);
                 }
                 let leaver = |&(bytes, id): &_| Leaver { id, bytes, drain, order, is_ours };
                 leavers.extend(host.guests.iter().filter(needs_room).map(leaver));
@@ -133,12 +140,14 @@ impl Outlook {
         {
             places.remove(index);
         }
-        self.drains.entry(drain).and_modify(|prospects| prospects.held_here += 1);
         self.moves_left = self.moves_left.saturating_sub(1);
     }
 
-    pub fn note_end(&mut self, drain: DrainId) {
-        self.drains.entry(drain).and_modify(|it| it.held_here = it.held_here.saturating_sub(1));
+    /// Follows the attempts of a source that this controller drains.
+    pub fn note_source(&mut self, source: &HostEntry) {
+        if let Some(prospects) = source.drain().and_then(|drain| self.drains.get_mut(&drain)) {
+            prospects.note_source(source);
+        }
     }
 }
 

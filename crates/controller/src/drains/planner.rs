@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::choice::{Choice, Chooser};
 use super::outlook::Outlook;
-use super::rations::Rations;
+use super::rations::{Rations, Stripe};
 use super::setbacks::Setbacks;
 use crate::Controller;
 use crate::attempts::{Move, record};
@@ -43,10 +43,10 @@ struct News {
     aborted: Vec<AttemptId>,
     /// Freed by the attempts of hosts that this controller keeps.
     seats: Vec<Seat>,
-    ended: Vec<DrainId>,
     /// Verdicts, and writes that ended: each may have freed a seat or a destination.
     vacancies: usize,
-    writes_ended: usize,
+    /// For each write that ended, the drain whose attempt it was to record, if any.
+    writes_ended: Vec<Option<DrainId>>,
     new_orders: bool,
 }
 
@@ -74,11 +74,8 @@ impl Mailbox {
         });
     }
 
-    pub fn note_seats(&self, drain: Option<DrainId>, seats: Vec<Seat>) {
-        self.post(|news| {
-            news.seats.extend(seats);
-            news.ended.extend(drain);
-        });
+    pub fn note_seats(&self, seats: Vec<Seat>) {
+        self.post(|news| news.seats.extend(seats));
     }
 
     pub fn note_new_orders(&self) {
@@ -90,6 +87,8 @@ impl Mailbox {
 enum Next {
     /// It will be heard of when there is a reason.
     Nothing,
+    /// The same, and the edit records an attempt.
+    Moved,
     NoSeatBefore(Instant),
     Busy,
     LookAt(Instant),
@@ -115,7 +114,8 @@ struct Planner {
     setbacks: Setbacks,
     rations: Rations,
     outlook: Option<Outlook>,
-    writes: usize,
+    /// Those under way, as in `writes_ended`.
+    writes: Vec<Option<DrainId>>,
 }
 
 impl Controller {
@@ -143,13 +143,18 @@ impl Controller {
         }
     }
 
-    async fn finish_write(self: Arc<Self>, pending: Pending, source: String) {
+    async fn finish_write(
+        self: Arc<Self>,
+        pending: Pending,
+        source: String,
+        moves_for: Option<DrainId>,
+    ) {
         if pending.commit(true).await.is_err() {
             sleep(BUSY_RETRY).await;
         }
         self.planner.post(|news| {
             news.sources.insert(source);
-            news.writes_ended += 1;
+            news.writes_ended.push(moves_for);
         });
     }
 }
@@ -159,11 +164,11 @@ impl Planner {
         let view = controller.store.view();
         let mut news = std::mem::take(&mut *controller.planner.news.lock());
         let now = Instant::now();
-        self.writes -= news.writes_ended;
-        self.rations.note_given_back(news.seats, now);
-        if let Some(outlook) = &mut self.outlook {
-            news.ended.iter().for_each(|drain| outlook.note_end(*drain));
+        for ended in news.writes_ended {
+            let index = self.writes.iter().position(|write| *write == ended);
+            self.writes.swap_remove(index.expect("a write ends once"));
         }
+        self.rations.note_given_back(news.seats, now);
         if news.new_orders {
             self.outlook = None;
             self.setbacks.forget_the_past(&view, now);
@@ -179,6 +184,9 @@ impl Planner {
             news.sources.insert(name);
         }
         for host in news.sources.iter().filter_map(|name| view.hosts.get(name)) {
+            if let Some(outlook) = &mut self.outlook {
+                outlook.note_source(host);
+            }
             self.queues.entry(host.drain()).or_default().insert((rank(host), host.name.clone()));
         }
     }
@@ -186,7 +194,8 @@ impl Planner {
     /// Looks at a few sources of one drain, so that drains take turns. True if more could be.
     fn serve(&mut self, controller: &Controller, drain: Option<DrainId>) -> bool {
         for _ in 0..OFFERS {
-            let Some(queue) = self.queues.get_mut(&drain).filter(|_| self.writes < MAX_WRITES)
+            let Some(queue) =
+                self.queues.get_mut(&drain).filter(|_| self.writes.len() < MAX_WRITES)
             else {
                 return false;
             };
@@ -196,9 +205,10 @@ impl Planner {
             };
             let begun = controller.store.begin(|edit| Ok(self.look_at(controller, edit, &name)));
             match begun {
-                Ok((_, Begun::Ready(pending))) => {
-                    self.writes += 1;
-                    spawn(controller.shared().finish_write(pending, name));
+                Ok((next, Begun::Ready(pending))) => {
+                    let moves_for = drain.filter(|_| matches!(next, Next::Moved));
+                    self.writes.push(moves_for);
+                    spawn(controller.shared().finish_write(pending, name, moves_for));
                 }
                 Ok((Next::NoSeatBefore(due), _)) => {
                     self.set_timer(name.clone(), due);
@@ -212,7 +222,7 @@ impl Planner {
                     self.set_timer(name, Instant::now() + BUSY_RETRY);
                 }
                 Ok((Next::LookAt(due), _)) => self.set_timer(name, due),
-                Ok((Next::Nothing, _)) => {}
+                Ok((Next::Nothing | Next::Moved, _)) => {}
             }
         }
         true
@@ -288,18 +298,22 @@ impl Planner {
 
         let own_limit = order.max_in_flight.filter(|limit| *limit < limits.fleet);
         let limit = own_limit.unwrap_or(limits.fleet);
-        if outlook.drains.get(&drain).is_some_and(|prospects| prospects.has_its_share(limit)) {
+        let unwritten = self.writes.iter().filter(|write| **write == Some(drain)).count() as u64;
+        if outlook.drains.get(&drain).is_some_and(|it| it.has_its_share(limit, unwritten)) {
             return Next::NoSeatBefore(now + BUSY_RETRY);
         }
+        let stripe = Stripe::of(view, &controller.config.address);
         let pools = own_limit
             .map(|limit| (Pool::Drain(drain), limit))
             .into_iter()
             .chain([(Pool::Fleet, limits.fleet)]);
-        let seats =
-            match pools.map(|(pool, limit)| self.rations.find(edit, pool, limit, dice)).collect() {
-                Ok(seats) => seats,
-                Err(due) => return Next::NoSeatBefore(due),
-            };
+        let seats = match pools
+            .map(|(pool, limit)| self.rations.find(edit, pool, limit, stripe, dice))
+            .collect()
+        {
+            Ok(seats) => seats,
+            Err(due) => return Next::NoSeatBefore(due),
+        };
         outlook.note_move(drain, view.guests[&guest].facts.memory_bytes, &to);
         let step = Move {
             id: AttemptId(controller.entropy.draw()),
@@ -317,7 +331,8 @@ impl Planner {
         if self.setbacks.of(view, guest).is_none() {
             blockers.remove(&guest);
         }
-        self.publish(edit, name, blockers, false)
+        self.publish(edit, name, blockers, false);
+        Next::Moved
     }
 
     /// Writes the source's blockers, where every controller can report them.

@@ -1,5 +1,8 @@
 //! Keeps controllers from racing for seats.
 //!
+//! Each tries its own stripe of a pool first, so that they do not collide while the pool fills, and
+//! one whose view lags still finds seats that are really free.
+//!
 //! When a limit binds, every controller sees each seat come free, and all but one would send a
 //! transaction in vain. So one that has found a pool full takes, for a moment, only the seats that
 //! its own hosts give back. Then it looks for any, in case another controller has no use for its own.
@@ -11,8 +14,23 @@ use tokio::time::Instant;
 
 use crate::key::{Key, Pool, Seat};
 use crate::store::Edit;
+use crate::view::View;
 
 const RATIONED_FOR: Duration = Duration::from_millis(200);
+
+/// Every `of`th seat, from `first` on.
+#[derive(Clone, Copy)]
+pub struct Stripe {
+    first: u32,
+    of: u32,
+}
+
+impl Stripe {
+    pub fn of(view: &View, controller: &str) -> Self {
+        let first = view.members.keys().position(|member| member == controller).unwrap_or(0);
+        Self { first: first as u32, of: view.members.len().max(1) as u32 }
+    }
+}
 
 #[derive(Default)]
 pub struct Rations(BTreeMap<Pool, Ration>);
@@ -36,6 +54,7 @@ impl Rations {
         edit: &Edit,
         pool: Pool,
         limit: u32,
+        stripe: Stripe,
         dice: u64,
     ) -> Result<Seat, Instant> {
         let now = Instant::now();
@@ -44,7 +63,11 @@ impl Rations {
             ration.given_back.retain(|seat| is_free(Key::Seat(*seat)));
             return ration.given_back.first().copied().ok_or(ration.until);
         }
-        edit.free_seat(pool, limit, dice).ok_or_else(|| {
+        let is_ours = |seat: &Seat| {
+            seat.number % stripe.of == stripe.first && !edit.is_claimed(&Key::Seat(*seat))
+        };
+        let own = edit.view.seats.free(pool, limit, dice).find(is_ours);
+        own.or_else(|| edit.free_seat(pool, limit, dice)).ok_or_else(|| {
             let until = now + RATIONED_FOR;
             self.0.insert(pool, Ration { until, given_back: Vec::new() });
             until
