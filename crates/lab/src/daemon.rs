@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use tokio::process::{Child, Command};
+use tokio::runtime::Handle;
 
 use crate::addresses::Address;
 use crate::{Node, Process};
@@ -20,6 +22,8 @@ pub struct Daemon {
     pub node: Node,
     pub address: Address,
     pub log: PathBuf,
+    /// Added to the lab's own.
+    niceness: i32,
     lives: Mutex<Lives>,
 }
 
@@ -30,21 +34,22 @@ struct Lives {
 }
 
 impl Daemon {
-    pub fn new(node: Node, address: Address, log: PathBuf) -> Self {
-        Self { node, address, log, lives: Mutex::default() }
+    pub fn new(node: Node, address: Address, log: PathBuf, niceness: i32) -> Self {
+        Self { node, address, log, niceness, lives: Mutex::default() }
     }
 
     pub fn start(&self, env: &[(&str, OsString)]) -> Result<()> {
         let log = File::options().create(true).append(true).open(&self.log)?;
-        let mut child = tokio::process::Command::new(&self.node.argv[0])
+        let mut command = Command::new(&self.node.argv[0]);
+        command
             .args(&self.node.argv[1..])
             .envs(env.iter().cloned())
             // Ctrl-C is for the lab, which then ends its nodes in order.
             .process_group(0)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
-            .stderr(log)
-            .spawn()
+            .stderr(log);
+        let mut child = spawn_nicely(&mut command, self.niceness)
             .with_context(|| format!("cannot start {}", self.node.name))?;
         self.lives.lock().latest = child.id().and_then(Process::find);
         // Whoever kills it expects its pid to disappear.
@@ -85,4 +90,18 @@ impl Daemon {
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(LOG_LINES)..].join("\n")
     }
+}
+
+/// A process inherits the niceness of the thread that starts it, and a thread cannot take its own back.
+fn spawn_nicely(command: &mut Command, niceness: i32) -> std::io::Result<Child> {
+    let runtime = Handle::current();
+    std::thread::scope(|scope| {
+        let starter = std::thread::Builder::new().spawn_scoped(scope, || {
+            let _entered = runtime.enter();
+            // If it is refused, a crowded lab is only slower to answer.
+            let _ = rustix::process::nice(niceness);
+            command.spawn()
+        })?;
+        starter.join().expect("starting a process does not panic")
+    })
 }

@@ -116,7 +116,8 @@ impl Layout<'_> {
         let flags = folders.into_iter().chain(flags).flat_map(|(flag, value)| [flag.into(), value]);
         let argv = [text(self.program)?, verb.into()].into_iter().chain(flags).collect();
         let node = Node { name: name.clone(), role, pid: None, api: address.url(), data_dir, argv };
-        Ok(Daemon::new(node, address.clone(), self.folder.log(name)))
+        let niceness = if role == Role::Host { self.config.host_niceness() } else { 0 };
+        Ok(Daemon::new(node, address.clone(), self.folder.log(name), niceness))
     }
 }
 
