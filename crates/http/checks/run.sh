@@ -50,7 +50,7 @@ page() {
 
 openapi() {
     [ -x venv/bin/schemathesis ] || { python3 -m venv venv && venv/bin/pip -q install 'schemathesis<5'; }
-    start_lab --hosts 3 --host-memory 128MiB
+    start_lab --hosts 4 --host-memory 128MiB
     # Things for the routes to find, named in schemathesis.toml.
     "$STILLPOINT" guest create vm --memory 1MiB --host host-0
     "$STILLPOINT" guest create doomed --memory 1MiB --host host-0

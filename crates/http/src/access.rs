@@ -60,6 +60,12 @@ pub struct Claims {
     /// In an invitation: what the host's certificate will name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub addresses: Vec<String>,
+    /// In an invitation: the generation of that certificate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation: Option<u32>,
+    /// The only path that it opens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only: Option<String>,
 }
 
 impl Claims {
@@ -71,6 +77,8 @@ impl Claims {
             scope,
             expires_at,
             addresses: Vec::new(),
+            generation: None,
+            only: None,
         }
     }
 }

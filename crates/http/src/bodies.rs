@@ -273,3 +273,20 @@ pub struct Joined {
     /// Where to report, each as `HOST:PORT`.
     pub controllers: Vec<String>,
 }
+
+/// Which of a host's certificates the cluster honours.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Certification {
+    pub host: String,
+    /// What invitations yield now. All earlier generations are revoked.
+    pub generation: u32,
+}
+
+/// Shuts out the certificates and invitations that a host has had so far.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Revoke {
+    /// The host's generation now. A repeat therefore cannot hit the next.
+    pub generation: u32,
+    pub request_id: Option<String>,
+}

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use rustls::CommonState;
 use rustls::pki_types::ServerName;
-use stillpoint_wire::{Identity, Peer};
+use stillpoint_wire::Peer;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::hello::{self, Purpose, malformed};
-use crate::pki::{self, Credentials};
+use crate::pki::{self, Credentials, Pass, Revoked};
 use crate::socket::{Socket, connect_tcp};
 
 /// How long the first try may take. A busy peer needs the time.
@@ -26,12 +26,14 @@ pub(crate) type Connection = tokio_rustls::client::TlsStream<Socket>;
 
 pub(crate) struct Dialer {
     connector: TlsConnector,
+    revoked: Revoked,
     from: IpAddr,
 }
 
 impl Dialer {
     pub fn new(credentials: &Credentials, from: IpAddr) -> Self {
-        Self { connector: Arc::new(credentials.node_client_config()).into(), from }
+        let connector = Arc::new(credentials.node_client_config()).into();
+        Self { connector, revoked: credentials.revoked().clone(), from }
     }
 
     /// Fails at once if the peer refuses. Further tries are made only while `is_wanted`.
@@ -61,19 +63,21 @@ impl Dialer {
         let socket = Socket::new(connect_tcp(self.from, &to.address, turn).await?)?;
         let name = ServerName::try_from(pki::NODE_NAME).expect("it is a DNS name");
         let mut connection = self.connector.connect(name, socket).await.map_err(explain)?;
-        let found = proven_identity(connection.get_ref().1)?;
-        if found != to.identity {
-            return Err(malformed(format!("{} answers there", pki::describe(&found))));
+        let pass = pass_of(connection.get_ref().1, &self.revoked)?;
+        if pass.identity != to.identity {
+            return Err(malformed(format!("{} answers there", pki::describe(&pass.identity))));
         }
+        connection.get_mut().0.pass = Some(pass);
         hello::offer(&mut connection, purpose).await?;
         Ok(connection)
     }
 }
 
 /// Who is at the other end of a finished handshake.
-pub(crate) fn proven_identity(session: &CommonState) -> io::Result<Identity> {
+pub(crate) fn pass_of(session: &CommonState, revoked: &Revoked) -> io::Result<Pass> {
     let certificate = session.peer_certificates().and_then(<[_]>::first);
-    certificate.and_then(pki::identity_in).ok_or_else(|| malformed("its certificate names no node"))
+    let pass = certificate.and_then(|certificate| revoked.pass_of(certificate));
+    pass.ok_or_else(|| malformed("its certificate names no node"))
 }
 
 /// Puts the commonest failure of a handshake in an operator's words.

@@ -19,4 +19,4 @@ mod stream;
 pub use frame::MAX_MESSAGE_BYTES;
 pub use hello::PROTOCOL_VERSION;
 pub use network::TlsNetwork;
-pub use socket::connect_tcp;
+pub use socket::{connect_tcp, listen};

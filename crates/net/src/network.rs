@@ -11,7 +11,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_wire::{Endpoint, Network, Peer, Stream};
 use tokio::net::TcpListener;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::caller::Pool;
@@ -34,7 +33,7 @@ pub struct TlsNetwork {
     address: SocketAddr,
     /// Until [`serve`](Self::serve) takes it, callers wait in its backlog.
     listener: Mutex<Option<TcpListener>>,
-    acceptor: TlsAcceptor,
+    credentials: Credentials,
     pool: Arc<Pool>,
     tally: Arc<Tally>,
     packet_bytes: Mutex<HashMap<String, u32>>,
@@ -49,7 +48,7 @@ impl TlsNetwork {
         Ok(Arc::new(Self {
             address: listener.local_addr()?,
             listener: Mutex::new(Some(listener)),
-            acceptor: Arc::new(credentials.node_server_config()).into(),
+            credentials: credentials.clone(),
             pool: Pool::new(Dialer::new(credentials, listen.ip()), closed.clone()),
             tally: Arc::default(),
             packet_bytes: Mutex::default(),
@@ -67,7 +66,7 @@ impl TlsNetwork {
     /// If it is called twice.
     pub fn serve(&self, endpoint: Arc<dyn Endpoint>) {
         let listener = self.listener.lock().take().expect("a network serves one endpoint");
-        let server = Server::new(self.acceptor.clone(), endpoint, self.tally.clone());
+        let server = Server::new(&self.credentials, endpoint, self.tally.clone());
         let task = server.accept(listener, self.closed.clone());
         tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
     }

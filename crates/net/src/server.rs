@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem};
-use stillpoint_wire::{Endpoint, Identity, refusal};
+use stillpoint_wire::{Endpoint, refusal};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -18,9 +18,10 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use crate::dial::{explain, proven_identity};
+use crate::dial::{explain, pass_of};
 use crate::frame::{Frame, check_length, write_frames};
 use crate::hello::{self, Purpose, malformed};
+use crate::pki::{Credentials, Pass, Revoked};
 use crate::socket::{Socket, Tally};
 
 const MAX_HANDSHAKES: usize = 1024;
@@ -43,6 +44,7 @@ type Connection = tokio_rustls::server::TlsStream<Socket>;
 
 pub(crate) struct Server {
     acceptor: TlsAcceptor,
+    revoked: Revoked,
     endpoint: Arc<dyn Endpoint>,
     tally: Arc<Tally>,
     crowded: Notify,
@@ -50,9 +52,15 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn new(acceptor: TlsAcceptor, endpoint: Arc<dyn Endpoint>, tally: Arc<Tally>) -> Arc<Self> {
+    pub fn new(
+        credentials: &Credentials,
+        endpoint: Arc<dyn Endpoint>,
+        tally: Arc<Tally>,
+    ) -> Arc<Self> {
         let (crowded, complained_at) = Default::default();
-        Arc::new(Self { acceptor, endpoint, tally, crowded, complained_at })
+        let acceptor = Arc::new(credentials.node_server_config()).into();
+        let revoked = credentials.revoked().clone();
+        Arc::new(Self { acceptor, revoked, endpoint, tally, crowded, complained_at })
     }
 
     pub async fn accept(self: Arc<Self>, listener: TcpListener, closed: CancellationToken) {
@@ -84,17 +92,19 @@ impl Server {
     ) {
         // Boxed, because a handshake is large and brief, and this task is neither.
         let Err(error) = match Box::pin(self.admit(tcp, place)).await {
-            Ok((identity, Purpose::Stream, connection)) => {
+            Ok((pass, Purpose::Stream, mut connection)) => {
+                let identity = pass.identity.clone();
+                connection.get_mut().0.pass = Some(pass);
                 return self
                     .endpoint
                     .serve_stream(&identity, crate::stream::boxed(*connection))
                     .await;
             }
-            Ok((identity, Purpose::Calls, connection)) => {
+            Ok((pass, Purpose::Calls, connection)) => {
                 let (reader, writer) = tokio::io::split(connection);
                 let (replies, outbox) = mpsc::channel(32);
                 tokio::select! {
-                    ended = self.read_calls(Arc::new(identity), reader, replies) => ended,
+                    ended = self.read_calls(pass, reader, replies) => ended,
                     ended = write_replies(writer, outbox) => ended,
                 }
             }
@@ -109,15 +119,15 @@ impl Server {
         &self,
         tcp: TcpStream,
         _place: OwnedSemaphorePermit,
-    ) -> io::Result<(Identity, Purpose, Box<Connection>)> {
+    ) -> io::Result<(Pass, Purpose, Box<Connection>)> {
         let handshake = async {
             let mut connection = self.acceptor.accept(Socket::new(tcp)?).await.map_err(explain)?;
-            let identity = proven_identity(connection.get_ref().1)?;
+            let pass = pass_of(connection.get_ref().1, &self.revoked)?;
             let purpose = hello::answer(&mut connection).await?;
             if purpose == Purpose::Stream {
                 connection.get_mut().0.carry_pages(self.tally.clone())?;
             }
-            Ok((identity, purpose, Box::new(connection)))
+            Ok((pass, purpose, Box::new(connection)))
         };
         let crowded_out = sleep(CROWDED_HANDSHAKE_TIME).then(|()| self.crowded.notified());
         tokio::select! {
@@ -129,14 +139,19 @@ impl Server {
 
     async fn read_calls(
         &self,
-        from: Arc<Identity>,
+        mut pass: Pass,
         mut reader: impl AsyncRead + Unpin,
         replies: mpsc::Sender<Frame>,
     ) -> io::Result<Infallible> {
+        let from = Arc::new(pass.identity.clone());
         let room = Arc::new(Semaphore::new(SERVED_BYTES));
         loop {
             let answer = match timeout(CALLER_GONE_AFTER, Frame::read(&mut reader)).await?? {
                 Frame::Ping => Frame::Pong,
+                // Answered, so that the host's own log says why.
+                Frame::Request { id, .. } if let Err(problem) = pass.check() => {
+                    Frame::Reply { id, body: refusal(problem) }
+                }
                 Frame::Request { id, budget, body } => {
                     let weight = body.len().max(LEAST_REQUEST_BYTES) as u32;
                     if let Ok(room) = room.clone().try_acquire_many_owned(weight) {

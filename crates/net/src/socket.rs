@@ -15,6 +15,8 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
+use crate::pki::Pass;
+
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 16_384;
 
@@ -24,7 +26,8 @@ const READ_AHEAD_BYTES: usize = 128 << 10;
 /// What a stream may leave unsent in the kernel. The last pages of a guest queue behind it.
 const UNSENT_BYTES: u32 = 128 << 10;
 
-pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+/// Has room for all the clients of a dead controller, who come at once.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket_for(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
@@ -67,6 +70,8 @@ pub(crate) struct Socket {
     tcp: TcpStream,
     /// Only streams pay for a buffer and a place in the count.
     stream: Option<StreamState>,
+    /// Reads fail once the peer's certificate is revoked.
+    pub pass: Option<Pass>,
 }
 
 struct StreamState {
@@ -81,7 +86,7 @@ struct StreamState {
 impl Socket {
     pub fn new(tcp: TcpStream) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
-        Ok(Self { tcp, stream: None })
+        Ok(Self { tcp, stream: None, pass: None })
     }
 
     /// The path's MTU.
@@ -135,7 +140,8 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { tcp, stream } = &mut *self;
+        let Self { tcp, stream, pass } = &mut *self;
+        pass.as_mut().map_or(Ok(()), Pass::check).map_err(io::Error::other)?;
         let Some(StreamState { read_ahead, unread, wake_for, kernel_wakes_for, .. }) = stream
         else {
             return Pin::new(tcp).poll_read(context, into);

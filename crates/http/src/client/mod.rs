@@ -304,6 +304,15 @@ impl Client {
         self.post_once(path("hosts", host, "/retire")).await
     }
 
+    pub async fn certification(&self, host: &str) -> Result<Certification> {
+        self.get(Pace::Ordinary, path("hosts", host, "/certificate")).await
+    }
+
+    pub async fn revoke_host(&self, host: &str, generation: u32) -> Result<Certification> {
+        let revoke = Revoke { generation, request_id: None };
+        self.post(Pace::Ordinary, path("hosts", host, "/revoke"), &revoke).await
+    }
+
     pub async fn host_stats(&self, host: &str) -> Result<HostStats> {
         self.get(Pace::Ordinary, path("hosts", host, "/stats")).await
     }

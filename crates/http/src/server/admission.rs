@@ -10,12 +10,13 @@ use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
+use percent_encoding::percent_decode_str;
 use stillpoint_api::{Code, Problem, Size};
 
 use super::connections::Visitor;
 use super::exchange::Refusal;
 use super::lobby::Lobby;
-use super::policy::{Policy, SMALL_BODY_BYTES};
+use super::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
 use super::{Api, Shared};
 use crate::access::{Claims, Scope};
 
@@ -53,6 +54,7 @@ async fn screen_and_serve(
     let policy = Policy::of(&parts.method, route);
     // The body comes before the lane, so that a slow sender takes up no room there.
     let screened = async {
+        check_head(&parts)?;
         let claims = authorize(api, &parts, policy.scope)?;
         Ok::<_, Refusal>((claims, read_body(api, &mut unread, policy.max_body_bytes).await?))
     };
@@ -79,6 +81,17 @@ async fn screen_and_serve(
     call.await.map_err(|_| Problem::unreachable("the server failed while serving the call").into())
 }
 
+fn check_head(parts: &Parts) -> Result<(), Refusal> {
+    let target = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    let fields = parts.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+    if target + fields.sum::<usize>() <= MAX_HEAD_BYTES {
+        return Ok(());
+    }
+    let limit = Size(MAX_HEAD_BYTES as u64);
+    let detail = format!("the path and the headers are larger than the limit of {limit}");
+    Err(Refusal::invalid_as(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail))
+}
+
 fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims>, Problem> {
     let visitor: &Visitor = parts.extensions.get().expect("each request came on a connection");
     let claims = visitor.screen(|| authenticate(api, &parts.headers))?;
@@ -86,6 +99,10 @@ fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims>, Pro
         let held = claims.scope;
         let detail = format!("this call needs a token of scope {needed}, and this one has {held}");
         return Err(Problem::new(Code::Forbidden, detail));
+    }
+    let path = || percent_decode_str(parts.uri.path());
+    if claims.only.as_ref().is_some_and(|only| !path().eq(only.bytes())) {
+        return Err(Problem::new(Code::Forbidden, "this token is for another path"));
     }
     Ok(claims)
 }

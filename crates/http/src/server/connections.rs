@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::lobby::Lobby;
+use super::policy::MAX_HEAD_BYTES;
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// Connections that have shown no good token yet. Past this many, the oldest is closed.
@@ -22,7 +23,8 @@ const MAX_STRANGERS: usize = 1024;
 const TOKEN_WITHIN: Duration = Duration::from_secs(10);
 const MAX_TRIES: u32 = 256;
 const IDLE_FOR: Duration = Duration::from_secs(300);
-const MAX_HEAD_BYTES: usize = 16 << 10;
+/// hyper refuses a longer head by itself, and gives no reason. So it reads well past the limit.
+const READ_HEAD_BYTES: usize = 4 * MAX_HEAD_BYTES;
 /// More than the lanes admit, so that a flood gets refusals rather than a queue in its client.
 const MAX_STREAMS: u32 = 40_000;
 
@@ -121,11 +123,11 @@ async fn converse(
     http.http1()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_FOR)
-        .max_buf_size(MAX_HEAD_BYTES);
+        .max_buf_size(READ_HEAD_BYTES);
     http.http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(Duration::from_secs(60))
-        .max_header_list_size(MAX_HEAD_BYTES as u32)
+        .max_header_list_size(READ_HEAD_BYTES as u32)
         .max_concurrent_streams(MAX_STREAMS)
         // After a freeze, the socket holds every call that its client has given up meanwhile.
         .max_pending_accept_reset_streams(MAX_STREAMS as usize);

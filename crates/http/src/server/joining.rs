@@ -1,4 +1,4 @@
-//! How a new host gets its certificate.
+//! How a host gets its certificate, and how it loses it.
 //!
 //! An invitation is a token of scope `join`, which carries the host's name and addresses. So the
 //! administrator chooses what the certificate says, and the host only brings a key.
@@ -8,16 +8,15 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use stillpoint_api::{Code, Problem, Span, check_name};
-use stillpoint_net::pki::{Authority, check_address};
-use stillpoint_wire::Identity;
+use stillpoint_api::{Code, Problem, Span, Token, check_name};
+use stillpoint_net::pki::{Authority, Subject, check_address};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::exchange::{Body, Name, Reply};
+use super::exchange::{Body, Name, Reply, request_id};
 use super::{Api, Shared};
 use crate::access::{Claims, Scope};
-use crate::{Invitation, Invite, Join, Joined};
+use crate::{Certification, Invitation, Invite, Join, Joined, Revoke};
 
 const DEFAULT_TTL: Duration = Duration::from_secs(3600);
 const MAX_TTL: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -31,13 +30,29 @@ pub struct Registrar {
 }
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
-    OpenApiRouter::new().routes(routes!(invite)).routes(routes!(join))
+    OpenApiRouter::new()
+        .routes(routes!(invite))
+        .routes(routes!(join))
+        .routes(routes!(certification))
+        .routes(routes!(revoke_host))
 }
 
 impl Api {
     fn registrar(&self) -> Result<&Registrar, Problem> {
         let detail = "this controller does not have the authority's key, so no host can join here";
         self.controller()?.registrar.as_ref().ok_or_else(|| Problem::new(Code::NotHere, detail))
+    }
+
+    /// The first one that this node has not heard to be revoked.
+    fn generation(&self, host: &str) -> u32 {
+        let is_revoked =
+            |old: &u32| self.guests.is_revoked(&Subject::host(host, *old).revocation_id());
+        (0..).take_while(is_revoked).count() as u32
+    }
+
+    async fn certification(&self, host: String) -> Result<Certification, Problem> {
+        self.controller()?.host_named(&host).await?;
+        Ok(Certification { generation: self.generation(&host), host })
     }
 }
 
@@ -63,7 +78,8 @@ async fn invite(
         Err(Problem::invalid("an invitation's ttl is 1 s to 7 days"))?;
     }
     api.registrar()?;
-    let claims = Claims { addresses, ..Claims::new(&host, Scope::Join, Some(ttl)) };
+    let generation = Some(api.generation(&host));
+    let claims = Claims { addresses, generation, ..Claims::new(&host, Scope::Join, Some(ttl)) };
     tracing::info!(host, token = claims.id, "invited a host");
     let token = api.controller()?.signer.sign(&claims);
     Ok(Json(Invitation { token, id: claims.id, expires_in_s: ttl.as_secs() }))
@@ -83,8 +99,12 @@ async fn join(
         Err(Problem::new(Code::Forbidden, "only an invitation says which host may join"))?;
     }
     let (registrar, Claims { name, addresses, .. }) = (api.registrar()?, Claims::clone(&claims));
-    let identity = Identity::Host(name.clone());
-    let certificate = registrar.authority.certify(&identity, &addresses, &join.public_key);
+    let subject = Subject::host(&name, claims.generation.unwrap_or(0));
+    if api.guests.is_revoked(&subject.revocation_id()) {
+        let detail = format!("{name} has been revoked since this invitation was made");
+        Err(Problem::new(Code::Unauthorized, detail))?;
+    }
+    let certificate = registrar.authority.certify(&subject, &addresses, &join.public_key);
     let certificate = certificate.map_err(Problem::invalid)?;
     tracing::info!(host = name, token = claims.id, "gave a host its certificate");
     Ok(Json(Joined {
@@ -94,4 +114,36 @@ async fn join(
         token_key: api.controller()?.signer.checking_key().to_vec(),
         controllers: (registrar.controllers)(),
     }))
+}
+
+/// Show which of a host's certificates are honoured
+#[utoipa::path(get, path = "/v1/hosts/{host}/certificate",
+    responses((status = OK, body = Certification)))]
+async fn certification(State(api): Shared, Name(host): Name) -> Reply<Certification> {
+    Ok(Json(api.certification(host).await?))
+}
+
+/// Revoke a host's certificates and invitations
+///
+/// The host is cut off, with its guests running, until it joins again with a new invitation.
+#[utoipa::path(post, path = "/v1/hosts/{host}/revoke", request_body = Revoke,
+    responses((status = OK, body = Certification)))]
+async fn revoke_host(
+    State(api): Shared,
+    Extension(by): Extension<Arc<Claims>>,
+    Name(host): Name,
+    Body(revoke): Body<Revoke>,
+) -> Reply<Certification> {
+    request_id(revoke.request_id)?;
+    let Certification { host, generation } = api.certification(host).await?;
+    if revoke.generation > generation {
+        Err(Problem::invalid(format!("{host} has only reached generation {generation}")))?;
+    }
+    let id = Subject::host(&host, revoke.generation).revocation_id();
+    api.fleet()?.revoke_token(&id).await?;
+    tracing::warn!(by = by.name, host, revoke.generation, "revoked a host's certificates");
+    // Only so that the list of tokens can say what this id is.
+    let (name, scope) = (Some(host.clone()), Some("certificate".into()));
+    _ = api.fleet()?.record_token(Token { id, name, scope, ..Token::default() }).await;
+    Ok(Json(Certification { generation: generation.max(revoke.generation + 1), host }))
 }

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
-use stillpoint_api::{Code, FleetService, GuestService, Problem, Result, Snapshot};
+use stillpoint_api::{Code, Filter, FleetService, GuestService, Host, Problem, Result, Snapshot};
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 
@@ -126,6 +126,15 @@ impl Api {
 
     fn fleet(&self) -> Result<&dyn FleetService> {
         Ok(&*self.controller()?.fleet)
+    }
+}
+
+impl ControllerSide {
+    /// Reads the ledger, so afterwards this controller is not behind.
+    async fn host_named(&self, name: &str) -> Result<Host> {
+        let filter = Filter { host: Some(name.into()), ..Filter::default() };
+        let host = self.fleet.hosts(filter).await?.items.pop();
+        host.ok_or_else(|| Problem::new(Code::NotFound, format!("there is no host {name:?}")))
     }
 }
 

@@ -5,6 +5,7 @@ use axum::http::Method;
 use super::lanes::Lane;
 use crate::access::Scope;
 
+pub const MAX_HEAD_BYTES: usize = 16 << 10;
 pub const SMALL_BODY_BYTES: usize = 16 << 10;
 
 pub struct Policy {

@@ -61,7 +61,7 @@ async fn fetch_snapshot(State(api): Shared, Name(id): Name) -> Bulky {
     let snapshot = api.snapshot(&id).await?;
     let chunks = match &api.side {
         Side::Controller(controller) => {
-            let file = controller.fetch(&snapshot).await?;
+            let file = controller.fetch(&snapshot.host, &id).await?;
             file.map_err(io::Error::other).boxed()
         }
         Side::Host(_) => {
@@ -105,15 +105,13 @@ impl Api {
 }
 
 impl ControllerSide {
-    /// Asks the snapshot's host, which is shown a short-lived token rather than the caller's.
-    async fn fetch(&self, snapshot: &Snapshot) -> Result<Download> {
-        let filter = Filter { host: Some(snapshot.host.clone()), ..Filter::default() };
-        let hosts = self.fleet.hosts(filter).await?.items;
-        let host = hosts.into_iter().find(|host| host.name == snapshot.host).ok_or_else(|| {
-            Problem::new(Code::NotFound, format!("there is no host {:?}", snapshot.host))
-        })?;
-        let token = self.signer.sign(&Claims::new("controller", Scope::Holds, Some(FETCH_WITHIN)));
+    /// Asks the snapshot's host, which is shown a token for this file alone rather than the caller's.
+    async fn fetch(&self, host: &str, id: &str) -> Result<Download> {
+        let host = self.host_named(host).await?;
+        let only = Some(format!("/v1/snapshots/{id}/file"));
+        let claims = Claims { only, ..Claims::new("controller", Scope::Holds, Some(FETCH_WITHIN)) };
+        let token = self.signer.sign(&claims);
         let config = ClientConfig { api: vec![host.api], ca: self.ca.clone(), token };
-        Client::new(&config)?.snapshot_file(&snapshot.id).await
+        Client::new(&config)?.snapshot_file(id).await
     }
 }

@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
-use crate::rig::{Rig, forever, until};
+use crate::rig::{Reply, Rig, forever, until};
 
 async fn pause_and_resume(rig: &Rig) {
     let client = rig.client();
@@ -27,6 +27,24 @@ async fn an_oversized_body_is_refused_before_it_is_sent() {
     let endless = rig.send(&format!("{head}4001\r\n{}", " ".repeat(0x4001))).await;
     endless.assert_problem(413, "invalid", "16KiB");
     rig.send(&rig.head("POST /v1/drains", 5 << 20)).await.assert_problem(413, "invalid", "4MiB");
+}
+
+#[tokio::test]
+async fn an_oversized_head_is_told_the_limit() {
+    let rig = Rig::start().await;
+    let padded = |bytes| {
+        let padding = format!("cookie: {}\r\nhost:", "x".repeat(bytes));
+        rig.head("POST /v1/guests/vm/suspend", 0).replace("host:", &padding)
+    };
+    for bytes in [16 << 10, 60 << 10] {
+        rig.send(&padded(bytes)).await.assert_problem(431, "invalid", "16KiB");
+    }
+    let long_path = format!("GET /v1/guests?after={}", "x".repeat(16 << 10));
+    rig.call(&long_path, "").await.assert_problem(431, "invalid", "16KiB");
+    let over_http_2 = rig.client_with("x".repeat(20 << 10), &[rig.address]).own_token().await;
+    assert!(over_http_2.unwrap_err().detail.contains("16KiB"));
+    assert_eq!(rig.guest.epoch(), 0);
+    assert_eq!(rig.send(&padded(15 << 10)).await.status, 200);
 }
 
 #[tokio::test]
@@ -52,16 +70,23 @@ async fn a_connection_gets_only_so_many_wrong_tokens() {
     assert_eq!(rig.guest.epoch(), 0);
 }
 
-#[tokio::test]
-async fn slow_bodies_are_refused_and_hold_up_nobody() {
+/// There are more of them than one guest has room for commands, so they must be taking none.
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_bodies_are_refused_in_time_and_hold_up_nobody() {
     let rig = Rig::start().await;
     let unfinished = rig.head("POST /v1/guests/vm/pause", 100) + "{";
-    let meanwhile = async {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        pause_and_resume(&rig).await;
-    };
-    let (replies, ()) = tokio::join!(join_all((0..100).map(|_| rig.send(&unfinished))), meanwhile);
-    replies.iter().for_each(|reply| reply.assert_problem(408, "invalid", "5s"));
+    let mut replies = JoinSet::new();
+    for _ in 0..1100 {
+        let (stream, sent) = (rig.begin(&unfinished).await, Instant::now());
+        replies.spawn(async move { (Reply::read(stream).await, sent) });
+    }
+    pause_and_resume(&rig).await;
+    let answered = std::iter::from_fn(|| replies.try_join_next()).collect::<Vec<_>>();
+    assert!(replies.len() > 1024, "{} were refused before the pause", answered.len());
+    for (reply, sent) in answered.into_iter().map(Result::unwrap).chain(replies.join_all().await) {
+        reply.assert_problem(408, "invalid", "5s");
+        assert!(reply.came - sent < Duration::from_secs(7), "{:?}", reply.came - sent);
+    }
 }
 
 #[tokio::test]

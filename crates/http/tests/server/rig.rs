@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -109,6 +109,8 @@ pub struct Reply {
     pub status: u16,
     pub head: String,
     pub json: Value,
+    /// When its first bytes did. The server may linger before it closes.
+    pub came: Instant,
 }
 
 impl Rig {
@@ -200,19 +202,29 @@ impl Rig {
     }
 
     pub async fn send(&self, request: &str) -> Reply {
+        Reply::read(self.begin(request).await).await
+    }
+
+    pub async fn begin(&self, request: &str) -> TlsStream<TcpStream> {
         let mut stream = self.connect().await;
         stream.write_all(request.as_bytes()).await.unwrap();
         stream.flush().await.unwrap();
-        let mut reply = Vec::new();
-        let ending = stream.read_to_end(&mut reply).await;
-        let reply = String::from_utf8(reply).unwrap();
-        let (head, body) = reply.split_once("\r\n\r\n").unwrap_or_else(|| panic!("{ending:?}"));
-        let json = serde_json::from_str(body).unwrap_or(Value::Null);
-        Reply { status: head[9..12].parse().unwrap(), head: head.into(), json }
+        stream
     }
 }
 
 impl Reply {
+    pub async fn read(mut stream: TlsStream<TcpStream>) -> Self {
+        let mut reply = Vec::new();
+        let ending = stream.read_buf(&mut reply).await;
+        let came = Instant::now();
+        let ending = ending.and(stream.read_to_end(&mut reply).await);
+        let reply = String::from_utf8(reply).unwrap();
+        let (head, body) = reply.split_once("\r\n\r\n").unwrap_or_else(|| panic!("{ending:?}"));
+        let json = serde_json::from_str(body).unwrap_or(Value::Null);
+        Reply { status: head[9..12].parse().unwrap(), head: head.into(), json, came }
+    }
+
     #[track_caller]
     pub fn assert_problem(&self, status: u16, code: &str, cause: &str) {
         assert_eq!((self.status, &self.json["code"]), (status, &code.into()), "{}", self.json);

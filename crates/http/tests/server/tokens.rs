@@ -66,6 +66,17 @@ async fn a_scope_allows_its_own_calls_and_no_more() {
     backup.resume("vm", Resume::of(&paused)).await.unwrap();
 }
 
+#[tokio::test]
+async fn the_token_that_a_host_is_shown_for_one_file_opens_nothing_else() {
+    let rig = Rig::start().await;
+    let only = Some("/v1/snapshots/a b/file".into());
+    let token = rig.signer.sign(&Claims { only, ..Claims::new("controller", Scope::Holds, None) });
+    let host = rig.client_with(token, &[rig.address]);
+    assert_eq!(host.snapshot_file("a b").await.err().unwrap().code, Code::NotFound);
+    assert_eq!(host.snapshot_file("other").await.err().unwrap().code, Code::Forbidden);
+    assert_eq!(host.pause("vm", forever()).await.unwrap_err().code, Code::Forbidden);
+}
+
 #[test]
 fn hosts_can_check_tokens_but_not_make_them() {
     let dir = tempfile::tempdir().unwrap();

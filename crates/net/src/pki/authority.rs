@@ -52,19 +52,19 @@ impl Authority {
     /// clients reach the node's API.
     pub fn issue(&self, identity: &Identity, extra_names: &[String]) -> Result<Credentials> {
         let key = NewKey::generate()?;
-        let certificate = self.certify(identity, extra_names, &key.public_pem())?;
+        let certificate = self.certify(&identity.clone().into(), extra_names, &key.public_pem())?;
         key.into_credentials(self.certificate_pem.clone(), certificate)
     }
 
     /// The certificate, in PEM, for a [`NewKey`] that stays with its node.
     pub fn certify(
         &self,
-        identity: &Identity,
+        subject: &Subject,
         extra_names: &[String],
         public_key_pem: &str,
     ) -> Result<String> {
         let key = PublicKey::from_pem(public_key_pem)?;
-        let common_name = match identity {
+        let common_name = match &subject.identity {
             Identity::Controller => "controller",
             Identity::Host(name) => {
                 stillpoint_api::check_name("host", name)
@@ -73,7 +73,7 @@ impl Authority {
             }
         };
         let mut params = timeless_params(common_name);
-        let uri = uri_of(identity).try_into().map_err(invalid("the node's name"))?;
+        let uri = subject.uri().try_into().map_err(invalid("the node's name"))?;
         params.subject_alt_names.push(SanType::URI(uri));
         for name in extra_names.iter().map(String::as_str).chain([NODE_NAME]) {
             params.subject_alt_names.push(alternative_name(name)?);
@@ -113,7 +113,7 @@ fn authority_params(key: &KeyPair) -> CertificateParams {
 }
 
 /// Valid on any clock: a host that boots in 1970 or far ahead must still be able to hand over its
-/// guests. A host loses its rights by being retired, not by a date.
+/// guests. A host loses its rights by being revoked or retired, not by a date.
 fn timeless_params(common_name: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.not_before = date_time_ymd(1970, 1, 1);

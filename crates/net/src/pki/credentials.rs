@@ -37,6 +37,7 @@ pub struct Credentials {
     roots: Arc<RootCertStore>,
     verifier: Arc<dyn ClientCertVerifier>,
     signer: Arc<SingleCertAndKey>,
+    revoked: Revoked,
 }
 
 impl Credentials {
@@ -58,9 +59,10 @@ impl Credentials {
         verifier
             .verify_client_cert(&certificate, &[], UnixTime::now())
             .map_err(invalid(format!("{CA_FILE} does not vouch for {CERTIFICATE_FILE}")))?;
-        let identity = identity_in(&certificate).ok_or_else(|| {
-            PkiError::Invalid(format!("{CERTIFICATE_FILE} names no controller or host"))
-        })?;
+        let identity =
+            Subject::of(&certificate).map(|subject| subject.identity).ok_or_else(|| {
+                PkiError::Invalid(format!("{CERTIFICATE_FILE} names no controller or host"))
+            })?;
         let signer = CertifiedKey::from_der(vec![certificate], key, &NODE_CRYPTO)
             .map_err(invalid(format!("{KEY_FILE} does not belong to {CERTIFICATE_FILE}")))?;
         let signer = Arc::new(signer.into());
@@ -73,6 +75,7 @@ impl Credentials {
             roots,
             verifier,
             signer,
+            revoked: Revoked::default(),
         })
     }
 
@@ -90,6 +93,11 @@ impl Credentials {
 
     pub fn identity(&self) -> &Identity {
         &self.identity
+    }
+
+    /// Which hosts' certificates a network with these credentials refuses.
+    pub fn revoked(&self) -> &Revoked {
+        &self.revoked
     }
 
     pub fn ca_pem(&self) -> &str {

@@ -4,6 +4,7 @@ mod authority;
 mod credentials;
 mod files;
 mod key;
+mod subject;
 
 use std::io;
 use std::path::PathBuf;
@@ -12,8 +13,9 @@ pub use authority::{Authority, check_address};
 pub use credentials::Credentials;
 pub use files::write_private;
 pub use key::NewKey;
-use rustls::pki_types::CertificateDer;
 use stillpoint_wire::Identity;
+pub(crate) use subject::Pass;
+pub use subject::{Revoked, Subject};
 
 /// The authority's certificate, in its own folder and in every node's.
 pub const CA_FILE: &str = "ca.pem";
@@ -24,9 +26,6 @@ pub const KEY_FILE: &str = "key.pem";
 /// Every node's certificate carries this name, and nodes dial each other under it. Who a node is
 /// stands in a URI instead, because DNS names ignore case and host names do not.
 pub const NODE_NAME: &str = "node.stillpoint.invalid";
-
-const CONTROLLER_URI: &str = "stillpoint://cluster/controller";
-const HOST_URI_PREFIX: &str = "stillpoint://cluster/host/";
 
 #[derive(Debug, thiserror::Error)]
 pub enum PkiError {
@@ -41,23 +40,6 @@ pub type Result<T, E = PkiError> = std::result::Result<T, E>;
 /// For `map_err`: says what a library's error was about.
 fn invalid<E: std::fmt::Display>(what: impl std::fmt::Display) -> impl FnOnce(E) -> PkiError {
     move |cause| PkiError::Invalid(format!("{what}: {cause}"))
-}
-
-fn uri_of(identity: &Identity) -> String {
-    match identity {
-        Identity::Controller => CONTROLLER_URI.to_owned(),
-        Identity::Host(name) => format!("{HOST_URI_PREFIX}{name}"),
-    }
-}
-
-/// Whom a certificate names, if exactly one node. Only a verified certificate proves it.
-pub(crate) fn identity_in(certificate: &CertificateDer<'_>) -> Option<Identity> {
-    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    match certificate.valid_uri_names().collect::<Vec<_>>()[..] {
-        [CONTROLLER_URI] => Some(Identity::Controller),
-        [uri] => uri.strip_prefix(HOST_URI_PREFIX).map(|name| Identity::Host(name.to_owned())),
-        _ => None,
-    }
 }
 
 /// An identity as error messages put it.

@@ -3,10 +3,10 @@
 use anyhow::Result;
 use clap::Subcommand;
 use stillpoint_api::{Host, Limit, Rate};
-use stillpoint_http::HostList;
+use stillpoint_http::{Certification, HostList};
 
 use super::{Narrowing, Session};
-use crate::terminal::{Table, Tame, bytes, word};
+use crate::terminal::{Table, Tame, bytes, note, word};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -18,6 +18,8 @@ pub enum Command {
     Uncordon { host: String },
     /// Declare a dead host dead for good. Its guests are lost, and it can never come back
     Retire { host: String },
+    /// Shut out whoever has a host's key. Its guests run on, out of reach until `join --replace`
+    Revoke { host: String },
 }
 
 impl Command {
@@ -33,6 +35,15 @@ impl Command {
             Self::Cordon { host } => (client.cordon(&host).await?, "is cordoned"),
             Self::Uncordon { host } => (client.uncordon(&host).await?, "takes guests again"),
             Self::Retire { host } => (client.retire(&host).await?, "is retired"),
+            Self::Revoke { host } => {
+                let Certification { generation, .. } = client.certification(&host).await?;
+                let revoked = client.revoke_host(&host, generation).await?;
+                session.show(&revoked, |it| format!("{} is shut out", Tame(&it.host)));
+                note(
+                    "To let it back in: `stillpoint invite`, and on it `stillpoint join --replace`",
+                );
+                return Ok(());
+            }
         };
         session.show(&host, |host| format!("{} {now}", Tame(&host.name)));
         Ok(())

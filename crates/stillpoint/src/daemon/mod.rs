@@ -14,19 +14,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use stillpoint_api::Problem;
+use stillpoint_api::{GuestService, Problem};
 use stillpoint_http::Api;
 use stillpoint_net::TlsNetwork;
 use stillpoint_net::pki::{Credentials, describe};
 use stillpoint_wire::{Endpoint, Identity};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::flags::address;
 
-/// Room for the clients of a dead controller, who all come at once.
-const BACKLOG: u32 = 4096;
 const LOG_LINES_BUFFERED: usize = 4096;
 
 /// What both daemons are told.
@@ -93,7 +91,7 @@ impl NodeFlags {
             .with_context(|| format!("cannot make the folder {}", self.data_dir.display()))?;
         let network = (TlsNetwork::bind(self.listen, &credentials).await)
             .with_context(|| format!("cannot listen on {}", self.listen))?;
-        let api_listener = listen(self.api_listen)
+        let api_listener = stillpoint_net::listen(self.api_listen)
             .with_context(|| format!("cannot listen on {}", self.api_listen))?;
         let address = self.advertise.clone().unwrap_or_else(|| network.local_addr().to_string());
         let api = api_listener.local_addr()?;
@@ -127,18 +125,17 @@ impl NodeFlags {
     }
 }
 
-fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
-}
-
 impl Node {
     /// Serves until SIGTERM or SIGINT. There is nothing to flush: being killed must be safe anyway.
-    async fn serve(self, endpoint: Arc<dyn Endpoint>, api: Api) -> Result<()> {
+    async fn serve(
+        self,
+        daemon: Arc<impl Endpoint + GuestService + 'static>,
+        api: Api,
+    ) -> Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
-        self.network.serve(endpoint);
+        let heard = daemon.clone();
+        self.credentials.revoked().ask(move |id| heard.is_revoked(id));
+        self.network.serve(daemon);
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
             cluster = self.credentials.cluster_id(),

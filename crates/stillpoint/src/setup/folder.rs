@@ -53,6 +53,14 @@ impl Role {
             format!("stillpoint {} --config {}", self.name, self.config_in(dir).display())
         }
     }
+
+    pub fn how_to_restart(self, dir: &Path) -> String {
+        if is_system(dir) {
+            format!("systemctl restart stillpoint-{}", self.name)
+        } else {
+            format!("stop the daemon, and run again: {}", self.how_to_start(dir))
+        }
+    }
 }
 
 pub fn is_system(dir: &Path) -> bool {

@@ -1,6 +1,6 @@
 //! `stillpoint invite` and `stillpoint join`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use base64::Engine;
@@ -9,8 +9,8 @@ use clap::Args;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Limit, Problem, Rate, Size, Span};
 use stillpoint_http::access::CHECKING_KEY_FILE;
-use stillpoint_http::{Client, ClientConfig};
-use stillpoint_net::pki::{CA_FILE, NewKey, write_private};
+use stillpoint_http::{Client, ClientConfig, Joined};
+use stillpoint_net::pki::{CA_FILE, Credentials, NewKey, Subject, describe, write_private};
 
 use super::Outcome;
 use super::folder::*;
@@ -44,6 +44,15 @@ impl Envelope {
         let json = URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
         serde_json::from_slice(&json)
             .map_err(|_| Problem::invalid("the invitation is damaged or cut short"))
+    }
+
+    /// Gets a certificate for a new key, from a controller that the folder's authority vouches for.
+    async fn redeem(self, identity: &Path) -> Result<(Joined, Credentials)> {
+        let (Self { api, ca_pem, token }, key) = (self, NewKey::generate()?);
+        let client = Client::new(&ClientConfig { api, ca: identity.join(CA_FILE), token })?;
+        let joined = client.join(key.public_pem()).await.context("cannot join")?;
+        let credentials = key.into_credentials(ca_pem, joined.certificate.clone())?;
+        Ok((joined, credentials))
     }
 }
 
@@ -90,6 +99,9 @@ pub struct Join {
     /// A label by which drains can choose it. Repeat it for several
     #[arg(long, value_name = "KEY=VALUE", value_delimiter = ',', value_parser = label)]
     label: Vec<(String, String)>,
+    /// Give a host that has joined before a new key and certificate. Its settings and guests stay
+    #[arg(long, conflicts_with_all = ["memory", "link", "label"])]
+    replace: bool,
     /// Where to write the keys and the config file
     #[arg(long, default_value = SYSTEM_DIR)]
     dir: PathBuf,
@@ -103,12 +115,14 @@ impl Join {
             }
             _ => self.invitation,
         };
-        let Envelope { api, ca_pem, token } = Envelope::open(&word)?;
-        let (draft, key) = (Draft::begin(HOST, &self.dir)?, NewKey::generate()?);
-        write_private(draft.identity(), CA_FILE, &ca_pem)?;
-        let client = Client::new(&ClientConfig { api, ca: draft.identity().join(CA_FILE), token })?;
-        let joined = client.join(key.public_pem()).await.context("cannot join")?;
-        key.into_credentials(ca_pem, joined.certificate)?.save(draft.identity())?;
+        let envelope = Envelope::open(&word)?;
+        if self.replace {
+            return replace(envelope, &self.dir).await;
+        }
+        let draft = Draft::begin(HOST, &self.dir)?;
+        write_private(draft.identity(), CA_FILE, &envelope.ca_pem)?;
+        let (joined, credentials) = envelope.redeem(draft.identity()).await?;
+        credentials.save(draft.identity())?;
         write_private(draft.identity(), CHECKING_KEY_FILE, joined.token_key)?;
 
         let address = joined.addresses.first().context("the invitation names no address")?;
@@ -131,6 +145,23 @@ impl Join {
             advice: format!("Joined as {name}, offering {memory}. Next:\n  {start}"),
         })
     }
+}
+
+/// Guests are adopted by cluster and host name, so neither may change.
+async fn replace(envelope: Envelope, dir: &Path) -> Result<Outcome> {
+    let (identity, config) = (dir.join(HOST.name), HOST.config_in(dir));
+    let old = Subject::in_folder(&identity).map_err(Problem::invalid)?.identity;
+    if std::fs::read_to_string(identity.join(CA_FILE))? != envelope.ca_pem {
+        Err(Problem::invalid("the invitation is to another cluster than this host's"))?;
+    }
+    let (joined, new) = envelope.redeem(&identity).await?;
+    if *new.identity() != old {
+        let (invited, here) = (describe(new.identity()), describe(&old));
+        Err(Problem::invalid(format!("the invitation is for {invited}, and this is {here}")))?;
+    }
+    new.save(&identity)?;
+    let (name, restart) = (joined.name, HOST.how_to_restart(dir));
+    Ok(Outcome { config, advice: format!("{name} has a new key. Next:\n  {restart}") })
 }
 
 /// In whole MiB. The rest is for the system and the daemon.

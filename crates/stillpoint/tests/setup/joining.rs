@@ -76,7 +76,7 @@ fn a_fleet_forms_on_etcd_and_outlives_its_first_controller() {
     site.start("controller --config second/controller.toml");
     site.join_and_start("early", "@41");
 
-    site.daemons[0].kill().unwrap();
+    site.stop(0);
     let second = format!("https://{}.22:7400", site.network);
     site.edit_client("api", vec![second]);
     site.join_and_start("late", "@42");

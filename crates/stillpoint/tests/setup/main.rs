@@ -2,4 +2,5 @@
 
 mod joining;
 mod released;
+mod revoking;
 mod site;

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use stillpoint_lab::{LabConfig, Share};
+use stillpoint_net::pki::Subject;
 
 use crate::site::Site;
 
@@ -121,6 +122,13 @@ fn its_tokens_are_honoured_unless_revoked() {
     assert_has(&site.json("token show"), &recorded("tokens")["tokens"][0], &[]);
     site.edit_client("token", text("revoked.jwt"));
     site.refused("token show", 3, "revoked");
+}
+
+#[test]
+fn its_certificates_are_a_hosts_first_generation() {
+    let subject = Subject::in_folder(&released("")).unwrap();
+    assert_eq!(subject, Subject::host("host-3", 0));
+    assert_eq!(subject.revocation_id(), "d4845f9b1452a0cd93555fdea7a4c2b6");
 }
 
 #[test]

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 pub struct Site {
     root: TempDir,
     pub network: String,
-    pub daemons: Vec<Child>,
+    daemons: Vec<Child>,
     /// Keeps other tests off the network.
     _claim: TcpListener,
 }
@@ -85,11 +85,14 @@ impl Site {
         self.run("host list", |hosts| hosts.contains(name));
     }
 
+    /// Daemons are numbered as they were started.
+    pub fn stop(&mut self, daemon: usize) {
+        let _ = self.daemons[daemon].kill();
+        let _ = self.daemons[daemon].wait();
+    }
+
     pub fn stop_daemons(&mut self) {
-        for mut daemon in self.daemons.drain(..) {
-            let _ = daemon.kill();
-            let _ = daemon.wait();
-        }
+        (0..self.daemons.len()).for_each(|daemon| self.stop(daemon));
     }
 
     /// Sets one key of the client's file, and returns what it was.
