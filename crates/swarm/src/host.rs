@@ -33,6 +33,8 @@ pub struct LightHost {
 pub struct State {
     pub copies: BTreeMap<GuestId, CopyReport>,
     pub sent: Vec<Sending>,
+    /// The address of the controller that it is assigned to.
+    pub keeper: Option<String>,
     standing: Standing,
 }
 
@@ -91,8 +93,9 @@ impl LightHost {
                 }
             };
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.dice.draw()).await;
-            if let Ok(Pulse { revoked: Some(news), .. }) = pulse {
-                revoked.digest = news.digest;
+            if let Ok(pulse) = pulse {
+                revoked.digest = pulse.revoked.map_or(revoked.digest, |news| news.digest);
+                self.state.lock().keeper = pulse.controllers.into_iter().next();
             }
             sleep(rest).await;
         }

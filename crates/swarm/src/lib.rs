@@ -7,6 +7,7 @@
 mod host;
 mod moves;
 mod night;
+mod outage;
 mod report;
 #[cfg(test)]
 mod tests;

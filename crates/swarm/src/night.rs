@@ -14,9 +14,10 @@ use stillpoint_lab::{
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
-use crate::report::{HostLog, Report, peak_in_flight};
+use crate::outage::Outage;
+use crate::report::{HostLog, Report, now_s, peak_in_flight};
 use crate::worker::{GUESTS, MAX_HOSTS, guest_name, host_name};
-use crate::workers::Workers;
+use crate::workers::{Workers, address_of};
 
 const PATIENCE: Duration = Duration::from_secs(150);
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -40,6 +41,12 @@ pub struct SwarmArgs {
     /// Kill a controller and etcd's leader when a third of the guests have moved
     #[arg(long)]
     faults: bool,
+    /// Freeze those two for the rest of the drain instead, so that nothing is refused or closed
+    #[arg(long, requires = "faults")]
+    freeze: bool,
+    /// Before the drain, freeze all hosts for this long, and then all controllers
+    #[arg(long, value_name = "DURATION")]
+    outage: Option<Span>,
     /// Keep the lab's logs and data here
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -98,6 +105,7 @@ impl Night<'_> {
 
     async fn measure(&mut self) -> Result<()> {
         self.join().await?;
+        self.suffer_outages().await?;
         let before = self.workers.logs().await?;
         // Spread over the workers, as a night's hosts are over the racks.
         let drained: Vec<u32> = (0..self.args.hosts).filter(|number| number % 40 < 3).collect();
@@ -111,8 +119,14 @@ impl Night<'_> {
         let start = Instant::now();
         self.api.start_drain(NewDrain { dry_run: true, ..order.clone() }).await?;
         self.report.dry_run_s = start.elapsed().as_secs_f64();
-        self.drain(order, &drained).await?;
+        let failed_s = self.drain(order, &drained).await?;
         let after = self.workers.logs().await?;
+        if let Some(failed_s) = failed_s {
+            let failed = address_of(self.cluster.node(&self.last_controller())?);
+            let orphans = before.iter().zip(&after).filter(|(before, _)| before.keeper == failed);
+            self.report.takeover_s =
+                orphans.filter_map(|(_, after)| after.takeover_s(failed_s)).collect();
+        }
         self.judge(&before, &after, &drained).await?;
         self.start_cold().await
     }
@@ -140,13 +154,26 @@ impl Night<'_> {
         Ok(())
     }
 
-    async fn drain(&mut self, order: NewDrain, drained: &[u32]) -> Result<()> {
+    async fn suffer_outages(&mut self) -> Result<()> {
+        let Some(Span(length)) = self.args.outage else { return Ok(()) };
+        let (api, hosts, controllers) =
+            (&self.api, self.args.hosts, &self.processes(Role::Controller));
+        let mut outage = Outage { api, hosts, controllers, length, most_open_files: 0 };
+        self.report.hosts_back_s = Some(outage.of(&self.workers.processes()).await?);
+        self.report.controllers_back_s = Some(outage.of(controllers).await?);
+        self.report.outage_open_files = Some(outage.most_open_files);
+        Ok(())
+    }
+
+    fn last_controller(&self) -> String {
+        format!("controller-{}", self.args.controllers - 1)
+    }
+
+    /// Returns when the faults struck.
+    async fn drain(&mut self, order: NewDrain, drained: &[u32]) -> Result<Option<f64>> {
         let mut spared = [Role::Controller, Role::Ledger].map(|role| self.processes(role));
         let victims = match self.args.faults {
-            true => vec![
-                format!("controller-{}", self.args.controllers - 1),
-                self.cluster.ledger_node().await?,
-            ],
+            true => vec![self.last_controller(), self.cluster.ledger_node().await?],
             false => Vec::new(),
         };
         for victim in &victims {
@@ -160,10 +187,10 @@ impl Night<'_> {
         let start = Instant::now();
         let mut pauses = JoinSet::new();
         let wait = self.see_through(order, victims, drained.len() * GUESTS.len());
-        tokio::select! {
+        let failed_s = tokio::select! {
             done = wait => done?,
-            () = keep_pausing(&self.api, drained, &mut pauses) => {}
-        }
+            () = keep_pausing(&self.api, drained, &mut pauses) => None,
+        };
         self.report.drain_s = start.elapsed().as_secs_f64();
         let each = |role: usize| {
             (cpu_s(&spared[role]) - cpu_before[role]) * 1e3 / (drained.len() * GUESTS.len()) as f64
@@ -173,7 +200,7 @@ impl Night<'_> {
         let pauses = pauses.join_all().await;
         self.report.pause_refused = pauses.iter().filter(|(_, granted)| !granted).count();
         self.report.pause_ms = pauses.iter().map(|(ms, _)| *ms).collect();
-        Ok(())
+        Ok(failed_s)
     }
 
     async fn see_through(
@@ -181,7 +208,9 @@ impl Night<'_> {
         order: NewDrain,
         mut victims: Vec<String>,
         to_move: usize,
-    ) -> Result<()> {
+    ) -> Result<Option<f64>> {
+        let fault = if self.args.freeze { FaultKind::Freeze } else { FaultKind::Kill };
+        let mut failed_s = None;
         let start = Instant::now();
         let id = self.api.start_drain(order).await?.id;
         loop {
@@ -190,11 +219,12 @@ impl Night<'_> {
             let Ok(drain) = self.api.drain(&id).await else { continue };
             if drain.state == DrainState::Done && drain.hosts.iter().all(|host| host.safe_to_reboot)
             {
-                return Ok(());
+                return Ok(failed_s);
             }
             if drain.moved_guests as usize >= to_move / 3 {
                 for victim in victims.drain(..) {
-                    self.cluster.inject(FaultKind::Kill, &victim).await?;
+                    failed_s.get_or_insert_with(now_s);
+                    self.cluster.inject(fault, &victim).await?;
                 }
             }
         }

@@ -9,6 +9,9 @@ use tokio::time::Instant;
 
 use crate::host::State;
 
+/// A failed controller's last orders have been acted on by then, and nobody has missed it yet.
+const LAST_ORDERS_S: f64 = 1.5;
+
 /// The runtime's clock, counted from 1970, so that the processes of one machine agree on it.
 pub fn now_s() -> f64 {
     thread_local!(static ORIGIN: (SystemTime, Instant) = (SystemTime::now(), Instant::now()));
@@ -33,6 +36,7 @@ pub struct HostLog {
     /// The sum of the ids of the guests that it owns.
     pub id_sum: u64,
     pub sent: Vec<Sending>,
+    pub keeper: Option<String>,
 }
 
 impl HostLog {
@@ -42,7 +46,14 @@ impl HostLog {
             owned: state.owned().count(),
             id_sum: state.owned().map(|copy| copy.guest.id.0 as u64).fold(0, u64::wrapping_add),
             sent: state.sent.clone(),
+            keeper: state.keeper.clone(),
         }
+    }
+
+    /// From its controller's failure until it began a copy that another one must have ordered.
+    pub fn takeover_s(&self, failed_s: f64) -> Option<f64> {
+        let begins = self.sent.iter().map(|sending| sending.began_s - failed_s);
+        begins.filter(|after_s| *after_s > LAST_ORDERS_S).reduce(f64::min)
     }
 
     /// The longest time for which it had guests left and sent none, once it had begun.
@@ -75,6 +86,11 @@ pub struct Report {
     pub joining_s: f64,
     /// Of all controllers together, while nothing moves.
     pub idle_cores: f64,
+    /// With `--outage`: from each thaw until every host was up to stay.
+    pub hosts_back_s: Option<f64>,
+    pub controllers_back_s: Option<f64>,
+    /// The most that one controller had then.
+    pub outage_open_files: Option<usize>,
     pub dry_run_s: f64,
     pub list_guests_s: f64,
 
@@ -89,6 +105,8 @@ pub struct Report {
     pub handoff_ms: Spread,
     /// The longest that a source with guests left sent nothing.
     pub longest_idle_s: f64,
+    /// Over the failed controller's sources. It includes the wait for a copy that is under way.
+    pub takeover_s: Spread,
     pub pause_ms: Spread,
     pub pause_refused: usize,
     /// During the drain, heartbeats and pauses included.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use stillpoint_api::Span;
-use stillpoint_lab::{Cluster, Role};
+use stillpoint_lab::{Cluster, Node, Process, Role};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 
@@ -19,14 +19,16 @@ const HOSTS_EACH: u32 = 500;
 /// files than a controller may open.
 const STARTS_A_SECOND: u32 = 700;
 
+pub fn address_of(controller: Node) -> Option<String> {
+    controller.argv.into_iter().skip_while(|word| word != "--advertise").nth(1)
+}
+
 pub struct Workers(Vec<Child>);
 
 impl Workers {
     pub fn start(cluster: &Cluster, dir: &Path, hosts: u32, copy_time: Span) -> Result<Self> {
         let controllers = cluster.nodes().into_iter().filter(|node| node.role == Role::Controller);
-        let address =
-            |argv: Vec<String>| argv.into_iter().skip_while(|word| word != "--advertise").nth(1);
-        let addresses: Vec<String> = controllers.filter_map(|node| address(node.argv)).collect();
+        let addresses: Vec<String> = controllers.filter_map(address_of).collect();
         let gap = Duration::from_secs(1) * hosts.div_ceil(HOSTS_EACH) / STARTS_A_SECOND;
         let start = |first: u32| {
             Command::new(std::env::current_exe()?)
@@ -44,6 +46,10 @@ impl Workers {
                 .spawn()
         };
         Ok(Self((0..hosts).step_by(HOSTS_EACH as usize).map(start).collect::<Result<_, _>>()?))
+    }
+
+    pub fn processes(&self) -> Vec<Process> {
+        self.0.iter().filter_map(|worker| Process::find(worker.id()?)).collect()
     }
 
     pub fn check_alive(&mut self) -> Result<()> {

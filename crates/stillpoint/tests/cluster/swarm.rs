@@ -1,12 +1,24 @@
-//! The smallest slice of `lab swarm`.
+//! The smallest slices of `lab swarm`.
 
-#[test]
-fn a_swarm_is_drained_while_a_controller_and_etcds_leader_die() {
+fn swarm(flags: &[&str]) -> serde_json::Value {
     let run = std::process::Command::new(env!("CARGO_BIN_EXE_stillpoint"))
-        .args(["lab", "swarm", "--hosts=80", "--controllers=3", "--copy-time=100ms", "--faults"])
+        .args(["lab", "swarm", "--controllers=3"])
+        .args(flags)
         .output()
         .unwrap();
     assert!(run.status.success(), "{run:?}");
-    let report: serde_json::Value = serde_json::from_slice(&run.stdout).unwrap();
+    serde_json::from_slice(&run.stdout).unwrap()
+}
+
+#[test]
+fn a_swarm_is_drained_while_a_controller_and_etcds_leader_die() {
+    let report = swarm(&["--hosts=80", "--copy-time=100ms", "--faults"]);
     assert_eq!((&report["guests"], &report["committed"]), (&1200.into(), &90.into()));
+}
+
+/// With 30 sources, the frozen controller has none in one run of 190,000.
+#[test]
+fn a_frozen_controllers_drains_go_on_within_5_s() {
+    let report = swarm(&["--hosts=400", "--copy-time=200ms", "--faults", "--freeze"]);
+    assert!(report["takeover_s"]["max"].as_f64().unwrap() < 5.0, "{report}");
 }
