@@ -19,3 +19,8 @@ pub use problem::*;
 pub use service::*;
 pub use token::*;
 pub use units::*;
+
+/// How an enum's variant is spelt in the API.
+pub fn word(variant: &impl serde::Serialize) -> String {
+    serde_json::to_value(variant).ok().and_then(|v| v.as_str().map(Into::into)).unwrap_or_default()
+}

@@ -81,8 +81,3 @@ pub fn wanted_state<'a>(filter: &'a Filter, known: &[&str]) -> Result<Option<&'a
         state => Ok(state),
     }
 }
-
-/// Whether `value` is written as `word` in JSON.
-pub fn is_called(value: impl serde::Serialize, word: &str) -> bool {
-    serde_json::to_value(value).is_ok_and(|value| value == word)
-}

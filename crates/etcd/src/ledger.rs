@@ -136,13 +136,6 @@ impl Ledger for EtcdLedger {
         self.guard.incarnation
     }
 
-    async fn get(&self, keys: &[String]) -> Result<Vec<Option<Entry>>> {
-        check_count("reads", keys.len())?;
-        let layout = &self.guard.session.layout;
-        let reads = keys.iter().map(|key| Operation::get(layout.key(key)));
-        Ok(self.read(reads.collect()).await?.found().map(|found| layout.entry(found?)).collect())
-    }
-
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
         let layout = &self.guard.session.layout;
         let mut rest = Range { limit: FIRST_PAGE_KEYS, ..layout.range(prefix) };

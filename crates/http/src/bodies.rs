@@ -16,11 +16,6 @@ pub fn new_request_id() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 
-/// How an enum's variant is spelt in the API.
-pub fn word(variant: &impl Serialize) -> String {
-    serde_json::to_value(variant).ok().and_then(|v| v.as_str().map(Into::into)).unwrap_or_default()
-}
-
 /// Defines a command's body, with the keys that make it safe to repeat.
 macro_rules! command {
     ($(#[$meta:meta])* $name:ident { $($fields:tt)* }) => {

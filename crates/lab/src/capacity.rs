@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use procfs::{Current, LoadAverage, Meminfo};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 
 /// What some processes take from a machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,7 +78,7 @@ impl Room {
         let mut room = Self {
             memory_bytes: (memory.mem_available.unwrap_or(memory.mem_free), "free memory"),
             threads: (below(procfs::sys::kernel::pid_max()? as u64), "kernel.pid_max"),
-            open_files: (lift_open_files(), "ulimit -n"),
+            open_files: (stillpoint_os::allow_all_open_files(), "ulimit -n"),
         };
         if let Some(limit) = number(Path::new("/proc/sys/kernel/threads-max")) {
             room.threads = room.threads.min((below(limit), "kernel.threads-max"));
@@ -122,14 +122,6 @@ impl Room {
         })
         .collect()
     }
-}
-
-/// Returns the new limit, which the lab's nodes inherit.
-fn lift_open_files() -> u64 {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // If this is refused, the limit that is read next says so.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// The folders of this process's cgroups and of their ancestors, in both versions of cgroups.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use stillpoint_api::{Limit, Problem, Rate, Size};
-use tokio::signal::unix::{SignalKind, signal};
+use stillpoint_os::interrupted;
 
 use crate::addresses::Address;
 use crate::plan::{CLIENT_FILE, Plan};
@@ -134,19 +134,6 @@ impl Up {
         cluster.shutdown().await?;
         orphans.collect();
         Ok(())
-    }
-}
-
-/// Catches SIGINT and SIGTERM from this call on, and resolves at the first. SIGHUP is left as it
-/// is, for `nohup`.
-pub fn interrupted() -> impl Future<Output = ()> {
-    let [mut interrupt, mut terminate] = [SignalKind::interrupt(), SignalKind::terminate()]
-        .map(|kind| signal(kind).expect("these signals can be caught"));
-    async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
     }
 }
 

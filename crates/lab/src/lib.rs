@@ -26,7 +26,7 @@ mod traps;
 
 pub use capacity::Needs;
 pub use cluster::Cluster;
-pub use command::{Command, interrupted};
+pub use command::Command;
 pub use config::{LabConfig, LedgerKind, Share};
 pub use faults::{Fault, FaultKind, OldDisk};
 pub use hook::StepArgs;

@@ -81,7 +81,7 @@ impl Marks {
     /// The body of the reaper process.
     pub async fn reap_at_end_of_input(self) -> Result<()> {
         // A signal to the lab's whole process tree must not end the reaper before its sweep.
-        let _signals_are_caught = crate::interrupted();
+        let _signals_are_caught = stillpoint_os::interrupted();
         tokio::task::spawn_blocking(move || {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
             self.clean_up()

@@ -66,7 +66,7 @@ impl Transaction {
 }
 
 /// Refuses more than [`MAX_OPERATIONS`] of `what` in one transaction.
-pub fn check_count(what: &str, count: usize) -> Result<()> {
+fn check_count(what: &str, count: usize) -> Result<()> {
     if count > MAX_OPERATIONS {
         return Err(LedgerError::Invalid(format!(
             "a transaction has at most {MAX_OPERATIONS} {what}, not {count}"
@@ -108,9 +108,6 @@ pub type Result<T, E = LedgerError> = std::result::Result<T, E>;
 pub trait Ledger: Send + Sync {
     /// New whenever the store may have lost a write: at every start of the embedded ledger.
     fn incarnation(&self) -> Incarnation;
-
-    /// Several keys at one instant, at most [`MAX_OPERATIONS`].
-    async fn get(&self, keys: &[String]) -> Result<Vec<Option<Entry>>>;
 
     /// Every entry under `prefix` in key order, as of the revision that is returned. A watch
     /// from an earlier revision reaches that one.

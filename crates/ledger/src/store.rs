@@ -181,12 +181,6 @@ impl<W: Writer> Ledger for LocalLedger<W> {
         self.store.incarnation
     }
 
-    async fn get(&self, keys: &[String]) -> Result<Vec<Option<Entry>>> {
-        check_count("reads", keys.len())?;
-        let contents = &self.store.read()?.contents;
-        Ok(keys.iter().map(|key| Some(entry(key, contents.entries.get(key)?))).collect())
-    }
-
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
         let contents = &self.store.read()?.contents;
         let entries = (contents.entries)

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stillpoint_net::TlsNetwork;
 use stillpoint_net::pki::Authority;
 use stillpoint_wire::{Endpoint, Identity, Network, Peer, Stream};
@@ -39,8 +38,7 @@ impl Endpoint for Sink {
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    stillpoint_os::allow_all_open_files();
     let credentials = Authority::generate()?.issue(&Identity::Controller, &[])?;
     let bind = async || TlsNetwork::bind(([127, 0, 0, 1], 0).into(), &credentials).await;
     let (server, client) = (bind().await?, bind().await?);

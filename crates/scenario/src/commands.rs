@@ -10,7 +10,8 @@ use stillpoint_api::Problem;
 use stillpoint_guest::Witness;
 use stillpoint_history::History;
 use stillpoint_http::ClientConfig;
-use stillpoint_lab::{LedgerKind, interrupted};
+use stillpoint_lab::LedgerKind;
+use stillpoint_os::interrupted;
 use tempfile::TempDir;
 
 use crate::attached::Attached;

@@ -14,7 +14,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::client::{Session, token};
 use crate::host_command::HostCommand;
@@ -89,7 +88,7 @@ fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|verb| verb == stillpoint_process::SUBCOMMAND) {
         return stillpoint_guest::main(std::env::args_os().skip(2));
     }
-    allow_all_open_files();
+    stillpoint_os::allow_all_open_files();
     let cli = match daemon::settings::complete(Cli::command(), std::env::args_os().collect()) {
         Ok(arguments) => Cli::parse_from(arguments),
         Err(problem) => return exit::report(&problem.into(), false),
@@ -129,10 +128,4 @@ impl Cli {
         }
         Ok(ExitCode::SUCCESS)
     }
-}
-
-/// The usual soft limit of 1,024 is less than one controller's connections.
-fn allow_all_open_files() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

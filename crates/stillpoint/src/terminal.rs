@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
-pub use stillpoint_http::word;
+pub use stillpoint_api::word;
 use tabwriter::TabWriter;
 
 /// Somebody else's text, with whatever could steer a terminal escaped.

@@ -8,9 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use stillpoint_api::{DrainState, Filter, Limit, NewDrain, Span};
 use stillpoint_http::{Client, Pause};
-use stillpoint_lab::{
-    Cluster, FaultKind, LabConfig, LedgerKind, Needs, Process, Role, interrupted,
-};
+use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Needs, Process, Role};
+use stillpoint_os::interrupted;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 

@@ -3,8 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use stillpoint_api::{GuestState, Limit, NewGuest, Outcome, Rate, Size, Span, Workload};
-use stillpoint_http::word;
+use stillpoint_api::{GuestState, Limit, NewGuest, Outcome, Rate, Size, Span, Workload, word};
 use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Step};
 
 pub const SOURCE: &str = "host-0";

@@ -4,8 +4,7 @@ use std::fmt;
 
 use itertools::Itertools;
 use serde::Serialize;
-use stillpoint_api::Outcome;
-use stillpoint_http::word;
+use stillpoint_api::{Outcome, word};
 use stillpoint_scenario::Spread;
 
 use crate::case::STEPS;

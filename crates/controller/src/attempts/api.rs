@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{
-    Code, Filter, Migration, NewMigration, Outcome, Page, Phase, Problem, Result, Size,
+    Code, Filter, Migration, NewMigration, Outcome, Page, Phase, Problem, Result, Size, word,
 };
 use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side, Verdict};
 use tokio::time::{Instant, sleep};
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::rules::{Move, check_times, is_movable, record};
 use crate::Controller;
 use crate::key::{Key, Pool};
-use crate::paging::{is_called, split_cursor, wanted_state};
+use crate::paging::{split_cursor, wanted_state};
 use crate::placement::{Place, Wish, check_takes};
 use crate::records::{AttemptRecord, Life};
 use crate::request::{FreshId, reused};
@@ -271,8 +271,7 @@ impl Controller {
             state.as_ref().is_none_or(|state| match state.as_str() {
                 "in_flight" => migration.outcome.is_none(),
                 state => {
-                    is_called(migration.progress.phase, state)
-                        || is_called(migration.outcome, state)
+                    word(&migration.progress.phase) == state || word(&migration.outcome) == state
                 }
             })
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stillpoint_api::{Code, Drain, Filter, NewDrain, Page, Problem, Result};
+use stillpoint_api::{Code, Drain, Filter, NewDrain, Page, Problem, Result, word};
 use tokio::time::{Instant, sleep};
 
 use super::forecast::Rehearsal;
@@ -12,7 +12,7 @@ use super::tend::cordon;
 use crate::Controller;
 use crate::attempts::check_times;
 use crate::key::Key;
-use crate::paging::{is_called, split_cursor, wanted_state};
+use crate::paging::{split_cursor, wanted_state};
 use crate::placement::Selector;
 use crate::records::{DrainId, DrainRecord, Ending};
 use crate::request::{FreshId, reused};
@@ -190,7 +190,7 @@ impl Controller {
                         filter.host.as_ref().is_none_or(|host| order.hosts.contains(host));
                     (concerns && (wants_ended || order.ended.is_none()))
                         .then(|| describe(view, *id, order, is_behind, self.wall_ms()))
-                        .filter(|drain| state.is_none_or(|state| is_called(drain.state, state)))
+                        .filter(|drain| state.is_none_or(|state| word(&drain.state) == state))
                 },
             );
             Ok(())

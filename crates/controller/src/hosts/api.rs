@@ -3,11 +3,11 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use stillpoint_api::{Filter, Host, HostStats, Page, Problem, Result};
+use stillpoint_api::{Filter, Host, HostStats, Page, Problem, Result, word};
 
 use crate::Controller;
 use crate::key::{Key, hash};
-use crate::paging::{is_called, wanted_state};
+use crate::paging::wanted_state;
 use crate::records::Mark;
 use crate::view::{HostEntry, View};
 
@@ -52,7 +52,7 @@ impl Controller {
             None => true,
             Some("cordoned") => host.is_cordoned(),
             Some("safe_to_reboot") => host.is_safe_to_reboot(view.incarnation),
-            Some(state) => is_called(host.state(), state),
+            Some(state) => word(&host.state()) == state,
         };
         let page = self.page(&filter, |view, after, pager| {
             let range = match filter.host.as_deref() {

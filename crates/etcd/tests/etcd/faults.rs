@@ -176,7 +176,7 @@ async fn a_vote_from_an_old_disk_ends_the_incarnation() {
     cluster.signal(witness, Signal::CONT);
     copy_folder(&backup, &disk);
     cluster.run(forgetter).await;
-    eventually(async || match old.get(&["key".into()]).await {
+    eventually(async || match old.range("key").await {
         Ok(_) => panic!("a ledger that lost writes went on in the same incarnation"),
         Err(error) => matches!(error, LedgerError::Reincarnated).then_some(()),
     })

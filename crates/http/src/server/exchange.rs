@@ -118,9 +118,6 @@ impl<S: Send + Sync> FromRequestParts<S> for Narrowed {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
         let Query::<Filter>(filter) =
             Query::try_from_uri(&parts.uri).map_err(|cause| invalid("bad query", cause))?;
-        if filter.limit == Some(0) {
-            return Err(invalid("bad query", "limit is at least 1"));
-        }
         let given = [("guest", &filter.guest), ("drain", &filter.drain), ("state", &filter.state)];
         let is_stray = |key| !narrows(key, parts.uri.path());
         if let Some((key, _)) = given.iter().find(|(key, value)| value.is_some() && is_stray(key)) {

@@ -12,12 +12,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use stillpoint_api::{Census, Code, Migration, OldestHold};
+use stillpoint_api::{Census, Code, Migration, OldestHold, word};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Api, Shared, Side};
-use crate::word;
 
 /// They include the default blackout limit and the 2 s of a pause.
 const SECONDS: [f64; 14] =

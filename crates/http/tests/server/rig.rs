@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde_json::Value;
@@ -115,8 +114,7 @@ pub struct Reply {
 
 impl Rig {
     pub async fn start() -> Self {
-        let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+        stillpoint_os::allow_all_open_files();
         let authority = Authority::generate().unwrap();
         let credentials = authority.issue(&Identity::Controller, &["127.0.0.1".into()]).unwrap();
         let dir = tempfile::tempdir().unwrap();

@@ -30,7 +30,7 @@ pub async fn commit(ledger: &dyn Ledger, transaction: Transaction) -> Revision {
 }
 
 pub async fn read(ledger: &dyn Ledger, key: &str) -> Option<Entry> {
-    ledger.get(&[key.to_owned()]).await.unwrap().remove(0)
+    ledger.range(key).await.unwrap().0.into_iter().find(|entry| entry.key == key)
 }
 
 pub async fn next(watch: &mut Watch) -> Option<Result<Change>> {
@@ -65,7 +65,6 @@ pub async fn the_old_incarnation_is_shut_out(old: &dyn Ledger, mut watch: Watch,
     use LedgerError::Reincarnated;
     assert_ne!(old.incarnation(), new.incarnation());
     assert!(matches!(old.commit(put("late", "x")).await, Err(Reincarnated)));
-    assert!(matches!(old.get(&["late".into()]).await, Err(Reincarnated)));
     assert!(matches!(old.range("").await, Err(Reincarnated)));
     assert_eq!(read(new, "late").await, None);
     commit(new, put("news", "x")).await;
@@ -101,11 +100,8 @@ async fn a_failed_transaction_writes_nothing(ledger: &dyn Ledger) {
     let mut transaction = put_if(&[("atomic/a", at), ("atomic/b", at)], "atomic/c", "1");
     transaction.writes.push(("atomic/a".into(), None));
     assert_eq!(ledger.commit(transaction).await.unwrap(), None);
-    let keys = ["atomic/c", "atomic/a", "atomic/a"].map(String::from);
-    let found = ledger.get(&keys).await.unwrap();
-    let revisions: Vec<_> = found.iter().map(|e| e.as_ref().map(|e| e.revision)).collect();
-    assert_eq!(revisions, [None, Some(at), Some(at)]);
-    assert_eq!(ledger.get(&[]).await.unwrap(), []);
+    assert_eq!(read(ledger, "atomic/c").await, None);
+    assert_eq!(read(ledger, "atomic/a").await.unwrap().revision, at);
 }
 
 async fn a_range_is_ordered_and_keeps_to_its_prefix(ledger: &dyn Ledger) {
@@ -159,13 +155,10 @@ async fn the_limits_are_exact(ledger: &dyn Ledger) {
         let error = ledger.commit(transaction).await.unwrap_err();
         assert!(matches!(&error, LedgerError::Invalid(why) if why.contains(complaint)), "{error}");
     }
-    let refused = ledger.get(&keys(too_many).collect::<Vec<_>>()).await;
-    assert!(matches!(refused, Err(LedgerError::Invalid(_))));
 
     let fullest = Transaction { conditions: absent(MAX_OPERATIONS), ..filled(MAX_OPERATIONS) };
     commit(ledger, fullest).await;
-    let found = ledger.get(&keys(MAX_OPERATIONS).collect::<Vec<_>>()).await.unwrap();
-    assert_eq!(found.iter().flatten().count(), MAX_OPERATIONS);
+    assert_eq!(ledger.range("limit/").await.unwrap().0.len(), MAX_OPERATIONS);
     commit(ledger, sized(MAX_TRANSACTION_BYTES)).await;
     assert_eq!(read(ledger, "big").await.unwrap().value.len(), MAX_TRANSACTION_BYTES - 3);
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit};
 use rustls::ClientConfig;
 use stillpoint_net::pki::{Authority, NODE_NAME};
 use stillpoint_wire::{Identity, Network, Peer};
@@ -129,9 +128,7 @@ async fn a_malformed_frame_ends_only_its_connection() {
 #[tokio::test]
 async fn mute_connections_cannot_keep_a_node_out() {
     let (controller, node, _) = pair().await;
-    let files = rustix::process::getrlimit(Resource::Nofile);
-    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })
-        .unwrap();
+    stillpoint_os::allow_all_open_files();
     let mut mute = Vec::new();
     for _ in 0..1100 {
         mute.push(TcpStream::connect(&node.peer.address).await.unwrap());

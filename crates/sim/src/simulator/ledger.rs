@@ -103,10 +103,6 @@ impl Ledger for Handle {
         self.inner.incarnation()
     }
 
-    async fn get(&self, keys: &[String]) -> Result<Vec<Option<Entry>>> {
-        self.access.round_trip(self.inner.get(keys)).await
-    }
-
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
         self.access.round_trip(self.inner.range(prefix)).await
     }

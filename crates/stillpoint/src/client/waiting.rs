@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use stillpoint_api::Problem;
-use stillpoint_lab::interrupted;
+use stillpoint_os::interrupted;
 use tokio::time::{Instant, sleep};
 
 const SHORTEST_GAP: Duration = Duration::from_millis(20);

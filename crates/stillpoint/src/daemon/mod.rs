@@ -20,7 +20,6 @@ use stillpoint_net::TlsNetwork;
 use stillpoint_net::pki::{Credentials, describe};
 use stillpoint_wire::{Endpoint, Identity};
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::flags::address;
@@ -132,7 +131,7 @@ impl Node {
         daemon: Arc<impl Endpoint + GuestService + 'static>,
         api: Api,
     ) -> Result<()> {
-        let mut terminate = signal(SignalKind::terminate())?;
+        let interruption = stillpoint_os::interrupted();
         let heard = daemon.clone();
         self.credentials.revoked().ask(move |id| heard.is_revoked(id));
         self.network.serve(daemon);
@@ -145,10 +144,7 @@ impl Node {
             describe(self.credentials.identity()),
         );
         tokio::spawn(api.serve(self.api_listener, self.credentials.api_server_config()));
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = tokio::signal::ctrl_c() => {}
-        }
+        interruption.await;
         tracing::info!("stopping; guests go on running");
         Ok(())
     }

@@ -132,8 +132,9 @@ async fn a_malformed_frame_ends_only_its_own_connection() {
         assert!(String::from_utf8_lossy(&reply.unwrap()).contains("malformed"));
 
         let without_tls = tokio::net::TcpStream::connect(&peer.address).await.unwrap();
+        let (reader, writer) = without_tls.into_split();
         let pages = network.open_stream(&peer).await.unwrap();
-        for mut stream in [pages, Box::new(without_tls)] {
+        for mut stream in [pages, Box::new(tokio::io::join(reader, writer))] {
             // Either call may be the one that finds the connection closed.
             let _ = stream.write_all(&[0xff; 4096]).await.and(stream.flush().await);
             let _ = patiently("the close", stream.read_to_end(&mut Vec::new())).await;

@@ -109,10 +109,6 @@ impl Ledger for SlowLedger {
         self.0.incarnation()
     }
 
-    async fn get(&self, keys: &[String]) -> ledger::Result<Vec<Option<Entry>>> {
-        self.0.get(keys).await
-    }
-
     async fn range(&self, prefix: &str) -> ledger::Result<(Vec<Entry>, Revision)> {
         self.0.range(prefix).await
     }

@@ -9,7 +9,7 @@ use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
 use stillpoint_api::{Limit, Problem, Span};
 use stillpoint_http::{Client, Pause, Paused, Renew, Resume, new_request_id};
-use stillpoint_lab::interrupted;
+use stillpoint_os::interrupted;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Target;
