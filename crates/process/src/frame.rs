@@ -97,6 +97,11 @@ impl Inbox {
         if received.bytes == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
     }
 
+    /// Whether the last read stopped for want of room.
+    pub fn is_full(&self) -> bool {
+        self.end == self.buffer.len()
+    }
+
     fn make_room(&mut self) {
         if self.start > 0 {
             self.buffer.copy_within(self.start..self.end, 0);

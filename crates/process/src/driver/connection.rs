@@ -2,19 +2,17 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::os::unix::net::UnixStream as StdUnixStream;
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::net::SocketAddrUnix;
-use serde::de::DeserializeOwned;
 use stillpoint_machine::{ENGINE_SILENCE, MachineError};
-use tokio::io::Interest;
-use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::calls::Calls;
 use super::process::Process;
+use super::socket::Socket;
 use super::{failed, unix_socket};
 use crate::Badge;
 use crate::frame::{Frame, Inbox};
@@ -24,23 +22,6 @@ const PINGS_PER_SILENCE: u32 = 5;
 const DIAL_RETRY: Duration = Duration::from_millis(20);
 /// A dying process closes its sockets a moment before it is known to be gone.
 const EXIT_WAIT: Duration = Duration::from_secs(1);
-
-pub fn register(socket: StdUnixStream) -> io::Result<UnixStream> {
-    socket.set_nonblocking(true)?;
-    UnixStream::from_std(socket)
-}
-
-pub async fn send(socket: &UnixStream, mut frame: Frame) -> io::Result<()> {
-    socket.async_io(Interest::WRITABLE, || frame.send(socket)).await
-}
-
-/// Loses nothing if it is dropped.
-pub async fn receive<T: DeserializeOwned>(socket: &UnixStream, inbox: &mut Inbox) -> io::Result<T> {
-    match inbox.take()? {
-        Some(message) => Ok(message),
-        None => socket.async_io(Interest::READABLE, || inbox.next(socket)).await,
-    }
-}
 
 /// Why a socket to `process` failed.
 pub async fn diagnose(process: &Process, cause: io::Error) -> MachineError {
@@ -54,12 +35,12 @@ pub async fn diagnose(process: &Process, cause: io::Error) -> MachineError {
 pub async fn serve(
     badge: Badge,
     process: Arc<Process>,
-    socket: Option<StdUnixStream>,
+    socket: Option<UnixStream>,
     calls: Arc<Calls>,
 ) {
     let connect = async {
         match socket {
-            Some(socket) => register(socket),
+            Some(socket) => Socket::new(socket),
             None => Ok(dial(&badge, process.pid()).await),
         }
     };
@@ -75,8 +56,8 @@ pub async fn serve(
     calls.close(MachineError::Gone);
 }
 
-async fn talk(socket: &UnixStream, calls: &Calls) -> io::Result<Infallible> {
-    send(socket, Frame::new(&Hello::OURS)?).await?;
+async fn talk(socket: &Socket, calls: &Calls) -> io::Result<Infallible> {
+    socket.send(Frame::new(&Hello::OURS)?).await?;
     tokio::select! {
         biased;
         error = read_replies(socket, calls) => error,
@@ -86,7 +67,7 @@ async fn talk(socket: &UnixStream, calls: &Calls) -> io::Result<Infallible> {
 
 /// Tries for as long as the process lives, which may not be listening yet. A frozen one's socket
 /// still takes the connection.
-async fn dial(badge: &Badge, pid: u32) -> UnixStream {
+async fn dial(badge: &Badge, pid: u32) -> Socket {
     let connect = || {
         let socket = unix_socket()?;
         let address = SocketAddrUnix::new_abstract_name(badge.socket_name().as_bytes())?;
@@ -94,7 +75,7 @@ async fn dial(badge: &Badge, pid: u32) -> UnixStream {
         if require_same_user(&socket)? != pid {
             return Err(io::Error::other("another process has the guest's socket"));
         }
-        register(socket.into())
+        Socket::new(socket)
     };
     loop {
         match connect() {
@@ -104,15 +85,15 @@ async fn dial(badge: &Badge, pid: u32) -> UnixStream {
     }
 }
 
-async fn write_calls(socket: &UnixStream, calls: &Calls) -> io::Result<Infallible> {
+async fn write_calls(socket: &Socket, calls: &Calls) -> io::Result<Infallible> {
     loop {
-        send(socket, calls.next_to_send().await).await?;
+        socket.send(calls.next_to_send().await).await?;
     }
 }
 
-async fn read_replies(socket: &UnixStream, calls: &Calls) -> io::Result<Infallible> {
+async fn read_replies(socket: &Socket, calls: &Calls) -> io::Result<Infallible> {
     let mut inbox = Inbox::default();
-    let hello: Hello = receive(socket, &mut inbox).await?;
+    let hello: Hello = socket.receive(&mut inbox).await?;
     if hello != Hello::OURS {
         let (theirs, ours) = (hello.version, Hello::OURS.version);
         return Err(io::Error::other(format!("it speaks version {theirs}, and this build {ours}")));
@@ -129,7 +110,7 @@ async fn read_replies(socket: &UnixStream, calls: &Calls) -> io::Result<Infallib
                 ping_at = None;
                 continue;
             }
-            reply = receive(socket, &mut inbox) => reply?,
+            reply = socket.receive(&mut inbox) => reply?,
         };
         let next =
             || ping_at.unwrap_or_else(|| Instant::now() + ENGINE_SILENCE / PINGS_PER_SILENCE);

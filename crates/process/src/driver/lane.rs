@@ -8,17 +8,17 @@ use async_trait::async_trait;
 use memmap2::MmapMut;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use stillpoint_machine::{Lane, PageNumber, Result};
-use tokio::net::UnixStream;
 
-use super::connection::{diagnose, receive, register, send};
+use super::connection::diagnose;
 use super::failed;
 use super::process::Process;
+use super::socket::Socket;
 use crate::frame::{Frame, Inbox};
 use crate::protocol::{LANE_BYTES, LaneCall, LaneReply};
 
 pub struct ProcessLane {
     process: Arc<Process>,
-    socket: UnixStream,
+    socket: Socket,
     inbox: Inbox,
     buffer: MmapMut,
     /// Set from a call until its reply, and so for good if the call fails or is dropped.
@@ -39,7 +39,7 @@ impl ProcessLane {
         // SAFETY: the file cannot shrink, and the guest touches it only while `lent` is set, when
         // no reference to it is handed out.
         let buffer = unsafe { MmapMut::map_mut(&file)? };
-        let (socket, inbox) = (register(ours)?, Inbox::default());
+        let (socket, inbox) = (Socket::new(ours)?, Inbox::default());
         let lane = Self { process, socket, inbox, buffer, lent: false, decoy: Vec::new() };
         Ok((lane, vec![theirs.into(), file]))
     }
@@ -49,8 +49,8 @@ impl ProcessLane {
             return Err(failed("use this lane", "an earlier call on it did not finish"));
         }
         let exchange = async {
-            send(&self.socket, Frame::new(&call)?).await?;
-            receive(&self.socket, &mut self.inbox).await
+            self.socket.send(Frame::new(&call)?).await?;
+            self.socket.receive(&mut self.inbox).await
         };
         match exchange.await {
             Ok(reply) => {

@@ -5,6 +5,7 @@ mod connection;
 mod lane;
 mod machine;
 mod process;
+mod socket;
 
 use std::io;
 use std::os::fd::OwnedFd;

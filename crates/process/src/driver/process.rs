@@ -10,6 +10,8 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use super::socket::watch;
+
 pub struct Process {
     pid: u32,
     pidfd: AsyncFd<OwnedFd>,
@@ -23,10 +25,7 @@ impl Process {
             Err(Errno::SRCH) => return Ok(None),
             opened => opened?,
         };
-        #[allow(unsafe_code)]
-        // SAFETY: an `OwnedFd` keeps its one descriptor open, and nothing here replaces it.
-        let pidfd = unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE)? };
-        Ok(Some(Arc::new(Self { pid, pidfd })))
+        Ok(Some(Arc::new(Self { pid, pidfd: watch(pidfd, Interest::READABLE)? })))
     }
 
     /// Sees to it that `child` leaves no zombie, even if every handle is dropped first.

@@ -1,0 +1,56 @@
+//! The daemon's end of a socket to a guest.
+//!
+//! A unix socket reports room to write each time that its peer reads. A runtime that watched for
+//! that would be woken twice for each call, so this watches for it only while the socket is full.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+
+use serde::de::DeserializeOwned;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::frame::{Frame, Inbox};
+
+pub struct Socket(AsyncFd<OwnedFd>);
+
+/// Needs a runtime.
+pub fn watch(descriptor: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
+    #[allow(unsafe_code)]
+    // SAFETY: an `OwnedFd` keeps its one descriptor open, and nothing here replaces it.
+    Ok(unsafe { AsyncFd::register_with_interest(descriptor, interest) }?)
+}
+
+impl Socket {
+    pub fn new(socket: impl Into<OwnedFd>) -> io::Result<Self> {
+        let socket = socket.into();
+        rustix::io::ioctl_fionbio(&socket, true)?;
+        watch(socket, Interest::READABLE).map(Self)
+    }
+
+    pub async fn send(&self, mut frame: Frame) -> io::Result<()> {
+        match frame.send(&self.0) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                let twin = watch(self.0.get_ref().try_clone()?, Interest::WRITABLE)?;
+                twin.async_io(Interest::WRITABLE, |twin| frame.send(twin)).await
+            }
+            sent => sent,
+        }
+    }
+
+    /// Loses nothing if it is dropped.
+    pub async fn receive<T: DeserializeOwned>(&self, inbox: &mut Inbox) -> io::Result<T> {
+        loop {
+            if let Some(message) = inbox.take()? {
+                return Ok(message);
+            }
+            let mut ready = self.0.readable().await?;
+            match inbox.receive(&self.0) {
+                Ok(()) if inbox.is_full() => {}
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+                // A read that left room took all there was, and no second one need find that out.
+                _ => ready.clear_ready(),
+            }
+        }
+    }
+}
