@@ -24,12 +24,16 @@ use self::monitor::Monitor;
 pub use self::reboot_timer::RebootTimer;
 use crate::guest::Guest;
 
-/// A copy that nobody can need ends after this long without a daemon.
+/// A copy that nobody can need gives up its memory after this long without a daemon.
 pub const ORPHAN_LIFE: Duration = Duration::from_secs(10);
+/// What is left waits this long to tell a daemon how it ended.
+const WITNESS_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 enum Daemon {
     Connected(Box<Connection>),
     GoneSince(Instant),
+    /// Still gone, and the memory was given up at this time.
+    GivenUpAt(Instant),
 }
 
 #[derive(Default)]
@@ -70,6 +74,7 @@ pub fn serve(guest: Arc<Guest>, mut listener: Listener, socket: UnixStream, inbo
             Daemon::GoneSince(then) => {
                 needs.is_expendable.then(|| ORPHAN_LIFE.saturating_sub(then.elapsed()))
             }
+            Daemon::GivenUpAt(then) => Some(WITNESS_LIFE.saturating_sub(then.elapsed())),
         };
         let timeout = needs.next_timer.into_iter().chain(patience).min();
         ready = wait(&monitor.guest.doorbell, &daemon, &listener, timeout);
@@ -77,8 +82,12 @@ pub fn serve(guest: Arc<Guest>, mut listener: Listener, socket: UnixStream, inbo
         if patience == Some(Duration::ZERO) && !ready.connection {
             match daemon {
                 Daemon::Connected(_) => monitor.engine_gone(),
-                Daemon::GoneSince(_) if ready.listener => {}
-                Daemon::GoneSince(_) => return,
+                _ if ready.listener => {}
+                Daemon::GoneSince(_) => {
+                    monitor.shrink_to_witness();
+                    daemon = Daemon::GivenUpAt(Instant::now());
+                }
+                Daemon::GivenUpAt(_) => return,
             }
         }
     }

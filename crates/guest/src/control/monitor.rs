@@ -20,7 +20,7 @@ use crate::{Meter, monotonic_ns};
 /// However large a budget is, the control thread waits no longer than this for a vCPU.
 const LONGEST_STOP: Duration = Duration::from_secs(10);
 
-/// How long after taking over a copy drops the code that received it, well clear of the blackout.
+/// How long after it starts or takes over a copy drops the code for that, well clear of a blackout.
 const SETTLING: Duration = Duration::from_millis(100);
 
 pub struct Monitor {
@@ -56,7 +56,11 @@ fn in_time(deadline_ns: u64) -> Result<Instant, Refusal> {
 
 impl Monitor {
     pub fn new(guest: Arc<Guest>) -> Self {
-        Self { guest, reboot_timer: RebootTimer::default(), limited_by: None, settled_at: None }
+        let settled_at = guest.control.with(|authority| {
+            let state = authority.state();
+            state.tenure.has_right().then(|| state.clock.saturating_add(SETTLING))
+        });
+        Self { guest, reboot_timer: RebootTimer::default(), limited_by: None, settled_at }
     }
 
     /// Does whatever has fallen due: lapses, the end of a reset or of a limit, the next reboot.
@@ -92,6 +96,21 @@ impl Monitor {
         self.limited_by = None;
         self.guest.dirty_limit.set(None);
         let _never_refused = self.guest.control.with(|a| a.order(&Order::EngineGone));
+    }
+
+    /// Gives an expendable copy's memory back. Its authority stays, for it may be the only proof
+    /// that this copy never ran, or that its guest was deleted.
+    pub fn shrink_to_witness(&mut self) {
+        let has_ended = self.guest.control.with(|authority| {
+            if let Tenure::Incoming(ticket) = &authority.state().tenure {
+                let _never_refused = authority.order(&Order::ShutOut(ticket.attempt));
+            }
+            authority.state().tenure == Tenure::Ended
+        });
+        if has_ended {
+            let _never_fails = self.guest.intake.close_after(|| Ok(()));
+            self.guest.memory.discard();
+        }
     }
 
     pub fn perform(&mut self, call: Call) -> Result<Reply> {

@@ -66,6 +66,11 @@ impl Memory {
         Writer { memory: self, change: 0, scratch: [0; PAGE_WORDS] }
     }
 
+    /// Frees the pages of a copy that has ended. The checksum is not kept.
+    pub fn discard(&self) {
+        self.words.discard();
+    }
+
     /// Exact when no writer is alive.
     pub fn running_checksum(&self) -> u64 {
         self.checksum.load(Relaxed)

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use memmap2::{Advice, MmapOptions, MmapRaw};
+use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 
 pub struct Words(MmapRaw);
 
@@ -20,6 +20,12 @@ impl Words {
     /// The start of `file`, which must stay at least that long.
     pub fn shared(file: impl AsFd, count: usize) -> io::Result<Self> {
         MmapOptions::new().len(count * 8).map_raw(file.as_fd().as_raw_fd()).map(Self)
+    }
+
+    /// Gives private words back to the kernel. They read as zero afterwards.
+    pub fn discard(&self) {
+        // SAFETY: every access is atomic, so to other threads this is one more writer.
+        let _ = unsafe { self.0.unchecked_advise(UncheckedAdvice::DontNeed) };
     }
 
     pub fn prefer_huge_pages(&self) {

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use stillpoint_machine::{MachineError, Origin, Start};
 use stillpoint_process::{ProcessHypervisor, find_guests};
-use stillpoint_runstate::{HoldKind, Order};
+use stillpoint_runstate::{HoldKind, Order, Tenure};
 
 use crate::rig::*;
 
@@ -41,25 +41,37 @@ async fn a_new_daemon_adopts_guests_and_cuts_off_the_old_one() {
 }
 
 #[tokio::test]
-async fn only_copies_that_nobody_can_need_end_without_a_daemon() {
-    let rig = Rig::new();
-    let (copying, sealed) =
-        (rig.begin(&rig.busy().await).await, rig.begin(&rig.busy().await).await);
+async fn only_copies_that_nobody_can_need_give_up_their_memory_without_a_daemon() {
+    let mut rig = Rig::new();
+    let full = async || rig.guest(shape(2, 32), Start::Running, json!({"fill": 1.0})).await;
+    let (copying, sealed) = (rig.begin(&full().await).await, rig.begin(&full().await).await);
     sealed.destination.arrive(&sealed.seal(sealed.hold().await).await).await.unwrap();
-    let deleted = rig.busy().await;
+    let deleted = full().await;
     order(&deleted, Order::Delete).await.unwrap();
-    let expendable = [copying.destination.pid(), deleted.pid()];
-    let mut needed = [copying.source.pid(), sealed.source.pid(), sealed.destination.pid()];
+    let expendable = [(copying.destination.pid(), Some(copying.attempt)), (deleted.pid(), None)];
+    let needed = [copying.source.pid(), sealed.source.pid(), sealed.destination.pid()];
     drop((copying, sealed, deleted));
 
+    let has_memory = |pid| proc_status(pid, "RssAnon:").parse::<u64>().unwrap() >= 32 << 10;
+    let is_small = |pid| proc_status(pid, "RssAnon:").parse::<u64>().unwrap() < 2 << 10;
     sleep_ms(5_000).await;
-    assert!(expendable.into_iter().all(exists));
-    until("they end and are reaped", async || !expendable.into_iter().any(exists)).await;
+    assert!(expendable.iter().all(|(pid, _)| has_memory(*pid)));
+    until("they shrink", async || expendable.iter().all(|(pid, _)| is_small(*pid))).await;
     sleep_ms(500).await;
-    let mut left = find_guests(&rig.cluster, None);
-    left.sort();
-    needed.sort();
-    assert_eq!(left, needed);
+    assert!(needed.into_iter().all(has_memory));
+
+    rig.restart_daemon();
+    let adopted = rig.adopt().await;
+    assert_eq!(adopted.len(), expendable.len() + needed.len());
+    for guest in adopted {
+        let state = guest.status().await.unwrap().state;
+        match expendable.iter().find(|(pid, _)| *pid == guest.pid()) {
+            Some((_, shut_out)) => {
+                assert_eq!((state.tenure, state.shut_out), (Tenure::Ended, *shut_out));
+            }
+            None => assert_ne!(state.tenure, Tenure::Ended),
+        }
+    }
 }
 
 #[tokio::test]
