@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::RwLock;
 use stillpoint_api::{MEMORY_BYTES, VCPUS};
 use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Result, Shape, Start};
+use stillpoint_priority::Role;
 use stillpoint_process::Badge;
 use stillpoint_runstate::{Authority, Command, Request, RunControl};
 
@@ -16,7 +17,7 @@ use crate::control::Doorbell;
 use crate::memory::Memory;
 use crate::meter::Gauges;
 use crate::snapshot;
-use crate::threads::{self, Niceness};
+use crate::threads;
 use crate::vcpu::{self, AtomicOption, Vcpu};
 use crate::witness::Recorder;
 use crate::workload::{Program, Recipe};
@@ -122,10 +123,10 @@ impl Guest {
     pub fn fault_in_ahead(self: &Arc<Self>) {
         let guest = self.clone();
         let fault_in = move || {
-            threads::yield_to_others(Niceness::Background);
+            Role::Background.assume();
             guest.memory.fault_in_ahead(|| guest.intake.is_open());
         };
-        if self.intake.is_open() {
+        if self.intake.is_open() && self.memory.pages() > threads::PAGES_PER_THREAD {
             drop(threads::spawn("helper", fault_in));
         }
     }

@@ -6,8 +6,11 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Weak};
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{SealFlags, fcntl_get_seals, fstat};
+use rustix::io::retry_on_intr;
 use stillpoint_machine::{LANE_PAGES, MachineError, PageNumber, Result};
+use stillpoint_priority::Role;
 use stillpoint_process::frame::{Frame, Inbox};
 use stillpoint_process::protocol::{LANE_BYTES, LaneCall, LaneReply};
 use stillpoint_runstate::Refusal;
@@ -67,16 +70,26 @@ struct Lane {
 impl Lane {
     /// Ends when either side closes the socket.
     fn serve(&self) -> io::Result<()> {
+        Role::Bulk.assume();
         let mut inbox = Inbox::default();
         loop {
             self.guest.gauges.copying(|| {
-                let reply = match inbox.next(&self.socket)? {
+                let reply = match self.next_call(&mut inbox)? {
                     LaneCall::Read(pages) => self.read(&pages),
                     LaneCall::Write { pages, zeroed } => self.write(&pages, &zeroed),
                 };
                 Frame::new(&reply)?.send(&self.socket)
             })?;
         }
+    }
+
+    /// A thread that waited in `recvmsg` would also be woken when the daemon reads its reply.
+    fn next_call(&self, inbox: &mut Inbox) -> io::Result<LaneCall> {
+        if let Some(call) = inbox.take()? {
+            return Ok(call);
+        }
+        retry_on_intr(|| poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], None))?;
+        inbox.next(&self.socket)
     }
 
     fn check(&self, buffered: &[PageNumber], others: &[PageNumber]) -> Result<()> {

@@ -9,14 +9,15 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, poll};
-use stillpoint_machine::Result;
+use stillpoint_machine::{Origin, Result};
+use stillpoint_priority::Role;
 use stillpoint_process::Badge;
 use stillpoint_process::frame::{Frame, Inbox};
 use stillpoint_process::protocol::{Call, Hello, Numbered, Outcome, Reply, require_same_user};
 
 use crate::control::{self, Doorbell, Listener, ORPHAN_LIFE};
 use crate::guest::{Guest, cannot};
-use crate::{footprint, threads};
+use crate::threads;
 
 /// Runs a guest process. `args` are those after `guest-process`. Call it before anything opens a
 /// file, since it closes all but the standard ones.
@@ -34,6 +35,7 @@ pub fn main(args: impl IntoIterator<Item = impl Into<OsString>>) -> ExitCode {
 }
 
 fn run(badge: &Badge) -> io::Result<()> {
+    Role::Control.assume();
     let (socket, mut inbox) = (detach()?, Inbox::default());
     socket.set_read_timeout(Some(ORPHAN_LIFE))?;
     let hello: Hello = inbox.next(&socket)?;
@@ -43,13 +45,18 @@ fn run(badge: &Badge) -> io::Result<()> {
     else {
         return Err(io::ErrorKind::InvalidData.into());
     };
-    let launched = unless_abandoned(&socket, || {
+    let is_quick = match origin {
+        Origin::Incoming(_) => true,
+        Origin::New { .. } => badge.shape.pages() <= threads::PAGES_PER_THREAD,
+        Origin::Snapshot { .. } => false,
+    };
+    let launch = || {
         let listener = Listener::bind(badge).map_err(cannot("listen for its next daemon"))?;
         let guest = Arc::new(Guest::new(badge, origin, witness_dir.as_deref())?);
         guest.start_threads()?;
         Ok((guest, listener))
-    });
-    footprint::drop_startup_pages();
+    };
+    let launched = if is_quick { launch() } else { unless_abandoned(&socket, launch) };
     let result = launched.as_ref().map(|_| Reply::Done).map_err(Clone::clone);
     Frame::new(&Numbered { number, body: Outcome { result, wants_pings: false } })?
         .send(&socket)?;
@@ -87,7 +94,10 @@ fn unless_abandoned<T: Send>(
     let done = Doorbell::new().map_err(cannot("create an eventfd"))?;
     std::thread::scope(|scope| {
         let worker = threads::builder("helper")
-            .spawn_scoped(scope, || (work(), done.ring()).0)
+            .spawn_scoped(scope, || {
+                Role::Bulk.assume();
+                (work(), done.ring()).0
+            })
             .map_err(cannot("start a thread"))?;
         let mut watched =
             [PollFd::new(socket, PollFlags::RDHUP), PollFd::new(&done, PollFlags::IN)];

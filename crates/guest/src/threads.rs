@@ -12,19 +12,7 @@ const STACK_BYTES: usize = 256 << 10;
 /// One huge page, so that two threads do not fault the same one.
 pub const CHUNK_PAGES: PageNumber = 512;
 /// Less than this is not worth a thread.
-const PAGES_PER_THREAD: PageNumber = 8 * CHUNK_PAGES;
-
-/// How far below the control thread and the daemons a thread stands.
-#[derive(Clone, Copy)]
-pub enum Niceness {
-    Vcpu = 10,
-    Background = 19,
-}
-
-/// Applies to this thread and those that it starts. If it is refused, pauses are only slower.
-pub fn yield_to_others(niceness: Niceness) {
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), niceness as i32);
-}
+pub const PAGES_PER_THREAD: PageNumber = 8 * CHUNK_PAGES;
 
 pub fn builder(name: &str) -> Builder {
     Builder::new().name(name.into()).stack_size(STACK_BYTES)
@@ -49,8 +37,11 @@ pub fn for_each_chunk(
             }
         }
     };
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let threads = ((pages / PAGES_PER_THREAD) as usize).min(most_threads).min(cores);
+    let threads = match ((pages / PAGES_PER_THREAD) as usize).min(most_threads) {
+        // Counting the cores reads several files.
+        0 | 1 => return take_chunks(),
+        wanted => wanted.min(thread::available_parallelism().map_or(1, usize::from)),
+    };
     thread::scope(|scope| {
         for _ in 1..threads {
             // If a thread cannot start, the others do its share.

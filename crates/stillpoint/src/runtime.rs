@@ -3,10 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use rustix::process::{Resource, getrlimit};
+use stillpoint_priority::Role;
 use tokio::runtime::Builder;
 
 /// How long a thread that did blocking work waits for more.
 const SPARE_THREADS_LAST: Duration = Duration::from_millis(500);
+/// Room for this many open files costs the kernel 128 KiB.
+const DESCRIPTORS_RESERVED: u64 = 16 << 10;
 
 pub fn on_one_thread<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     run(&mut Builder::new_current_thread(), task)
@@ -19,7 +23,18 @@ pub fn on_all_cores<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
 pub fn on_at_most<T>(workers: usize, task: impl Future<Output = Result<T>>) -> Result<T> {
     // With two, one long poll does not hold up a pause.
     let cores = std::thread::available_parallelism()?.get().max(2);
+    reserve_descriptors();
+    // The workers inherit it.
+    Role::Control.assume();
     run(Builder::new_multi_thread().worker_threads(workers.min(cores)), task)
+}
+
+/// Linux doubles a process's table of descriptors when it is full. If there are several threads by
+/// then, every one that opens anything waits some 50 ms for that. So this grows it beforehand.
+fn reserve_descriptors() {
+    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let last = DESCRIPTORS_RESERVED.min(allowed).saturating_sub(1);
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last as i32));
 }
 
 fn run<T>(builder: &mut Builder, task: impl Future<Output = Result<T>>) -> Result<T> {

@@ -5,6 +5,7 @@
 
 use std::sync::mpsc;
 
+use stillpoint_priority::Role;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -52,6 +53,7 @@ impl Runner {
 }
 
 fn run_here(work: impl Future<Output = ()> + Send + 'static, daemons: &Handle) {
+    Role::Bulk.assume();
     match Builder::new_current_thread().enable_all().build() {
         // As a task, so that a panic ends the daemon.
         Ok(own) => drop(own.block_on(async { stillpoint_wire::spawn(work).await })),

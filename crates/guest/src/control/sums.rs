@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 
 use stillpoint_machine::{Checksums, Result};
+use stillpoint_priority::Role;
 
 use crate::guest::{Guest, cannot};
 use crate::threads;
@@ -43,6 +44,7 @@ impl Sums {
 fn sweep(guest: Arc<Guest>) -> Result<Receiver<Checksums>> {
     let (sender, receiver) = mpsc::channel();
     threads::spawn("helper", move || {
+        Role::Bulk.assume();
         let running = guest.memory.running_checksum();
         // Nobody listens if the daemon has gone meanwhile.
         let _ = sender.send(Checksums { running, memory: guest.memory.recompute_checksum() });

@@ -4,13 +4,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use stillpoint_priority::Role;
 use stillpoint_runstate::Pass;
 
 use super::Vcpu;
 use super::allowance::Allowance;
 use crate::guest::Guest;
 use crate::meter::Instants;
-use crate::threads::{Niceness, yield_to_others};
 use crate::workload::Program;
 use crate::{VcpuWitness, monotonic_ns};
 
@@ -40,7 +40,7 @@ struct Thread<'a> {
 
 /// Never returns. The process ends with it.
 pub fn run(guest: &Guest, index: usize) {
-    yield_to_others(Niceness::Vcpu);
+    Role::Vcpu.assume();
     let mut thread =
         Thread { guest, index, vcpu: &guest.vcpus[index], throttle: Allowance::default() };
     let (gate, mut turn_began) = (guest.control.gate(), Instant::now());
