@@ -3,7 +3,7 @@
 //! These rules look only at the guest process's state and at a ruling. A daemon that has just
 //! started therefore finishes an attempt exactly as the one that began it would have.
 
-use stillpoint_runstate::{Order, State, Tenure};
+use stillpoint_runstate::{HoldKind, Order, State, Tenure};
 
 use crate::{Ruling, Side, Testimony, Ticket, Verdict};
 
@@ -101,6 +101,14 @@ pub fn testimony(side: Side, ticket: &Ticket, state: &State) -> Option<Testimony
         (Side::Source, _) if !takes_part && is_party(side, ticket, state) => Some(Testimony::Kept),
         _ => None,
     }
+}
+
+/// Whether this copy ended because its guest was deleted. One that was relinquished still shows its
+/// final pause, so a daemon abandons an attempt before it deletes.
+pub fn was_deleted(state: &State) -> bool {
+    state.tenure == Tenure::Ended
+        && state.shut_out.is_none()
+        && state.hold_of(HoldKind::Migration).is_none()
 }
 
 /// What an accepted order lets its host say from then on.

@@ -8,10 +8,20 @@ use serde::{Deserialize, Serialize};
 use crate::{Incarnation, Ruling, Side, Testimony, Verdict};
 
 /// The part of an attempt's record on which safety rests.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Decision {
     /// The only incarnation that may choose the verdict. None if the record was rebuilt.
     chooser: Option<Incarnation>,
+    /// The chooser, while it has lent its right to the destination. It is not the `chooser` then, so
+    /// a controller that knows nothing of grants takes the record for an orphan, and is safe.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    grantor: Option<Incarnation>,
+    /// The destination will act on no grant, so a claim that comes late gets none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    disclaimed: bool,
+    /// The final pause is near, on a ledger that may lose a grant when it restarts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    may_lack_grant: bool,
     verdict: Option<Verdict>,
     /// The verdict rests only on hosts that know nothing, so it lets no copy run.
     presumed: bool,
@@ -28,7 +38,7 @@ impl Decision {
 
     /// An attempt that a host knows and the ledger does not. Absent never means aborted.
     pub fn rebuilt() -> Self {
-        Self { chooser: None, verdict: None, presumed: false, source: None, destination: None }
+        Self::default()
     }
 
     pub fn verdict(&self) -> Option<Verdict> {
@@ -37,12 +47,51 @@ impl Decision {
 
     /// Whether a verdict may have been given and forgotten, so that the hosts must be questioned.
     pub fn is_orphan(&self, current: Incarnation) -> bool {
-        self.verdict.is_none() && self.chooser != Some(current)
+        self.verdict.is_none() && self.chooser.or(self.grantor) != Some(current)
     }
 
-    /// The first proposal wins. Only a verified destination proposes a commit; anyone may propose
-    /// an abort.
+    /// Whether the destination has been told that it may run, and no verdict has followed yet.
+    pub fn is_granted(&self) -> bool {
+        self.verdict.is_none() && self.grantor.is_some()
+    }
+
+    /// Must be durable before a grant that is not. The record would otherwise pass for proof that
+    /// the destination never ran.
+    pub fn foresee_grant(&mut self, current: Incarnation) {
+        self.may_lack_grant |= self.verdict.is_none() && !self.is_orphan(current);
+    }
+
+    /// Whether a restart may lose a grant without harm.
+    pub fn foresees_grant(&self) -> bool {
+        self.may_lack_grant
+    }
+
+    /// A verified destination asks to run, and may if this returns true.
+    ///
+    /// A grant is a commit that its holder can give back. It is nobody's outcome, and a later
+    /// incarnation questions the hosts with or without it.
+    pub fn claim(&mut self, current: Incarnation) -> bool {
+        let is_open = self.verdict.is_none() && !self.disclaimed && !self.is_orphan(current);
+        if is_open {
+            (self.chooser, self.grantor) = (None, Some(current));
+        }
+        is_open
+    }
+
+    /// The destination has heard no answer to its claim, and will act on none.
+    pub fn disclaim(&mut self) {
+        if self.verdict.is_none() {
+            self.disclaimed = true;
+            self.chooser = self.chooser.or(self.grantor.take());
+        }
+    }
+
+    /// The first proposal wins. Only a verified destination proposes a commit, and anyone an abort.
+    /// Under a grant, no abort counts, and anyone may propose the commit.
     pub fn propose(&mut self, verdict: Verdict, current: Incarnation) {
+        if self.is_granted() && verdict == Verdict::Aborted {
+            return;
+        }
         if !self.is_orphan(current) {
             self.verdict.get_or_insert(verdict);
         }
@@ -74,6 +123,9 @@ impl Decision {
             _ if self.verdict.is_some() => return,
             // The guest may have run there, so the source's copy must not.
             (Some(Testimony::Sealed), Some(Testimony::Nothing)) => (Verdict::Committed, true),
+            (_, Some(Testimony::Nothing)) if self.is_granted() || self.may_lack_grant => {
+                (Verdict::Committed, true)
+            }
             (Some(Testimony::Nothing), Some(Testimony::Nothing)) => (Verdict::Aborted, true),
             _ => return,
         };

@@ -5,6 +5,9 @@
 //! what a guest process has already made irrevocable. Every recorded verdict is therefore safe to
 //! act on for ever, whichever disk it is read from and however late it arrives.
 //!
+//! An ordinary commit begins as a *grant*, on which the destination runs. A destination that does
+//! not hear it can give it back, and the attempt can then still abort.
+//!
 //! - [`ledger`] says what may be written.
 //! - [`host`] says what a daemon does next with a copy, after a restart as at any other time.
 

@@ -230,6 +230,8 @@ pub enum Harm {
     ControlDisturbed,
     /// As `ControlDisturbed`, and the ledger may have forgotten decisions.
     LedgerForgot,
+    /// The ledger took a new incarnation, so migrations that were under way wait for their hosts.
+    LedgerRestarted,
 }
 
 /// A guest that was reported lost, or could not be found once the run had settled.

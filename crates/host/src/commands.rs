@@ -7,11 +7,12 @@ use async_trait::async_trait;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::MachineError;
-use stillpoint_runstate::{Answer, Refusal, Request};
+use stillpoint_runstate::{Answer, Command, Refusal, Request};
 use stillpoint_wire::Deliver;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::copy::GuestCopy;
+use crate::uplink::First;
 use crate::{Host, problem_of};
 
 /// Kept back from a deadline, so that a last refusal is explicit and not a timeout.
@@ -48,6 +49,18 @@ impl Host {
         }
     }
 
+    pub(crate) async fn submit(
+        &self,
+        guest: GuestId,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Answer> {
+        self.at_owner(guest, deadline, |copy| async move {
+            copy.machine.submit(request, deadline.saturating_duration_since(Instant::now())).await
+        })
+        .await
+    }
+
     pub(crate) fn not_here(&self, guest: GuestId) -> Problem {
         let moved_to = self.registry.lock().notes.departed.get(&guest).cloned().flatten();
         let detail = match &moved_to {
@@ -58,6 +71,7 @@ impl Host {
     }
 }
 
+/// For clients of this host's own API. Only withdrawals follow a guest that has left.
 #[async_trait]
 impl Deliver for Host {
     async fn deliver(
@@ -66,9 +80,13 @@ impl Deliver for Host {
         request: &Request,
         deadline: Instant,
     ) -> Result<Answer> {
-        self.at_owner(guest, deadline, |copy| async move {
-            copy.machine.submit(request, deadline.saturating_duration_since(Instant::now())).await
-        })
-        .await
+        match self.submit(guest, request, deadline).await {
+            Err(left) if left.moved_to.is_some() && request.command == Command::Withdraw => {
+                self.uplink
+                    .call(First::LastToAnswer, |to| Box::pin(to.withdraw(guest, request.clone())))
+                    .await
+            }
+            outcome => outcome,
+        }
     }
 }

@@ -64,11 +64,12 @@ impl Host {
         }
     }
 
-    pub(crate) fn take_inventory(&self) -> Inventory {
+    pub(crate) fn take_inventory(&self, with_graves: bool) -> Inventory {
         let registry = self.registry.lock();
         Inventory {
             copies: registry.reports().collect(),
             deleted: registry.notes.deleted.iter().copied().collect(),
+            graves: registry.notes.graves().filter(|_| with_graves).cloned().collect(),
             unfinished_snapshots: self.snapshots.unfinished(),
             standing: registry.notes.standing.clone(),
         }

@@ -7,6 +7,7 @@ mod attempt;
 mod capture;
 mod commands;
 mod copy;
+mod deletion;
 mod describe;
 mod disk;
 mod heartbeat;

@@ -5,18 +5,16 @@ use std::time::Duration;
 
 use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
 use stillpoint_handoff::GuestId;
+use stillpoint_handoff::host::was_deleted;
 use stillpoint_machine::{Machine, MachineError, Origin, Start};
-use stillpoint_runstate::{Order, Refusal, Tenure};
+use stillpoint_runstate::Tenure;
 use stillpoint_wire::{CopyReport, GuestFacts, Role, spawn};
-use tokio::time::{Instant, sleep};
-use tracing::{info, warn};
+use tokio::time::sleep;
+use tracing::warn;
 
 use crate::copy::{GuestCopy, shape_of};
 use crate::registry::Registry;
 use crate::{Host, problem_of};
-
-/// How long a delete waits for a guest process to agree, before it ends it all the same.
-const DELETE_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Host {
     /// Starts a new guest, or waits for the one that an earlier call with this id started.
@@ -121,6 +119,8 @@ impl Host {
             Tenure::Ended => {
                 if let Some(attempt) = state.shut_out {
                     self.note_shut_out(attempt).await;
+                } else if was_deleted(&state) {
+                    self.note_deletion(&copy);
                 }
                 self.discard(&copy).await;
             }
@@ -138,38 +138,8 @@ impl Host {
     }
 
     pub(crate) async fn discard(&self, copy: &Arc<GuestCopy>) {
+        self.until_deletion_is_recorded(copy.machine.shape().id).await;
         copy.machine.destroy().await;
         self.update(|registry| registry.remove(copy));
-    }
-
-    pub(crate) async fn delete_guest(&self, guest: GuestId, deadline: Instant) -> Result<()> {
-        if self.registry.lock().notes.departed.get(&guest) == Some(&None) {
-            return Ok(());
-        }
-        let copy = self.at_owner(guest, deadline, |copy| self.end(copy)).await?;
-        self.discard(&copy).await;
-        self.beat_now.notify_one();
-        info!(guest = copy.machine.shape().name, "deleted");
-        Ok(())
-    }
-
-    async fn end(&self, copy: Arc<GuestCopy>) -> Result<Arc<GuestCopy>, MachineError> {
-        // Nothing is handed over while this is held, so even a frozen owner can be ended.
-        let changing = copy.changing_tenure.lock().await;
-        if !copy.has_right() {
-            return Err(Refusal::SwitchingOver.into());
-        }
-        match copy.machine.order(&Order::Delete, DELETE_PATIENCE).await {
-            Ok(_) | Err(MachineError::Silent | MachineError::Refused(Refusal::Ended)) => {}
-            Err(error) => return Err(error),
-        }
-        let guest = copy.machine.shape().id;
-        self.note(|notes| {
-            notes.deleted.insert(guest);
-            notes.departed.insert(guest, None);
-        });
-        self.set_tenure(&copy, Tenure::Ended);
-        drop(changing);
-        Ok(copy)
     }
 }

@@ -3,7 +3,7 @@
 //! Notes only spare waiting and guessing. They are written in the background, and an old or missing
 //! file is never unsafe.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +11,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
-use stillpoint_wire::Standing;
-use tokio::time::{sleep, timeout};
+use stillpoint_wire::{GuestFacts, Standing};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use crate::recent::Recent;
@@ -25,6 +25,10 @@ const DISK_PATIENCE: Duration = Duration::from_secs(1);
 const REST: Duration = Duration::from_millis(100);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
+/// As long as the ledger remembers a deletion.
+const KEEP_GRAVES: Duration = Duration::from_secs(12 * 3600);
+const MAX_GRAVES: usize = 1024;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Notes {
@@ -33,10 +37,37 @@ pub struct Notes {
     pub revoked: BTreeSet<String>,
     /// Deleted here, and not yet noted by the ledger.
     pub deleted: BTreeSet<GuestId>,
+    /// Deleted here lately, oldest first.
+    graves: VecDeque<Grave>,
     /// Guests that have left, and where to, unless they were deleted.
     pub departed: Recent<GuestId, Option<String>>,
     /// Attempts whose copy here ended without having run.
     pub shut_out: Recent<AttemptId, ()>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Grave {
+    guest: GuestFacts,
+    /// A new daemon counts from its own start, so no clock can make it forget early.
+    #[serde(skip, default = "Instant::now")]
+    dug: Instant,
+}
+
+impl Notes {
+    pub fn add_deletion(&mut self, guest: GuestFacts) {
+        self.deleted.insert(guest.id);
+        self.departed.insert(guest.id, None);
+        self.graves.retain(|grave| grave.guest.id != guest.id && grave.dug.elapsed() < KEEP_GRAVES);
+        if self.graves.len() >= MAX_GRAVES {
+            self.graves.pop_front();
+        }
+        self.graves.push_back(Grave { guest, dug: Instant::now() });
+    }
+
+    pub fn graves(&self) -> impl Iterator<Item = &GuestFacts> {
+        let fresh = self.graves.iter().filter(|grave| grave.dug.elapsed() < KEEP_GRAVES);
+        fresh.map(|grave| &grave.guest)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,12 +109,11 @@ impl Host {
         self.notes_changed.notify_one();
     }
 
-    /// The ended process is the only witness of a shut-out until the disk is, so it is kept that long,
-    /// unless the disk is slow.
-    pub(crate) async fn note_shut_out(&self, attempt: AttemptId) {
+    /// False if the disk is slow, so that the ended process is still the only witness.
+    pub(crate) async fn note_shut_out(&self, attempt: AttemptId) -> bool {
         self.note(|notes| notes.shut_out.insert(attempt, ()));
         let stored = self.until(|registry| registry.stored_notes.shut_out.get(&attempt).copied());
-        let _ = timeout(DISK_PATIENCE, stored).await;
+        timeout(DISK_PATIENCE, stored).await.is_ok()
     }
 
     pub(crate) async fn keep_notes(self: Arc<Self>) {

@@ -31,7 +31,7 @@ pub struct Registry {
 
 impl Registry {
     pub fn new(notes: Notes) -> Self {
-        Self { notes, ..Self::default() }
+        Self { stored_notes: notes.clone(), notes, ..Self::default() }
     }
 
     pub fn add(&mut self, copy: Arc<GuestCopy>) {

@@ -11,8 +11,8 @@ use stillpoint_api::{
 use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side};
 use stillpoint_runstate::{Answer, Request};
 use stillpoint_wire::{
-    Attempt, COMMAND_BUDGET, Context, Deliver, Endpoint, HostService, Identity, Inventory, Peer,
-    Plan, Report, SnapshotTaken, Standing, Stream, refusal, serve_host,
+    Attempt, COMMAND_BUDGET, Context, Endpoint, HostService, Identity, Inventory, Peer, Plan,
+    Report, SnapshotTaken, Standing, Stream, refusal, serve_host,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -97,7 +97,7 @@ impl HostService for Host {
     }
 
     async fn command(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
-        self.deliver(guest, &request, deadline(&context)).await
+        self.submit(guest, &request, deadline(&context)).await
     }
 
     async fn delete(&self, context: Context, guest: GuestId) -> Result<()> {
@@ -163,8 +163,8 @@ impl HostService for Host {
         })?
     }
 
-    async fn inventory(&self, _: Context) -> Result<Inventory> {
-        Ok(self.take_inventory())
+    async fn inventory(&self, _: Context, with_graves: bool) -> Result<Inventory> {
+        Ok(self.take_inventory(with_graves))
     }
 
     async fn keep(&self, _: Context, standing: Standing) -> Result<()> {

@@ -172,12 +172,13 @@ impl HostService for LightHost {
         Ok(self.obey(&attempt, side, ruling))
     }
 
-    async fn inventory(&self, _: Context) -> Result<Inventory> {
+    async fn inventory(&self, _: Context, _: bool) -> Result<Inventory> {
         let state = self.state.lock();
         let copies = state.copies.values().cloned().collect();
         Ok(Inventory {
             copies,
             deleted: Vec::new(),
+            graves: Vec::new(),
             unfinished_snapshots: 0,
             standing: state.standing.clone(),
         })

@@ -78,7 +78,11 @@ impl LightHost {
             _ => None,
         });
         let Some(attempt) = attempt else { return Ok(()) };
-        let ruling = self.verdict_on(&attempt, Verdict::Committed, &[Ruling::Undecided]).await;
+        let mut ruling =
+            self.insist(|to| Box::pin(to.claim(attempt.clone(), Progress::default()))).await;
+        if ruling == Ruling::Undecided {
+            ruling = self.verdict_on(&attempt, Verdict::Committed, &[Ruling::Undecided]).await;
+        }
         let report = self.obey(&attempt, Side::Destination, ruling);
         if report.testimony == Testimony::TookOver && stream.write_u8(1).await.is_ok() {
             let _ = stream.flush().await;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use stillpoint_api::{GuestState, Limit, NewGuest, Outcome, Rate, Size, Span, Workload, word};
+use stillpoint_api::{GuestState, Limit, NewGuest, Rate, Size, Span, Workload, word};
 use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Step};
 
 pub const SOURCE: &str = "host-0";
@@ -45,18 +45,14 @@ pub struct Case {
 impl Case {
     /// Whether the fault comes before commit and leaves the source a working ledger, so that the
     /// guest may stall for 2 s at most.
-    pub fn has_stall_limit(&self, lab: &LabConfig, outcome: Option<Outcome>) -> bool {
+    pub fn has_stall_limit(&self, lab: &LabConfig) -> bool {
         let spares_the_ledger = match self.node {
             Target::Source => false,
             Target::Destination => true,
             Target::Controller => lab.controllers > 1,
             Target::Ledger => lab.ledger == LedgerKind::Etcd,
         };
-        // A destination that is only deaf still asks for the commit, and may get it.
-        let commits_unheard = outcome == Some(Outcome::Committed)
-            && (self.step, self.node, self.fault)
-                == (Step::Verified, Target::Destination, FaultKind::Deafen);
-        spares_the_ledger && self.step != Step::Committed && !commits_unheard
+        spares_the_ledger && self.step != Step::Committed
     }
 }
 

@@ -58,7 +58,7 @@ pub async fn play(case: Case, config: LabConfig, timing: Timing) -> Result<Findi
         outcome: None,
         lost: false,
         stall_ms: None,
-        has_stall_limit: false,
+        has_stall_limit: case.has_stall_limit(&config),
         recovery_ms: None,
         failures: Vec::new(),
     };
@@ -75,7 +75,6 @@ pub async fn play(case: Case, config: LabConfig, timing: Timing) -> Result<Findi
         finding.failures.push(format!("{error:#}"));
     }
     cluster.shutdown().await?;
-    finding.has_stall_limit = case.has_stall_limit(&config, finding.outcome);
     let history = recorder.finish(Witness::read_all(&cluster.witness_dir())?);
     finding.failures.extend(history.check().iter().map(ToString::to_string));
     if let Some(ms) = finding.stall_ms.filter(|ms| finding.has_stall_limit && *ms > STALL_LIMIT_MS)

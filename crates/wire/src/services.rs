@@ -116,7 +116,7 @@ service!(HostService, HostClient, HostCall, serve_host {
 
     /// Everything on the host, now. A copy that exists before this call is received and after it
     /// is answered is in the reply.
-    fn inventory() -> Inventory;
+    fn inventory(with_graves: bool) -> Inventory;
     /// Hands over what the host keeps for a ledger that forgets. A lower version is ignored.
     fn keep(standing: Standing) -> ();
     /// The ledger has noted these deletions.
@@ -130,12 +130,18 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     /// The ruling as the ledger has it now, which also shows that the ledger answers. The source
     /// asks just before its final pause. `Undecided` comes only if a proposal would be honoured.
     fn probe(attempt: Attempt) -> Ruling;
+    /// Applies `Decision::claim`, and answers a grant with `Committed`.
+    fn claim(attempt: Attempt, progress: Progress) -> Ruling;
+    /// Applies `Decision::disclaim`. The caller must from then on ignore every answer to `claim`.
+    fn disclaim(attempt: Attempt) -> Ruling;
     /// Applies `Decision::propose`. For an orphan the controller questions the hosts, and answers
     /// `Undecided` until that has led to a verdict. A source that is told of a commit is answered
     /// when the destination has testified, or with `Committed` when half the budget has passed.
     fn propose(attempt: Attempt, verdict: Verdict, reason: Option<String>, progress: Progress) -> Ruling;
     /// A host has finished its part. It never volunteers `Sealed`, nor a destination `Nothing`.
     fn testify(attempt: Attempt, side: Side, report: Report) -> ();
+    /// Carries a withdrawal after a guest that has left the caller.
+    fn withdraw(guest: GuestId, request: Request) -> Answer;
 });
 
 /// A host's word on an attempt.

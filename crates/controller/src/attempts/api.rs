@@ -22,6 +22,9 @@ use crate::view::{Stored, View};
 
 const PROGRESS_BUDGET: Duration = Duration::from_millis(500);
 
+/// How long a look at a migration waits for a grant to turn into its outcome.
+const GRANT_PATIENCE: Duration = Duration::from_millis(100);
+
 /// How long a call waits for hosts to act on a verdict.
 const SETTLING: Duration = Duration::from_secs(1);
 
@@ -63,6 +66,8 @@ pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
             Ruling::Aborted if progress.phase != Phase::Done => progress.phase,
             _ => Phase::SwitchingOver,
         };
+    } else if record.decision.is_granted() {
+        progress.phase = Phase::SwitchingOver;
     } else {
         progress.phase = Phase::Preparing;
     }
@@ -137,6 +142,12 @@ impl Controller {
             return Err(crate::guests::lost(guest));
         }
         if let Some(other) = view.open_attempts(guest.facts.id).find(|other| other.is_undecided()) {
+            if other.decision.is_granted() {
+                return Err(Problem::new(
+                    Code::SwitchingOver,
+                    format!("{name} is finishing a move"),
+                ));
+            }
             let detail =
                 format!("{name} is already moving, as migration {}", other.ticket().attempt);
             return Err(Problem::new(Code::AlreadyMigrating, detail));
@@ -208,6 +219,9 @@ impl Controller {
 
     pub(crate) async fn show_migration(&self, id: &str) -> Result<Migration> {
         self.store.sync().await?;
+        // The caller may have seen the guest on its destination already.
+        let attempt = self.find(id, |_, record| record.ticket().attempt)?;
+        self.outwait_grant(attempt, Instant::now() + GRANT_PATIENCE).await;
         Ok(self.with_live_figures(self.find(id, describe)?).await)
     }
 

@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use stillpoint_api::{Code, Problem, Progress, Result};
-use stillpoint_handoff::{Ruling, Side, Testimony, Verdict};
-use stillpoint_wire::{Attempt, Context, ControllerService, Heartbeat, Identity, Pulse, Report};
+use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side, Testimony, Verdict};
+use stillpoint_runstate::{Answer, Command, Request};
+use stillpoint_wire::{
+    Attempt, COMMAND_BUDGET, Context, ControllerService, Deliver, Heartbeat, Identity, Pulse,
+    Report,
+};
 use tokio::time::Instant;
 
 use super::rules::amend;
 use crate::Controller;
 use crate::key::Key;
+use crate::view::View;
 
 /// After a commit both hosts testify at the same moment, often to different controllers. The
 /// source's word waits this long for the destination's, rather than conflict with it.
@@ -40,6 +45,20 @@ impl Controller {
         }
     }
 
+    fn require_destination(&self, context: &Context, attempt: &Attempt) -> Result<()> {
+        match self.side_of_caller(context, attempt)? {
+            Side::Destination => Ok(()),
+            Side::Source => Err(forbidden("only the destination speaks for the commit")),
+        }
+    }
+
+    /// A grant soon turns into a commit, or is given back.
+    pub(super) async fn outwait_grant(&self, id: AttemptId, until: Instant) {
+        let is_over =
+            |view: &View| view.attempts.get(&id).is_none_or(|it| !it.decision.is_granted());
+        self.store.wait_for(Key::Attempt(id), until, is_over).await;
+    }
+
     /// The first ruling that `suffices`, or else `known`.
     async fn await_ruling(
         &self,
@@ -49,7 +68,7 @@ impl Controller {
         suffices: fn(Ruling) -> bool,
     ) -> Ruling {
         let id = attempt.ticket.attempt;
-        let ruling = |view: &crate::view::View| {
+        let ruling = |view: &View| {
             view.attempts.get(&id).map(|record| record.decision.ruling()).filter(|r| suffices(*r))
         };
         if suffices(known) {
@@ -82,9 +101,16 @@ impl ControllerService for Controller {
         let until = Instant::now() + context.budget / 2;
         self.side_of_caller(&context, &attempt)?;
         self.store.sync().await?;
+        // This write, while the guest runs, spares the grant its wait for the disk.
+        let foresees = self.store.has_fleeting_writes();
         let known = self.store.transact(|edit| {
-            let decision = amend(edit, &attempt, self.wall_ms(), |_| {})?;
-            Ok((!decision.is_orphan(edit.view.incarnation)).then(|| decision.ruling()))
+            let incarnation = edit.view.incarnation;
+            let decision = amend(edit, &attempt, self.wall_ms(), |record| {
+                if foresees {
+                    record.decision.foresee_grant(incarnation);
+                }
+            })?;
+            Ok((!decision.is_orphan(incarnation)).then(|| decision.ruling()))
         });
         if let Some(ruling) = known.await? {
             return Ok(ruling);
@@ -93,6 +119,38 @@ impl ControllerService for Controller {
         let forgotten =
             || Problem::unreachable("the ledger restarted, and must question the hosts");
         is_decided(ruling).then_some(ruling).ok_or_else(forgotten)
+    }
+
+    async fn claim(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        progress: Progress,
+    ) -> Result<Ruling> {
+        self.require_destination(&context, &attempt)?;
+        let ruling = self.store.transact_urgently(|edit| {
+            let (incarnation, mut is_granted) = (edit.view.incarnation, false);
+            let known = edit.view.attempts.get(&attempt.ticket.attempt);
+            if known.is_some_and(|record| record.decision.foresees_grant()) {
+                edit.make_fleeting();
+            }
+            let decision = amend(edit, &attempt, self.wall_ms(), |record| {
+                is_granted = record.decision.claim(incarnation);
+                if is_granted {
+                    record.absorb(Side::Destination, &progress);
+                }
+            })?;
+            Ok(if is_granted { Ruling::Committed } else { decision.ruling() })
+        });
+        ruling.await
+    }
+
+    async fn disclaim(&self, context: Context, attempt: Attempt) -> Result<Ruling> {
+        self.require_destination(&context, &attempt)?;
+        let decision = self.store.transact_urgently(|edit| {
+            amend(edit, &attempt, self.wall_ms(), |record| record.decision.disclaim())
+        });
+        Ok(decision.await?.ruling())
     }
 
     async fn propose(
@@ -105,14 +163,16 @@ impl ControllerService for Controller {
     ) -> Result<Ruling> {
         let until = Instant::now() + context.budget / 2;
         let side = self.side_of_caller(&context, &attempt)?;
-        if (side, verdict) == (Side::Source, Verdict::Committed) {
-            return Err(forbidden("only the destination proposes a commit"));
+        match verdict {
+            Verdict::Committed => self.require_destination(&context, &attempt)?,
+            Verdict::Aborted => self.outwait_grant(attempt.ticket.attempt, until).await,
         }
         let decision = self.store.transact_urgently(|edit| {
             let incarnation = edit.view.incarnation;
             amend(edit, &attempt, self.wall_ms(), |record| {
-                if record.is_undecided() && !record.decision.is_orphan(incarnation) {
-                    record.decision.propose(verdict, incarnation);
+                let was_undecided = record.is_undecided();
+                record.decision.propose(verdict, incarnation);
+                if was_undecided && !record.is_undecided() {
                     record.explain(reason.as_deref());
                     record.absorb(side, &progress);
                 }
@@ -149,5 +209,13 @@ impl ControllerService for Controller {
             self.await_ruling(&attempt, Ruling::Undecided, until, is_final).await;
         }
         self.hear(&attempt, side, &report, None).await
+    }
+
+    async fn withdraw(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
+        self.caller(&context)?;
+        if request.command != Command::Withdraw {
+            return Err(forbidden("a host may pass on only withdrawals"));
+        }
+        self.deliver(guest, &request, Instant::now() + context.budget.min(COMMAND_BUDGET)).await
     }
 }

@@ -16,6 +16,9 @@ use crate::view::{Stored, View};
 const CHECK_BUDGET: Duration = Duration::from_millis(500);
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+/// A destination that is silent this long after its grant is taken to have heard it.
+const CONFIRM_AFTER: Duration = Duration::from_millis(1200);
+
 /// Why an attempt must end, and whose fault that is.
 pub(super) type Grounds = (String, Option<Side>);
 
@@ -76,7 +79,8 @@ enum Duty {
 }
 
 impl Controller {
-    /// Proposes an abort. The first verdict stands, and an orphan's is left to its hosts.
+    /// Proposes an abort, or under a grant, when it is too late for that, the commit. The first
+    /// verdict stands, and an orphan's is left to its hosts.
     pub(super) async fn abort(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
         let abort = self.store.transact(|edit| {
             let Some(record) = edit.view.attempts.get(&id).filter(|record| record.is_undecided())
@@ -85,6 +89,9 @@ impl Controller {
             };
             let incarnation = edit.view.incarnation;
             let change = |record: &mut AttemptRecord| {
+                if record.decision.is_granted() {
+                    return record.decision.propose(Verdict::Committed, incarnation);
+                }
                 record.decision.propose(Verdict::Aborted, incarnation);
                 record.explain(Some(reason));
                 record.blame = *blame;
@@ -153,6 +160,17 @@ impl Controller {
             return Some(Duty::Abort(grounds));
         }
         let abort_at = terms.abort_at(record.since);
+        if record.decision.is_granted() {
+            let due = abort_at.min(record.written + CONFIRM_AFTER);
+            return Some(if Instant::now() < due {
+                Duty::WaitUntil(due)
+            } else {
+                Duty::Abort((
+                    "its destination did not hear the ledger".into(),
+                    Some(Side::Destination),
+                ))
+            });
+        }
         let is_launching = self.launching.lock().contains(&id);
         let launched_here = self.started(record) && !record.inherited;
         let told = [

@@ -29,6 +29,16 @@ fn as_sent(problem: Problem, has_left: bool) -> Problem {
     Problem { unsent: problem.unsent && !has_left, ..problem }
 }
 
+/// Where the guest most likely is, and the other host of its attempt, if it has one.
+fn hosts_of<'a>(view: &'a View, guest: &'a GuestRecord) -> (&'a str, Option<&'a str>) {
+    match view.open_attempts(guest.facts.id).find(|record| record.is_undecided()) {
+        Some(record) if record.decision.is_granted() && guest.host == record.ticket().from => {
+            (&record.ticket().to, Some(&guest.host))
+        }
+        record => (&guest.host, record.map(|record| &*record.ticket().to)),
+    }
+}
+
 impl Controller {
     /// By name or id.
     pub(crate) fn guest_named<'a>(
@@ -54,7 +64,6 @@ impl Controller {
         found.ok_or_else(|| self.absent(view, "guest", name))
     }
 
-    /// The guest's host, and the other host of its attempt, if it has one.
     fn whereabouts(&self, id: GuestId, has_left: bool) -> Result<(String, Option<String>)> {
         let view = self.store.view();
         match view.guests.get(&id) {
@@ -65,8 +74,8 @@ impl Controller {
                 Err(if self.is_behind(&view) { behind() } else { super::lost(guest) })
             }
             Some(guest) => {
-                let mut tickets = view.open_attempts(id).filter(|record| record.is_undecided());
-                Ok((guest.host.clone(), tickets.next().map(|record| record.ticket().to.clone())))
+                let (host, other) = hosts_of(&view, guest);
+                Ok((host.to_owned(), other.map(str::to_owned)))
             }
             None if has_left => {
                 Err(Problem::unreachable("the ledger has just forgotten the guest"))
@@ -123,7 +132,8 @@ impl Controller {
                 (hint, hops) = (None, 0);
                 let has_news = |view: &View| {
                     view.guests.get(&id).is_none_or(|guest| {
-                        guest.host != placed || matches!(guest.life, Life::Lost | Life::Deleted)
+                        hosts_of(view, guest).0 != placed
+                            || matches!(guest.life, Life::Lost | Life::Deleted)
                     })
                 };
                 self.store

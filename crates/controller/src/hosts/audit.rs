@@ -36,13 +36,14 @@ impl Controller {
             identity: Identity::Host(name.to_owned()),
             address: facts.address.clone(),
         });
-        let (peer, incarnation, revision) = {
+        let (peer, incarnation, revision, may_have_forgotten) = {
             let view = self.store.view();
             let peer = announced.or_else(|| view.hosts.get(name)?.peer());
-            (peer.ok_or(AuditError::Unanswered)?, view.incarnation, view.revision)
+            let is_audited = view.host_is(name, |host| host.audited);
+            (peer.ok_or(AuditError::Unanswered)?, view.incarnation, view.revision, !is_audited)
         };
         let asked = Instant::now();
-        let inventory = self.host_client(&peer, CALL_BUDGET).inventory().await;
+        let inventory = self.host_client(&peer, CALL_BUDGET).inventory(may_have_forgotten).await;
         let inventory = inventory.map_err(|_| AuditError::Unanswered)?;
         self.with_presence(name, |presence| presence.heard = Some(Instant::now()));
 

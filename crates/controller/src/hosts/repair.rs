@@ -55,6 +55,17 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
             set_life(edit, guest, Life::Deleted);
         }
     }
+    for facts in &inventory.graves {
+        let known = view.guests.get(&facts.id);
+        if known.is_none_or(|known| known.life != Life::Deleted) && !edit.is_full() {
+            let (facts, host) = (facts.clone(), evidence.host.to_owned());
+            let generation = known.map_or(0, |known| known.generation);
+            edit.put(
+                Key::Guest(facts.id),
+                &GuestRecord { facts, host, generation, life: Life::Deleted },
+            );
+        }
+    }
 
     let present: BTreeSet<GuestId> = inventory.copies.iter().map(|copy| copy.guest.id).collect();
     let placed = view.hosts.get(evidence.host).into_iter().flat_map(|host| &host.guests);

@@ -16,12 +16,20 @@ pub struct Edit<'a> {
     claims: &'a BTreeMap<Key, Waiters>,
     pub(super) conditions: BTreeMap<Key, Revision>,
     pub(super) writes: BTreeMap<Key, Option<Bytes>>,
+    pub(super) is_fleeting: bool,
     closed: bool,
 }
 
 impl<'a> Edit<'a> {
     pub fn new(view: &'a View, claims: &'a BTreeMap<Key, Waiters>) -> Self {
-        Self { view, claims, conditions: BTreeMap::new(), writes: BTreeMap::new(), closed: false }
+        Self {
+            view,
+            claims,
+            conditions: BTreeMap::new(),
+            writes: BTreeMap::new(),
+            is_fleeting: false,
+            closed: false,
+        }
     }
 
     pub fn require(&mut self, key: Key) {
@@ -60,6 +68,11 @@ impl<'a> Edit<'a> {
     /// Whether a batch must stop here. There is still room for the largest single step.
     pub fn is_full(&self) -> bool {
         self.closed || self.conditions.len() + 12 > MAX_OPERATIONS
+    }
+
+    /// Lets the ledger lose this edit when its incarnation ends, and so answer sooner.
+    pub fn make_fleeting(&mut self) {
+        self.is_fleeting = true;
     }
 
     /// Ends the batch early.

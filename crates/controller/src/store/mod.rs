@@ -76,6 +76,7 @@ pub struct Pending {
     store: Arc<Store>,
     ledger: Arc<dyn Ledger>,
     transaction: Transaction,
+    is_fleeting: bool,
     claimed: Vec<Key>,
 }
 
@@ -86,6 +87,10 @@ impl Store {
 
     pub fn check_loaded(&self) -> Result<()> {
         self.state.lock().ledger().map(drop)
+    }
+
+    pub fn has_fleeting_writes(&self) -> bool {
+        self.state.lock().ledger().is_ok_and(|ledger| ledger.has_fleeting_writes())
     }
 
     /// Returns when the view has every write that was acknowledged before this call.
@@ -146,10 +151,19 @@ impl Store {
         if let Some(key) = edit.conditions.keys().find(|key| edit.is_claimed(key)).cloned() {
             return Ok((result, Begun::Blocked(enlist(state.claims.entry(key).or_default()))));
         }
-        let transaction = edit.transaction();
+        let (transaction, is_fleeting) = (edit.transaction(), edit.is_fleeting);
         let claimed: Vec<Key> = edit.writes.into_keys().collect();
         state.claims.extend(claimed.iter().map(|key| (key.clone(), Waiters::new())));
-        Ok((result, Begun::Ready(Pending { store: self.clone(), ledger, transaction, claimed })))
+        Ok((
+            result,
+            Begun::Ready(Pending {
+                store: self.clone(),
+                ledger,
+                transaction,
+                is_fleeting,
+                claimed,
+            }),
+        ))
     }
 
     /// Returns once the edit is durable and the view shows it. An edit that writes nothing, or
@@ -211,7 +225,11 @@ impl Pending {
     pub async fn commit(mut self, until_seen: bool) -> Result<bool> {
         bounded(async {
             let transaction = std::mem::take(&mut self.transaction);
-            match self.ledger.commit(transaction).await.map_err(problem)? {
+            let commit = match self.is_fleeting {
+                true => self.ledger.commit_fleeting(transaction),
+                false => self.ledger.commit(transaction),
+            };
+            match commit.await.map_err(problem)? {
                 Some(revision) if until_seen => self.store.reach(&*self.ledger, revision).await,
                 Some(_) => {}
                 None => return self.store.sync().await.map(|()| false),

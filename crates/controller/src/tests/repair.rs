@@ -9,6 +9,7 @@ fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
         copies,
         deleted: Vec::new(),
+        graves: Vec::new(),
         unfinished_snapshots: 0,
         standing: Standing::default(),
     }

@@ -50,23 +50,61 @@ impl World<'_> {
     }
 
     /// Puts off a decision that is due at `due` for as long as faults may keep it from the ledger.
-    fn put_off(&self, due: Nanos) -> Nanos {
-        let mut faults: Vec<_> = self.control_faults().collect();
-        faults.sort_by_key(|fault| fault.from);
-        faults.iter().fold(due, |due, fault| match fault.from <= due {
-            true => due.max(fault.until.unwrap_or(NEVER).saturating_add(TAKEOVER)),
-            false => due,
-        })
+    /// Once that has restarted, faults of the migration's two hosts do so too.
+    fn put_off(&self, migration: &MigrationLook, due: Nanos) -> Nanos {
+        let restart = self.restart_during(migration);
+        let is_of_its_hosts = |it: &&&Fault| [&migration.from, &migration.to].contains(&&it.node);
+        let of_hosts = self.faults.iter().filter(is_of_its_hosts);
+        let of_hosts = of_hosts.filter_map(|fault| Some((fault.from.max(restart?), fault.until)));
+        outlast(self.control_spans().chain(of_hosts), due)
     }
+
+    fn control_spans(&self) -> impl Iterator<Item = (Nanos, Option<Nanos>)> {
+        self.control_faults().map(|fault| (fault.from, fault.until))
+    }
+
+    /// The ledger's first restart after the migration may have begun. A controller that has read
+    /// the ledger anew counts a migration's age from then.
+    fn restart_during(&self, migration: &MigrationLook) -> Option<Nanos> {
+        let age = if migration.is_rebuilt() { NEVER } else { migration.elapsed };
+        let began = migration.during.sent().saturating_sub(age);
+        let restarts = self.faults.iter().filter(|fault| fault.harm == Harm::LedgerRestarted);
+        restarts
+            .map(|fault| fault.from)
+            .filter(|at| outlast(self.control_spans(), *at) >= began)
+            .min()
+    }
+}
+
+impl MigrationLook {
+    /// The ledger has it only from a host's word, without its deadline.
+    fn is_rebuilt(&self) -> bool {
+        self.deadline == 0
+    }
+}
+
+/// The first time from `due` on that is in no span, nor in the takeover after one.
+fn outlast(spans: impl Iterator<Item = (Nanos, Option<Nanos>)>, due: Nanos) -> Nanos {
+    let mut spans: Vec<_> = spans.collect();
+    spans.sort();
+    spans.iter().fold(due, |due, (from, until)| match *from <= due {
+        true => due.max(until.unwrap_or(NEVER).saturating_add(TAKEOVER)),
+        false => due,
+    })
 }
 
 pub fn end_in_time(record: &Record, world: &World) -> Verdict {
     for migration in migrations(record) {
         let MigrationLook { id, deadline, during, elapsed, .. } = migration.first;
-        let due = during.returned().saturating_sub(*elapsed).saturating_add(*deadline);
+        let age = if migration.first.is_rebuilt() { 0 } else { *elapsed };
+        let due = during.returned().saturating_sub(age).saturating_add(*deadline);
         if let Some(undecided) = migration.undecided_at() {
+            // An old disk opens a decided migration again, whose verdict is then due at once.
+            let forgot = world.faults.iter().filter(|fault| fault.harm == Harm::LedgerForgot);
+            let dues =
+                forgot.map(|fault| fault.from).filter(|from| (due..=undecided).contains(from));
             require!(
-                undecided <= world.put_off(due),
+                dues.chain([due]).any(|due| undecided <= world.put_off(migration.first, due)),
                 Promise::P2,
                 "migration {id:?} was undecided {:.3} s after its deadline",
                 seconds(undecided - due)
@@ -143,7 +181,7 @@ pub fn abort_for_a_dead_destination(record: &Record, world: &World) -> Verdict {
         let Some(undecided) = migration.undecided_at() else { continue };
         for (died, _) in world.deaths(to).filter(|(died, _)| during.returned() < *died) {
             require!(
-                undecided <= world.put_off(died.saturating_add(LAST_WORD)),
+                undecided <= world.put_off(migration.first, died.saturating_add(LAST_WORD)),
                 Promise::P5,
                 "migration {id:?} committed, though it was undecided long after {to:?} had died"
             );

@@ -18,7 +18,7 @@ use crate::uplink::First;
 use crate::{Host, problem_of};
 
 /// A guest may be stopped for as long as this goes on, so it is short.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
+pub(super) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 impl Host {
@@ -54,11 +54,10 @@ impl Host {
         if testimony == Testimony::Kept {
             *part.copy.moved_to.lock() = None;
         }
-        if testimony == Testimony::ShutOut {
-            self.note_shut_out(part.id()).await;
-        }
+        let is_only_witness =
+            testimony == Testimony::ShutOut && !self.note_shut_out(part.id()).await;
         // Only the guest process's own word ends it, never an inference from the testimony.
-        if part.copy.has_ended() {
+        if part.copy.has_ended() && !is_only_witness {
             self.discard(&part.copy).await;
         }
 
@@ -78,6 +77,9 @@ impl Host {
         info!(guest, attempt = %part.id(), reason = report.reason, "{outcome}");
         if (part.side, testimony) != (Side::Destination, Testimony::Nothing) {
             self.volunteer(part, report).await;
+        }
+        if part.copy.has_ended() && is_only_witness {
+            self.discard(&part.copy).await;
         }
     }
 

@@ -1,4 +1,4 @@
-//! The destination's part, from making room until its copy is verified.
+//! The destination's part, from making room until it has claimed the right to run.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,14 +10,20 @@ use stillpoint_machine::{MachineError, Origin};
 use stillpoint_runstate::Tenure;
 use stillpoint_transfer::{Inbound, read_greeting};
 use stillpoint_wire::{CopyReport, Identity, Plan, Role, Stream, spawn};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::warn;
 
-use super::{Failure, Part, Step};
+use super::conclude::ASK_AGAIN_AFTER;
+use super::{Failure, Part, Step, Word};
 use crate::Host;
 use crate::copy::GuestCopy;
+use crate::uplink::First;
 
 const GREETING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Well before a controller makes a grant final, and before the network gives up the connection,
+/// which a deaf host could not open again.
+const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The source and the controller know better why a deadline passed, so they get to say it first.
 const DEADLINE_GRACE: Duration = Duration::from_millis(500);
@@ -85,10 +91,40 @@ impl Host {
             () = part.copy.machine.gone() => Some(MachineError::Gone.into()),
             () = sleep_until(deadline) => Some(Failure::Deadline),
         };
-        if let Some(failure) = &failure {
-            inbound.announce(Err(failure.to_string()));
+        match &failure {
+            Some(failure) => inbound.announce(Err(failure.to_string())),
+            None => tokio::select! {
+                biased;
+                () = self.next_word(&part, Word::NONE) => {}
+                () = self.claim(&part) => {}
+            },
         }
         self.conclude(&part, failure).await;
+    }
+
+    /// Asks for leave to run. A destination that does not hear the answer, or has no copy left to
+    /// run, says so: its source would otherwise stay stopped for a grant that nobody uses.
+    async fn claim(&self, part: &Part) {
+        let claim = self.uplink.call(First::LastToAnswer, |to| {
+            Box::pin(to.claim(part.attempt.clone(), part.progress()))
+        });
+        let answer = tokio::select! {
+            biased;
+            () = part.copy.machine.gone() => None,
+            answer = timeout(CLAIM_PATIENCE, claim) => answer.ok(),
+        };
+        if let Some(Ok(ruling)) = answer {
+            return self.tell(part, ruling, false);
+        }
+        loop {
+            let disclaim = self
+                .uplink
+                .call(First::LastToAnswer, |to| Box::pin(to.disclaim(part.attempt.clone())));
+            match disclaim.await {
+                Ok(ruling) => return self.tell(part, ruling, false),
+                Err(_) => sleep(ASK_AGAIN_AFTER).await,
+            }
+        }
     }
 
     async fn verify(&self, part: &Part, inbound: &Inbound) -> Result<(), Failure> {

@@ -6,6 +6,7 @@
 
 mod conclude;
 mod destination;
+mod final_pause;
 mod question;
 mod source;
 
@@ -33,7 +34,7 @@ pub enum Step {
     FinalPause,
     /// On the source, before it sends the vCPU state.
     Sealed,
-    /// On the destination, before it asks for the commit.
+    /// On the destination, before it asks for leave to run.
     Verified,
     /// On the destination, before it lets the guest run.
     Committed,
@@ -81,6 +82,10 @@ struct Word {
     questioned: bool,
 }
 
+impl Word {
+    const NONE: Self = Self { ruling: Ruling::Undecided, questioned: false };
+}
+
 impl Part {
     fn new(
         attempt: Attempt,
@@ -88,7 +93,7 @@ impl Part {
         copy: &Arc<GuestCopy>,
         inbound: Option<Arc<Inbound>>,
     ) -> Arc<Self> {
-        let word = Mutex::new(Word { ruling: Ruling::Undecided, questioned: false });
+        let word = Mutex::new(Word::NONE);
         Arc::new(Self {
             attempt,
             side,

@@ -1,19 +1,21 @@
 //! The source's part, from the first page until the destination runs.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use stillpoint_api::{BlackoutParts, Code, Phase, Problem, Progress, Result, checksum_text};
+use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
 use stillpoint_handoff::host::is_party;
 use stillpoint_handoff::{Ruling, Side};
 use stillpoint_machine::MachineError;
-use stillpoint_runstate::{Answer, Epoch, Order, Refusal, Tenure};
+use stillpoint_runstate::{Order, Refusal, Tenure};
 use stillpoint_transfer::Outbound;
 use stillpoint_wire::{COMMAND_BUDGET, Peer, Plan, spawn};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::final_pause::{self, FinalPause};
 use super::{Failure, Part, Step};
 use crate::Host;
 use crate::uplink::First;
@@ -21,38 +23,11 @@ use crate::uplink::First;
 /// How lately the ledger must have answered for the final pause to be taken.
 const A_MOMENT: Duration = Duration::from_millis(250);
 const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(50);
-/// How many times the vCPUs may be too slow to stop before the attempt is given up.
-const FINAL_PAUSE_TRIES: u32 = 3;
-
-/// The source's hold, and its place in the queue of captures.
-struct FinalPause {
-    hold: Epoch,
-    began: Instant,
-    _no_captures: OwnedMutexGuard<()>,
-}
-
-/// Times the steps of a final pause.
-struct Laps {
-    since: Instant,
-    ms: Vec<f64>,
-}
-
-impl Laps {
-    fn lap(&mut self) {
-        let now = Instant::now();
-        self.ms.push((now - std::mem::replace(&mut self.since, now)).as_secs_f64() * 1e3);
-    }
-
-    /// Ends the step that was under way. Those that were not reached took no time.
-    fn finish(mut self, progress: &mut Progress) {
-        self.lap();
-        let [stop_ms, last_pages_ms, seal_ms, handoff_ms] =
-            std::array::from_fn(|step| self.ms.get(step).copied().unwrap_or_default());
-        progress.blackout_ms = Some(self.ms.iter().sum());
-        progress.blackout_parts =
-            Some(BlackoutParts { stop_ms, last_pages_ms, seal_ms, handoff_ms });
-    }
-}
+/// How many final pauses may be too slow before the attempt is given up.
+const FINAL_PAUSE_TRIES: u32 = 4;
+/// The share of the blackout limit after which a final pause is lifted, unless it is the last. A
+/// guest that is sealed later would likely overrun when nothing can be tried again.
+const SEAL_WITHIN: f64 = 0.75;
 
 impl Host {
     pub(crate) fn start_sending(&self, plan: Plan, destination: Peer) -> Result<()> {
@@ -130,16 +105,15 @@ impl Host {
             failure => failure,
         })?;
 
-        let mut laps = Laps { since: pause.began, ms: Vec::new() };
         let limit = deadline.min(pause.began + plan.max_blackout);
-        let switched =
-            timeout_at(limit, self.switch_over(part, &mut outbound, pause.hold, &mut laps)).await;
-        laps.finish(&mut part.progress.lock());
+        let switched = timeout_at(limit, self.switch_over(part, &mut outbound, pause)).await;
         switched.map_err(|_| Failure::Overrun(plan.max_blackout))??;
         self.send_callers_on(part);
         Ok(())
     }
 
+    /// Returns with the guest held, and all of its memory on the destination.
+    ///
     /// Ends because each turn uses one of the tries or follows a fresh answer from the ledger, and
     /// the caller stops it at the deadline.
     async fn copy_until_paused(
@@ -160,18 +134,34 @@ impl Host {
             if answered.elapsed() > A_MOMENT {
                 continue;
             }
-            let began = Instant::now();
-            let budget = plan.max_blackout.min(COMMAND_BUDGET);
-            match machine.order(&Order::HoldForMigration(part.id()), budget).await {
-                Ok(Answer::Held { epoch, .. }) => {
-                    return Ok(FinalPause { hold: epoch, began, _no_captures: no_captures });
+            tries_left -= 1;
+            let is_last = tries_left == 0;
+            let limit = plan.max_blackout.mul_f64(if is_last { 1.0 } else { SEAL_WITHIN });
+            let mut pause = match FinalPause::take(part, limit, no_captures).await {
+                Err(MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent)
+                    if !is_last =>
+                {
+                    final_pause::lift(part).await?;
+                    continue;
                 }
-                Ok(_) => return Err(MachineError::Failed("the guest took no hold".into()).into()),
-                Err(MachineError::Refused(Refusal::VcpuUnresponsive)) if tries_left > 1 => {
-                    tries_left -= 1
-                }
-                Err(error) => return Err(error.into()),
+                pause => pause?,
+            };
+            let mut last_pages = pin!(async {
+                self.reached(Step::FinalPause, part).await;
+                outbound.send_last_pages().await
+            });
+            if let Ok(sent) = timeout_at(pause.began + limit, &mut last_pages).await {
+                sent?;
+                pause.lap();
+                return Ok(pause);
             }
+            drop(pause);
+            if is_last {
+                return Err(Failure::Overrun(plan.max_blackout));
+            }
+            final_pause::lift(part).await?;
+            // They are now just one more round.
+            last_pages.await?;
         }
     }
 
@@ -203,23 +193,16 @@ impl Host {
         &self,
         part: &Part,
         outbound: &mut Outbound,
-        hold: Epoch,
-        laps: &mut Laps,
+        mut pause: FinalPause,
     ) -> Result<(), Failure> {
-        laps.lap();
-        part.progress.lock().phase = Phase::FinalPause;
-        self.reached(Step::FinalPause, part).await;
-        outbound.send_last_pages().await?;
-        laps.lap();
-
         let changing = part.copy.changing_tenure.lock().await;
         if !part.copy.has_right() {
             return Err(MachineError::from(Refusal::Ended).into());
         }
-        let saved = part.copy.machine.seal(part.id(), hold, outbound.cursor()).await?;
+        let saved = part.copy.machine.seal(part.id(), pause.hold, outbound.cursor()).await?;
         self.set_tenure(&part.copy, Tenure::Sealed(part.attempt.ticket.clone()));
         drop(changing);
-        laps.lap();
+        pause.lap();
         {
             let mut progress = part.progress.lock();
             progress.phase = Phase::SwitchingOver;

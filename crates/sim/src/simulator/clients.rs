@@ -198,7 +198,9 @@ impl Client {
         loop {
             match self.command(&request, command.clone()).await {
                 Ok(stamp) => return stamp,
-                Err(problem) if is_the_guests_word(&problem) || self.is_gone() => return None,
+                Err(problem) if is_the_guests_word(&problem) => return None,
+                // An incoming copy counts, since the last of the guest may be on its way there.
+                Err(_) if self.fleet.copies_of(self.guest).next().is_none() => return None,
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         }
@@ -301,7 +303,7 @@ impl Client {
         Ok(*guest)
     }
 
-    async fn delete(&self) {
+    pub async fn delete(&self) {
         self.tried_to_delete.store(true, Relaxed);
         let outcome =
             self.record(&self.request_id(), history::Command::Delete, GuestCall::Delete).await;

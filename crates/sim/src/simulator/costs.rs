@@ -35,14 +35,14 @@ pub enum Cost {
 }
 
 pub fn unexcused(costs: &[Cost], events: &[Event], profile: &Profile) -> Vec<String> {
-    let calm_from = (profile.storm + Duration::from_secs(1)).as_nanos() as Nanos;
+    let calm_from = profile.calm_from();
     let faults = events.iter().filter_map(|event| match event {
-        Event::Fault(fault) => Some(fault),
+        Event::Fault(fault) if fault.harm != Harm::LedgerRestarted => Some(fault),
         _ => None,
     });
     let faults: Vec<_> = faults.collect();
     let noise = profile.noise;
-    let loses_time = noise.loss + noise.delay > 0;
+    let loses_time = noise.loses_time();
     let complaint = |cost: &Cost| match cost {
         Cost::Copy(copy) => {
             let disturbed = faults.iter().filter_map(|fault| fault.until).chain([calm_from]);

@@ -203,28 +203,10 @@ impl Operator {
             is_forgotten && self.ledger_forgot() || shown?.state == GuestState::Lost,
             "{name} is gone, and not shown as lost"
         );
-        let cause = self.cause_of_loss(client);
-        require!(cause.is_some(), "P5: {name} is lost, though no machine that owned it died");
+        let cause = fleet.cause_of_loss(client);
+        require!(cause.is_some(), "P5: {name} is shown as lost, without a cause that excuses it");
         fleet.stage.mark(format_args!("lost: {}", cause.unwrap_or_default()));
         Ok(())
-    }
-
-    fn cause_of_loss(&self, client: &Client) -> Option<&'static str> {
-        let (fleet, storm) = (&self.fleet, &self.fleet.storm);
-
-        let host_forgot = storm.host_forgot.load(Relaxed);
-        if fleet.truth.owner_died(client.guest) {
-            Some("its machine died")
-        } else if client.tried_to_delete.load(Relaxed) {
-            Some("it was deleted, and a fault kept that from the ledger")
-        } else if host_forgot
-            && storm.ledger_restarted.load(Relaxed)
-            && fleet.truth.was_salvaged(client.guest)
-        {
-            Some("the ledger restarted and the destination forgot, so the source saved its copy")
-        } else {
-            None
-        }
     }
 }
 

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use stillpoint_history::{Event, Fault, Harm};
+use stillpoint_history::{Event, Fault, Harm, Nanos};
 use stillpoint_host::{Step, StepHook};
 use stillpoint_ledger::Backup;
 use stillpoint_machine::ENGINE_SILENCE;
 use stillpoint_wire::Attempt;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::dice::pass;
@@ -69,12 +70,23 @@ impl Kind {
 #[derive(Default)]
 pub struct Storm {
     pub in_force: AtomicU32,
-    pub ledger_restarted: AtomicBool,
+    /// When the ledger took each new incarnation.
+    pub restarts: Mutex<Vec<Nanos>>,
+    /// Which hosts lost their disks, and when.
+    pub wipes: Mutex<Vec<(String, Nanos)>>,
     pub ledger_forgot: AtomicBool,
     /// A host has lost a copy of a guest, or what it remembered.
     pub host_forgot: AtomicBool,
+    /// The next attempt to reach this step sends a token, and waits until that is dropped.
+    pub trap: Mutex<Option<(Step, oneshot::Sender<oneshot::Sender<()>>)>>,
     /// Every disk as it was at earlier times.
     backups: Mutex<Vec<(Backup, Vec<Files>)>>,
+}
+
+impl Storm {
+    pub fn ledger_restarted(&self) -> bool {
+        !self.restarts.lock().is_empty()
+    }
 }
 
 pub struct StepFaults(pub Weak<Fleet>);
@@ -86,6 +98,12 @@ impl StepHook for StepFaults {
         let (stage, ticket) = (&fleet.stage, &attempt.ticket);
         note!(stage, "attempt {:?} reaches {step:?}", ticket.attempt);
         stage.mark(format_args!("step: {step:?}"));
+        let trap = fleet.storm.trap.lock().take_if(|(at, _)| *at == step);
+        if let Some((_, sprung)) = trap {
+            let (token, dropped) = oneshot::channel();
+            drop(sprung.send(token));
+            drop(dropped.await);
+        }
         fleet.back_up();
         while stage.strikes(fleet.profile.step_faults) {
             stage.mark(format_args!("step: a fault at {step:?}"));
@@ -141,7 +159,7 @@ impl Fleet {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            this.inflict(kind, &node).await;
+            this.inflict(kind, &node, this.stage.dice.millis(LONGEST)).await;
             let dice = &this.stage.dice;
             if dice.percent(this.profile.aftershocks) {
                 this.back_up();
@@ -151,9 +169,9 @@ impl Fleet {
         });
     }
 
-    async fn inflict(self: &Arc<Self>, kind: Kind, node: &Arc<Node>) {
+    pub async fn inflict(self: &Arc<Self>, kind: Kind, node: &Arc<Node>, time: Duration) {
         let (stage, dice) = (&self.stage, &self.stage.dice);
-        let (from, time) = (stage.now(), dice.millis(LONGEST));
+        let from = stage.now();
         note!(stage, "FAULT {kind:?} of {} for {time:?}", node.name);
         stage.mark(format_args!("fault: {kind:?}"));
         if matches!(kind, Kind::WipeHost | Kind::PowerOff | Kind::WriteOff | Kind::KillGuest) {
@@ -166,6 +184,7 @@ impl Fleet {
             Kind::WipeHost => {
                 let index = self.hosts.iter().position(|host| host.name == node.name);
                 let files = self.old_disks().1.swap_remove(index.expect("it is a host"));
+                self.storm.wipes.lock().push((node.name.clone(), from));
                 self.keep_down(node, time, || *node.disk.files.lock() = files).await;
             }
             Kind::PowerOff => self.power_off(node, time).await,
@@ -199,8 +218,7 @@ impl Fleet {
                 self.restart_control(node, disk, time).await;
             }
             Kind::LedgerRestarts => {
-                self.storm.ledger_restarted.store(true, Relaxed);
-                self.store.memory.restart();
+                self.restart_ledger(None);
             }
             Kind::ClockJump => node.clock_origin.store(dice.range(0..4_000_000_000), Relaxed),
             Kind::LedgerConnections => {
@@ -270,27 +288,34 @@ impl Fleet {
         self.cut_for(cuts, time).await;
     }
 
-    async fn cut_for(&self, cuts: Vec<Cut>, time: Duration) {
+    pub async fn cut_for(&self, cuts: Vec<Cut>, time: Duration) {
         note!(self.stage, "{cuts:?}");
         cuts.iter().for_each(|cut| self.wires.cut(cut.clone()));
         sleep(time).await;
         cuts.iter().for_each(|cut| self.wires.mend(cut));
     }
 
+    fn restart_ledger(&self, disk: Option<Backup>) {
+        let (memory, now) = (&self.store.memory, self.stage.now());
+        memory.restore(disk.unwrap_or_else(|| memory.backup()));
+        self.storm.restarts.lock().push(now);
+        let (node, harm) = (LEDGER.into(), Harm::LedgerRestarted);
+        self.stage.record(Event::Fault(Fault { node, harm, from: now, until: Some(now) }));
+    }
+
     /// With a `disk`, the ledger comes back on that one.
-    async fn restart_control(
+    pub async fn restart_control(
         self: &Arc<Self>,
         node: &Arc<Node>,
         disk: Option<Backup>,
         time: Duration,
     ) {
         let (embedded, forgets) = (self.profile.embedded, disk.is_some());
-        self.storm.ledger_restarted.fetch_or(embedded || forgets, Relaxed);
         self.storm.ledger_forgot.fetch_or(forgets, Relaxed);
-        let restart_ledger = || match disk {
-            Some(disk) => self.store.memory.restore(disk),
-            None if embedded => self.store.memory.restart(),
-            None => {}
+        let restart_ledger = || {
+            if embedded || forgets {
+                self.restart_ledger(disk);
+            }
         };
         match forgets && !embedded {
             true => restart_ledger(),
@@ -299,7 +324,7 @@ impl Fleet {
     }
 }
 
-fn isolation(node: &Node) -> Vec<Cut> {
+pub fn isolation(node: &Node) -> Vec<Cut> {
     let us = Some(node.name.clone());
     vec![Cut { from: us.clone(), to: None }, Cut { from: None, to: us }]
 }

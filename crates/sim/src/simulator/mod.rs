@@ -18,23 +18,27 @@ mod fleet;
 mod guest;
 mod ledger;
 mod logging;
+mod losses;
 mod network;
 mod operator;
 mod profile;
 mod scheduler;
+#[cfg(test)]
+mod scripts;
 mod stage;
 mod truth;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use campaign::{Campaign, run_seeds};
 pub use stage::Records;
-use stillpoint_history::{Event, Fault, Harm, History};
+use stillpoint_history::{Event, Fault, Harm, History, Nanos};
 use tokio::time::sleep;
 
+use dice::Dice;
 use fleet::Fleet;
+use network::LATEST_MESSAGE;
 use operator::Operator;
 use profile::Profile;
 use stage::{Stage, note};
@@ -44,6 +48,15 @@ const CLOCK: &str = "simulated";
 
 /// Plays one seed. A trace changes nothing in the run, but slows it.
 pub fn run_seed(seed: u64, is_traced: bool) -> Records {
+    run(seed, is_traced, Profile::draw, play)
+}
+
+fn run<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    is_traced: bool,
+    profile: impl FnOnce(&Dice) -> Profile,
+    play: impl FnOnce(Arc<Fleet>) -> F,
+) -> Records {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     // With no other reason to leave its queue, tokio polls the scheduler only when that is empty.
     runtime.enable_time().start_paused(true).event_interval(u32::MAX);
@@ -51,7 +64,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Records {
     let mut records = runtime.block_on(async {
         let stage = Stage::new(seed, is_traced);
         let _listening = logging::listen(&stage);
-        let profile = Profile::draw(&stage.dice);
+        let profile = profile(&stage.dice);
         note!(stage, "{profile:?}");
         let fleet = Fleet::start(stage.clone(), profile);
         tokio::select! {
@@ -66,7 +79,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Records {
         stage.outside.kill();
         let mut records = stage.take_records();
         records.failures.extend(costs::unexcused(&records.costs, &records.events, &fleet.profile));
-        records.events.extend(excuse_for_orphans(&fleet));
+        records.events.extend(noise_as_faults(&fleet));
         records
     });
     let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };
@@ -92,8 +105,7 @@ async fn play(fleet: Arc<Fleet>) {
 async fn populate(operator: &Operator) -> bool {
     for _ in 0..100 {
         sleep(Duration::from_millis(100)).await;
-        let is_up =
-            operator.watch().await.is_ok_and(|(_, up)| up.len() == operator.fleet.hosts.len());
+        let is_up = operator.sees_all_hosts().await;
         while is_up && operator.create().await.is_ok() {
             if operator.clients.lock().len() == operator.fleet.profile.guests {
                 return true;
@@ -103,10 +115,11 @@ async fn populate(operator: &Operator) -> bool {
     false
 }
 
-/// A new incarnation of the ledger decides an earlier attempt only once its hosts have answered. So
-/// after a restart, their faults may put off a verdict just as the ledger's own do.
-fn excuse_for_orphans(fleet: &Fleet) -> Option<Event> {
-    let (node, harm) = (ledger::LEDGER.into(), Harm::ControlDisturbed);
-    let fault = Fault { node, harm, from: 0, until: Some(fleet.stage.now()) };
-    fleet.storm.ledger_restarted.load(Relaxed).then_some(Event::Fault(fault))
+/// Lost and late messages disturb every host, which matters to attempts that wait for their hosts.
+fn noise_as_faults(fleet: &Fleet) -> impl Iterator<Item = Event> {
+    let until = Some(fleet.profile.calm_from() + LATEST_MESSAGE.as_nanos() as Nanos);
+    let hosts = fleet.hosts.iter().filter(|_| fleet.profile.noise.loses_time());
+    hosts.map(move |host| {
+        Event::Fault(Fault { node: host.name.clone(), harm: Harm::HostDisturbed, from: 0, until })
+    })
 }

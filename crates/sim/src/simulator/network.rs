@@ -31,6 +31,15 @@ pub struct Noise {
     pub latency: u64,
 }
 
+impl Noise {
+    pub fn loses_time(self) -> bool {
+        self.loss + self.delay > 0
+    }
+}
+
+/// The longest that noise delays a message.
+pub const LATEST_MESSAGE: Duration = Duration::from_secs(4);
+
 #[derive(Clone)]
 struct Listener {
     identity: Identity,
@@ -94,7 +103,8 @@ impl Wires {
     /// One trip. Like TCP, it waits out a partition.
     async fn travel(&self, from: &str, to: &str) {
         let is_late = self.stage.strikes(self.noise.delay);
-        pass(self.stage.dice.millis(if is_late { 4000 } else { self.noise.latency })).await;
+        let longest = if is_late { LATEST_MESSAGE.as_millis() as u64 } else { self.noise.latency };
+        pass(self.stage.dice.millis(longest)).await;
         self.wait_for_link(from, to).await;
     }
 
@@ -212,7 +222,7 @@ fn method(request: &[u8]) -> &str {
 /// Counts the rulings and testimonies that were given.
 fn mark_exchange(stage: &Stage, request: &[u8], reply: &[u8]) {
     let method = method(request);
-    if ["propose", "question"].contains(&method) {
+    if ["claim", "disclaim", "propose", "question"].contains(&method) {
         let word = quoted(reply).find(|word| !["Ok", "Err", "code", "testimony"].contains(word));
         stage.mark(format_args!("handoff: {method} is answered {}", word.unwrap_or_default()));
     }

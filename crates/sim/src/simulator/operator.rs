@@ -99,8 +99,7 @@ impl Operator {
     }
 
     pub async fn create(&self) -> Result<Arc<Client>> {
-        let (stage, dice) = (&self.fleet.stage, &self.fleet.stage.dice);
-        let name = self.name("g");
+        let (dice, name) = (&self.fleet.stage.dice, self.name("g"));
         let state = [GuestState::Running, GuestState::Paused, GuestState::Suspended];
         let guest = NewGuest {
             request_id: Some(format!("create-{name}")),
@@ -115,6 +114,11 @@ impl Operator {
             },
             ..NewGuest::new(name, 2, Size(GUEST_BYTES))
         };
+        self.create_as(guest).await
+    }
+
+    pub async fn create_as(&self, guest: NewGuest) -> Result<Arc<Client>> {
+        let (stage, dice) = (&self.fleet.stage, &self.fleet.stage.dice);
         let sent = stage.now();
         let created = loop {
             let guest = guest.clone();
@@ -270,6 +274,10 @@ impl Operator {
         Ok(())
     }
 
+    pub async fn sees_all_hosts(&self) -> bool {
+        self.watch().await.is_ok_and(|(_, hosts)| hosts.len() == self.fleet.hosts.len())
+    }
+
     /// Looks at every migration and host, and holds "safe to reboot" against the truth.
     pub async fn watch(&self) -> Result<(Vec<Migration>, Vec<Host>)> {
         let sent = self.fleet.stage.now();
@@ -291,7 +299,7 @@ impl Operator {
             let is_in_flight =
                 |it: &&Migration| it.outcome.is_none() && it.drain.as_ref() == Some(drain);
             let in_flight = migrations.iter().filter(is_in_flight).count();
-            if in_flight > *limit as usize && !self.fleet.storm.ledger_restarted.load(Relaxed) {
+            if in_flight > *limit as usize && !self.fleet.storm.ledger_restarted() {
                 self.fleet
                     .stage
                     .fail(format_args!("a drain has {in_flight} in flight, not {limit}"));

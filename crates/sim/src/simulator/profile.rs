@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use stillpoint_history::Nanos;
 use strum::VariantArray;
 
 use super::clients::Habit;
@@ -55,6 +56,11 @@ impl Profile {
             1..4 => Self { hosts: 6, guests: 10, rest: 5000, ..usual },
             _ => usual,
         }
+    }
+
+    /// By then the storm is over.
+    pub fn calm_from(&self) -> Nanos {
+        (self.storm + Duration::from_secs(1)).as_nanos() as Nanos
     }
 
     fn usual(dice: &Dice) -> Self {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::host::{is_party, was_deleted};
+use stillpoint_handoff::{GuestId, Side, Ticket};
+use stillpoint_history::Nanos;
 use stillpoint_runstate::{Admission, Epoch, HoldKind, Tenure};
 
 use super::guest::Copy;
@@ -26,8 +28,34 @@ struct Lineage {
     legacy: Option<Legacy>,
     /// A machine died with a copy that had the right, or a claim to it.
     owner_died: bool,
-    /// The last owner's stopped copy was saved as a snapshot.
-    salvaged: bool,
+    /// The last owner's last attempt to leave.
+    departure: Option<Departure>,
+    deletion: Option<Deletion>,
+}
+
+#[derive(Clone)]
+pub struct Departure {
+    pub ticket: Ticket,
+    pub began: Nanos,
+    /// When its stopped copy was saved as a snapshot.
+    pub salvaged: Option<Nanos>,
+    /// A fault ended the destination's copy.
+    pub heir_died: bool,
+}
+
+#[derive(Clone)]
+pub struct Deletion {
+    pub host: String,
+    /// Whether the process agreed. One that did not answer was killed.
+    pub was_agreed: bool,
+    /// A fault ended the process before its daemon did.
+    pub witness_died: bool,
+}
+
+impl Lineage {
+    fn is_salvaged(&self) -> bool {
+        self.departure.as_ref().is_some_and(|departure| departure.salvaged.is_some())
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -65,8 +93,25 @@ impl Truth {
         let may_run = state.tenure.has_right() || state.admission() != Admission::Closed;
         self.with(copy, |lineage| match (may_run, lineage.owner == Some(copy.pid)) {
             (true, false) => self.take_right(lineage, copy),
-            (false, true) => (lineage.owner, lineage.legacy) = (None, Some(Legacy::of(copy))),
-            _ => {}
+            (false, true) => {
+                (lineage.owner, lineage.legacy) = (None, Some(Legacy::of(copy)));
+                if state.tenure == Tenure::Ended {
+                    lineage.deletion = Some(Deletion {
+                        host: copy.host.clone(),
+                        was_agreed: true,
+                        witness_died: false,
+                    });
+                }
+            }
+            (true, true) => {
+                let known = lineage.departure.as_ref().map(|departure| &departure.ticket);
+                if let Some(ticket) = state.tenure.ticket().filter(|it| Some(*it) != known) {
+                    let (ticket, began) = (ticket.clone(), self.stage.now());
+                    lineage.departure =
+                        Some(Departure { ticket, began, salvaged: None, heir_died: false });
+                }
+            }
+            (false, false) => {}
         });
     }
 
@@ -96,7 +141,15 @@ impl Truth {
         if by_fault {
             self.given_up_for_dead(copy);
         }
-        self.with(copy, |lineage| lineage.owner.take_if(|owner| *owner == copy.pid));
+        self.with(copy, |lineage| {
+            if lineage.owner.take_if(|owner| *owner == copy.pid).is_some() && !by_fault {
+                lineage.deletion = Some(Deletion {
+                    host: copy.host.clone(),
+                    was_agreed: false,
+                    witness_died: false,
+                });
+            }
+        });
     }
 
     pub fn given_up_for_dead(&self, copy: &Copy) {
@@ -104,6 +157,13 @@ impl Truth {
         let has_claim = !matches!(state.tenure, Tenure::Incoming(_) | Tenure::Ended);
         self.with(copy, |lineage| {
             lineage.owner_died |= has_claim && state.generation >= lineage.generation;
+            if let Some(deletion) = &mut lineage.deletion {
+                deletion.witness_died |= was_deleted(state);
+            }
+            if let Some(departure) = &mut lineage.departure {
+                departure.heir_died |= is_party(Side::Destination, &departure.ticket, state)
+                    && copy.host == departure.ticket.to;
+            }
         });
     }
 
@@ -113,18 +173,25 @@ impl Truth {
 
     pub fn salvaging(&self, copy: &Copy) {
         self.with(copy, |lineage| {
-            lineage.salvaged |= copy.state().generation == lineage.generation
+            let is_its_own = |it: &&mut Departure| copy.state().tenure.ticket() == Some(&it.ticket);
+            if let Some(departure) = lineage.departure.as_mut().filter(is_its_own) {
+                departure.salvaged.get_or_insert(self.stage.now());
+            }
         });
     }
 
     pub fn relinquished(&self, copy: &Copy) {
-        if self.with(copy, |it| it.generation == copy.state().generation && !it.salvaged) {
+        if self.with(copy, |it| it.generation == copy.state().generation && !it.is_salvaged()) {
             self.stage.fail(format_args!("P5: {copy} is the newest, and is given up unsaved"));
         }
     }
 
-    pub fn was_salvaged(&self, guest: GuestId) -> bool {
-        self.guests.lock().get(&guest).is_some_and(|lineage| lineage.salvaged)
+    pub fn departure(&self, guest: GuestId) -> Option<Departure> {
+        self.guests.lock().get(&guest)?.departure.clone()
+    }
+
+    pub fn deletion(&self, guest: GuestId) -> Option<Deletion> {
+        self.guests.lock().get(&guest)?.deletion.clone()
     }
 
     fn with<T>(&self, copy: &Copy, change: impl FnOnce(&mut Lineage) -> T) -> T {

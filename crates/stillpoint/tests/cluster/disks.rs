@@ -142,18 +142,37 @@ async fn a_ledger_that_cannot_write_refuses_moves_serves_pauses_and_recovers() {
 }
 
 #[tokio::test]
-async fn a_commit_that_the_ledger_cannot_write_lets_neither_copy_run() {
+async fn a_ledger_that_cannot_write_stops_no_guest_and_shows_no_outcome() {
     for how in ["full", "stalled"] {
         let lab = lab_with_a_guest().await;
         let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
         let spoilt = spoil(&lab, CONTROLLER, how);
         drop(reached);
-        for host in [A, B] {
-            lab.host_client(host).unwrap().guest("g").await.unwrap_err();
-        }
+        lab.assert_at("g", B, GuestState::Running).await;
+        lab.host_client(A).unwrap().guest("g").await.unwrap_err();
+        assert_eq!(lab.api.migration(&id).await.unwrap().outcome, None);
+
+        // The grant dies with the controller.
+        let outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
         drop(spoilt);
-        let host = if lab.outcome_of(&id).await.activated { B } else { A };
-        lab.assert_at("g", host, GuestState::Running).await;
+        lab.recover(outage).await;
+        lab.assert_commits(&id).await;
+        lab.assert_at("g", B, GuestState::Running).await;
         lab.assert_tidy().await;
     }
+}
+
+#[tokio::test]
+async fn a_ledger_that_does_not_answer_lets_neither_copy_run() {
+    let lab = lab_with_a_guest().await;
+    let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
+    let frozen = lab.fault(FaultKind::Freeze, CONTROLLER).await;
+    drop(reached);
+    for host in [A, B] {
+        lab.host_client(host).unwrap().guest("g").await.unwrap_err();
+    }
+    lab.recover(frozen).await;
+    let host = if lab.outcome_of(&id).await.activated { B } else { A };
+    lab.assert_at("g", host, GuestState::Running).await;
+    lab.assert_tidy().await;
 }

@@ -23,6 +23,11 @@ async fn every_fault_on_the_destination_of_a_sealed_or_verified_guest() {
 }
 
 #[tokio::test]
+async fn a_destination_that_goes_deaf_or_mute_when_verified() {
+    play("--step verified --node destination --fault deafen,mute --state running", 2).await;
+}
+
+#[tokio::test]
 async fn every_fault_on_the_source_in_the_final_pause_and_after_the_seal() {
     play("--step final_pause,sealed --node source --state stormed", 8).await;
 }

@@ -63,6 +63,22 @@ pub enum Action {
         attempt: u8,
         verdict: Verdict,
     },
+    /// The destination's claim reaches the ledger.
+    Claim {
+        attempt: u8,
+    },
+    /// The destination runs on a grant that reaches it.
+    UseGrant {
+        attempt: u8,
+    },
+    /// The destination stops waiting for a grant.
+    GiveUpClaim {
+        attempt: u8,
+    },
+    /// That reaches the ledger.
+    Disclaim {
+        attempt: u8,
+    },
     /// An orderly attempt ends.
     Decide {
         attempt: u8,
@@ -158,9 +174,13 @@ impl Model for Bounds {
             }));
             for message in world.in_the_air(attempt) {
                 match message {
-                    Message::Commit => {
-                        actions.push(Action::Propose { attempt, verdict: Verdict::Committed });
-                    }
+                    Message::Commit => actions.extend([
+                        Action::Claim { attempt },
+                        Action::GiveUpClaim { attempt },
+                        Action::Propose { attempt, verdict: Verdict::Committed },
+                    ]),
+                    Message::Grant => actions.push(Action::UseGrant { attempt }),
+                    Message::Disclaimer => actions.push(Action::Disclaim { attempt }),
                     Message::Ruling(ruling) => {
                         actions.extend(SIDES.map(|side| Action::Act { attempt, side, ruling }));
                         actions.extend(SIDES.map(|side| Action::Answer { attempt, side, ruling }));
@@ -211,6 +231,9 @@ impl Model for Bounds {
                 world.newest == u64::from(bounds.attempts)
             }),
         ];
+        properties.push(Property::sometimes("a grant is given back", |_, world: &World| {
+            world.has_said(Message::Grant) && world.has_ruled(Ruling::Aborted)
+        }));
         if self.restarts > 0 {
             properties.push(Property::sometimes("a commit is overturned", |_, world: &World| {
                 world.has_ruled(Ruling::Committed) && world.has_ruled(Ruling::Aborted)

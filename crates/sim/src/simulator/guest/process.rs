@@ -19,6 +19,7 @@ use crate::simulator::truth::Truth;
 
 const RESET_TAKES: Duration = Duration::from_millis(2);
 
+type Test = fn(&Copy) -> bool;
 type Job = Box<dyn FnOnce(&mut Copy) + Send>;
 
 pub struct Process {
@@ -28,6 +29,8 @@ pub struct Process {
     copy: Mutex<Copy>,
     /// The freezes in force, and the calls that wait for them to end.
     frozen: Mutex<(u32, VecDeque<Job>)>,
+    /// It freezes as soon as a call has made this true, before it answers.
+    freezes_when: Mutex<Option<Test>>,
 }
 
 pub struct Copy {
@@ -89,8 +92,15 @@ impl Process {
         };
         note!(copy.stage, "{copy} starts as {:?}", copy.state().tenure);
         truth.observe(&copy);
-        let (gone, frozen) = Default::default();
-        Ok(Arc::new(Self { pid, shape: shape.clone(), gone, copy: Mutex::new(copy), frozen }))
+        let (gone, frozen, freezes_when) = Default::default();
+        Ok(Arc::new(Self {
+            pid,
+            shape: shape.clone(),
+            gone,
+            copy: Mutex::new(copy),
+            frozen,
+            freezes_when,
+        }))
     }
 
     /// Runs `job` now, or when the process thaws, or never if it dies first.
@@ -98,7 +108,12 @@ impl Process {
         let (freezes, backlog) = &mut *self.frozen.lock();
         match (self.gone.is_cancelled(), *freezes) {
             (true, _) => {}
-            (false, 0) => self.copy.lock().serve(job),
+            (false, 0) => {
+                let copy = &mut *self.copy.lock();
+                copy.serve(job);
+                *freezes +=
+                    u32::from(self.freezes_when.lock().take_if(|when| when(copy)).is_some());
+            }
             (false, _) => backlog.push_back(Box::new(job)),
         }
     }
@@ -117,6 +132,11 @@ impl Process {
     pub fn freeze(&self) {
         self.post(|_| {});
         self.frozen.lock().0 += 1;
+    }
+
+    #[cfg(test)]
+    pub fn freeze_after(&self, when: Test) {
+        *self.freezes_when.lock() = Some(when);
     }
 
     pub fn thaw(&self) {

@@ -15,7 +15,10 @@ use super::{Action, Bounds, Disk, SIDES};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Message {
+    /// From a verified destination. It stands for its claim and for its proposal.
     Commit,
+    Grant,
+    Disclaimer,
     Ruling(Ruling),
     /// To the destination, while undecided. A source may be questioned at any time, and either
     /// host with any ruling in the air.
@@ -27,6 +30,8 @@ impl Message {
     fn rank(self) -> (u8, u8, u8) {
         match self {
             Self::Commit => (0, 0, 0),
+            Self::Grant => (0, 0, 1),
+            Self::Disclaimer => (0, 0, 2),
             Self::Ruling(ruling) => (1, 0, ruling as u8),
             Self::Question => (2, 0, 0),
             Self::Testimony(side, testimony) => (3, side as u8, testimony as u8),
@@ -93,7 +98,11 @@ impl World {
     }
 
     pub fn has_ruled(&self, ruling: Ruling) -> bool {
-        self.attempts.first().is_some_and(|first| first.air.contains(&Message::Ruling(ruling)))
+        self.has_said(Message::Ruling(ruling))
+    }
+
+    pub fn has_said(&self, message: Message) -> bool {
+        self.attempts.first().is_some_and(|first| first.air.contains(&message))
     }
 
     /// None if the action cannot happen now.
@@ -130,6 +139,20 @@ impl World {
                 self.act(attempt, Side::Destination, Ruling::Undecided);
             }
             Action::Propose { attempt, verdict } => self.propose(attempt, verdict),
+            Action::Claim { attempt } => {
+                let mut is_granted = false;
+                self.write(attempt, |record, current| is_granted = record.claim(current));
+                is_granted.then(|| self.say(attempt, Message::Grant));
+            }
+            Action::UseGrant { attempt } => {
+                let heeds = !self.in_the_air(attempt).any(|said| said == Message::Disclaimer);
+                heeds.then(|| self.act(attempt, Side::Destination, Ruling::Committed))?;
+            }
+            Action::GiveUpClaim { attempt } => {
+                let step = self.next_step(attempt, Side::Destination, Ruling::Undecided);
+                matches!(step, Step::Propose(_)).then(|| self.say(attempt, Message::Disclaimer))?;
+            }
+            Action::Disclaim { attempt } => self.write(attempt, |record, _| record.disclaim()),
             Action::Decide { attempt, verdict } => self.decide(attempt, verdict)?,
             Action::Trim { attempt } => {
                 self.left.trims = self.left.trims.checked_sub(1)?;

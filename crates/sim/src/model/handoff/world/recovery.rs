@@ -49,8 +49,10 @@ impl World {
                 }
                 self.act(attempt, side, ruling);
             }
-            if self.ledger.records.get(&attempt).is_some_and(|record| !record.is_settled()) {
-                self.propose(attempt, Verdict::Aborted);
+            if let Some(record) = self.ledger.records.get(&attempt).filter(|it| !it.is_settled()) {
+                let verdict =
+                    if record.is_granted() { Verdict::Committed } else { Verdict::Aborted };
+                self.propose(attempt, verdict);
                 SIDES.into_iter().for_each(|side| self.question(attempt, side));
             }
         }

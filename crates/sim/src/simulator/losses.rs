@@ -1,0 +1,72 @@
+//! The causes for which a guest may end up shown as lost. The guarantees name the same ones.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use stillpoint_handoff::GuestId;
+use stillpoint_history::Nanos;
+
+use super::clients::Client;
+use super::fleet::Fleet;
+use super::truth::{Deletion, Departure};
+
+impl Fleet {
+    pub fn cause_of_loss(&self, client: &Client) -> Option<&'static str> {
+        let forgot = self.storm.ledger_forgot.load(Relaxed);
+        if let Some(deletion) = self.truth.deletion(client.guest) {
+            return self.forgotten_deletion(client, &deletion, forgot);
+        }
+        if client.deleted.load(Relaxed) && !forgot {
+            return None;
+        }
+        if self.truth.owner_died(client.guest) {
+            return Some("its machine died");
+        }
+        self.double_fault(&self.truth.departure(client.guest)?)
+    }
+
+    /// A deletion has two records, in the ledger and on its host's disk.
+    fn forgotten_deletion(
+        &self,
+        client: &Client,
+        deletion: &Deletion,
+        forgot: bool,
+    ) -> Option<&'static str> {
+        let (host, guest) = (self.host(&deletion.host), client.guest);
+        let was_wiped = self.storm.wipes.lock().iter().any(|(name, _)| *name == host.name);
+        if host.is_written_off() {
+            Some("it was deleted on a host that was retired before the ledger knew")
+        } else if self.disk_has_deletion(&host.name, guest) {
+            None
+        } else if was_wiped || forgot {
+            Some("it was deleted, and neither the ledger nor its host's disk kept that")
+        } else if client.deleted.load(Relaxed) {
+            None
+        } else if !deletion.was_agreed || deletion.witness_died {
+            Some("its process and its daemon died in a deletion that was not acknowledged")
+        } else {
+            None
+        }
+    }
+
+    fn disk_has_deletion(&self, host: &str, guest: GuestId) -> bool {
+        let notes = self.host(host).disk.files.lock().get("notes.json").cloned();
+        let notes =
+            notes.and_then(|bytes| serde_json::from_slice::<serde_json::Value>(&bytes).ok());
+        notes.is_some_and(|file| file["notes"]["graves"].to_string().contains(&guest.to_string()))
+    }
+
+    /// Within one attempt, the ledger restarts and the destination loses all trace of it.
+    fn double_fault(&self, departure: &Departure) -> Option<&'static str> {
+        let (to, salvaged) = (self.host(&departure.ticket.to), departure.salvaged?);
+        let is_within = |at: &Nanos| (departure.began..=salvaged).contains(at);
+        let is_its_wipe = |(host, at): &(String, Nanos)| *host == to.name && is_within(at);
+        if !self.storm.restarts.lock().iter().any(is_within) {
+            None
+        } else if departure.heir_died || to.is_written_off() {
+            Some("the ledger restarted, and the destination died")
+        } else {
+            let was_wiped = self.storm.wipes.lock().iter().any(is_its_wipe);
+            was_wiped.then_some("the ledger restarted, and the destination lost its disk")
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! A deleted guest stays deleted, whoever forgets.
+
+use stillpoint_runstate::Tenure;
+
+use super::*;
+
+impl Scene {
+    async fn delete_through(&self, node: &str) -> Result<GuestReply> {
+        self.client.tried_to_delete.store(true, Relaxed);
+        self.call(node, GuestCall::Delete).await
+    }
+
+    async fn assert_stays_deleted(&self) {
+        for _ in 0..100 {
+            sleep(ms(100)).await;
+            assert!(self.client.show().await.is_err());
+        }
+        assert_eq!(self.client.show().await.unwrap_err().code, Code::NotFound);
+    }
+
+    async fn create_again(&self) -> Result<Guest> {
+        self.operator.ask("create", |api| async move { api.create_guest(the_guest()).await }).await
+    }
+}
+
+#[test]
+fn a_deletion_outlives_a_daemon_that_dies_in_it() {
+    play(|scene| async move {
+        scene.fault(Kind::HostDisk, A, ms(3000)).await;
+        scene.cut(Some(A), None, ms(3000)).await;
+        let kill = async {
+            scene.until_copy(A, |copy| copy.state().tenure == Tenure::Ended).await;
+            sleep(ms(20)).await;
+            scene.fault(Kind::KillHost, A, ms(100)).await;
+        };
+        drop(tokio::join!(biased; scene.delete_through(A), kill));
+        scene.assert_stays_deleted().await;
+    });
+}
+
+#[test]
+fn an_acknowledged_deletion_outlives_the_hosts_power() {
+    play(|scene| async move {
+        let outage = scene.fault(Kind::KillController, CONTROLLER, ms(3000)).await;
+        scene.delete_through(A).await.unwrap();
+        scene.fault(Kind::PowerOff, A, ms(100)).await;
+        outage.await.unwrap();
+        scene.assert_stays_deleted().await;
+    });
+}
+
+#[test]
+fn an_acknowledged_deletion_outlives_its_host() {
+    play(|scene| async move {
+        scene.delete_through(A).await.unwrap();
+        scene.fault(Kind::WipeHost, A, ms(100)).await;
+        scene.assert_stays_deleted().await;
+    });
+}
+
+#[test]
+fn a_deletion_outlives_a_ledger_from_before_the_guests_last_move() {
+    play(|scene| async move {
+        let disk = scene.fleet.store.memory.backup();
+        let id = scene.start(move_to(B)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        scene.delete_through(CONTROLLER).await.unwrap();
+        sleep(ms(3000)).await;
+        scene.roll_back(disk).await;
+        scene.assert_stays_deleted().await;
+    });
+}
+
+#[test]
+fn a_repeated_create_does_not_act_after_the_ledger_has_lost_its_disk() {
+    play(|scene| async move {
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(200)).await;
+        assert_eq!(scene.create_again().await.unwrap().id, scene.client.created.id);
+        scene.delete_through(CONTROLLER).await.unwrap();
+        sleep(ms(3000)).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(200)).await;
+        assert_eq!(scene.create_again().await.unwrap_err().code, Code::NotFound);
+    });
+}
