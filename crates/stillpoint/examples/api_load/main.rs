@@ -9,18 +9,20 @@ mod flood;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
+use procfs::process::Process;
 use rustix::process::{Resource, Rlimit, prlimit};
 use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 use stillpoint_api::{Limit, NewGuest, Problem, Size, Span, word};
 use stillpoint_http::{Client, Pause, Resume};
-use stillpoint_lab::{Cluster, LabConfig};
+use stillpoint_lab::{Cluster, LabConfig, Role};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -79,14 +81,30 @@ fn outcome<T>(answer: Result<T, Problem>) -> String {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let args = Args::parse();
+    let (args, all_cores) = (Args::parse(), std::thread::available_parallelism()?.get());
+    ensure!(args.cores < all_cores, "the clients need cores of their own");
     for flood in if args.flood.is_empty() { Flood::value_variants() } else { &args.flood } {
         let dir = tempfile::tempdir()?;
         let config = LabConfig { hosts: 8, ..LabConfig::new(dir.path(), &args.program) };
+        // The controller then starts as many threads as it would on so small a machine.
+        pin(std::process::id(), 0..args.cores)?;
         let cluster = Cluster::start(config).await?;
+        let hosts = cluster.nodes().into_iter().filter(|node| node.role == Role::Host);
+        for pid in hosts.filter_map(|host| host.pid).chain([std::process::id()]) {
+            pin(pid, args.cores..all_cores)?;
+        }
         let line = measure(&cluster, &args, *flood).await;
         cluster.shutdown().await?;
         println!("{flood:?}: {}", line?);
+    }
+    Ok(())
+}
+
+fn pin(pid: u32, cores: Range<usize>) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.for_each(|core| set.set(core));
+    for thread in Process::new(pid as i32)?.tasks()? {
+        _ = sched_setaffinity(Pid::from_raw(thread?.tid), &set);
     }
     Ok(())
 }
@@ -97,12 +115,7 @@ async fn measure(cluster: &Cluster, args: &Args, flood: Flood) -> Result<String>
         client.create_guest(NewGuest::new(name, 2, Size(1 << 20))).await?;
     }
     let pid = cluster.node("controller-0")?.pid.context("the controller has exited")?;
-    let controller = procfs::process::Process::new(pid as i32)?;
-    let mut cores = CpuSet::new();
-    (0..args.cores).for_each(|core| cores.set(core));
-    for thread in controller.tasks()? {
-        _ = sched_setaffinity(Pid::from_raw(thread?.tid), &cores);
-    }
+    let controller = Process::new(pid as i32)?;
     let cap = Some(args.memory_cap.0);
     prlimit(Pid::from_raw(pid as i32), Resource::Data, Rlimit { current: cap, maximum: cap })?;
 
@@ -125,7 +138,11 @@ async fn measure(cluster: &Cluster, args: &Args, flood: Flood) -> Result<String>
         .into_iter()
         .for_each(|(took, answer)| paused.add(took, outcome(answer)));
     flooding.shutdown_background();
-    let peak_kib = controller.status()?.vmhwm.context("the controller has died")?;
+    let peak_kib = controller
+        .status()
+        .ok()
+        .and_then(|status| status.vmhwm)
+        .context("the controller has died")?;
     Ok(format!("controller {} MiB\n  pauses {paused}\n  flood  {flooded}", peak_kib / 1024))
 }
 
