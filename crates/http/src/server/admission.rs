@@ -17,21 +17,28 @@ use super::connections::Visitor;
 use super::exchange::Refusal;
 use super::lobby::Lobby;
 use super::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
+use super::turnstile::Turnstile;
 use super::{Api, Shared};
 use crate::access::{Claims, Scope};
 
+const PROMPT: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(2);
 const BODY_WITHIN: Duration = Duration::from_secs(5);
 
-/// Calls whose bodies are still arriving.
-pub struct Senders {
-    small: Lobby,
-    large: Lobby,
+/// Where calls wait that have not been admitted, or will not be.
+pub struct Door {
+    /// For bodies that are still arriving.
+    small_bodies: Lobby,
+    large_bodies: Lobby,
+    refused_bodies: Lobby,
+    /// A caller that never backs off gets its refusals as fast as there is time to spare.
+    refusals: Turnstile,
 }
 
-impl Senders {
+impl Door {
     pub fn new() -> Self {
-        Self { small: Lobby::new(8192), large: Lobby::new(16) }
+        let [small_bodies, large_bodies, refused_bodies] = [2048, 16, 1024].map(Lobby::new);
+        Self { small_bodies, large_bodies, refused_bodies, refusals: Turnstile::new() }
     }
 }
 
@@ -40,12 +47,17 @@ pub async fn admit(State(api): Shared, request: Request, next: Next) -> Response
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("", MatchedPath::as_str);
     let response = screen_and_serve(&api, route, request, next).await.into_response();
-    api.metrics.count_call(route, response.extensions().get().copied(), began.elapsed());
+    let refusal = response.extensions().get().copied();
+    // A command that has used up its time is answered at once.
+    if refusal == Some(Code::Overloaded) && began.elapsed() < PROMPT {
+        api.door.refusals.pass().await;
+    }
+    api.metrics.count_call(route, refusal, began.elapsed());
     response
 }
 
 async fn screen_and_serve(
-    api: &Api,
+    api: &Arc<Api>,
     route: &str,
     request: Request,
     next: Next,
@@ -55,13 +67,13 @@ async fn screen_and_serve(
     // The body comes before the lane, so that a slow sender takes up no room there.
     let screened = async {
         check_head(&parts)?;
-        let claims = authorize(api, &parts, policy.scope)?;
+        let claims = authorize(api, &parts, policy.scope).await?;
         Ok::<_, Refusal>((claims, read_body(api, &mut unread, policy.max_body_bytes).await?))
     };
     let (claims, body) = match screened.await {
         Ok(screened) => screened,
         Err(refusal) if parts.version < Version::HTTP_2 && !unread.is_end_stream() => {
-            tokio::spawn(discard(unread));
+            tokio::spawn(discard(api.clone(), unread));
             return Ok(([(header::CONNECTION, "close")], refusal).into_response());
         }
         Err(refusal) => return Err(refusal),
@@ -92,8 +104,11 @@ fn check_head(parts: &Parts) -> Result<(), Refusal> {
     Err(Refusal::invalid_as(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail))
 }
 
-fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims>, Problem> {
+async fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims>, Problem> {
     let visitor: &Visitor = parts.extensions.get().expect("each request came on a connection");
+    if visitor.is_guessing() {
+        api.door.refusals.pass().await;
+    }
     let claims = visitor.screen(|| authenticate(api, &parts.headers))?;
     if claims.scope < needed {
         let held = claims.scope;
@@ -132,8 +147,8 @@ async fn read_body(api: &Api, body: &mut Body, limit: usize) -> Result<Body, Ref
         return Err(too_large());
     }
     let at_most = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64);
-    let Senders { small, large } = &api.senders;
-    let lobby = if at_most > SMALL_BODY_BYTES as u64 { large } else { small };
+    let Door { small_bodies, large_bodies, .. } = &api.door;
+    let lobby = if at_most > SMALL_BODY_BYTES as u64 { large_bodies } else { small_bodies };
     let whole = tokio::time::timeout(BODY_WITHIN, Limited::new(body, limit).collect());
     let crowded = || Problem::new(Code::Overloaded, "too many bodies are arriving slowly");
     match lobby.wait(whole).await.ok_or_else(crowded)? {
@@ -148,6 +163,7 @@ async fn read_body(api: &Api, body: &mut Body, limit: usize) -> Result<Body, Ref
 }
 
 /// Closing a socket with unread bytes resets it, and most clients would then miss the refusal.
-async fn discard(mut body: Body) {
-    _ = tokio::time::timeout(LINGER, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+async fn discard(api: Arc<Api>, mut body: Body) {
+    let rest = api.door.refusals.each_step(async { while let Some(Ok(_)) = body.frame().await {} });
+    api.door.refused_bodies.wait(tokio::time::timeout(LINGER, rest)).await;
 }

@@ -16,10 +16,12 @@ use tower::ServiceExt;
 
 use super::lobby::Lobby;
 use super::policy::MAX_HEAD_BYTES;
+use super::turnstile::Turnstile;
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// Connections that have shown no good token yet. Past this many, the oldest is closed.
 const MAX_STRANGERS: usize = 1024;
+const ACCEPT_AT_ONCE: u64 = 32;
 const TOKEN_WITHIN: Duration = Duration::from_secs(10);
 const MAX_TRIES: u32 = 256;
 const IDLE_FOR: Duration = Duration::from_secs(300);
@@ -45,6 +47,11 @@ impl Standing {
 }
 
 impl Visitor {
+    pub fn is_guessing(&self) -> bool {
+        let standing = *self.0.borrow();
+        !standing.is_welcome && standing.refusals > 0
+    }
+
     /// Runs `check`, which is costly for a wrong token, unless the connection is being closed.
     pub fn screen<T>(&self, check: impl FnOnce() -> Result<T, Problem>) -> Result<T, Problem> {
         let standing = *self.0.borrow();
@@ -80,11 +87,17 @@ pub async fn serve(listener: TcpListener, mut tls: rustls::ServerConfig, router:
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let strangers = Arc::new(Lobby::new(MAX_STRANGERS));
-    loop {
+    let handshakes = Arc::new(Turnstile::new());
+    for number in 1.. {
+        // Newcomers wait in the kernel, rather than evict those whose handshakes wait for a thread.
+        if number % ACCEPT_AT_ONCE == 0 {
+            handshakes.pass().await;
+        }
         let socket = accept(&listener).await;
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
         let (visitor, strangers) = (Visitor::default(), strangers.clone());
-        let conversation = converse(socket, acceptor.clone(), router.clone(), visitor.clone());
+        let conversation =
+            converse(socket, acceptor.clone(), handshakes.clone(), router.clone(), visitor.clone());
         tokio::spawn(async move {
             tokio::select! {
                 ending = conversation => tracing::debug!(?ending, "an API connection ended"),
@@ -110,11 +123,12 @@ async fn accept(listener: &TcpListener) -> TcpStream {
 async fn converse(
     socket: TcpStream,
     acceptor: TlsAcceptor,
+    handshakes: Arc<Turnstile>,
     router: Router,
     visitor: Visitor,
 ) -> Result<(), tower::BoxError> {
     socket.set_nodelay(true)?;
-    let stream = acceptor.accept(socket).await?;
+    let stream = handshakes.each_step(acceptor.accept(socket)).await?;
     let service = router.map_request(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(visitor.clone());
         request

@@ -18,6 +18,7 @@ mod policy;
 mod snapshots;
 mod spec;
 mod tokens;
+mod turnstile;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -68,7 +69,7 @@ pub struct Api {
     side: Side,
     checker: Checker,
     metrics: Arc<Metrics>,
-    senders: admission::Senders,
+    door: admission::Door,
     lanes: Lanes,
     bulk: Bulk,
 }
@@ -90,8 +91,8 @@ impl Api {
         metrics: Arc<Metrics>,
         side: Side,
     ) -> Self {
-        let senders = admission::Senders::new();
-        Self { guests, side, checker, metrics, senders, lanes: Lanes::new(), bulk: Bulk::new() }
+        let door = admission::Door::new();
+        Self { guests, side, checker, metrics, door, lanes: Lanes::new(), bulk: Bulk::new() }
     }
 
     /// Serves HTTP/1.1 and HTTP/2 until it is dropped.

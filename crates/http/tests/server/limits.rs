@@ -1,5 +1,6 @@
 //! Large, slow and many: each is refused clearly, and pauses go on.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -114,6 +115,25 @@ async fn connections_without_a_token_make_way_and_then_are_closed() {
     pause_and_resume(&rig).await;
     regular.meter::<()>("vm").await.unwrap();
     assert_eq!(silent.last_mut().unwrap().read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crowd_that_connects_at_once_is_all_served() {
+    let rig = Rig::start().await;
+    let listener = stillpoint_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let (rig, mut calls) = (Arc::new(rig), JoinSet::new());
+    for _ in 0..3000 {
+        let rig = rig.clone();
+        calls.spawn(async move {
+            let mut stream = rig.secure(TcpStream::connect(address).await.unwrap()).await;
+            stream.write_all(rig.head("GET /v1/tokens/self", 0).as_bytes()).await.unwrap();
+            assert_eq!(Reply::read(stream).await.status, 200);
+        });
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    rig.serve_on(listener);
+    calls.join_all().await;
 }
 
 /// Makes one call more than `room`, all of which get stuck but the one that is refused.

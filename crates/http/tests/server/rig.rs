@@ -175,6 +175,10 @@ impl Rig {
     }
 
     pub async fn connect(&self) -> TlsStream<TcpStream> {
+        self.secure(TcpStream::connect(self.address).await.unwrap()).await
+    }
+
+    pub async fn secure(&self, socket: TcpStream) -> TlsStream<TcpStream> {
         let mut roots = rustls::RootCertStore::empty();
         let ca = CertificateDer::from_pem_slice(self.credentials.ca_pem().as_bytes());
         roots.add(ca.unwrap()).unwrap();
@@ -182,7 +186,6 @@ impl Rig {
         let tls = rustls::ClientConfig::builder_with_provider(provider);
         let tls = tls.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
         let connector = tokio_rustls::TlsConnector::from(Arc::new(tls.with_no_client_auth()));
-        let socket = TcpStream::connect(self.address).await.unwrap();
         connector.connect(self.address.ip().into(), socket).await.unwrap()
     }
 
