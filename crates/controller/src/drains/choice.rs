@@ -47,6 +47,7 @@ pub struct Chooser<'a> {
     pub setbacks: &'a Setbacks,
     pub limits: Limits,
     pub is_claimed: &'a dyn Fn(&str) -> bool,
+    pub is_kept: &'a dyn Fn(&str) -> bool,
     pub now: Instant,
     pub dice: u64,
 }
@@ -141,7 +142,8 @@ impl<'a> Chooser<'a> {
             .leaving(source, max_inbound.min(self.limits.per_destination))
             .choosing(preferred, &order.avoid)
             .shunning(&is_shunned)
-            .beside(self.is_claimed);
+            .beside(self.is_claimed)
+            .at_home(self.is_kept);
         let plan = &self.outlook.plan;
         match plan.fits.get(&guest.facts.id) {
             Some(false) => Place::NoRoom,

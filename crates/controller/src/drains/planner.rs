@@ -258,14 +258,10 @@ impl Planner {
             return Next::Nothing;
         }
 
+        let is_kept = |name: &str| controller.keeps_host(view, name);
         let outlook = match &mut self.outlook {
             Some(outlook) if !outlook.is_stale(view, now) => outlook,
-            stale => stale.insert(Outlook::new(
-                view,
-                &self.setbacks,
-                |name| controller.keeps_host(view, name),
-                now,
-            )),
+            stale => stale.insert(Outlook::new(view, &self.setbacks, is_kept, now)),
         };
         let (limits, dice) = (controller.config.limits, controller.entropy.draw());
         let is_claimed = |name: &str| edit.is_claimed(&Key::HostGuard(name.to_owned()));
@@ -275,6 +271,7 @@ impl Planner {
             setbacks: &self.setbacks,
             limits,
             is_claimed: &is_claimed,
+            is_kept: &is_kept,
             now,
             dice,
         };

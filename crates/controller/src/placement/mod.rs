@@ -18,6 +18,9 @@ const SAMPLES: usize = 4;
 /// The same, in a list of hosts, which is not ordered by how busy they are.
 const LIST_SAMPLES: usize = 32;
 
+/// How many idle hosts a controller looks through for its own.
+const HOME_SEARCH: usize = 64;
+
 pub enum Place<'v> {
     At(&'v HostEntry),
     /// A host has room, and will be able to take the guest shortly.
@@ -40,6 +43,8 @@ pub struct Wish<'a> {
     is_shunned: Test<'a>,
     /// Hosts whose load is being changed now.
     is_claimed: Test<'a>,
+    /// Hosts that other controllers take only when they have no idle one of their own.
+    is_ours: Test<'a>,
 }
 
 impl<'a> Wish<'a> {
@@ -54,6 +59,7 @@ impl<'a> Wish<'a> {
             avoid: None,
             is_shunned: none,
             is_claimed: none,
+            is_ours: none,
         }
     }
 
@@ -71,6 +77,10 @@ impl<'a> Wish<'a> {
 
     pub fn beside(self, is_claimed: Test<'a>) -> Self {
         Self { is_claimed, ..self }
+    }
+
+    pub fn at_home(self, is_ours: Test<'a>) -> Self {
+        Self { is_ours, ..self }
     }
 
     pub fn place<'v>(&self, view: &'v View) -> Place<'v> {
@@ -96,7 +106,10 @@ impl<'a> Wish<'a> {
     fn place_unshunned<'v>(&self, view: &'v View) -> Place<'v> {
         match (self.place_among(view, self.preferred), self.best_of(self.fed_alone(view), 1)) {
             (Place::NoRoom, Place::At(host)) => Place::At(host),
-            (Place::NoRoom, _) => self.best_of(self.openings(view), SAMPLES),
+            (Place::NoRoom, _) => match self.best_of(self.idle_at_home(view), SAMPLES) {
+                Place::At(host) => Place::At(host),
+                _ => self.best_of(self.openings(view), SAMPLES),
+            },
             (first_choice, _) => first_choice,
         }
     }
@@ -110,6 +123,15 @@ impl<'a> Wish<'a> {
             fed.map(|record| &view.hosts[&record.ticket().to])
                 .filter(move |host| has_to_itself(view, source, host))
         })
+    }
+
+    /// Idle links are few in a busy drain, and a controller whose view lags would lose every race
+    /// for one. So each begins with its own.
+    fn idle_at_home<'v>(&self, view: &'v View) -> impl Iterator<Item = &'v HostEntry> {
+        let mut idle =
+            self.openings(view).take(HOME_SEARCH).take_while(|host| host.inbound == 0).peekable();
+        let ample = idle.peek().map_or(0, |emptiest| emptiest.free_bytes() / 2);
+        idle.filter(move |host| host.free_bytes() >= ample && (self.is_ours)(&host.name))
     }
 
     /// The hosts that may have room, idlest and emptiest first. Each shelf is entered at a random

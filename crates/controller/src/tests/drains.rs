@@ -22,6 +22,7 @@ impl Fleet {
             setbacks,
             limits: Limits::default(),
             is_claimed: &|_| false,
+            is_kept: &|_| true,
             now,
             dice,
         };

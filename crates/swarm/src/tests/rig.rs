@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 pub use stillpoint_api::*;
 pub use stillpoint_controller::{Controller, ControllerConfig, Limits};
@@ -21,6 +21,7 @@ use stillpoint_wire::{
     Endpoint, Entropy, GuestFacts, HostFacts, Identity, Network, Peer, Scope, Stream, spawn_in,
 };
 use tokio::task::AbortHandle;
+use tokio::time::sleep_until;
 pub use tokio::time::{Instant, sleep};
 
 use crate::host::LightHost;
@@ -93,8 +94,11 @@ pub struct Writes {
     pub refused: AtomicUsize,
 }
 
+/// How late one controller's watch brings each change.
+pub type Lag = Arc<Mutex<Duration>>;
+
 #[derive(Clone)]
-struct SlowLedger(Arc<dyn Ledger>, Arc<Writes>);
+struct SlowLedger(Arc<dyn Ledger>, Arc<Writes>, Lag);
 
 #[async_trait]
 impl LedgerSource for SlowLedger {
@@ -121,7 +125,20 @@ impl Ledger for SlowLedger {
     }
 
     fn watch(&self, revision: Revision) -> BoxStream<'static, ledger::Result<Change>> {
-        self.0.watch(revision)
+        let (mut changes, lag) = (self.0.watch(revision), self.2.clone());
+        let (sender, mut delayed) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Some(change) = changes.next().await {
+                let _ = sender.send((Instant::now() + *lag.lock(), change));
+            }
+        });
+        let when_due = |(due, change)| async move {
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            change
+        };
+        stream::poll_fn(move |context| delayed.poll_recv(context)).then(when_due).boxed()
     }
 }
 
@@ -132,6 +149,8 @@ pub struct Rig {
     pub controllers: Vec<(Arc<Controller>, Arc<Tasks>)>,
     pub hosts: Vec<(Arc<LightHost>, Arc<Tasks>)>,
     pub writes: Arc<Writes>,
+    /// For each controller.
+    pub lags: Vec<Lag>,
 }
 
 impl Rig {
@@ -146,11 +165,12 @@ impl Rig {
     pub async fn begin(controllers: usize, limits: Limits, shapes: &[Shape]) -> Self {
         let (nodes, writes) =
             (Arc::<Mutex<BTreeMap<String, Node>>>::default(), Arc::<Writes>::default());
-        let ledger = Arc::new(SlowLedger(Memory::new().open().await.unwrap(), writes.clone()));
+        let ledger = Memory::new().open().await.unwrap();
         let socket = |identity| Arc::new(Socket { identity, nodes: nodes.clone() });
         let addresses: Vec<String> =
             (0..controllers).map(|number| format!("controller-{number}")).collect();
-        let mut rig = Self { controllers: Vec::new(), hosts: Vec::new(), writes };
+        let lags = addresses.iter().map(|_| Lag::default()).collect();
+        let mut rig = Self { controllers: Vec::new(), hosts: Vec::new(), writes, lags };
         for (address, seed) in addresses.iter().zip(0..) {
             let (config, tasks) = (
                 ControllerConfig { limits, ..ControllerConfig::new(address) },
@@ -159,7 +179,11 @@ impl Rig {
             let start = Controller::start(
                 config,
                 socket(Identity::Controller),
-                ledger.clone(),
+                Arc::new(SlowLedger(
+                    ledger.clone(),
+                    rig.writes.clone(),
+                    rig.lags[seed as usize].clone(),
+                )),
                 Entropy::seeded(seed).into(),
             );
             let controller = spawn_in(tasks.clone(), start).await.unwrap();

@@ -107,3 +107,14 @@ async fn no_controller_takes_an_empty_ledger_for_a_new_cluster_once_a_host_has_g
         }
     }
 }
+
+/// Without seats and destinations of its own, it loses about one race for every move of the drain.
+#[tokio::test(start_paused = true)]
+async fn a_controller_whose_watch_lags_does_not_lose_every_race() {
+    let rig = Rig::start(5, Limits::default(), &roomy(300, 15)).await;
+    *rig.lags[1].lock() = SECOND / 20;
+    let terms = NewDrain { max_in_flight: Some(500), per_host: Some(2), ..NewDrain::default() };
+    assert_eq!(rig.outcome(&rig.drain(0..300, terms).await).await.state, DrainState::Done);
+    let refused = rig.writes.refused.load(Relaxed);
+    assert!(refused < 2700, "{refused} transactions were refused");
+}
