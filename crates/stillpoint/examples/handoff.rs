@@ -27,6 +27,8 @@ const WRITERS_A_CLIENT: usize = 256;
 #[derive(Default)]
 struct Tally {
     blackouts_ms: Vec<f64>,
+    /// From the seal until the source hears that the guest runs.
+    handoffs_ms: Vec<f64>,
     longest_stall_ms: f64,
     aborted: usize,
 }
@@ -43,6 +45,7 @@ async fn main() -> Result<()> {
         for guest in 0..GUESTS {
             client.create_guest(NewGuest::new(format!("guest-{guest}"), 2, Size(4 << 20))).await?;
         }
+        report(&format!("{ledger:?}, alone"), vec![keep_moving(&client, "guest-0".into()).await?]);
         report(&format!("{ledger:?}, at rest"), shuffle(&client).await?);
         if ledger == LedgerKind::Etcd {
             let load = saturate(&cluster).await?;
@@ -78,7 +81,8 @@ async fn keep_moving(client: &Client, guest: String) -> Result<Tally> {
         }
         match seen {
             Ok(migration) => {
-                tally.aborted += usize::from(migration.outcome == Some(Outcome::Aborted))
+                tally.aborted += usize::from(migration.outcome == Some(Outcome::Aborted));
+                tally.handoffs_ms.extend(migration.progress.blackout_parts.map(|it| it.handoff_ms));
             }
             Err(_) => sleep(Duration::from_millis(20)).await,
         }
@@ -131,13 +135,18 @@ async fn kill_leader(cluster: &Cluster) -> Result<()> {
 fn report(case: &str, tallies: Vec<Tally>) {
     let aborted: usize = tallies.iter().map(|tally| tally.aborted).sum();
     let stall = tallies.iter().map(|tally| tally.longest_stall_ms).fold(0.0, f64::max);
-    let mut blackouts: Vec<f64> =
-        tallies.into_iter().flat_map(|tally| tally.blackouts_ms).collect();
-    blackouts.sort_by(f64::total_cmp);
-    let moves = blackouts.len();
-    let [p50, p99] =
-        [50, 99].map(|percent| blackouts.get(moves * percent / 100).copied().unwrap_or(f64::NAN));
+    let moves: usize = tallies.iter().map(|tally| tally.blackouts_ms.len()).sum();
+    let blackout = spread(tallies.iter().flat_map(|tally| &tally.blackouts_ms));
+    let handoff = spread(tallies.iter().flat_map(|tally| &tally.handoffs_ms));
     println!(
-        "{case}: {moves} moves, {aborted} aborted; blackout p50 {p50:.2}, p99 {p99:.2}, longest stall {stall:.1} ms"
+        "{case}: {moves} moves, {aborted} aborted; blackout {blackout}; handoff {handoff}; longest stall {stall:.1} ms"
     );
+}
+
+fn spread<'a>(times: impl Iterator<Item = &'a f64>) -> String {
+    let mut times: Vec<f64> = times.copied().collect();
+    times.sort_by(f64::total_cmp);
+    let [p50, p99] =
+        [50, 99].map(|percent| times.get(times.len() * percent / 100).copied().unwrap_or(f64::NAN));
+    format!("p50 {p50:.2}, p99 {p99:.2}")
 }

@@ -67,7 +67,8 @@ pub async fn lift(part: &Part) -> Result<()> {
         timeout(COMMAND_BUDGET, machine.status()).await.or(Err(MachineError::Silent))??;
     if let Some(hold) = status.state.hold_of(HoldKind::Migration) {
         match machine.order(&Order::Release(hold.epoch), COMMAND_BUDGET).await {
-            Ok(_) | Err(MachineError::Refused(Refusal::HoldLapsed(_))) => {}
+            Ok(_) | Err(MachineError::Refused(Refusal::HoldLapsed(_) | Refusal::StaleEpoch(_))) => {
+            }
             Err(error) => return Err(error),
         }
     }
