@@ -57,7 +57,8 @@ pub struct Drain {
     /// The memory of the guests that are left.
     pub remaining_bytes: u64,
     pub elapsed_s: f64,
-    /// As if every page had to be sent once. Null if a link has no limit.
+    /// As if every page had to be sent once. Where links have no limit it goes by the pace so far,
+    /// and is null until a guest has moved.
     pub time_left_s: Option<f64>,
 }
 

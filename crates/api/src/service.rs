@@ -78,6 +78,8 @@ pub struct Filter {
     pub drain: Option<String>,
     /// Only what has this `state`, `phase` or `outcome`.
     pub state: Option<String>,
+    /// Migrations only: reverses their order.
+    pub oldest_first: Option<bool>,
     /// The `next` of the page before.
     pub after: Option<String>,
     /// The most items in the page. By default, all of them.

@@ -91,7 +91,7 @@ async function staysUsableWith3000Hosts(page) {
       return { name: `host-${n}`, guests_left: safe ? 0 : 15, safe_to_reboot: safe };
     });
     const blockers = hosts.filter((host) => host.guests_left).slice(-60).flatMap((host) =>
-      Array.from({ length: 15 }, (_, n) => ({ guest: `${host.name}-${n}`, host: host.name, reason: MARKUP })));
+      Array.from({ length: 15 }, (_, n) => ({ guest: `${host.name}-${n}`, host: host.name, reason: MARKUP + host.name })));
     const drain = { id: "made-up", state: "running", hosts, blockers, in_flight: 5000, elapsed_s: 90, time_left_s: 200 };
     const sizes = { moved_guests: 15 * done, moved_bytes: done * 2 ** 32, remaining_bytes: (3000 - done) * 2 ** 32 };
     return route.fulfill({ json: { drains: [{ ...drain, ...sizes }] } });
@@ -110,6 +110,7 @@ async function staysUsableWith3000Hosts(page) {
   assert.ok(polls >= 3, "it goes on updating");
   assert.equal(await page.locator('[data-key="made-up"] .hosts .host').count(), 3000);
   assert.equal(await page.locator("#blockers .row").count(), 25);
+  await see(page, "#blockers .row", "and 14 more");
   await page.getByLabel("name or id").fill("db-1");
   await page.keyboard.press("Enter");
   await see(page, "#guest-summary", "paused on host-7");

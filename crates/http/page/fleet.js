@@ -23,22 +23,25 @@ export function showCensus(census) {
 
 export function showDrains(drains) {
   showAll(byId("drains"), "drain", drains, (drain) => drain.id, showDrain);
-  const blockers = drains.filter(isActive).flatMap((drain) => drain.blockers);
-  setText(byId("blockers-note"), shownOf(blockers.length));
-  showAll(byId("blockers"), "blocker", blockers.slice(0, MAX_ROWS), (it) => it.guest, (row, it) => {
-    linkGuest(row.querySelector("a"), it.guest);
-    fill(row, { ".where": `on ${it.host}`, ".reason": it.reason });
-  });
+  showBlockers(drains.flatMap((drain) => drain.blockers));
 }
 
-export const isActive = (drain) => drain.state === "running" || drain.state === "blocked";
-
-const shownOf = (total) => (total > MAX_ROWS ? `${MAX_ROWS} of ${count(total)}` : "");
+// One row a reason, so that a thousand guests without room do not hide the one that keeps failing.
+function showBlockers(blockers) {
+  const reasons = [...Map.groupBy(blockers, (blocker) => blocker.reason)];
+  setText(byId("blockers-note"), reasons.length > MAX_ROWS ? `${MAX_ROWS} of ${count(reasons.length)} reasons` : "");
+  showAll(byId("blockers"), "blocker", reasons.slice(0, MAX_ROWS), ([reason]) => reason, (row, [reason, all]) => {
+    linkGuest(row.querySelector("a"), all[0].guest);
+    const more = all.length > 1 ? `, and ${count(all.length - 1)} more` : "";
+    fill(row, { ".where": `on ${all[0].host}${more}`, ".reason": reason });
+  });
+}
 
 function showDrain(card, drain) {
   const safe = drain.hosts.filter((host) => host.safe_to_reboot).length;
   const left = drain.hosts.reduce((sum, host) => sum + host.guests_left, 0);
   const timeLeft = drain.state === "running" && drain.time_left_s !== null;
+  const total = drain.moved_bytes + drain.remaining_bytes;
   card.dataset.state = drain.state;
   fill(card, {
     ".state": drain.state,
@@ -47,35 +50,37 @@ function showDrain(card, drain) {
     ".id": drain.id,
     ".detail": [
       `${counted(drain.moved_guests, "guest")} moved in ${duration(drain.elapsed_s)}`,
-      `${count(left)} left (${bytes(drain.remaining_bytes)})`,
+      `${count(left)} left, with ${bytes(drain.remaining_bytes)} of ${bytes(total)}`,
       `${count(drain.in_flight)} in flight`,
     ].join(" · "),
   });
-  const total = drain.moved_bytes + drain.remaining_bytes;
   card.querySelector("progress").value = total ? drain.moved_bytes / total : 1;
-  showHosts(card.querySelector(".hosts"), drain);
+  showHosts(card.querySelector(".hosts"), drain, (left + drain.moved_guests) / drain.hosts.length || 1);
 }
 
-function showHosts(grid, drain) {
+// A drain does not say how many guests each host began with, so shades compare with the `usual` number.
+function showHosts(grid, drain, usual) {
   const blocked = new Set(drain.blockers.map((blocker) => blocker.host));
   const named = drain.hosts.length <= MAX_NAMED_HOSTS;
   grid.classList.toggle("named", named);
+  grid.classList.toggle("dense", drain.hosts.length > 1000);
   showAll(grid, "host", drain.hosts, (host) => host.name, (square, host) => {
     const status = host.safe_to_reboot ? "safe to reboot" : `${counted(host.guests_left, "guest")} left`;
     square.classList.toggle("safe", host.safe_to_reboot);
     square.classList.toggle("blocked", blocked.has(host.name));
+    square.dataset.emptied = named ? 0 : Math.max(0, Math.floor(4 * (1 - host.guests_left / usual)));
     square.title = `${host.name}: ${status}`;
     if (named) setText(square, `${host.name} · ${host.safe_to_reboot ? "safe" : host.guests_left}`);
   });
 }
 
 export function showMoves(moves, total) {
-  setText(byId("moves-note"), shownOf(total));
+  setText(byId("moves-note"), total > MAX_ROWS ? `the oldest ${MAX_ROWS} of ${count(total)}` : "");
   // Those that wait for their turn go last.
   const ordered = moves.toSorted((a, b) => (a.phase === "preparing") - (b.phase === "preparing"));
   showAll(byId("moves"), "move", ordered, (move) => move.id, (row, move) => {
     linkGuest(row.querySelector("a"), move.guest);
-    fill(row, { ".where": `${move.from} → ${move.to}`, ".figures": figuresOf(move) });
+    fill(row, { ".where": `${move.from} → ${move.to}`, ".figures": `${duration(move.elapsed_s)} so far · ${figuresOf(move)}` });
     const total = move.sent_bytes + move.remaining_bytes;
     row.querySelector("progress").value = total ? move.sent_bytes / total : 0;
   });

@@ -1,6 +1,6 @@
 // Signs in, and keeps the page up to date through the public API.
 
-import { MAX_ROWS, isActive, showCensus, showDrains, showMoves } from "./fleet.js";
+import { MAX_ROWS, showCensus, showDrains, showMoves } from "./fleet.js";
 import { showGuest, showNoGuest } from "./guest.js";
 import { byId, duration, setText } from "./view.js";
 
@@ -33,15 +33,14 @@ async function refreshFleet() {
   try {
     const [census, moves, ...lists] = await Promise.all([
       get("census"),
-      get(`migrations?state=in_flight&limit=${MAX_ROWS}`),
+      get(`migrations?state=in_flight&oldest_first=true&limit=${MAX_ROWS}`),
       get(`drains?state=blocked&limit=${MAX_ROWS}`),
       get(`drains?state=running&limit=${MAX_ROWS}`),
-      get("drains?limit=1"),
     ]);
+    const active = lists.flatMap((list) => list.drains);
     // The newest drain stays on show after it has ended.
-    const drains = lists.flatMap((list) => list.drains);
+    showDrains(active.length ? active : (await get("drains?limit=1")).drains);
     showCensus(census);
-    showDrains([...drains.filter(isActive), ...drains.filter((drain) => !isActive(drain))]);
     showMoves(moves.migrations, census.in_flight);
     lastHeard = performance.now();
     setStatus("live", false);

@@ -118,9 +118,9 @@ impl<S: Send + Sync> FromRequestParts<S> for Narrowed {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
         let Query::<Filter>(filter) =
             Query::try_from_uri(&parts.uri).map_err(|cause| invalid("bad query", cause))?;
-        let given = [("guest", &filter.guest), ("drain", &filter.drain), ("state", &filter.state)];
+        let given = [("guest", filter.guest.is_some()), ("drain", filter.drain.is_some()), ("state", filter.state.is_some()), ("oldest_first", filter.oldest_first.is_some())];
         let is_stray = |key| !narrows(key, parts.uri.path());
-        if let Some((key, _)) = given.iter().find(|(key, value)| value.is_some() && is_stray(key)) {
+        if let Some((key, _)) = given.iter().find(|(key, is_given)| *is_given && is_stray(key)) {
             return Err(invalid("bad query", format!("this list cannot be narrowed by {key}")));
         }
         Ok(Self(filter))
@@ -132,7 +132,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Narrowed {
 pub fn narrows(key: &str, path: &str) -> bool {
     match key {
         "guest" => !matches!(path, "/v1/hosts" | "/v1/drains"),
-        "drain" => path == "/v1/migrations",
+        "drain" | "oldest_first" => path == "/v1/migrations",
         "state" => path != "/v1/snapshots",
         _ => true,
     }

@@ -48,6 +48,9 @@ pub enum Command {
         /// Only those of this drain
         #[arg(long, value_name = "ID")]
         drain: Option<String>,
+        /// With `--state in_flight`, this shows what is stuck
+        #[arg(long)]
+        oldest_first: bool,
     },
     /// Show a migration's figures
     Show { id: String },
@@ -76,8 +79,9 @@ impl Command {
     pub async fn run(self, session: &Session) -> Result<()> {
         let client = &session.client;
         match self {
-            Self::List { narrowing, drain } => {
-                let page = client.migrations(Filter { drain, ..narrowing.into() }).await?;
+            Self::List { narrowing, drain, oldest_first } => {
+                let oldest_first = oldest_first.then_some(true);
+                let page = client.migrations(Filter { drain, oldest_first, ..narrowing.into() }).await?;
                 let headings = "ID GUEST FROM TO STATUS SENT BLACKOUT REASON";
                 session.show_list::<MigrationList, _>(page, headings, add_row);
             }
