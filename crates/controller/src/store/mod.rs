@@ -24,6 +24,10 @@ use crate::view::View;
 /// Long enough for an election among etcd's members.
 const LEDGER_BUDGET: Duration = Duration::from_secs(3);
 
+/// Each move of a controller's hosts waits four times for its view.
+const NOTABLE_LAG: Duration = Duration::from_millis(250);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(2);
+
 /// Dropping a sender wakes its waiter.
 type Waiters = Vec<oneshot::Sender<()>>;
 
@@ -52,6 +56,7 @@ struct State {
     claims: BTreeMap<Key, Waiters>,
     at_revision: BTreeMap<Revision, Waiters>,
     on_write: BTreeMap<Key, Waiters>,
+    complained_of_lag: Option<Instant>,
 }
 
 impl State {
@@ -111,7 +116,16 @@ impl Store {
             }
             enlist(state.at_revision.entry(revision).or_default())
         };
+        let asked = Instant::now();
         let _ = reached.await;
+        let lag = asked.elapsed();
+        if lag > NOTABLE_LAG {
+            let complained = &mut self.state.lock().complained_of_lag;
+            if complained.is_none_or(|then| then.elapsed() > COMPLAIN_EVERY) {
+                *complained = Some(Instant::now());
+                tracing::warn!(?lag, "this controller's view is behind the ledger");
+            }
+        }
     }
 
     /// Waits until `test` passes, trying it whenever `key` is written. False if time ran out.
