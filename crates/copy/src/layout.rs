@@ -17,16 +17,13 @@ const FEW_STREAMS: u64 = 8;
 const BATCH_PAGES: std::ops::RangeInclusive<u64> = 32..=256;
 /// Encrypting one slice keeps a worker for about 0.1 ms.
 const LARGEST_SLICE: u64 = 256 << 10;
+/// How long a paced stream may keep the kernel busy with one batch, and so how late it may wake.
+pub(crate) const QUEUED_AHEAD: Duration = Duration::from_millis(40);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
 /// The most that a link may send above its rate: 1 ms or 16 KiB, whichever is more.
 pub fn burst_bytes(bytes_s: u64) -> u64 {
     (bytes_s / 1000).max(16 << 10)
-}
-
-pub(crate) fn batch_pages(bytes_s: u64) -> usize {
-    (burst_bytes(bytes_s) / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end())
-        as usize
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +48,8 @@ impl Layout {
         let affordable = (cores as u64 * 5 / 8).clamp(2, MOST_STREAMS);
         let worthwhile = shares.clamp(1, FEW_STREAMS).max(shares / 8).min(affordable);
         let burst = burst_bytes(rate);
-        let batch_pages = batch_pages(rate);
+        let batch_pages =
+            (burst / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end()) as usize;
         // What a slice leaves of the burst is how late its sender may wake without losing rate.
         let slice = (burst - rate * 65 / 100_000).min(burst * 3 / 4).min(LARGEST_SLICE);
         let two_batches = (2 * batch_pages * PAGE_BYTES) as f64 / rate as f64;
@@ -63,6 +61,27 @@ impl Layout {
             harvest_every: Duration::from_secs_f64(two_batches.clamp(0.005, 0.1)),
             bytes_s,
         }
+    }
+
+    /// How the kernel should send, where one stream can fill the link. It makes up for a late piece
+    /// by sending the next up to half a piece early.
+    pub fn pace(&self, packets: Packets) -> Option<Pace> {
+        let rate = self.bytes_s.filter(|rate| *rate <= STREAM_BYTES_S)?;
+        let most = (burst_bytes(rate) * 9 / 16).min(60 << 10);
+        let payload_bytes = packets.payload_bytes.min(most);
+        Some(Pace {
+            bytes_s: (rate * payload_bytes / (payload_bytes + Packets::HEADERS)) as u32,
+            piece_bytes: (most - most % payload_bytes) as usize,
+            packets: Packets { payload_bytes },
+        })
+    }
+
+    /// For a paced stream that leads its link. Each batch costs wake-ups on both hosts.
+    pub fn with_long_batches(self) -> Self {
+        let bytes = self.bytes_s.unwrap_or(0) as f64 * QUEUED_AHEAD.as_secs_f64();
+        let batch_pages =
+            (bytes as usize / PAGE_BYTES).clamp(self.batch_pages, *BATCH_PAGES.end() as usize);
+        Self { batch_pages, ..self }
     }
 
     /// The time between readings of the dirty log during a round. A copy that waits for its turn
@@ -87,6 +106,15 @@ impl Layout {
         let in_transit = (2 * round_trip + Duration::from_millis(4)).as_secs_f64() * rate as f64;
         (in_transit as usize / self.streams).clamp(2 * self.batch_pages * PAGE_BYTES, 16 << 20)
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// Of TCP's payload.
+    pub bytes_s: u32,
+    pub piece_bytes: usize,
+    /// No packet holds parts of two pieces.
+    pub packets: Packets,
 }
 
 /// Counts what TLS, TCP, IP and Ethernet add to the bytes of a stream.

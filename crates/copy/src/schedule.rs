@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::layout::batch_pages;
-use crate::{PAGE_BYTES, burst_bytes};
+use crate::burst_bytes;
+use crate::layout::QUEUED_AHEAD;
 
 /// A more urgent claim always goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Claim {
     /// the others.
     pub deadline: Option<Duration>,
     pub bytes: u64,
+    /// The kernel will spread the bytes out at the link's rate, so they may exceed a burst.
+    pub is_paced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,30 +54,36 @@ pub struct Schedule {
     bytes_s: u64,
     /// How far `busy_until` may run ahead of the present.
     burst: Duration,
+    /// Whether bytes are counted after they have crossed.
+    looks_back: bool,
     /// When a wire at exactly the rate would have carried all that was let through.
     busy_until: Duration,
+    /// The copy whose paced bytes were the last to go. More of them only queue behind those.
+    paced_last: Option<u128>,
     /// Oldest first.
     claims: Vec<(ClaimId, Claim)>,
     issued: u64,
 }
 
 impl Schedule {
-    /// For what a host sends, a slice at a time.
+    /// For what a host is about to send.
     pub fn outgoing(bytes_s: u64) -> Self {
-        // The rest of the burst is left for what `charge` lets through.
-        Self::new(bytes_s, burst_bytes(bytes_s) - 1024)
-    }
-
-    /// For what a host receives. The kernel takes in a whole batch whenever the daemon reads it, so
-    /// finer turns would cost wake-ups and change nothing on the wire.
-    pub fn incoming(bytes_s: u64) -> Self {
-        Self::new(bytes_s, burst_bytes(bytes_s) + (batch_pages(bytes_s) * PAGE_BYTES) as u64)
-    }
-
-    fn new(bytes_s: u64, burst_bytes: u64) -> Self {
         let bytes_s = bytes_s.max(1);
-        let burst = time_for(burst_bytes, bytes_s);
-        Self { bytes_s, burst, busy_until: Duration::ZERO, claims: Vec::new(), issued: 0 }
+        Self {
+            bytes_s,
+            // The rest of the burst is left for what `charge` lets through.
+            burst: time_for(burst_bytes(bytes_s) - 1024, bytes_s),
+            looks_back: false,
+            busy_until: Duration::ZERO,
+            paced_last: None,
+            claims: Vec::new(),
+            issued: 0,
+        }
+    }
+
+    /// For what a host has received, and will confirm when the link would have carried it.
+    pub fn incoming(bytes_s: u64) -> Self {
+        Self { looks_back: true, ..Self::outgoing(bytes_s) }
     }
 
     pub fn claim(&mut self, claim: Claim) -> ClaimId {
@@ -97,7 +105,9 @@ impl Schedule {
 
     /// Counts a few bytes that cannot wait, such as an acknowledgement. Later claims pay for them.
     pub fn charge(&mut self, bytes: u64, now: Duration) {
-        self.busy_until = self.busy_until.max(now) + time_for(bytes, self.bytes_s);
+        let took = time_for(bytes, self.bytes_s);
+        let began = if self.looks_back { now.saturating_sub(took) } else { now };
+        self.busy_until = self.busy_until.max(began) + took;
     }
 
     /// Lets a claim that has just gone take more, if the rate allows that at once.
@@ -112,13 +122,14 @@ impl Schedule {
     /// Call it after every change, and at the time that it last gave, until it no longer says `Go`.
     pub fn turn(&mut self, now: Duration) -> Turn {
         let Some(index) = self.best() else { return Turn::Idle };
-        let (id, Claim { bytes, .. }) = self.claims[index];
-        let due = self.due(bytes);
+        let (id, claim) = self.claims[index];
+        let due = self.due_for(&claim, 0);
         if due > now {
             return Turn::Wait(id, due);
         }
         self.claims.remove(index);
-        self.charge(bytes, now);
+        self.charge(claim.bytes, now);
+        self.paced_last = claim.is_paced.then_some(claim.owner);
         Turn::Go(id)
     }
 
@@ -126,10 +137,24 @@ impl Schedule {
     pub fn upcoming(&self) -> impl Iterator<Item = (ClaimId, Duration)> {
         let claims = &self.claims[self.best().unwrap_or_default()..];
         let of_one_copy = claims.iter().filter(move |(_, claim)| claim.owner == claims[0].1.owner);
-        of_one_copy.scan(0, |bytes, (id, claim)| {
-            *bytes += claim.bytes;
-            Some((*id, self.due(*bytes)))
+        of_one_copy.scan(0, |ahead, (id, claim)| {
+            Some((*id, self.due_for(claim, std::mem::replace(ahead, *ahead + claim.bytes))))
         })
+    }
+
+    /// These paced `bytes` reach the kernel only now, perhaps well after their turn.
+    pub fn note_queued(&mut self, bytes: u64, now: Duration) {
+        self.busy_until = self.busy_until.max(now + time_for(bytes, self.bytes_s));
+    }
+
+    /// When `claim` may go, if so many bytes are `ahead` of it.
+    fn due_for(&self, claim: &Claim, ahead: u64) -> Duration {
+        let free_at = self.busy_until + time_for(ahead, self.bytes_s);
+        match claim.is_paced {
+            false => self.due(ahead + claim.bytes),
+            true if self.paced_last != Some(claim.owner) => free_at,
+            true => free_at.saturating_sub(QUEUED_AHEAD),
+        }
     }
 
     fn due(&self, bytes: u64) -> Duration {
@@ -191,7 +216,13 @@ mod tests {
     use super::*;
 
     fn claim(owner: u128, urgency: Urgency, deadline_s: Option<u64>) -> Claim {
-        Claim { owner, urgency, deadline: deadline_s.map(Duration::from_secs), bytes: 8000 }
+        Claim {
+            owner,
+            urgency,
+            deadline: deadline_s.map(Duration::from_secs),
+            bytes: 8000,
+            is_paced: false,
+        }
     }
 
     /// The owners of the first slices, when each copy claims again as soon as it has gone.

@@ -6,12 +6,12 @@
 
 mod caller;
 mod dial;
-#[macro_use]
-mod forward;
+
 mod frame;
 mod hello;
 mod network;
 pub mod pki;
+mod records;
 mod server;
 mod socket;
 mod stream;

@@ -7,15 +7,17 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use rustix::net::sockopt;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 use crate::pki::Pass;
+
+use crate::records::Records;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 16_384;
@@ -81,6 +83,9 @@ struct StreamState {
     /// How many bytes should wake the reader, and how many the kernel has been told.
     wake_for: usize,
     kernel_wakes_for: usize,
+    records: Records,
+    /// The most that one system call sends, if the kernel paces the stream.
+    piece_bytes: Option<usize>,
 }
 
 impl Socket {
@@ -100,15 +105,32 @@ impl Socket {
         SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         tally.0.lock().open.insert(self.tcp.as_raw_fd());
         let read_ahead = vec![0; READ_AHEAD_BYTES].into();
-        self.stream =
-            Some(StreamState { tally, read_ahead, unread: 0..0, wake_for: 1, kernel_wakes_for: 1 });
+        self.stream = Some(StreamState {
+            tally,
+            read_ahead,
+            unread: 0..0,
+            wake_for: 1,
+            kernel_wakes_for: 1,
+            records: Records::default(),
+            piece_bytes: None,
+        });
         Ok(())
     }
 
+    /// Wakes the reader only when the records that have come can hold so many more `bytes`.
     pub fn wake_for(&mut self, bytes: usize) {
         if let Some(stream) = &mut self.stream {
-            stream.wake_for = bytes.max(1);
+            stream.wake_for = bytes;
         }
+    }
+
+    pub fn pace(&mut self, bytes_s: u32, piece_bytes: usize) -> io::Result<()> {
+        let socket = SockRef::from(&self.tcp);
+        // The link's schedule bounds what is queued.
+        socket.set_tcp_notsent_lowat(u32::MAX >> 1)?;
+        set_option(&self.tcp, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, bytes_s as _)?;
+        self.stream.iter_mut().for_each(|stream| stream.piece_bytes = Some(piece_bytes));
+        Ok(())
     }
 
     /// Registers the socket with the current runtime instead.
@@ -142,7 +164,8 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let Self { tcp, stream, pass } = &mut *self;
         pass.as_mut().map_or(Ok(()), Pass::check).map_err(io::Error::other)?;
-        let Some(StreamState { read_ahead, unread, wake_for, kernel_wakes_for, .. }) = stream
+        let Some(StreamState { read_ahead, unread, wake_for, kernel_wakes_for, records, .. }) =
+            stream
         else {
             return Pin::new(tcp).poll_read(context, into);
         };
@@ -150,12 +173,14 @@ impl AsyncRead for Socket {
             let mut buffer = ReadBuf::new(read_ahead);
             if Pin::new(&mut *tcp).poll_read(context, &mut buffer)?.is_pending() {
                 // The kernel wakes the reader at once if that many are there already.
-                if std::mem::replace(kernel_wakes_for, *wake_for) != *wake_for {
-                    set_option(tcp, libc::SOL_SOCKET, libc::SO_RCVLOWAT, *wake_for as _)?;
+                let missing = wake_for.saturating_sub(records.unfinished_bytes()).max(1);
+                if std::mem::replace(kernel_wakes_for, missing) != missing {
+                    set_option(tcp, libc::SOL_SOCKET, libc::SO_RCVLOWAT, missing as _)?;
                 }
                 return Poll::Pending;
             }
             *unread = 0..buffer.filled().len();
+            records.follow(buffer.filled());
         }
         let count = unread.len().min(into.remaining());
         into.put_slice(&read_ahead[unread.start..][..count]);
@@ -165,7 +190,50 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    forward_writes!(tcp);
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let Some(mut room) = self.stream.as_ref().and_then(|stream| stream.piece_bytes) else {
+            return Pin::new(&mut self.tcp).poll_write_vectored(context, slices);
+        };
+        let piece = slices.iter().map_while(|slice| {
+            let length = (room > 0).then_some(slice.len().min(room))?;
+            room -= length;
+            Some(IoSlice::new(&slice[..length]))
+        });
+        let (piece, socket): (Vec<_>, _) = (piece.collect(), SockRef::from(&self.tcp));
+        // Without the mark the kernel would join pieces, and pace them 64 KiB at a time.
+        let send = || socket.send_vectored_with_flags(&piece, libc::MSG_EOR | libc::MSG_NOSIGNAL);
+        loop {
+            ready!(self.tcp.poll_write_ready(context))?;
+            match self.tcp.try_io(Interest::WRITABLE, send) {
+                Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
+                sent => return Poll::Ready(sent),
+            }
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(context)
+    }
 }
 
 /// Sums the bytes that a node's streams have sent, TLS and retransmissions included.

@@ -10,9 +10,6 @@ use tokio_rustls::TlsStream;
 
 use crate::socket::Socket;
 
-/// The most of a record that rustls can have taken from the socket without yielding any of it.
-const RECORD_BYTES: usize = (16 << 10) + 256 + 5;
-
 pub(crate) struct PageStream(TlsStream<Socket>);
 
 pub(crate) fn boxed(connection: impl Into<TlsStream<Socket>>) -> Box<dyn Stream> {
@@ -25,7 +22,11 @@ impl Stream for PageStream {
     }
 
     fn expect(&mut self, bytes: usize) {
-        self.0.get_mut().0.wake_for(bytes.saturating_sub(RECORD_BYTES));
+        self.0.get_mut().0.wake_for(bytes);
+    }
+
+    fn pace(&mut self, bytes_s: u32, piece_bytes: usize) -> bool {
+        self.0.get_mut().0.pace(bytes_s, piece_bytes).is_ok()
     }
 }
 
@@ -40,5 +41,31 @@ impl AsyncRead for PageStream {
 }
 
 impl AsyncWrite for PageStream {
-    forward_writes!(0);
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
 }

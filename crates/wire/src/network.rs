@@ -23,6 +23,9 @@ pub struct Peer {
     pub address: String,
 }
 
+/// Linux sends the first ten segments of a connection at once, whatever its pace.
+pub const UNPACED_WRITES: u32 = 10;
+
 /// An ordered byte stream of its own, for pages.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// From now on it waits on the caller's runtime, and no longer on the one that opened it.
@@ -32,6 +35,12 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
 
     /// So many more bytes are sure to come, and a reader need not be woken for fewer.
     fn expect(&mut self, _bytes: usize) {}
+
+    /// Asks that what is written leave in pieces of `piece_bytes`, at no more than `bytes_s`, while
+    /// the writer sleeps. Says whether it will, from the [`UNPACED_WRITES`]th write on.
+    fn pace(&mut self, _bytes_s: u32, _piece_bytes: usize) -> bool {
+        false
+    }
 }
 
 impl Stream for DuplexStream {}

@@ -26,7 +26,7 @@ const ANSWER_EVERY: Duration = PING_EVERY.saturating_sub(Duration::from_millis(5
 /// About the length of a frame that has no list of pages.
 const FRAME_BYTES: usize = 8;
 /// Waiting for more would save few wake-ups, and leave the cache.
-const WAKE_FOR_BYTES: usize = 256 << 10;
+const WAKE_FOR_BYTES: usize = 512 << 10;
 
 struct Receiver<'a> {
     inbound: &'a Inbound,
@@ -96,7 +96,7 @@ impl Receiver<'_> {
         loop {
             let (cargo, urgency, blocks) = self.next_cargo().await?;
             cargo.check(self.greeting.pages)?;
-            self.admit(&cargo, urgency, &blocks).await?;
+            let on_the_wire = self.measure(&cargo, &blocks)?;
             match &cargo {
                 Cargo::Pages(batch) => {
                     let late = || TransferError::Malformed("pages after the saved state".into());
@@ -113,12 +113,13 @@ impl Receiver<'_> {
                     inbound.store_saved(generation, Saved { bytes, checksum }).await?;
                 }
             }
+            self.wait_for_link(on_the_wire, urgency).await?;
             self.reply(&Reply::Landed).await?;
         }
     }
 
-    /// Works out how many bytes a cargo has on the wire, and waits until the link allows them.
-    async fn admit(&mut self, cargo: &Cargo, urgency: Urgency, blocks: &[u16]) -> Result<()> {
+    /// Works out the bytes that are due for a cargo, and returns about those of its frame as well.
+    fn measure(&mut self, cargo: &Cargo, blocks: &[u16]) -> Result<usize> {
         let bytes = cargo.bytes();
         if blocks.len() > bytes.div_ceil(BLOCK_BYTES) {
             return Err(TransferError::Malformed("a cargo has more blocks than fit it".into()));
@@ -131,12 +132,7 @@ impl Receiver<'_> {
             },
         );
         let listed = if let Cargo::Pages(batch) = cargo { batch.len() } else { 0 };
-        let bytes = FRAME_BYTES + 5 * listed + 3 * blocks.len() + self.due;
-        if self.due == 0 {
-            self.inbound.link.note_small_received(self.packets, bytes);
-            return Ok(());
-        }
-        self.wait_for_link(bytes, urgency).await
+        Ok(FRAME_BYTES + 5 * listed + 3 * blocks.len() + self.due)
     }
 
     async fn state(&mut self, length: usize, blocks: &[u16]) -> Result<Vec<u8>> {
@@ -189,6 +185,7 @@ impl Receiver<'_> {
         Ok(())
     }
 
+    /// Holding back a confirmation holds back the source, once its window is full.
     async fn wait_for_link(&mut self, bytes: usize, urgency: Urgency) -> Result<()> {
         let Inbound { link, ticket, .. } = self.inbound;
         // Sources take turns here. A cargo that starved would block the more urgent ones behind it.
@@ -197,6 +194,7 @@ impl Receiver<'_> {
             urgency: urgency.max(Urgency::Bulk),
             deadline: None,
             bytes: self.packets.forward(bytes),
+            is_paced: false,
         };
         link.outgoing.charge(self.packets.backward(bytes));
         let alarm = self.alarm.clone();
@@ -205,7 +203,7 @@ impl Receiver<'_> {
             tokio::select! {
                 biased;
                 () = &mut turn => return Ok(()),
-                // The source's bytes are here. It is this side that does not read them yet.
+                // It is this side that keeps the source waiting.
                 () = sleep_until(self.replied_at + ANSWER_EVERY) => self.answer_if_due().await?,
             }
         }

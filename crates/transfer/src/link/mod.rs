@@ -11,7 +11,9 @@ pub(crate) use alarm::Alarm;
 pub use alarm::Timer;
 use pacer::Pacer;
 use parking_lot::Mutex;
-use stillpoint_copy::{Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets, Precedence, Schedule};
+use stillpoint_copy::{
+    Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets, Precedence, Roster, Schedule,
+};
 use tokio::time::Instant;
 
 const COPIES_KEPT: usize = 4096;
@@ -26,6 +28,7 @@ pub struct Link {
     incoming: Pacer,
     crowding: Option<Mutex<Crowding>>,
     pub(crate) precedence: Mutex<Precedence>,
+    pub(crate) roster: Mutex<Roster>,
     copies: Mutex<VecDeque<Arc<Mutex<Period>>>>,
 }
 
@@ -52,6 +55,7 @@ impl Link {
             incoming: Pacer::new(bytes_s.map(Schedule::incoming), origin),
             crowding: bytes_s.map(Crowding::new).map(Mutex::new),
             precedence: Mutex::default(),
+            roster: Mutex::default(),
             copies: Mutex::default(),
         })
     }
@@ -107,7 +111,7 @@ impl Link {
         self.incoming.charge(packets.backward(bytes));
     }
 
-    /// Waits until a cargo from `sender`, whose own link has `sender_bytes_s`, may be read.
+    /// Waits until a cargo from `sender`, whose own link has `sender_bytes_s`, may be confirmed.
     pub(crate) async fn receive(
         &self,
         sender: &str,

@@ -64,6 +64,13 @@ impl Pacer {
         }
     }
 
+    pub fn note_queued(&self, bytes: u64) {
+        if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {
+            let now = queue.origin.elapsed();
+            queue.schedule.note_queued(bytes, now);
+        }
+    }
+
     pub fn rerank(&self, owner: u128, urgency: Urgency) {
         if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {
             queue.schedule.rerank(owner, urgency);

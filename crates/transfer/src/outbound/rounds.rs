@@ -65,6 +65,7 @@ impl Rounds {
             // Clear, then copy. What was written before says little about what is hot now.
             ask(self.shared.machine.take_dirty()).await?;
             self.sampled.0 = Instant::now();
+            self.shared.set_urgency(Urgency::Bulk);
             self.streams.open(&self.shared);
             self.finish_round(true).await?;
         }
@@ -134,7 +135,12 @@ impl Rounds {
         let cargo = Cargo::Saved { bytes: state_length(&saved.bytes)?, checksum: saved.checksum };
         self.shared.state.lock().post(cargo, saved.bytes.clone().into());
         self.shared.work.notify_one();
-        let outcome = self.wait_until(|state| state.runs_there, false).await;
+        let outcome = async {
+            self.wait_until(|state| state.is_round_over() || state.runs_there, false).await?;
+            self.shared.link.roster.lock().leave(self.shared.attempt.0);
+            self.wait_until(|state| state.runs_there, false).await
+        }
+        .await;
         self.report();
         // The word may have come while the streams were being replaced.
         if self.shared.state.lock().runs_there { Ok(()) } else { outcome }
@@ -268,6 +274,7 @@ fn state_length(bytes: &[u8]) -> Result<u32> {
 impl Drop for Rounds {
     fn drop(&mut self) {
         self.shared.with_precedence(|precedence, place, _| precedence.leave(place));
+        self.shared.link.roster.lock().leave(self.shared.attempt.0);
         self.shared.state.lock().copying = None;
     }
 }

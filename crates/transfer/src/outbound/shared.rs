@@ -71,12 +71,13 @@ pub(super) enum Work {
 impl Shared {
     pub fn claim(&self, bytes: u64) -> Claim {
         let urgency = self.state.lock().urgency;
-        Claim { owner: self.attempt.0, urgency, deadline: self.place, bytes }
+        Claim { owner: self.attempt.0, urgency, deadline: self.place, bytes, is_paced: false }
     }
 
     /// Also looks whether the copy has to give way, so call it often.
     pub fn set_urgency(&self, urgency: Urgency) {
         self.state.lock().urgency = urgency;
+        self.link.roster.lock().note(self.attempt.0, urgency, self.place);
         // Also when it is unchanged, since a claim may have been made up just before the change.
         self.link.outgoing.rerank(self.attempt.0, urgency);
 
@@ -101,11 +102,11 @@ impl Shared {
         Some(work(&mut self.link.precedence.lock(), place, now))
     }
 
-    pub async fn next_work(&self) -> Work {
+    pub async fn next_work(&self, layout: &Layout) -> Work {
         loop {
             {
                 let mut state = self.state.lock();
-                if let Some(work) = state.take_work(&self.layout) {
+                if let Some(work) = state.take_work(layout) {
                     if state.backlog.waiting() > 0 {
                         self.work.notify_one();
                     }

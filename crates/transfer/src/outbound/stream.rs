@@ -8,7 +8,7 @@ use bytes::Buf;
 use parking_lot::Mutex;
 use stillpoint_copy::{Claim, HANDSHAKE_BYTES, Packets, Urgency};
 use stillpoint_machine::{Lane, MachineError};
-use stillpoint_wire::Stream;
+use stillpoint_wire::{Stream, UNPACED_WRITES};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -38,6 +38,8 @@ struct Sender<'a> {
     wrote_at: Instant,
     packer: Packer,
     alarm: &'a Alarm,
+    /// The writes that are left until the kernel paces the stream, if it ever does.
+    paced_after: Option<u32>,
 }
 
 /// Carries work until something fails or the destination says that the guest runs.
@@ -49,7 +51,10 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
     shared.link.outgoing.admit(claim, &alarm).await;
     let open_lane = async { shared.machine.open_lane().await.map_err(lane_refused) };
     let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };
-    let ((stream, packets), mut lane) = within(SILENCE * 2, open).await?;
+    let ((mut stream, packets), mut lane) = within(SILENCE * 2, open).await?;
+    let pace =
+        shared.layout.pace(packets).filter(|pace| stream.pace(pace.bytes_s, pace.piece_bytes));
+    let packets = pace.map_or(packets, |pace| pace.packets);
 
     let (reader, writer) = tokio::io::split(stream);
     let (window, greeted_at) = (Window::default(), Instant::now());
@@ -61,6 +66,7 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
         wrote_at: greeted_at,
         packer: Packer::default(),
         alarm: &alarm,
+        paced_after: pace.map(|_| UNPACED_WRITES),
     };
     let welcome = Notify::new();
     let speak = async {
@@ -136,8 +142,10 @@ impl Sender<'_> {
         let (shared, window, mut packed) = (self.shared, self.window, Vec::new());
         loop {
             let round_trip = shared.state.lock().round_trip.unwrap_or_default();
-            self.ping_until(window.room(shared.layout.window_bytes(round_trip))).await?;
-            match self.ping_until(shared.next_work()).await? {
+            let leads = self.is_paced() && shared.link.roster.lock().leads(shared.attempt.0);
+            let layout = if leads { shared.layout.with_long_batches() } else { shared.layout };
+            self.ping_until(window.room(layout.window_bytes(round_trip))).await?;
+            match self.ping_until(shared.next_work(&layout)).await? {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
                 Work::Pages(pages) => {
                     let is_zero = self.ping_until(ask(lane.read(&pages))).await??;
@@ -156,6 +164,10 @@ impl Sender<'_> {
         }
     }
 
+    fn is_paced(&self) -> bool {
+        self.paced_after == Some(0)
+    }
+
     /// Each pass sends at least a byte of the cargo.
     async fn send(&mut self, cargo: Cargo, plain: &[u8], packed: &mut Vec<u8>) -> Result<()> {
         let (shared, alarm, mut head) = (self.shared, self.alarm, Vec::new());
@@ -170,8 +182,12 @@ impl Sender<'_> {
         let mut cargo = Some(cargo);
         while rest.has_remaining() {
             let head_left = rest.first_ref().first_ref().len();
-            let slice = rest.remaining().min(head_left + shared.layout.slice_bytes);
-            let claim = shared.claim(self.packets.forward(slice));
+            let is_paced = self.is_paced()
+                && urgency == Urgency::Bulk
+                && shared.link.roster.lock().is_unhurried();
+            let most = if is_paced { usize::MAX } else { head_left + shared.layout.slice_bytes };
+            let slice = rest.remaining().min(most);
+            let claim = Claim { is_paced, ..shared.claim(self.packets.forward(slice)) };
             let mut turn = pin!(shared.link.outgoing.admit(claim, alarm));
             if head_left > 0 {
                 self.ping_until(turn).await?;
@@ -188,6 +204,9 @@ impl Sender<'_> {
             let slice = slice + self.make_up_for_lateness(slice, rest.remaining() - slice);
             shared.link.note_slice_sent(self.packets, slice);
             shared.note_sent(self.packets.forward(slice));
+            if is_paced {
+                shared.link.outgoing.note_queued(claim.bytes);
+            }
             self.write_part(&mut rest, slice, &mut cargo).await?;
         }
         Ok(())
@@ -238,6 +257,7 @@ impl Sender<'_> {
         self.writer.write_all_buf(bytes).await?;
         self.writer.flush().await?;
         self.wrote_at = Instant::now();
+        self.paced_after = self.paced_after.map(|left| left.saturating_sub(1));
         Ok(())
     }
 }
