@@ -63,10 +63,11 @@ impl Layout {
         }
     }
 
-    /// How the kernel should send, where one stream can fill the link. It makes up for a late piece
+    /// How the kernel should send, where one stream can fill the source's own link. It makes up for a late piece
     /// by sending the next up to half a piece early.
-    pub fn pace(&self, packets: Packets) -> Option<Pace> {
-        let rate = self.bytes_s.filter(|rate| *rate <= STREAM_BYTES_S)?;
+    pub fn pace(&self, packets: Packets, own_bytes_s: Option<u64>) -> Option<Pace> {
+        let rate =
+            self.bytes_s.filter(|rate| *rate <= STREAM_BYTES_S && own_bytes_s == Some(*rate))?;
         let most = (burst_bytes(rate) * 9 / 16).min(60 << 10);
         let payload_bytes = packets.payload_bytes.min(most);
         Some(Pace {

@@ -11,7 +11,7 @@ mod backlog;
 mod convergence;
 mod layout;
 mod page_set;
-mod precedence;
+
 mod roster;
 mod schedule;
 mod throttle;
@@ -20,7 +20,7 @@ pub use backlog::{Backlog, Batch};
 pub use convergence::{Convergence, Next, ROUND_LIMIT, RoundEnd, Sample};
 pub use layout::{HANDSHAKE_BYTES, Layout, Pace, Packets, burst_bytes};
 pub use page_set::PageSet;
-pub use precedence::{Place, Precedence};
+
 pub use roster::Roster;
 pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};
 

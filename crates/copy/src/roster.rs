@@ -1,60 +1,125 @@
-//! Knows how the copies on a link stand to each other.
+//! Knows how the copies on a link stand to each other, beyond the claims that they have made.
 //!
-//! Bytes that the kernel paces cannot be overtaken, so what a copy may hand it at once depends on who
-//! else is about to claim the link.
+//! The schedule gives a later copy whatever an earlier one leaves of the link's limit. That is no gain
+//! where the path or the processors are what is short, so an earlier copy can insist on being alone.
+//! And bytes that the kernel paces cannot be overtaken, so what a copy may hand over at once depends
+//! on who else is about to claim the link.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::Urgency;
 
-/// The rank of each copy that may still send, as its claims would give it.
+/// The copies that may still send. Times count from any one moment.
 #[derive(Debug, Default)]
-pub struct Roster(BTreeMap<u128, (Urgency, Option<Duration>)>);
+pub struct Roster(BTreeMap<u128, Entry>);
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    urgency: Urgency,
+    /// A copy without one shares the link: it neither waits nor is waited for.
+    deadline: Option<Duration>,
+    insists_until: Duration,
+}
 
 impl Roster {
+    /// Only a first round can go on insisting.
     pub fn note(&mut self, owner: u128, urgency: Urgency, deadline: Option<Duration>) {
-        self.0.insert(owner, (urgency, deadline));
+        let before = self.0.get(&owner).filter(|_| urgency == Urgency::Bulk);
+        let insists_until = before.map_or(Duration::ZERO, |entry| entry.insists_until);
+        self.0.insert(owner, Entry { urgency, deadline, insists_until });
     }
 
     pub fn leave(&mut self, owner: u128) {
         self.0.remove(&owner);
     }
 
-    /// Whether no copy is near its final pause.
-    pub fn is_unhurried(&self) -> bool {
-        self.0.values().all(|(urgency, _)| *urgency <= Urgency::Bulk)
+    /// Keeps later copies from beginning a batch, at least `until` then.
+    pub fn insist(&mut self, owner: u128, until: Duration) {
+        if let Some(entry) = self.0.get_mut(&owner).filter(|entry| entry.urgency == Urgency::Bulk) {
+            entry.insists_until = entry.insists_until.max(until);
+        }
     }
 
-    /// Whether it is in its first round, and every other copy would wait for it.
+    /// Returns whether it had insisted.
+    pub fn relent(&mut self, owner: u128) -> bool {
+        self.0
+            .get_mut(&owner)
+            .is_some_and(|entry| !std::mem::take(&mut entry.insists_until).is_zero())
+    }
+
+    /// Until when the copy should begin no batch, as things stand.
+    pub fn waits_until(&self, owner: u128) -> Duration {
+        let ours = self.0.get(&owner).filter(|ours| ours.urgency <= Urgency::Bulk);
+        let earlier = self.0.iter().filter(|(other, theirs)| {
+            ours.is_some_and(|ours| is_earlier((**other, theirs), (owner, ours)))
+        });
+        earlier.map(|(_, theirs)| theirs.insists_until).max().unwrap_or_default()
+    }
+
+    /// Whether no copy is near its final pause.
+    pub fn is_unhurried(&self) -> bool {
+        self.0.values().all(|entry| entry.urgency <= Urgency::Bulk)
+    }
+
+    /// Whether it is in its first round, and every other copy's claims would wait for its own.
     pub fn leads(&self, owner: u128) -> bool {
-        let Some(&(Urgency::Bulk, ours)) = self.0.get(&owner) else { return false };
-        self.0.iter().filter(|(other, _)| **other != owner).all(|(_, rank)| match *rank {
-            (Urgency::Bulk, Some(theirs)) => ours.is_some_and(|ours| ours < theirs),
-            (urgency, _) => urgency == Urgency::Parked,
+        let ours = self.0.get(&owner).filter(|ours| ours.urgency == Urgency::Bulk);
+        ours.is_some_and(|ours| {
+            self.0.iter().filter(|(other, _)| **other != owner).all(|(other, theirs)| match theirs
+                .urgency
+            {
+                Urgency::Bulk => is_earlier((owner, ours), (*other, theirs)),
+                urgency => urgency == Urgency::Parked,
+            })
         })
     }
+}
+
+fn is_earlier((one, ones): (u128, &Entry), (other, others): (u128, &Entry)) -> bool {
+    ones.deadline.zip(others.deadline).is_some_and(|(a, b)| (a, one) < (b, other))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const fn s(seconds: u64) -> Duration {
+        Duration::from_secs(seconds)
+    }
+
     #[test]
     fn a_copy_leads_only_while_no_other_could_go_before_it() {
-        let (mut roster, at) = (Roster::default(), |s| Some(Duration::from_secs(s)));
-        roster.note(1, Urgency::Bulk, at(5));
-        roster.note(2, Urgency::Bulk, at(9));
+        let mut roster = Roster::default();
+        roster.note(1, Urgency::Bulk, Some(s(5)));
+        roster.note(2, Urgency::Bulk, Some(s(9)));
         assert_eq!([1, 2].map(|copy| roster.leads(copy)), [true, false]);
         assert!(roster.is_unhurried());
-        roster.note(1, Urgency::Tail, at(5));
-        assert!(!roster.is_unhurried());
+        roster.note(1, Urgency::Tail, Some(s(5)));
         assert_eq!([1, 2].map(|copy| roster.leads(copy)), [false, false]);
-        roster.note(1, Urgency::Parked, at(5));
+        assert!(!roster.is_unhurried());
+        roster.note(1, Urgency::Parked, Some(s(5)));
         assert!(roster.leads(2));
         roster.note(3, Urgency::Bulk, None);
         assert_eq!([2, 3].map(|copy| roster.leads(copy)), [false, false]);
         roster.leave(2);
         assert!(roster.leads(3));
+    }
+
+    #[test]
+    fn only_later_first_rounds_wait_and_only_while_an_earlier_one_insists() {
+        let mut roster = Roster::default();
+        for (copy, deadline) in [Some(s(9)), Some(s(10)), Some(s(10)), None].into_iter().enumerate()
+        {
+            roster.note(copy as u128, Urgency::Bulk, deadline);
+        }
+        roster.note(4, Urgency::Tail, Some(s(20)));
+        roster.insist(1, s(4));
+        roster.insist(3, s(8));
+        assert_eq!([0, 1, 2, 3, 4].map(|copy| roster.waits_until(copy).as_secs()), [0, 0, 4, 0, 0]);
+        assert!(roster.relent(1) && roster.waits_until(2).is_zero());
+        roster.insist(1, s(5));
+        roster.note(1, Urgency::Tail, Some(s(10)));
+        assert!(roster.waits_until(2).is_zero());
     }
 }

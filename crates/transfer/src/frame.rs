@@ -78,6 +78,8 @@ pub(crate) enum Reply {
     Alive,
     Landed,
     Runs,
+    /// Like `Landed`, but held back, since other hosts send to the destination too.
+    LandedInTurn,
 }
 
 impl Cargo {

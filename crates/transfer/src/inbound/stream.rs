@@ -113,8 +113,8 @@ impl Receiver<'_> {
                     inbound.store_saved(generation, Saved { bytes, checksum }).await?;
                 }
             }
-            self.wait_for_link(on_the_wire, urgency).await?;
-            self.reply(&Reply::Landed).await?;
+            let took_turns = self.wait_for_link(on_the_wire, urgency).await?;
+            self.reply(if took_turns { &Reply::LandedInTurn } else { &Reply::Landed }).await?;
         }
     }
 
@@ -186,7 +186,7 @@ impl Receiver<'_> {
     }
 
     /// Holding back a confirmation holds back the source, once its window is full.
-    async fn wait_for_link(&mut self, bytes: usize, urgency: Urgency) -> Result<()> {
+    async fn wait_for_link(&mut self, bytes: usize, urgency: Urgency) -> Result<bool> {
         let Inbound { link, ticket, .. } = self.inbound;
         // Sources take turns here. A cargo that starved would block the more urgent ones behind it.
         let claim = Claim {
@@ -202,7 +202,7 @@ impl Receiver<'_> {
         loop {
             tokio::select! {
                 biased;
-                () = &mut turn => return Ok(()),
+                took_turns = &mut turn => return Ok(took_turns),
                 // It is this side that keeps the source waiting.
                 () = sleep_until(self.replied_at + ANSWER_EVERY) => self.answer_if_due().await?,
             }

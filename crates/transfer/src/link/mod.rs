@@ -11,9 +11,8 @@ pub(crate) use alarm::Alarm;
 pub use alarm::Timer;
 use pacer::Pacer;
 use parking_lot::Mutex;
-use stillpoint_copy::{
-    Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets, Precedence, Roster, Schedule,
-};
+use stillpoint_copy::{Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets, Roster, Schedule};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 const COPIES_KEPT: usize = 4096;
@@ -27,8 +26,10 @@ pub struct Link {
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
     crowding: Option<Mutex<Crowding>>,
-    pub(crate) precedence: Mutex<Precedence>,
+
     pub(crate) roster: Mutex<Roster>,
+    /// Wakes the streams that wait for an earlier copy, when one no longer insists.
+    pub(crate) relented: Notify,
     copies: Mutex<VecDeque<Arc<Mutex<Period>>>>,
 }
 
@@ -54,8 +55,9 @@ impl Link {
             outgoing: Pacer::new(bytes_s.map(Schedule::outgoing), origin),
             incoming: Pacer::new(bytes_s.map(Schedule::incoming), origin),
             crowding: bytes_s.map(Crowding::new).map(Mutex::new),
-            precedence: Mutex::default(),
+
             roster: Mutex::default(),
+            relented: Notify::new(),
             copies: Mutex::default(),
         })
     }
@@ -112,20 +114,21 @@ impl Link {
     }
 
     /// Waits until a cargo from `sender`, whose own link has `sender_bytes_s`, may be confirmed.
+    /// Returns whether it had to wait for other senders.
     pub(crate) async fn receive(
         &self,
         sender: &str,
         sender_bytes_s: Option<u64>,
         claim: Claim,
         alarm: &Alarm,
-    ) {
+    ) -> bool {
         let is_no_faster = sender_bytes_s.is_some() && sender_bytes_s <= self.bytes_s;
-        if self.is_alone(sender) && is_no_faster {
-            // A second sender must not find the burst unspent.
-            self.incoming.admit_if_free(claim.bytes);
-        } else {
-            self.incoming.admit(claim, alarm).await;
+        let is_alone = self.is_alone(sender);
+        if self.incoming.admit_if_idle(claim.bytes) || (is_alone && is_no_faster) {
+            return false;
         }
+        self.incoming.admit(claim, alarm).await;
+        !is_alone
     }
 
     /// Counts a frame that is too small and too urgent to wait.

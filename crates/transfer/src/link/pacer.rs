@@ -56,6 +56,12 @@ impl Pacer {
         })
     }
 
+    /// The same, but only if nobody is waiting.
+    pub fn admit_if_idle(&self, bytes: u64) -> bool {
+        self.0.as_ref().is_none_or(|queue| queue.lock().waiting.is_empty())
+            && self.admit_if_free(bytes)
+    }
+
     /// Counts a few bytes that go at once.
     pub fn charge(&self, bytes: u64) {
         if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {

@@ -19,6 +19,9 @@ use crate::frame::{Cargo, LARGEST_STATE};
 /// A confirmation is fresh for this long, or two round trips.
 const FRESH: Duration = Duration::from_millis(2);
 
+/// A copy that stops making progress holds up the others for no longer than this.
+const SHORT_OF_TIME_LEASE: Duration = Duration::from_secs(1);
+
 /// Whether the host is ready for the final pause.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Clearance {
@@ -137,7 +140,7 @@ impl Rounds {
         self.shared.work.notify_one();
         let outcome = async {
             self.wait_until(|state| state.is_round_over() || state.runs_there, false).await?;
-            self.shared.link.roster.lock().leave(self.shared.attempt.0);
+            self.shared.leave_the_link();
             self.wait_until(|state| state.runs_there, false).await
         }
         .await;
@@ -225,9 +228,11 @@ impl Rounds {
         if is_bulk && confirmed > 0 {
             let needs = self.shared.progress.lock().time_left_s.unwrap_or_default();
             let needs = Duration::try_from_secs_f64(needs).unwrap_or(Duration::MAX);
-            self.shared.with_precedence(|precedence, place, now| {
-                precedence.note_progress(place, needs, now)
-            });
+            // On a path slower than the limit, copies that shared it could all miss their deadlines.
+            let now = self.shared.link.time_of(Instant::now());
+            if self.shared.place.is_some_and(|deadline| needs > deadline.saturating_sub(now) / 2) {
+                self.shared.insist(SHORT_OF_TIME_LEASE);
+            }
         }
         Ok(())
     }
@@ -273,8 +278,7 @@ fn state_length(bytes: &[u8]) -> Result<u32> {
 
 impl Drop for Rounds {
     fn drop(&mut self) {
-        self.shared.with_precedence(|precedence, place, _| precedence.leave(place));
-        self.shared.link.roster.lock().leave(self.shared.attempt.0);
+        self.shared.leave_the_link();
         self.shared.state.lock().copying = None;
     }
 }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Phase, Progress};
-use stillpoint_copy::{Backlog, Claim, Layout, Page, Place, Precedence, Urgency};
+use stillpoint_copy::{Backlog, Claim, Layout, Page, Urgency};
 use stillpoint_machine::Machine;
 use stillpoint_runstate::AttemptId;
 use stillpoint_wire::{Network, Peer};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::frame::Cargo;
 use crate::link::Copying;
@@ -38,8 +38,8 @@ pub(super) struct Shared {
 pub(super) struct State {
     pub backlog: Backlog,
     pub urgency: Urgency,
-    /// Whether it begins no batch, for the sake of an earlier copy.
-    gives_way: bool,
+    /// Whether the destination made the last confirmed cargo wait for other senders.
+    pub takes_turns: bool,
     /// Opaque state that is owed. One at a time keeps it in order.
     parcel: Option<Parcel>,
     pub confirmed_pages: u64,
@@ -74,46 +74,73 @@ impl Shared {
         Claim { owner: self.attempt.0, urgency, deadline: self.place, bytes, is_paced: false }
     }
 
-    /// Also looks whether the copy has to give way, so call it often.
     pub fn set_urgency(&self, urgency: Urgency) {
-        self.state.lock().urgency = urgency;
+        let before = std::mem::replace(&mut self.state.lock().urgency, urgency);
+        if urgency != Urgency::Bulk {
+            self.relent();
+        }
         self.link.roster.lock().note(self.attempt.0, urgency, self.place);
         // Also when it is unchanged, since a claim may have been made up just before the change.
         self.link.outgoing.rerank(self.attempt.0, urgency);
-
-        let gives_way = self.with_precedence(|precedence, place, now| {
-            if urgency != Urgency::Bulk {
-                precedence.leave(place);
-            }
-            urgency <= Urgency::Bulk && precedence.must_wait(place, now)
-        });
-        let gives_way = gives_way.unwrap_or(false);
-        if std::mem::replace(&mut self.state.lock().gives_way, gives_way) && !gives_way {
+        if before == Urgency::Parked && urgency > before {
+            // It may have been waiting for an earlier copy.
             self.work.notify_one();
         }
     }
 
-    /// A copy that shares the link has no place, and neither waits nor is waited for.
-    pub fn with_precedence<T>(
-        &self,
-        work: impl FnOnce(&mut Precedence, Place, Duration) -> T,
-    ) -> Option<T> {
-        let (place, now) = ((self.place?, self.attempt.0), self.link.time_of(Instant::now()));
-        Some(work(&mut self.link.precedence.lock(), place, now))
+    /// Keeps later copies off the link for so long, while its first round has pages to take.
+    pub fn insist(&self, lease: Duration) {
+        let state = self.state.lock();
+        if state.backlog.waiting() > 0 && !state.takes_turns {
+            self.link
+                .roster
+                .lock()
+                .insist(self.attempt.0, self.link.time_of(Instant::now()) + lease);
+        }
     }
 
+    fn relent(&self) {
+        if self.link.roster.lock().relent(self.attempt.0) {
+            self.link.relented.notify_waiters();
+        }
+    }
+
+    /// The copy will send no more.
+    pub fn leave_the_link(&self) {
+        self.relent();
+        self.link.roster.lock().leave(self.attempt.0);
+    }
+
+    /// Each pass follows new work, or the end of an earlier copy's lease.
     pub async fn next_work(&self, layout: &Layout) -> Work {
         loop {
-            {
+            let relented = self.link.relented.notified();
+            let waits_until = self.link.roster.lock().waits_until(self.attempt.0);
+            let wait = waits_until.saturating_sub(self.link.time_of(Instant::now()));
+            let (work, has_more, takes_turns) = {
                 let mut state = self.state.lock();
-                if let Some(work) = state.take_work(layout) {
-                    if state.backlog.waiting() > 0 {
+                let work = state
+                    .take_parcel()
+                    .or_else(|| wait.is_zero().then(|| state.take_pages(layout))?);
+                (work, state.backlog.waiting() > 0, state.takes_turns)
+            };
+            if takes_turns || !has_more {
+                self.relent();
+            }
+            match work {
+                Some(work) => {
+                    if has_more {
                         self.work.notify_one();
                     }
                     return work;
                 }
+                None if has_more => tokio::select! {
+                    biased;
+                    () = self.work.notified() => {}
+                    _ = timeout(wait, relented) => {}
+                },
+                None => self.work.notified().await,
             }
-            self.work.notified().await;
         }
     }
 
@@ -160,7 +187,7 @@ impl State {
         Self {
             backlog: Backlog::new(pages),
             urgency: Urgency::Bulk,
-            gives_way: false,
+            takes_turns: false,
             parcel: None,
             confirmed_pages: 0,
             confirmed_at: Instant::now(),
@@ -206,14 +233,13 @@ impl State {
         (self.welcomed, self.failure) = (0, None);
     }
 
-    fn take_work(&mut self, layout: &Layout) -> Option<Work> {
-        if let Some(parcel) = self.parcel.as_mut().filter(|parcel| !parcel.is_in_flight) {
-            parcel.is_in_flight = true;
-            return Some(Work::Parcel(parcel.cargo.clone(), parcel.bytes.clone()));
-        }
-        if self.gives_way {
-            return None;
-        }
+    fn take_parcel(&mut self) -> Option<Work> {
+        let parcel = self.parcel.as_mut().filter(|parcel| !parcel.is_in_flight)?;
+        parcel.is_in_flight = true;
+        Some(Work::Parcel(parcel.cargo.clone(), parcel.bytes.clone()))
+    }
+
+    fn take_pages(&mut self, layout: &Layout) -> Option<Work> {
         Some(self.backlog.take(layout.next_batch(self.backlog.waiting())))
             .filter(|pages| !pages.is_empty())
             .map(Work::Pages)

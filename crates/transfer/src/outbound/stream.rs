@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Buf;
 use parking_lot::Mutex;
@@ -22,6 +23,8 @@ use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The length of `Landed` or `Alive`.
 const REPLY_BYTES: usize = 3;
+/// A paced stream that takes no batch for this long has stalled, and leaves the link to the next.
+const PACED_LEASE: Duration = Duration::from_millis(250);
 
 /// The cargoes that were sent whole and are not confirmed yet, oldest first.
 #[derive(Default)]
@@ -52,8 +55,10 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
     let open_lane = async { shared.machine.open_lane().await.map_err(lane_refused) };
     let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };
     let ((mut stream, packets), mut lane) = within(SILENCE * 2, open).await?;
-    let pace =
-        shared.layout.pace(packets).filter(|pace| stream.pace(pace.bytes_s, pace.piece_bytes));
+    let pace = shared
+        .layout
+        .pace(packets, shared.link.bytes_s())
+        .filter(|pace| stream.pace(pace.bytes_s, pace.piece_bytes));
     let packets = pace.map_or(packets, |pace| pace.packets);
 
     let (reader, writer) = tokio::io::split(stream);
@@ -119,9 +124,12 @@ async fn listen(
             }
             Reply::Welcome => return Err(unexpected()),
             Reply::Alive => {}
-            Reply::Landed => {
+            Reply::Landed | Reply::LandedInTurn => {
                 let (cargo, sent_at) = window.cargoes.lock().pop_front().ok_or_else(unexpected)?;
-                shared.settle(|state| state.confirm(&cargo, sent_at.elapsed()));
+                shared.settle(|state| {
+                    state.takes_turns = reply == Reply::LandedInTurn;
+                    state.confirm(&cargo, sent_at.elapsed());
+                });
                 window.shrank.notify_one();
             }
         }
@@ -148,6 +156,10 @@ impl Sender<'_> {
             match self.ping_until(shared.next_work(&layout)).await? {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
                 Work::Pages(pages) => {
+                    // If this stream cannot fill the link, a second would only slow the host further.
+                    if self.paced_after.is_some() {
+                        shared.insist(PACED_LEASE);
+                    }
                     let is_zero = self.ping_until(ask(lane.read(&pages))).await??;
                     if is_zero.len() != pages.len() {
                         let cause = "the guest answered for other pages than were read";
