@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::burst_bytes;
 use crate::layout::QUEUED_AHEAD;
+use crate::{Layout, PAGE_BYTES, burst_bytes};
 
 /// A more urgent claim always goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -190,7 +190,9 @@ pub struct Crowding {
 impl Crowding {
     pub fn new(bytes_s: u64) -> Self {
         let bytes_s = bytes_s.max(1);
-        let memory = time_for(20 * burst_bytes(bytes_s), bytes_s);
+        // A sender is heard once for each batch.
+        let batch = Layout::new(Some(bytes_s), 0, 1).with_long_batches().batch_pages * PAGE_BYTES;
+        let memory = time_for((20 * burst_bytes(bytes_s)).max(4 * batch as u64), bytes_s);
         Self { memory, last: None, crowded_until: Duration::ZERO }
     }
 
