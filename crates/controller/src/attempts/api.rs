@@ -306,7 +306,10 @@ impl Controller {
             .page(&filter, |view, after, pager| {
                 let end =
                     after.map(split_cursor).transpose()?.map_or(Bound::Unbounded, Bound::Excluded);
-                let entries = view.chronicle.range((Bound::Unbounded, end)).rev();
+                let entries: Box<dyn Iterator<Item = _>> = match filter.oldest_first {
+                    Some(true) => Box::new(view.chronicle.range((end, Bound::Unbounded))),
+                    _ => Box::new(view.chronicle.range((Bound::Unbounded, end)).rev()),
+                };
                 pager.fill(
                     entries,
                     |(ms, id)| format!("{ms}.{id}"),

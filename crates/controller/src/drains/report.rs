@@ -89,7 +89,10 @@ pub fn describe(
     };
     drain.time_left_s = match drain.state {
         DrainState::Done => Some(0.0),
-        DrainState::Running if !is_behind => time_left(view, order, &sources),
+        DrainState::Running if !is_behind => time_left(view, order, &sources).or_else(|| {
+            (moved_bytes > 0)
+                .then(|| drain.elapsed_s * drain.remaining_bytes as f64 / moved_bytes as f64)
+        }),
         _ => None,
     };
     drain

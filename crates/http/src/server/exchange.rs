@@ -118,7 +118,12 @@ impl<S: Send + Sync> FromRequestParts<S> for Narrowed {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
         let Query::<Filter>(filter) =
             Query::try_from_uri(&parts.uri).map_err(|cause| invalid("bad query", cause))?;
-        let given = [("guest", filter.guest.is_some()), ("drain", filter.drain.is_some()), ("state", filter.state.is_some()), ("oldest_first", filter.oldest_first.is_some())];
+        let given = [
+            ("guest", filter.guest.is_some()),
+            ("drain", filter.drain.is_some()),
+            ("state", filter.state.is_some()),
+            ("oldest_first", filter.oldest_first.is_some()),
+        ];
         let is_stray = |key| !narrows(key, parts.uri.path());
         if let Some((key, _)) = given.iter().find(|(key, is_given)| *is_given && is_stray(key)) {
             return Err(invalid("bad query", format!("this list cannot be narrowed by {key}")));

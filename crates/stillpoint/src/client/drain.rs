@@ -151,7 +151,7 @@ fn hosts_in(file: &Path) -> Result<Vec<String>, Problem> {
     };
     let text =
         text.map_err(|cause| Problem::invalid(format!("cannot read {}: {cause}", file.display())))?;
-    let lines = text.trim_start_matches('\u{feff}').lines();
+    let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']);
     let names = lines.filter_map(|line| line.split('#').next()).map(str::trim);
     Ok(names.filter(|name| !name.is_empty()).map(Into::into).collect())
 }

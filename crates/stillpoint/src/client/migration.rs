@@ -81,7 +81,8 @@ impl Command {
         match self {
             Self::List { narrowing, drain, oldest_first } => {
                 let oldest_first = oldest_first.then_some(true);
-                let page = client.migrations(Filter { drain, oldest_first, ..narrowing.into() }).await?;
+                let page =
+                    client.migrations(Filter { drain, oldest_first, ..narrowing.into() }).await?;
                 let headings = "ID GUEST FROM TO STATUS SENT BLACKOUT REASON";
                 session.show_list::<MigrationList, _>(page, headings, add_row);
             }

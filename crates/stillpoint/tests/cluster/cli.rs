@@ -92,3 +92,36 @@ async fn a_config_file_from_windows_and_a_proxy_in_the_environment_change_nothin
     command.current_dir(&dir).env("HTTPS_PROXY", &proxy).env("https_proxy", &proxy);
     assert_eq!(run(command.env_remove("NO_PROXY")).await.done().lines().count(), 4);
 }
+
+#[tokio::test]
+async fn migrations_are_paged_from_either_end() {
+    let lab = Lab::start().await;
+    lab.create(small("vm")).await;
+    for host in [B, C, A] {
+        lab.move_to("vm", host).await;
+    }
+    for (order, hosts) in [("", [A, C, B]), (" --oldest-first", [B, C, A])] {
+        let mut after = String::new();
+        for host in hosts {
+            let page =
+                lab.cli(&format!("migration list --json --limit 1{order}{after}")).await.json();
+            assert_eq!(page["migrations"][0]["to"], host);
+            after = format!(" --after {}", page["next"].as_str().unwrap_or_default());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_drain_over_unlimited_links_has_a_time_left_once_a_guest_has_moved() {
+    let lab = Lab::start().await;
+    lab.create(full("first", "16MiB")).await;
+    lab.create(small("second")).await;
+    Process::freeze_all(&[lab.process_of("second").await]).unwrap();
+    let id = lab.cli("drain host-0 --detach").await.done().to_owned();
+    eventually("it says how long is left", async || {
+        let drain = lab.api.drain(&id).await?;
+        anyhow::ensure!(drain.moved_guests == 1 && drain.time_left_s > Some(0.0), "{drain:?}");
+        Ok(())
+    })
+    .await;
+}
