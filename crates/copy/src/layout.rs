@@ -18,7 +18,7 @@ const BATCH_PAGES: std::ops::RangeInclusive<u64> = 32..=256;
 /// Encrypting one slice keeps a worker for about 0.1 ms.
 const LARGEST_SLICE: u64 = 256 << 10;
 /// How long a paced stream may keep the kernel busy with one batch, and so how late it may wake.
-pub(crate) const QUEUED_AHEAD: Duration = Duration::from_millis(40);
+const LONG_BATCH: Duration = Duration::from_millis(40);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
 /// The most that a link may send above its rate: 1 ms or 16 KiB, whichever is more.
@@ -79,10 +79,14 @@ impl Layout {
 
     /// For a paced stream that leads its link. Each batch costs wake-ups on both hosts.
     pub fn with_long_batches(self) -> Self {
-        let bytes = self.bytes_s.unwrap_or(0) as f64 * QUEUED_AHEAD.as_secs_f64();
-        let batch_pages =
-            (bytes as usize / PAGE_BYTES).clamp(self.batch_pages, *BATCH_PAGES.end() as usize);
+        let batch_pages = (self.bytes_in(LONG_BATCH) / PAGE_BYTES)
+            .clamp(self.batch_pages, *BATCH_PAGES.end() as usize);
         Self { batch_pages, ..self }
+    }
+
+    /// The bytes for a turn that should last about so long.
+    pub fn bytes_in(&self, turn: Duration) -> usize {
+        self.slice_bytes.max((self.bytes_s.unwrap_or(0) as f64 * turn.as_secs_f64()) as usize)
     }
 
     /// The time between readings of the dirty log during a round. A copy that waits for its turn

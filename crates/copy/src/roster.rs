@@ -10,6 +10,11 @@ use std::time::Duration;
 
 use crate::Urgency;
 
+/// Beside a copy that is near its final pause, a turn lasts this share of the time that it has been so.
+/// Short turns cost wake-ups, which a host can least afford when it is slow already.
+const TURN_SHARE: u32 = 8;
+const LONGEST_TURN: Duration = Duration::from_millis(5);
+
 /// The copies that may still send. Times count from any one moment.
 #[derive(Debug, Default)]
 pub struct Roster(BTreeMap<u128, Entry>);
@@ -20,14 +25,26 @@ struct Entry {
     /// A copy without one shares the link: it neither waits nor is waited for.
     deadline: Option<Duration>,
     insists_until: Duration,
+    /// When it became more urgent than a first round, if it is.
+    hurried_since: Option<Duration>,
 }
 
 impl Roster {
     /// Only a first round can go on insisting.
-    pub fn note(&mut self, owner: u128, urgency: Urgency, deadline: Option<Duration>) {
-        let before = self.0.get(&owner).filter(|_| urgency == Urgency::Bulk);
-        let insists_until = before.map_or(Duration::ZERO, |entry| entry.insists_until);
-        self.0.insert(owner, Entry { urgency, deadline, insists_until });
+    pub fn note(
+        &mut self,
+        owner: u128,
+        urgency: Urgency,
+        deadline: Option<Duration>,
+        now: Duration,
+    ) {
+        let before = self.0.get(&owner);
+        let insists_until = before
+            .filter(|_| urgency == Urgency::Bulk)
+            .map_or(Duration::ZERO, |entry| entry.insists_until);
+        let hurried_since = (urgency > Urgency::Bulk)
+            .then(|| before.and_then(|entry| entry.hurried_since).unwrap_or(now));
+        self.0.insert(owner, Entry { urgency, deadline, insists_until, hurried_since });
     }
 
     pub fn leave(&mut self, owner: u128) {
@@ -57,9 +74,11 @@ impl Roster {
         earlier.map(|(_, theirs)| theirs.insists_until).max().unwrap_or_default()
     }
 
-    /// Whether no copy is near its final pause.
-    pub fn is_unhurried(&self) -> bool {
-        self.0.values().all(|entry| entry.urgency <= Urgency::Bulk)
+    /// How long the copy may keep the link at a time, if another must not wait long.
+    pub fn longest_turn(&self, owner: u128, now: Duration) -> Option<Duration> {
+        let others = self.0.iter().filter(|(other, _)| **other != owner);
+        let since = others.filter_map(|(_, entry)| entry.hurried_since).max()?;
+        Some(LONGEST_TURN.min(now.saturating_sub(since) / TURN_SHARE))
     }
 
     /// Whether it is in its first round, and every other copy's claims would wait for its own.
@@ -91,16 +110,18 @@ mod tests {
     #[test]
     fn a_copy_leads_only_while_no_other_could_go_before_it() {
         let mut roster = Roster::default();
-        roster.note(1, Urgency::Bulk, Some(s(5)));
-        roster.note(2, Urgency::Bulk, Some(s(9)));
+        roster.note(1, Urgency::Bulk, Some(s(5)), s(0));
+        roster.note(2, Urgency::Bulk, Some(s(9)), s(0));
         assert_eq!([1, 2].map(|copy| roster.leads(copy)), [true, false]);
-        assert!(roster.is_unhurried());
-        roster.note(1, Urgency::Tail, Some(s(5)));
+        assert_eq!(roster.longest_turn(2, s(1)), None);
+        roster.note(1, Urgency::Tail, Some(s(5)), s(0));
         assert_eq!([1, 2].map(|copy| roster.leads(copy)), [false, false]);
-        assert!(!roster.is_unhurried());
-        roster.note(1, Urgency::Parked, Some(s(5)));
+        let turns =
+            [(1, s(1)), (2, s(0)), (2, s(1))].map(|(copy, at)| roster.longest_turn(copy, at));
+        assert_eq!(turns, [None, Some(s(0)), Some(LONGEST_TURN)]);
+        roster.note(1, Urgency::Parked, Some(s(5)), s(0));
         assert!(roster.leads(2));
-        roster.note(3, Urgency::Bulk, None);
+        roster.note(3, Urgency::Bulk, None, s(0));
         assert_eq!([2, 3].map(|copy| roster.leads(copy)), [false, false]);
         roster.leave(2);
         assert!(roster.leads(3));
@@ -111,15 +132,15 @@ mod tests {
         let mut roster = Roster::default();
         for (copy, deadline) in [Some(s(9)), Some(s(10)), Some(s(10)), None].into_iter().enumerate()
         {
-            roster.note(copy as u128, Urgency::Bulk, deadline);
+            roster.note(copy as u128, Urgency::Bulk, deadline, s(0));
         }
-        roster.note(4, Urgency::Tail, Some(s(20)));
+        roster.note(4, Urgency::Tail, Some(s(20)), s(0));
         roster.insist(1, s(4));
         roster.insist(3, s(8));
         assert_eq!([0, 1, 2, 3, 4].map(|copy| roster.waits_until(copy).as_secs()), [0, 0, 4, 0, 0]);
         assert!(roster.relent(1) && roster.waits_until(2).is_zero());
         roster.insist(1, s(5));
-        roster.note(1, Urgency::Tail, Some(s(10)));
+        roster.note(1, Urgency::Tail, Some(s(10)), s(0));
         assert!(roster.waits_until(2).is_zero());
     }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::layout::QUEUED_AHEAD;
 use crate::{Layout, PAGE_BYTES, burst_bytes};
 
 /// A more urgent claim always goes first.
@@ -58,7 +57,7 @@ pub struct Schedule {
     looks_back: bool,
     /// When a wire at exactly the rate would have carried all that was let through.
     busy_until: Duration,
-    /// The copy whose paced bytes were the last to go. More of them only queue behind those.
+    /// The copy whose paced bytes were the last to go. One more claim may queue behind those.
     paced_last: Option<u128>,
     /// Oldest first.
     claims: Vec<(ClaimId, Claim)>,
@@ -153,7 +152,7 @@ impl Schedule {
         match claim.is_paced {
             false => self.due(ahead + claim.bytes),
             true if self.paced_last != Some(claim.owner) => free_at,
-            true => free_at.saturating_sub(QUEUED_AHEAD),
+            true => free_at.saturating_sub(time_for(claim.bytes, self.bytes_s)),
         }
     }
 

@@ -23,8 +23,9 @@ pub struct Peer {
     pub address: String,
 }
 
-/// Linux sends the first ten segments of a connection at once, whatever its pace.
-pub const UNPACED_WRITES: u32 = 10;
+/// Linux sends the first ten segments of a connection at once, whatever its pace. The handshake and
+/// its greeting are at least three of them.
+pub const UNPACED_WRITES: u32 = 7;
 
 /// An ordered byte stream of its own, for pages.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
@@ -37,7 +38,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     fn expect(&mut self, _bytes: usize) {}
 
     /// Asks that what is written leave in pieces of `piece_bytes`, at no more than `bytes_s`, while
-    /// the writer sleeps. Says whether it will, from the [`UNPACED_WRITES`]th write on.
+    /// the writer sleeps. Says whether it will, after [`UNPACED_WRITES`] more writes.
     fn pace(&mut self, _bytes_s: u32, _piece_bytes: usize) -> bool {
         false
     }

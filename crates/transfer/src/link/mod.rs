@@ -96,6 +96,10 @@ impl Link {
         instant.saturating_duration_since(self.origin)
     }
 
+    pub(crate) fn now(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
     pub(crate) fn begin_copy(&self) -> Copying {
         let period = Arc::new(Mutex::new((wall_clock(), None)));
         let mut periods = self.copies.lock();
@@ -152,7 +156,7 @@ impl Link {
 
     fn is_alone(&self, sender: &str) -> bool {
         let crowding = self.crowding.as_ref();
-        crowding.is_none_or(|crowding| crowding.lock().is_alone(sender, self.origin.elapsed()))
+        crowding.is_none_or(|crowding| crowding.lock().is_alone(sender, self.now()))
     }
 }
 

@@ -229,7 +229,7 @@ impl Rounds {
             let needs = self.shared.progress.lock().time_left_s.unwrap_or_default();
             let needs = Duration::try_from_secs_f64(needs).unwrap_or(Duration::MAX);
             // On a path slower than the limit, copies that shared it could all miss their deadlines.
-            let now = self.shared.link.time_of(Instant::now());
+            let now = self.shared.link.now();
             if self.shared.place.is_some_and(|deadline| needs > deadline.saturating_sub(now) / 2) {
                 self.shared.insist(SHORT_OF_TIME_LEASE);
             }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Phase, Progress};
 use stillpoint_copy::{Backlog, Claim, Layout, Page, Urgency};
-use stillpoint_machine::Machine;
+use stillpoint_machine::{LANE_PAGES, Machine, PAGE_BYTES};
 use stillpoint_runstate::AttemptId;
 use stillpoint_wire::{Network, Peer};
 use tokio::sync::Notify;
@@ -79,7 +79,7 @@ impl Shared {
         if urgency != Urgency::Bulk {
             self.relent();
         }
-        self.link.roster.lock().note(self.attempt.0, urgency, self.place);
+        self.link.roster.lock().note(self.attempt.0, urgency, self.place, self.link.now());
         // Also when it is unchanged, since a claim may have been made up just before the change.
         self.link.outgoing.rerank(self.attempt.0, urgency);
         if before == Urgency::Parked && urgency > before {
@@ -92,10 +92,7 @@ impl Shared {
     pub fn insist(&self, lease: Duration) {
         let state = self.state.lock();
         if state.backlog.waiting() > 0 && !state.takes_turns {
-            self.link
-                .roster
-                .lock()
-                .insist(self.attempt.0, self.link.time_of(Instant::now()) + lease);
+            self.link.roster.lock().insist(self.attempt.0, self.link.now() + lease);
         }
     }
 
@@ -103,6 +100,12 @@ impl Shared {
         if self.link.roster.lock().relent(self.attempt.0) {
             self.link.relented.notify_waiters();
         }
+    }
+
+    /// The most that a paced stream may hand to the kernel in one turn.
+    pub fn paced_turn_bytes(&self) -> usize {
+        let turn = self.link.roster.lock().longest_turn(self.attempt.0, self.link.now());
+        turn.map_or(LANE_PAGES * PAGE_BYTES, |turn| self.layout.bytes_in(turn))
     }
 
     /// The copy will send no more.
@@ -116,7 +119,7 @@ impl Shared {
         loop {
             let relented = self.link.relented.notified();
             let waits_until = self.link.roster.lock().waits_until(self.attempt.0);
-            let wait = waits_until.saturating_sub(self.link.time_of(Instant::now()));
+            let wait = waits_until.saturating_sub(self.link.now());
             let (work, has_more, takes_turns) = {
                 let mut state = self.state.lock();
                 let work = state

@@ -41,8 +41,8 @@ struct Sender<'a> {
     wrote_at: Instant,
     packer: Packer,
     alarm: &'a Alarm,
-    /// The writes that are left until the kernel paces the stream, if it ever does.
-    paced_after: Option<u32>,
+    /// By the kernel.
+    is_paced: bool,
 }
 
 /// Carries work until something fails or the destination says that the guest runs.
@@ -71,7 +71,7 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
         wrote_at: greeted_at,
         packer: Packer::default(),
         alarm: &alarm,
-        paced_after: pace.map(|_| UNPACED_WRITES),
+        is_paced: pace.is_some(),
     };
     let welcome = Notify::new();
     let speak = async {
@@ -148,16 +148,21 @@ impl Sender<'_> {
     /// Each pass takes work from the round, which nothing refills while this stream lives.
     async fn carry_work(&mut self, lane: &mut dyn Lane) -> Result<Infallible> {
         let (shared, window, mut packed) = (self.shared, self.window, Vec::new());
+        if self.is_paced {
+            for _ in 0..UNPACED_WRITES {
+                self.ping().await?;
+            }
+        }
         loop {
             let round_trip = shared.state.lock().round_trip.unwrap_or_default();
-            let leads = self.is_paced() && shared.link.roster.lock().leads(shared.attempt.0);
+            let leads = self.is_paced && shared.link.roster.lock().leads(shared.attempt.0);
             let layout = if leads { shared.layout.with_long_batches() } else { shared.layout };
             self.ping_until(window.room(layout.window_bytes(round_trip))).await?;
             match self.ping_until(shared.next_work(&layout)).await? {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
                 Work::Pages(pages) => {
                     // If this stream cannot fill the link, a second would only slow the host further.
-                    if self.paced_after.is_some() {
+                    if self.is_paced {
                         shared.insist(PACED_LEASE);
                     }
                     let is_zero = self.ping_until(ask(lane.read(&pages))).await??;
@@ -176,10 +181,6 @@ impl Sender<'_> {
         }
     }
 
-    fn is_paced(&self) -> bool {
-        self.paced_after == Some(0)
-    }
-
     /// Each pass sends at least a byte of the cargo.
     async fn send(&mut self, cargo: Cargo, plain: &[u8], packed: &mut Vec<u8>) -> Result<()> {
         let (shared, alarm, mut head) = (self.shared, self.alarm, Vec::new());
@@ -194,11 +195,9 @@ impl Sender<'_> {
         let mut cargo = Some(cargo);
         while rest.has_remaining() {
             let head_left = rest.first_ref().first_ref().len();
-            let is_paced = self.is_paced()
-                && urgency == Urgency::Bulk
-                && shared.link.roster.lock().is_unhurried();
-            let most = if is_paced { usize::MAX } else { head_left + shared.layout.slice_bytes };
-            let slice = rest.remaining().min(most);
+            let is_paced = self.is_paced;
+            let most = if is_paced { shared.paced_turn_bytes() } else { shared.layout.slice_bytes };
+            let slice = rest.remaining().min(head_left + most);
             let claim = Claim { is_paced, ..shared.claim(self.packets.forward(slice)) };
             let mut turn = pin!(shared.link.outgoing.admit(claim, alarm));
             if head_left > 0 {
@@ -212,13 +211,14 @@ impl Sender<'_> {
                     }
                 }
             }
-            let slice = slice.min(rest.remaining());
-            let slice = slice + self.make_up_for_lateness(slice, rest.remaining() - slice);
-            shared.link.note_slice_sent(self.packets, slice);
-            shared.note_sent(self.packets.forward(slice));
+            let mut slice = slice.min(rest.remaining());
             if is_paced {
                 shared.link.outgoing.note_queued(claim.bytes);
+            } else {
+                slice += self.make_up_for_lateness(slice, rest.remaining() - slice);
             }
+            shared.link.note_slice_sent(self.packets, slice);
+            shared.note_sent(self.packets.forward(slice));
             self.write_part(&mut rest, slice, &mut cargo).await?;
         }
         Ok(())
@@ -253,10 +253,7 @@ impl Sender<'_> {
         let mut wait = pin!(wait);
         loop {
             if self.wrote_at.elapsed() >= PING_EVERY {
-                let mut ping = Vec::new();
-                frame::append(&mut ping, &Frame::Ping);
-                self.shared.link.note_small_sent(self.packets, ping.len());
-                self.write(&mut &ping[..]).await?;
+                self.ping().await?;
             }
             if let Ok(value) = timeout_at(self.wrote_at + PING_EVERY, &mut wait).await {
                 return Ok(value);
@@ -264,12 +261,19 @@ impl Sender<'_> {
         }
     }
 
+    async fn ping(&mut self) -> Result<()> {
+        let mut ping = Vec::new();
+        frame::append(&mut ping, &Frame::Ping);
+        self.shared.link.note_small_sent(self.packets, ping.len());
+        self.write(&mut &ping[..]).await
+    }
+
     /// It needs no time limit: a destination that does not read stops answering too.
     async fn write(&mut self, bytes: &mut impl Buf) -> Result<()> {
         self.writer.write_all_buf(bytes).await?;
         self.writer.flush().await?;
         self.wrote_at = Instant::now();
-        self.paced_after = self.paced_after.map(|left| left.saturating_sub(1));
+
         Ok(())
     }
 }
