@@ -81,7 +81,13 @@ pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
         Ruling::Stranded if record.decision.verdict() == Some(Verdict::Aborted) => {
             Some("the ledger restarted, and neither host has a trace of it".to_owned())
         }
-        Ruling::Stranded => Some(format!("{} no longer has the guest", ticket.to)),
+        Ruling::Stranded => {
+            let sequel = record.reason.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
+            Some(format!(
+                "{} has no trace of the guest, which may have run there{sequel}",
+                ticket.to
+            ))
+        }
     };
     Migration {
         id: ticket.attempt.to_string(),

@@ -7,7 +7,7 @@ use stillpoint_handoff::{AttemptId, Incarnation, Ruling, Side, Testimony};
 use stillpoint_wire::{Attempt, Peer, Report};
 use tokio::time::Instant;
 
-use super::rules::amend;
+use super::rules::{amend, cut_short};
 use crate::Controller;
 use crate::chores::Alarm;
 use crate::records::AttemptRecord;
@@ -90,6 +90,13 @@ impl Controller {
             let change = |record: &mut AttemptRecord| {
                 record.decision.hear(side, report.testimony);
                 record.explain(report.reason.as_deref());
+                if side == Side::Source
+                    && report.testimony == Testimony::Nothing
+                    && record.decision.ruling() == Ruling::Stranded
+                {
+                    // It says where its stopped copy went.
+                    record.reason = report.reason.as_deref().map(cut_short);
+                }
                 if let Some(figures) = &report.progress {
                     record.absorb(side, figures);
                 }

@@ -191,11 +191,15 @@ fn place(edit: &mut Edit, record: &AttemptRecord, was: Option<Verdict>) {
     }
 }
 
+pub(super) fn cut_short(reason: &str) -> String {
+    reason.chars().take(MAX_REASON).collect()
+}
+
 impl AttemptRecord {
     /// Keeps the first reason: later ones only echo it.
     pub(super) fn explain(&mut self, reason: Option<&str>) {
         if self.reason.is_none() && self.decision.verdict() != Some(Verdict::Committed) {
-            self.reason = reason.map(|reason| reason.chars().take(MAX_REASON).collect());
+            self.reason = reason.map(cut_short);
         }
     }
 

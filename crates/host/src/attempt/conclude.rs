@@ -62,6 +62,12 @@ impl Host {
         }
 
         part.progress.lock().phase = Phase::Done;
+        let reason = part
+            .salvaged
+            .lock()
+            .take()
+            .map(|id| format!("{host} saved the guest as snapshot {id}"))
+            .or(reason);
         let report = Report { testimony, reason, progress: Some(part.progress()) };
         self.update(|registry| {
             registry.parts.remove(&part.id());
@@ -209,6 +215,7 @@ impl Host {
             snapshot = snapshot.id,
             "saved the last copy of a lost guest"
         );
+        *part.salvaged.lock() = Some(snapshot.id);
         Ok(())
     }
 

@@ -73,6 +73,8 @@ pub struct Part {
     /// Where the source's streams go, on a destination that is still receiving.
     inbound: Option<Arc<Inbound>>,
     word: Mutex<Word>,
+    /// The snapshot that a stranded source has made.
+    salvaged: Mutex<Option<String>>,
 }
 
 /// What the controllers have said.
@@ -101,6 +103,7 @@ impl Part {
             progress: Arc::default(),
             inbound,
             word,
+            salvaged: Mutex::default(),
         })
     }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use stillpoint_api::{Code, DrainState, Filter, GuestState, GuestSummary, Host, Problem};
+use stillpoint_api::{
+    Code, DrainState, Filter, GuestState, GuestSummary, Host, NewGuest, Problem, Size,
+};
 use stillpoint_history::Event;
 use stillpoint_runstate::{HoldKind, Tenure};
 use tokio::time::{Instant, sleep};
@@ -61,6 +63,32 @@ impl Operator {
         for client in self.all_clients() {
             client.checksum().await;
         }
+        for client in self.all_clients() {
+            self.create_again(&client).await;
+        }
+    }
+
+    /// A repeat may act only if nobody can know of the guest any more.
+    async fn create_again(&self, client: &Client) {
+        let (fleet, name) = (&self.fleet, &client.created.name);
+        let guest = NewGuest {
+            request_id: Some(format!("create-{name}")),
+            ..NewGuest::new(name, 2, Size(GUEST_BYTES))
+        };
+        let lives = fleet.copies_of(client.guest).next().is_some();
+        let is_remembered =
+            !self.may_have_trimmed() && (!self.ledger_forgot() || fleet.has_grave(client.guest));
+        let answer = self.ask("create", |api| async move { api.create_guest(guest).await }).await;
+        if answer.is_ok_and(|guest| guest.id != client.created.id) {
+            fleet.stage.mark("repeat: a create of a guest that is gone and forgotten acts again");
+            if lives || is_remembered {
+                fleet.stage.fail(format_args!("a repeated create of {name} acted again"));
+            }
+        }
+    }
+
+    fn may_have_trimmed(&self) -> bool {
+        Duration::from_nanos(self.fleet.stage.now()) > KEEP_FINISHED
     }
 
     fn all_clients(&self) -> Vec<Arc<Client>> {
@@ -108,8 +136,7 @@ impl Operator {
 
     async fn drains_are_done(&self) -> Check {
         let drains = self.drains.lock().clone();
-        let may_be_gone =
-            self.ledger_forgot() || Duration::from_nanos(self.fleet.stage.now()) > KEEP_FINISHED;
+        let may_be_gone = self.ledger_forgot() || self.may_have_trimmed();
         for id in drains {
             let drain = match self.ask("drain", |api| async move { api.drain(&id).await }).await {
                 Err(problem) if problem.code == Code::NotFound && may_be_gone => continue,

@@ -329,7 +329,7 @@ pub fn isolation(node: &Node) -> Vec<Cut> {
     vec![Cut { from: us.clone(), to: None }, Cut { from: None, to: us }]
 }
 
-async fn count_during(faults: &AtomicU32, time: Duration) {
+pub async fn count_during(faults: &AtomicU32, time: Duration) {
     faults.fetch_add(1, Relaxed);
     sleep(time).await;
     faults.fetch_sub(1, Relaxed);

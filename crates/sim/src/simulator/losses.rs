@@ -35,7 +35,7 @@ impl Fleet {
         let was_wiped = self.storm.wipes.lock().iter().any(|(name, _)| *name == host.name);
         if host.is_written_off() {
             Some("it was deleted on a host that was retired before the ledger knew")
-        } else if self.disk_has_deletion(&host.name, guest) {
+        } else if self.has_grave(guest) {
             None
         } else if was_wiped || forgot {
             Some("it was deleted, and neither the ledger nor its host's disk kept that")
@@ -48,8 +48,11 @@ impl Fleet {
         }
     }
 
-    fn disk_has_deletion(&self, host: &str, guest: GuestId) -> bool {
-        let notes = self.host(host).disk.files.lock().get("notes.json").cloned();
+    /// Whether a living host's disk has the guest's deletion.
+    pub fn has_grave(&self, guest: GuestId) -> bool {
+        let host = self.truth.deletion(guest).map(|deletion| self.host(&deletion.host));
+        let host = host.filter(|host| !host.is_written_off());
+        let notes = host.and_then(|host| host.disk.files.lock().get("notes.json").cloned());
         let notes =
             notes.and_then(|bytes| serde_json::from_slice::<serde_json::Value>(&bytes).ok());
         notes.is_some_and(|file| file["notes"]["graves"].to_string().contains(&guest.to_string()))

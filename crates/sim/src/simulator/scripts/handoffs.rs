@@ -51,3 +51,43 @@ fn a_move_that_ran_is_not_called_aborted_when_all_three_machines_lose_power() {
         assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
     });
 }
+
+#[test]
+fn a_shut_out_outlives_a_daemon_whose_disk_is_full_and_a_ledger_that_restarts() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, move_to(B)).await;
+        let copy = scene.node(B).computer.processes().remove(0);
+        // The restarted controller has the copy shut out, and never hears that it was.
+        scene.node(B).disk.troubles.full.fetch_add(1, Relaxed);
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        scene.until_copy(B, |copy| copy.state().shut_out.is_some()).await;
+        drop(reached);
+        scene.fault(Kind::KillController, CONTROLLER, ms(4000)).await;
+        sleep(ms(3000)).await;
+        assert!(!copy.gone.is_cancelled());
+        scene.fault(Kind::KillHost, B, ms(100)).await;
+        sleep(ms(3000)).await;
+        scene.node(B).disk.troubles.full.fetch_sub(1, Relaxed);
+        scene.until_copy(A, runs).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+    });
+}
+
+/// The exception to P5. The source sees exactly the same whether the guest ran or not.
+#[test]
+fn a_source_that_cannot_know_whether_the_guest_ran_saves_it_and_says_where() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Sealed, move_to(B)).await;
+        scene.fault(Kind::PowerOff, B, ms(1000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(1000)).await;
+        drop(reached);
+        scene.outcome_of(&id).await;
+        sleep(ms(5000)).await;
+        assert_eq!(scene.client.show().await.unwrap().state, GuestState::Lost);
+        let list =
+            |api: Arc<dyn FleetService>| async move { api.snapshots(Filter::default()).await };
+        let saved = scene.operator.ask("snapshots", list).await.unwrap().items.remove(0);
+        let (migrations, _) = scene.operator.watch().await.unwrap();
+        assert!(migrations[0].reason.as_ref().unwrap().contains(&saved.id), "{migrations:?}");
+    });
+}

@@ -3,8 +3,11 @@
 //! A seed that found a bug stops reaching it as soon as the code changes, so each rare bug is kept
 //! here as its order of events.
 
+mod captures;
+mod control;
 mod deletions;
 mod handoffs;
+mod repeats;
 mod withdrawals;
 
 use std::sync::Arc;
@@ -24,7 +27,7 @@ use super::clients::Client;
 use super::dice::{Dice, pass};
 use super::faults::Kind;
 use super::fleet::{Fleet, GUEST_BYTES, Node};
-use super::guest::Copy;
+use super::guest::{Copy, Process};
 use super::network::{Cut, Noise};
 use super::operator::Operator;
 use super::profile::Profile;
@@ -40,7 +43,7 @@ fn ms(time: u64) -> Duration {
     Duration::from_millis(time)
 }
 
-/// Three hosts, one controller that embeds the ledger, and a busy guest on host A.
+/// Three hosts, one controller, and a busy guest on host A.
 #[derive(Clone)]
 struct Scene {
     fleet: Arc<Fleet>,
@@ -49,10 +52,19 @@ struct Scene {
 }
 
 fn play<F: Future<Output = ()> + Send + 'static>(script: fn(Scene) -> F) {
+    play_with(true, script);
+}
+
+/// The controller outlives the ledger's restarts.
+fn play_on_etcd<F: Future<Output = ()> + Send + 'static>(script: fn(Scene) -> F) {
+    play_with(false, script);
+}
+
+fn play_with<F: Future<Output = ()> + Send + 'static>(embedded: bool, script: fn(Scene) -> F) {
     let calm = |dice: &Dice| Profile {
         hosts: 3,
         controllers: 1,
-        embedded: true,
+        embedded,
         link_bytes_s: None,
         storm: Duration::ZERO,
         noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1 },
@@ -75,7 +87,7 @@ fn play<F: Future<Output = ()> + Send + 'static>(script: fn(Scene) -> F) {
 
 fn the_guest() -> NewGuest {
     NewGuest {
-        request_id: Some("create".into()),
+        request_id: Some("create-g".into()),
         host: Some(A.into()),
         workload: Workload {
             fill: 0.08,
@@ -138,7 +150,7 @@ impl Scene {
         self.begin(async move { fleet.cut_for(vec![cut], time).await }).await
     }
 
-    /// Restarts the controller on that disk.
+    /// Restarts the ledger on that disk.
     async fn roll_back(&self, disk: Backup) {
         self.record(CONTROLLER, Harm::LedgerForgot, ms(100));
         self.fleet.restart_control(&self.node(CONTROLLER), Some(disk), ms(100)).await;
@@ -176,6 +188,30 @@ impl Scene {
         let (door, guest) = (self.node(node).guest_door()?, self.client.created.id.clone());
         let served = door.life.spawn(async move { door.service.guest_call(&guest, call).await });
         served.await.unwrap_or(Err(Problem::unreachable("no answer")))
+    }
+
+    /// The guest's process on host A.
+    fn process(&self) -> Arc<Process> {
+        self.node(A).computer.processes().remove(0)
+    }
+
+    /// The guest acts on the call, and freezes for so long before it answers.
+    async fn lose_answer(
+        &self,
+        through: &str,
+        call: GuestCall,
+        acted: fn(&Copy) -> bool,
+        freeze: Duration,
+    ) {
+        let process = self.process();
+        process.freeze_after(acted);
+        self.record(A, Harm::HostDisturbed, freeze);
+        let thaw = async {
+            sleep(freeze).await;
+            process.thaw();
+        };
+        let (refusal, ()) = tokio::join!(biased; self.call(through, call), thaw);
+        assert!(refusal.unwrap_err().outcome_unknown());
     }
 
     /// Waits for a copy on `host` to pass the test, and returns how long that took.

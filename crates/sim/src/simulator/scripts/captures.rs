@@ -1,0 +1,35 @@
+//! A snapshot that fails leaves no hold behind.
+
+use stillpoint_runstate::HoldKind;
+
+use super::*;
+
+fn snapshot() -> GuestCall {
+    GuestCall::Snapshot { request_id: "snapshot".into() }
+}
+
+fn is_captured(copy: &Copy) -> bool {
+    copy.state().hold_of(HoldKind::Snapshot).is_some()
+}
+
+#[test]
+fn a_hold_whose_answer_never_came_is_released() {
+    play(|scene| async move {
+        scene.lose_answer(A, snapshot(), is_captured, ms(3000)).await;
+        assert!(scene.until_copy(A, runs).await < ms(100));
+        let id = scene.start(move_to(B)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+    });
+}
+
+#[test]
+fn a_daemon_can_die_while_it_releases_a_hold() {
+    play(|scene| async move {
+        let kill = async {
+            sleep(ms(2000)).await;
+            scene.fault(Kind::KillHost, A, ms(100)).await;
+        };
+        tokio::join!(biased; scene.lose_answer(A, snapshot(), is_captured, ms(3000)), kill);
+        assert!(scene.until_copy(A, runs).await < ms(100));
+    });
+}

@@ -1,0 +1,86 @@
+//! A ledger that fails just as a controller relies on it.
+
+use stillpoint_ledger::{LedgerSource, Transaction};
+
+use super::*;
+use crate::simulator::faults::count_during;
+use crate::simulator::ledger::LEDGER;
+
+impl Scene {
+    async fn fill_ledger(&self, time: Duration) {
+        self.record(CONTROLLER, Harm::ControlDisturbed, time);
+        let troubles = self.fleet.store.troubles.clone();
+        self.begin(async move { count_during(&troubles.full, time).await }).await;
+    }
+
+    /// It is recorded, whether or not the answer says so.
+    async fn drain(&self) {
+        let drain =
+            NewDrain { hosts: vec![A.into()], max_in_flight: Some(1), ..NewDrain::default() };
+        drop(self.operator.ask("drain", |api| async move { api.start_drain(drain).await }).await);
+    }
+}
+
+#[test]
+fn a_creation_is_not_acknowledged_before_it_is_recorded() {
+    play(|scene| async move {
+        let guest =
+            NewGuest { name: "h".into(), host: Some(B.into()), request_id: None, ..the_guest() };
+        let create =
+            scene.operator.ask("create", |api| async move { api.create_guest(guest).await });
+        let fill_the_disk = async {
+            scene.fault(Kind::FreezeDaemon, B, ms(200)).await;
+            sleep(ms(100)).await;
+            scene.fill_ledger(ms(5000)).await;
+        };
+        assert!(tokio::join!(biased; fill_the_disk, create).1.unwrap_err().outcome_unknown());
+    });
+}
+
+#[test]
+fn reading_the_ledger_again_does_not_put_off_a_deadline() {
+    play_on_etcd(|scene| async move {
+        let began = Instant::now();
+        let order = NewMigration { deadline: Some(Span(ms(2000))), ..move_to(B) };
+        let (id, _reached) = scene.hold_at(Step::Copying, order).await;
+        scene.fault(Kind::FreezeDaemon, A, ms(5000)).await;
+        sleep(ms(1500)).await;
+        // The controller's watch falls behind a compaction.
+        scene.cut(Some(LEDGER), Some(CONTROLLER), ms(50)).await;
+        let ledger = scene.fleet.store.memory.open().await.unwrap();
+        for _ in 0..2 {
+            ledger.commit(Transaction::default()).await.unwrap();
+        }
+        scene.fleet.store.memory.compact();
+        scene.node(B).computer.processes()[0].clone().gone.cancelled().await;
+        assert!(began.elapsed() < ms(2000));
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+    });
+}
+
+#[test]
+fn a_drain_goes_on_after_a_move_that_the_ledger_could_not_write() {
+    play(|scene| async move {
+        let fill_the_disk = async {
+            while scene
+                .fleet
+                .store
+                .memory
+                .open()
+                .await
+                .unwrap()
+                .range("drain/")
+                .await
+                .unwrap()
+                .0
+                .is_empty()
+            {
+                sleep(ms(1)).await;
+            }
+            scene.fill_ledger(ms(2000)).await;
+        };
+        tokio::join!(biased; scene.drain(), fill_the_disk);
+        sleep(ms(15_000)).await;
+        assert!(scene.node(A).computer.processes().is_empty());
+    });
+}

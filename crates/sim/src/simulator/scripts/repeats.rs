@@ -1,0 +1,86 @@
+//! A controller's calls that reach a host again, and late.
+
+use stillpoint_handoff::{AttemptId, Ticket};
+use stillpoint_wire::{Attempt, GuestFacts, HostClient, Identity, Peer, Plan};
+
+use super::*;
+
+fn peer(host: &str) -> Peer {
+    Peer { identity: Identity::Host(host.into()), address: host.into() }
+}
+
+impl Scene {
+    async fn as_controller<T>(&self, host: &str, call: impl AsyncFnOnce(HostClient<'_>) -> T) -> T {
+        let network =
+            self.fleet.wires.plug(CONTROLLER, Identity::Controller, &self.fleet.stage.outside);
+        call(HostClient { network: &*network, peer: &peer(host), budget: ms(5000) }).await
+    }
+
+    /// For the guest's first move, to B.
+    fn plan(&self, attempt: AttemptId) -> Plan {
+        let guest = GuestFacts {
+            id: self.client.guest,
+            name: "g".into(),
+            vcpus: 2,
+            memory_bytes: GUEST_BYTES,
+        };
+        let ticket = Ticket { attempt, from: A.into(), to: B.into(), generation: 0 };
+        Plan {
+            attempt: Attempt { guest, ticket },
+            time_left: ms(10_000),
+            max_blackout: DEFAULT_MAX_BLACKOUT,
+            link_bytes_s: None,
+            shares_link: false,
+        }
+    }
+}
+
+#[test]
+fn a_late_create_does_not_start_a_dead_guest_afresh() {
+    play(|scene| async move {
+        scene.fault(Kind::KillGuest, A, ms(0)).await.await.unwrap();
+        sleep(ms(10)).await;
+        let id = scene.client.guest;
+        scene.as_controller(A, async |host| host.create(id, the_guest()).await).await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_late_prepare_does_not_replace_a_copy_that_may_have_run() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        scene.fault(Kind::KillGuest, B, ms(0)).await.await.unwrap();
+        sleep(ms(10)).await;
+        let plan = scene.plan(id.parse().unwrap());
+        let refusal = scene.as_controller(B, async |host| host.prepare(plan).await).await;
+        assert_eq!(refusal.unwrap_err().code, Code::TooLate);
+        drop(reached);
+    });
+}
+
+#[test]
+fn a_late_send_does_not_start_a_second_copy() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        let plan = scene.plan(AttemptId(1));
+        let refusal = scene.as_controller(A, async |host| host.send(plan, peer(B)).await).await;
+        assert_eq!(refusal.unwrap_err().code, Code::AlreadyMigrating);
+        drop(reached);
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+    });
+}
+
+#[test]
+fn a_late_send_does_not_touch_a_guest_that_has_left_and_come_back() {
+    play(|scene| async move {
+        for host in [B, A] {
+            let id = scene.start(move_to(host)).await;
+            assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        }
+        let plan = scene.plan(AttemptId(1));
+        let refusal = scene.as_controller(A, async |host| host.send(plan, peer(B)).await).await;
+        assert_eq!(refusal.unwrap_err().code, Code::NotHere);
+        sleep(ms(1000)).await;
+        scene.until_copy(A, runs).await;
+    });
+}
