@@ -69,7 +69,7 @@ impl Host {
         Inventory {
             copies: registry.reports().collect(),
             deleted: registry.notes.deleted.iter().copied().collect(),
-            graves: registry.notes.graves().filter(|_| with_graves).cloned().collect(),
+            graves: registry.notes.graves(with_graves).cloned().collect(),
             unfinished_snapshots: self.snapshots.unfinished(),
             standing: registry.notes.standing.clone(),
         }

@@ -64,9 +64,10 @@ impl Notes {
         self.graves.push_back(Grave { guest, dug: Instant::now() });
     }
 
-    pub fn graves(&self) -> impl Iterator<Item = &GuestFacts> {
+    /// Those that the ledger has not noted, or `all`.
+    pub fn graves(&self, all: bool) -> impl Iterator<Item = &GuestFacts> {
         let fresh = self.graves.iter().filter(|grave| grave.dug.elapsed() < KEEP_GRAVES);
-        fresh.map(|grave| &grave.guest)
+        fresh.map(|grave| &grave.guest).filter(move |guest| all || self.deleted.contains(&guest.id))
     }
 }
 

@@ -113,7 +113,7 @@ pub struct Inventory {
     pub copies: Vec<CopyReport>,
     /// Guests that were deleted here, until `forget_deleted`.
     pub deleted: Vec<GuestId>,
-    /// If they were asked for, all that were deleted here lately, for a ledger that has forgotten.
+    /// The same for a ledger that does not know them and, on request, all of the last 12 hours.
     pub graves: Vec<GuestFacts>,
     pub unfinished_snapshots: u32,
     pub standing: Standing,

@@ -17,6 +17,7 @@ use super::conclude::ASK_AGAIN_AFTER;
 use super::{Failure, Part, Step, Word};
 use crate::Host;
 use crate::copy::GuestCopy;
+use crate::registry::Registry;
 use crate::uplink::First;
 
 const GREETING_PATIENCE: Duration = Duration::from_secs(5);
@@ -37,6 +38,23 @@ impl Host {
             generation: ticket.generation + 1,
             role: Role::Incoming(ticket.clone()),
         };
+        // A repeat waits for the first delivery, and has the same answer while the copy is empty.
+        let is_launching =
+            |registry: &Registry| registry.launching.iter().any(|it| it.role == launch.role);
+        let is_ready = |part: &Arc<Part>| {
+            part.inbound.is_some()
+                && part
+                    .copy
+                    .state()
+                    .is_some_and(|state| matches!(state.tenure, Tenure::Incoming(_)))
+        };
+        let is_repeat = |registry: &Registry| {
+            (!is_launching(registry))
+                .then(|| registry.parts.get(&ticket.attempt).is_some_and(is_ready))
+        };
+        if self.until(is_repeat).await {
+            return Ok(());
+        }
         self.update(|registry| {
             // A second copy's shut-out would be taken for the first one's, which may have run.
             let may_be_party = |copy: &Arc<GuestCopy>| {

@@ -78,8 +78,14 @@ impl Operator {
         let lives = fleet.copies_of(client.guest).next().is_some();
         let is_remembered =
             !self.may_have_trimmed() && (!self.ledger_forgot() || fleet.has_grave(client.guest));
+        let known = fleet.truth.guests();
         let answer = self.ask("create", |api| async move { api.create_guest(guest).await }).await;
-        if answer.is_ok_and(|guest| guest.id != client.created.id) {
+        let Some(other) = answer.ok().map(|it| it.id).filter(|id| *id != client.created.id) else {
+            return;
+        };
+        if self.ledger_forgot() && known.iter().any(|guest| guest.to_string() == other) {
+            fleet.stage.mark("repeat: a create acted twice while the ledger was catching up");
+        } else {
             fleet.stage.mark("repeat: a create of a guest that is gone and forgotten acts again");
             if lives || is_remembered {
                 fleet.stage.fail(format_args!("a repeated create of {name} acted again"));

@@ -186,6 +186,10 @@ impl Truth {
         }
     }
 
+    pub fn guests(&self) -> Vec<GuestId> {
+        self.guests.lock().keys().copied().collect()
+    }
+
     pub fn departure(&self, guest: GuestId) -> Option<Departure> {
         self.guests.lock().get(&guest)?.departure.clone()
     }

@@ -12,7 +12,7 @@ fn peer(host: &str) -> Peer {
 impl Scene {
     async fn as_controller<T>(&self, host: &str, call: impl AsyncFnOnce(HostClient<'_>) -> T) -> T {
         let network =
-            self.fleet.wires.plug(CONTROLLER, Identity::Controller, &self.fleet.stage.outside);
+            self.fleet.wires.plug("echo", Identity::Controller, &self.fleet.stage.outside);
         call(HostClient { network: &*network, peer: &peer(host), budget: ms(5000) }).await
     }
 
@@ -82,5 +82,17 @@ fn a_late_send_does_not_touch_a_guest_that_has_left_and_come_back() {
         assert_eq!(refusal.unwrap_err().code, Code::NotHere);
         sleep(ms(1000)).await;
         scene.until_copy(A, runs).await;
+    });
+}
+
+#[test]
+fn a_prepare_that_overtakes_its_twin_does_not_abort_the_move() {
+    play(|scene| async move {
+        let cut = scene.cut(Some(CONTROLLER), Some(B), ms(100)).await;
+        let id = scene.start(move_to(B)).await;
+        let plan = scene.plan(id.parse().unwrap());
+        scene.as_controller(B, async |host| host.prepare(plan).await).await.unwrap();
+        cut.await.unwrap();
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
     });
 }
