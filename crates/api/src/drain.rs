@@ -66,6 +66,9 @@ pub struct Drain {
 pub struct DrainedHost {
     pub name: String,
     pub guests_left: u32,
+    /// Whether it has been found empty, or retired. This stays true through its reboot and return.
+    #[serde(default)]
+    pub emptied: bool,
     pub safe_to_reboot: bool,
 }
 

@@ -88,7 +88,7 @@ async function staysUsableWith3000Hosts(page) {
     const done = 900 + 100 * polls++;
     const hosts = Array.from({ length: 3000 }, (_, n) => {
       const safe = (n * 7) % 3000 < done;
-      return { name: `host-${n}`, guests_left: safe ? 0 : 15, safe_to_reboot: safe };
+      return { name: `host-${n}`, guests_left: safe ? 0 : 15, emptied: safe, safe_to_reboot: safe && n % 2 === 0 };
     });
     const blockers = hosts.filter((host) => host.guests_left).slice(-60).flatMap((host) =>
       Array.from({ length: 15 }, (_, n) => ({ guest: `${host.name}-${n}`, host: host.name, reason: MARKUP + host.name })));

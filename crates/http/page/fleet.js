@@ -39,13 +39,14 @@ function showBlockers(blockers) {
 
 function showDrain(card, drain) {
   const safe = drain.hosts.filter((host) => host.safe_to_reboot).length;
+  const emptied = drain.hosts.filter((host) => host.emptied).length;
   const left = drain.hosts.reduce((sum, host) => sum + host.guests_left, 0);
   const timeLeft = drain.state === "running" && drain.time_left_s !== null;
   const total = drain.moved_bytes + drain.remaining_bytes;
   card.dataset.state = drain.state;
   fill(card, {
     ".state": drain.state,
-    ".headline": `${count(safe)} of ${counted(drain.hosts.length, "host")} safe to reboot`,
+    ".headline": `${count(emptied)} of ${counted(drain.hosts.length, "host")} emptied, ${count(safe)} safe to reboot`,
     ".time": timeLeft ? `about ${duration(drain.time_left_s)} left` : "",
     ".id": drain.id,
     ".detail": [
@@ -65,12 +66,14 @@ function showHosts(grid, drain, usual) {
   grid.classList.toggle("named", named);
   grid.classList.toggle("dense", drain.hosts.length > 1000);
   showAll(grid, "host", drain.hosts, (host) => host.name, (square, host) => {
-    const status = host.safe_to_reboot ? "safe to reboot" : `${counted(host.guests_left, "guest")} left`;
+    const isPast = host.emptied && !host.safe_to_reboot;
+    const status = isPast ? "done" : host.safe_to_reboot ? "safe" : null;
+    square.classList.toggle("past", isPast);
     square.classList.toggle("safe", host.safe_to_reboot);
     square.classList.toggle("blocked", blocked.has(host.name));
-    square.dataset.emptied = named ? 0 : Math.max(0, Math.floor(4 * (1 - host.guests_left / usual)));
-    square.title = `${host.name}: ${status}`;
-    if (named) setText(square, `${host.name} · ${host.safe_to_reboot ? "safe" : host.guests_left}`);
+    square.dataset.shade = named ? 0 : Math.max(0, Math.floor(4 * (1 - host.guests_left / usual)));
+    square.title = `${host.name}: ${status ?? `${counted(host.guests_left, "guest")} left`}`;
+    if (named) setText(square, `${host.name} · ${status ?? host.guests_left}`);
   });
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display};
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -78,10 +78,10 @@ impl Display for Table {
     }
 }
 
-/// A bar on a terminal. Elsewhere, such as in a log, a line now and then.
+/// A bar on a terminal. Elsewhere, such as in a log, a line now and then if there is news.
 pub struct Progress {
     bar: ProgressBar,
-    last_line: Option<std::time::Instant>,
+    last_line: Option<(String, Instant)>,
 }
 
 impl Progress {
@@ -99,9 +99,12 @@ impl Progress {
         self.bar.set_message(Tame(message).to_string());
         self.bar.set_length(total);
         self.bar.set_position(done);
-        if self.bar.is_hidden() && self.last_line.is_none_or(|at| at.elapsed() > Self::LINE_EVERY) {
-            note(format!("{:>3.0}%  {}", 100.0 * done as f64 / total as f64, Tame(message)));
-            self.last_line = Some(std::time::Instant::now());
+        let line = format!("{:>3.0}%  {}", 100.0 * done as f64 / total as f64, Tame(message));
+        let is_due =
+            |(last, at): &(String, Instant)| *last != line && at.elapsed() > Self::LINE_EVERY;
+        if self.bar.is_hidden() && self.last_line.as_ref().is_none_or(is_due) {
+            note(&line);
+            self.last_line = Some((line, Instant::now()));
         }
     }
 

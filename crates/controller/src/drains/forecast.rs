@@ -56,6 +56,7 @@ impl Rehearsal {
         let describe = |host: &&HostEntry| DrainedHost {
             name: host.name.clone(),
             guests_left: host.guests.len() as u32,
+            emptied: false,
             safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
         };
         let drain = Drain {

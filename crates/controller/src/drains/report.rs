@@ -71,6 +71,7 @@ pub fn describe(
         drain.hosts.push(DrainedHost {
             name: host.name.clone(),
             guests_left: if is_history { 0 } else { host.guests.len() as u32 },
+            emptied: stage == Stage::Finished,
             safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
         });
         if stage != Stage::Finished {

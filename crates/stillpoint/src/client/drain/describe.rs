@@ -1,0 +1,65 @@
+//! Drains, in words.
+
+use stillpoint_api::{Drain, DrainState};
+
+use crate::client::or_dash;
+use crate::terminal::{Table, bytes, seconds, word};
+
+/// A drain's estimate changes only as whole guests move, which may have been `stale_s` ago.
+pub fn headline(drain: &Drain, stale_s: f64) -> String {
+    let emptied = drain.hosts.iter().filter(|host| host.emptied).count();
+    let guests: u32 = drain.hosts.iter().map(|host| host.guests_left).sum();
+    let mut parts = vec![
+        format!("{emptied} of {} hosts emptied", drain.hosts.len()),
+        format!("{} moved, {guests} to go ({})", drain.moved_guests, bytes(drain.remaining_bytes)),
+        format!("{} in flight", drain.in_flight),
+    ];
+    let time_left_s = drain.time_left_s.map(|left| left - stale_s);
+    let time_left_s = time_left_s.filter(|left| *left >= 0.0 && drain.state == DrainState::Running);
+    parts.extend(time_left_s.map(|left| format!("{} left", seconds(left))));
+    parts.extend(drain.blockers.first().map(|first| {
+        format!("{} blocked ({}: {})", drain.blockers.len(), first.guest, first.reason)
+    }));
+    parts.join(", ")
+}
+
+pub fn blockers(drain: &Drain) -> Table {
+    let mut table = Table::default();
+    table.row(&[&"GUEST", &"HOST", &"BLOCKED BECAUSE"]);
+    for blocker in &drain.blockers {
+        table.row(&[&blocker.guest, &blocker.host, &blocker.reason]);
+    }
+    table
+}
+
+pub fn describe(drain: &Drain) -> String {
+    let mut facts = Table::default();
+    if drain.dry_run {
+        facts.row(&[&"dry run", &"nothing was changed"]);
+    } else {
+        facts.row(&[&"id", &drain.id]).row(&[&"state", &word(&drain.state)]);
+        facts.row(&[&"in flight", &drain.in_flight]);
+    }
+    facts.row(&[&"to move", &bytes(drain.remaining_bytes)]);
+    facts.row(&[
+        &if drain.dry_run { "expected time" } else { "time left" },
+        &or_dash(drain.time_left_s.map(seconds)),
+    ]);
+    let mut hosts = Table::default();
+    hosts.row(&[&"HOST", &"GUESTS LEFT", &"SAFE TO REBOOT"]);
+    for host in &drain.hosts {
+        hosts.row(&[
+            &host.name,
+            &host.guests_left,
+            &match (host.safe_to_reboot, host.emptied) {
+                (true, _) => "yes",
+                (false, true) => "no longer",
+                (false, false) => "no",
+            },
+        ]);
+    }
+    match drain.blockers.len() {
+        0 => format!("{facts}\n\n{hosts}"),
+        _ => format!("{facts}\n\n{hosts}\n\n{}", blockers(drain)),
+    }
+}
