@@ -77,7 +77,7 @@ impl Layout {
         })
     }
 
-    /// For a paced stream that leads its link. Each batch costs wake-ups on both hosts.
+    /// For a paced stream. Each batch costs wake-ups on both hosts.
     pub fn with_long_batches(self) -> Self {
         let batch_pages = (self.bytes_in(LONG_BATCH) / PAGE_BYTES)
             .clamp(self.batch_pages, *BATCH_PAGES.end() as usize);

@@ -14,6 +14,8 @@ use crate::Urgency;
 /// Short turns cost wake-ups, which a host can least afford when it is slow already.
 const TURN_SHARE: u32 = 8;
 const LONGEST_TURN: Duration = Duration::from_millis(5);
+/// Beside a copy whose first round is about to end.
+const BRIEF_TURN: Duration = Duration::from_millis(2);
 
 /// The copies that may still send. Times count from any one moment.
 #[derive(Debug, Default)]
@@ -27,6 +29,8 @@ struct Entry {
     insists_until: Duration,
     /// When it became more urgent than a first round, if it is.
     hurried_since: Option<Duration>,
+    /// Its first round has taken its last batch.
+    is_ending: bool,
 }
 
 impl Roster {
@@ -38,13 +42,23 @@ impl Roster {
         deadline: Option<Duration>,
         now: Duration,
     ) {
-        let before = self.0.get(&owner);
-        let insists_until = before
-            .filter(|_| urgency == Urgency::Bulk)
-            .map_or(Duration::ZERO, |entry| entry.insists_until);
+        let before = self.0.get(&owner).copied();
         let hurried_since = (urgency > Urgency::Bulk)
             .then(|| before.and_then(|entry| entry.hurried_since).unwrap_or(now));
-        self.0.insert(owner, Entry { urgency, deadline, insists_until, hurried_since });
+        let fresh = Entry {
+            urgency,
+            deadline,
+            insists_until: Duration::ZERO,
+            hurried_since,
+            is_ending: false,
+        };
+        self.0.insert(owner, before.filter(|entry| entry.urgency == urgency).unwrap_or(fresh));
+    }
+
+    pub fn note_last_batch(&mut self, owner: u128) {
+        if let Some(entry) = self.0.get_mut(&owner) {
+            entry.is_ending = entry.urgency == Urgency::Bulk;
+        }
     }
 
     pub fn leave(&mut self, owner: u128) {
@@ -77,21 +91,11 @@ impl Roster {
     /// How long the copy may keep the link at a time, if another must not wait long.
     pub fn longest_turn(&self, owner: u128, now: Duration) -> Option<Duration> {
         let others = self.0.iter().filter(|(other, _)| **other != owner);
-        let since = others.filter_map(|(_, entry)| entry.hurried_since).max()?;
-        Some(LONGEST_TURN.min(now.saturating_sub(since) / TURN_SHARE))
-    }
-
-    /// Whether it is in its first round, and every other copy's claims would wait for its own.
-    pub fn leads(&self, owner: u128) -> bool {
-        let ours = self.0.get(&owner).filter(|ours| ours.urgency == Urgency::Bulk);
-        ours.is_some_and(|ours| {
-            self.0.iter().filter(|(other, _)| **other != owner).all(|(other, theirs)| match theirs
-                .urgency
-            {
-                Urgency::Bulk => is_earlier((owner, ours), (*other, theirs)),
-                urgency => urgency == Urgency::Parked,
-            })
-        })
+        let turn = |entry: &Entry| match entry.hurried_since {
+            Some(since) => Some(LONGEST_TURN.min(now.saturating_sub(since) / TURN_SHARE)),
+            None => entry.is_ending.then_some(BRIEF_TURN),
+        };
+        others.filter_map(|(_, entry)| turn(entry)).min()
     }
 }
 
@@ -108,23 +112,20 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_leads_only_while_no_other_could_go_before_it() {
+    fn turns_are_short_only_beside_a_copy_that_is_near_its_end() {
         let mut roster = Roster::default();
-        roster.note(1, Urgency::Bulk, Some(s(5)), s(0));
-        roster.note(2, Urgency::Bulk, Some(s(9)), s(0));
-        assert_eq!([1, 2].map(|copy| roster.leads(copy)), [true, false]);
-        assert_eq!(roster.longest_turn(2, s(1)), None);
-        roster.note(1, Urgency::Tail, Some(s(5)), s(0));
-        assert_eq!([1, 2].map(|copy| roster.leads(copy)), [false, false]);
-        let turns =
-            [(1, s(1)), (2, s(0)), (2, s(1))].map(|(copy, at)| roster.longest_turn(copy, at));
-        assert_eq!(turns, [None, Some(s(0)), Some(LONGEST_TURN)]);
-        roster.note(1, Urgency::Parked, Some(s(5)), s(0));
-        assert!(roster.leads(2));
-        roster.note(3, Urgency::Bulk, None, s(0));
-        assert_eq!([2, 3].map(|copy| roster.leads(copy)), [false, false]);
-        roster.leave(2);
-        assert!(roster.leads(3));
+        roster.note(1, Urgency::Bulk, None, s(0));
+        roster.note(2, Urgency::Bulk, None, s(0));
+        let turns = |roster: &Roster, at| [1, 2].map(|copy| roster.longest_turn(copy, at));
+        assert_eq!(turns(&roster, s(1)), [None, None]);
+        roster.note_last_batch(1);
+        assert_eq!(turns(&roster, s(1)), [None, Some(BRIEF_TURN)]);
+        roster.note(1, Urgency::Tail, None, s(1));
+        assert_eq!(turns(&roster, s(1)), [None, Some(s(0))]);
+        roster.note(1, Urgency::FinalPause, None, s(2));
+        assert_eq!(turns(&roster, s(2)), [None, Some(LONGEST_TURN)]);
+        roster.note(1, Urgency::Parked, None, s(2));
+        assert_eq!(turns(&roster, s(2)), [None, None]);
     }
 
     #[test]

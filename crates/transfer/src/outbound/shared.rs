@@ -127,6 +127,9 @@ impl Shared {
                     .or_else(|| wait.is_zero().then(|| state.take_pages(layout))?);
                 (work, state.backlog.waiting() > 0, state.takes_turns)
             };
+            if !has_more {
+                self.link.roster.lock().note_last_batch(self.attempt.0);
+            }
             if takes_turns || !has_more {
                 self.relent();
             }

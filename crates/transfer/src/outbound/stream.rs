@@ -148,6 +148,7 @@ impl Sender<'_> {
     /// Each pass takes work from the round, which nothing refills while this stream lives.
     async fn carry_work(&mut self, lane: &mut dyn Lane) -> Result<Infallible> {
         let (shared, window, mut packed) = (self.shared, self.window, Vec::new());
+        let layout = if self.is_paced { shared.layout.with_long_batches() } else { shared.layout };
         if self.is_paced {
             for _ in 0..UNPACED_WRITES {
                 self.ping().await?;
@@ -155,8 +156,6 @@ impl Sender<'_> {
         }
         loop {
             let round_trip = shared.state.lock().round_trip.unwrap_or_default();
-            let leads = self.is_paced && shared.link.roster.lock().leads(shared.attempt.0);
-            let layout = if leads { shared.layout.with_long_batches() } else { shared.layout };
             self.ping_until(window.room(layout.window_bytes(round_trip))).await?;
             match self.ping_until(shared.next_work(&layout)).await? {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
