@@ -16,9 +16,6 @@ use super::streams::Streams;
 use crate::error::{Result, TransferError, ask};
 use crate::frame::{Cargo, LARGEST_STATE};
 
-/// A confirmation is fresh for this long, or two round trips.
-const FRESH: Duration = Duration::from_millis(2);
-
 /// A copy that stops making progress holds up the others for no longer than this.
 const SHORT_OF_TIME_LEASE: Duration = Duration::from_secs(1);
 
@@ -123,9 +120,8 @@ impl Rounds {
         self.shared.set_urgency(Urgency::FinalPause);
         self.harvest().await?;
         self.begin_round(|state| {
-            // A source that seals without a fresh word could be cut off already.
-            let fresh = FRESH.max(2 * state.round_trip.unwrap_or_default());
-            if state.backlog.left_in_round() == 0 && state.confirmed_at.elapsed() > fresh {
+            // The source seals only after the destination has answered under its hold.
+            if state.backlog.left_in_round() == 0 {
                 state.post(Cargo::Ahead { bytes: 0 }, Bytes::new());
             }
         });

@@ -43,7 +43,7 @@ pub(super) struct State {
     /// Opaque state that is owed. One at a time keeps it in order.
     parcel: Option<Parcel>,
     pub confirmed_pages: u64,
-    pub confirmed_at: Instant,
+
     /// Nothing has happened since the reading of the dirty log before the last.
     pub stands_still: bool,
     pub sent_bytes: u64,
@@ -196,7 +196,7 @@ impl State {
             takes_turns: false,
             parcel: None,
             confirmed_pages: 0,
-            confirmed_at: Instant::now(),
+
             stands_still: false,
             sent_bytes: 0,
             round_trip: None,
@@ -217,7 +217,7 @@ impl State {
 
     pub fn confirm(&mut self, cargo: &Cargo, round_trip: Duration) {
         self.note_round_trip(round_trip);
-        self.confirmed_at = Instant::now();
+
         if let Cargo::Pages(batch) = cargo {
             self.backlog.confirm(batch);
             self.confirmed_pages += batch.len() as u64;
