@@ -25,6 +25,12 @@ const COPY_FACTOR: f64 = 2.0;
 /// Assumed of a link without a limit, for the same question.
 const UNLIMITED_BYTES_S: u64 = 1 << 30;
 
+/// On a link under 1 Gb/s, a copy that takes this long gets no queue behind it. Starting the next
+/// one then idles the link for under a tenth of the time. In return a source asks for more only as
+/// fast as it and the controllers get through their work, so short CPU slows a drain and no guest.
+const SLOW_BYTES_S: u64 = 125_000_000;
+const LONG_COPY: Duration = Duration::from_millis(250);
+
 pub enum Choice<'v> {
     Move {
         guest: &'v GuestRecord,
@@ -117,14 +123,17 @@ impl<'a> Chooser<'a> {
         order.per_host.unwrap_or(DEPTH.min(seats.div_ceil(sources))).min(self.limits.per_source)
     }
 
-    /// An attempt's deadline runs from its recording, so it must not wait too long for its turn.
+    /// Whether to queue another attempt. Its deadline runs from its recording, so it must not wait too
+    /// long for its turn.
     fn queue_fits(&self, order: &DrainRecord, source: &HostEntry, bytes: u64) -> bool {
         let undecided = self.view.attempts_of(source).filter(|record| record.is_undecided());
         let ahead: u64 = undecided.map(|record| record.attempt.guest.memory_bytes).sum();
         let rate = source.link_bytes_s().unwrap_or(UNLIMITED_BYTES_S).max(1);
         let needed = (ahead + bytes) as f64 * COPY_FACTOR / rate as f64;
         let deadline: Duration = order.deadline.unwrap_or_else(|| default_deadline(bytes));
-        ahead == 0 || order.per_host.is_some() || needed <= deadline.as_secs_f64()
+        let gains_little =
+            rate < SLOW_BYTES_S && ahead as f64 / rate as f64 >= LONG_COPY.as_secs_f64();
+        ahead == 0 || order.per_host.is_some() || !gains_little && needed <= deadline.as_secs_f64()
     }
 
     fn place(&self, drain: DrainId, source: &'a HostEntry, guest: &GuestRecord) -> Place<'a> {

@@ -97,6 +97,23 @@ fn no_more_is_queued_than_the_deadline_or_the_seats_allow() {
     assert_eq!(queued(DrainRecord { max_in_flight: Some(2), ..within(60) }), [3]);
 }
 
+#[test]
+fn a_long_copy_on_a_slow_link_gets_no_queue_unless_it_is_asked_for() {
+    let queued = |link_bytes_s, per_host| {
+        let mut fleet = Fleet::new(&[("a", 16), ("x", 64)]);
+        let mut record = fleet.host("a").record.as_ref().unwrap().record.clone();
+        record.facts.link_bytes_s = Some(link_bytes_s);
+        fleet.edit(|edit| edit.put(Key::Host("a".into()), &record));
+        fleet.add_guests("a", &[1, 1, 1]);
+        let deadline = Some(Duration::from_secs(3600));
+        fleet.drain(&["a"], DrainRecord { per_host, deadline, ..DrainRecord::default() });
+        fleet.fill_queue("a").len()
+    };
+    assert_eq!(queued(125_000_000, None), 3);
+    assert_eq!(queued(12_500_000, None), 1);
+    assert_eq!(queued(12_500_000, Some(2)), 2);
+}
+
 /// Each destination has exactly the room for some of the guests, and the small ones ask first.
 #[test]
 fn a_fleet_with_no_room_to_spare_is_packed_whichever_source_goes_first() {
