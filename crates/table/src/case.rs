@@ -43,16 +43,16 @@ pub struct Case {
 }
 
 impl Case {
-    /// Whether the fault comes before commit and leaves the source a working ledger, so that the
-    /// guest may stall for 2 s at most.
+    /// Whether the fault comes before commit and leaves the source a working ledger, or stops the
+    /// source from sealing and so from needing one. The guest may then stall for 2 s at most.
     pub fn has_stall_limit(&self, lab: &LabConfig) -> bool {
-        let spares_the_ledger = match self.node {
-            Target::Source => false,
+        let is_spared = match self.node {
+            Target::Source => self.step < Step::Sealed && self.fault != FaultKind::Freeze,
             Target::Destination => true,
             Target::Controller => lab.controllers > 1,
             Target::Ledger => lab.ledger == LedgerKind::Etcd,
         };
-        spares_the_ledger && self.step != Step::Committed
+        is_spared && self.step != Step::Committed
     }
 }
 

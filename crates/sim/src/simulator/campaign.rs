@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 
 use super::{Records, run_seed};
 
-/// A seed takes milliseconds. One that takes this long is in a loop that never yields.
-const HUNG_AFTER: Duration = Duration::from_secs(60);
+/// A seed takes milliseconds. One that takes this long is in a loop that never yields. The seconds
+/// are waited one by one, so that a campaign can be stopped and continued.
+const HUNG_AFTER_S: usize = 60;
 
 #[derive(Default)]
 pub struct Campaign {
@@ -41,13 +42,15 @@ pub fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: usize) -> Cam
 
     let mut playing = BTreeSet::new();
     while campaign.failures.len() < most_failures {
-        match reports.recv_timeout(HUNG_AFTER) {
-            Ok((seed, None)) => drop(playing.insert(seed)),
-            Ok((seed, Some(records))) => {
+        let mut waits = (0..HUNG_AFTER_S).map(|_| reports.recv_timeout(Duration::from_secs(1)));
+        let report = waits.find(|it| !matches!(it, Err(RecvTimeoutError::Timeout)));
+        match report.and_then(Result::ok) {
+            Some((seed, None)) => drop(playing.insert(seed)),
+            Some((seed, Some(records))) => {
                 playing.remove(&seed);
                 campaign.add(seed, records);
             }
-            Err(RecvTimeoutError::Timeout | RecvTimeoutError::Disconnected) => {
+            None => {
                 campaign
                     .failures
                     .extend(playing.iter().map(|seed| (*seed, "it never returned".into())));

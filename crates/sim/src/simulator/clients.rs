@@ -174,7 +174,7 @@ impl Client {
         outcome
     }
 
-    async fn command(&self, request: &str, command: Command) -> Result<Option<Epoch>> {
+    pub async fn command(&self, request: &str, command: Command) -> Result<Option<Epoch>> {
         let recorded = history::Command::of(&command).expect("clients send no withdrawal");
         let call = GuestCall::Command(stillpoint_api::CommandCall::new(request, command));
         Ok(match self.record(request, recorded, call).await? {

@@ -1,11 +1,13 @@
 //! The production in-memory ledger, behind delays, lost replies and a disk that can fill up.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
+use parking_lot::Mutex;
 use stillpoint_handoff::Incarnation;
 use stillpoint_ledger::*;
 
@@ -22,6 +24,8 @@ pub struct Store {
     pub troubles: Arc<Troubles>,
     /// How many faults that break its connections are in force.
     pub flaky: AtomicU32,
+    /// The keys of the guests whose deletion it has ever recorded.
+    pub deletions: Mutex<BTreeSet<String>>,
 }
 
 /// One controller's way to the [`Store`].
@@ -94,11 +98,11 @@ impl Handle {
                     if value.is_none() && key.starts_with("attempt/") {
                         stage.mark("ledger: an attempt is trimmed");
                     }
-                    note!(
-                        stage,
-                        "ledger r{revision} {key} = {}",
-                        String::from_utf8_lossy(&value.unwrap_or_default())
-                    );
+                    let text = String::from_utf8_lossy(value.as_deref().unwrap_or_default());
+                    if text.ends_with(r#""life":"deleted"}"#) {
+                        store.deletions.lock().insert(key.clone());
+                    }
+                    note!(stage, "ledger r{revision} {key} = {text}");
                 }
             }
             Ok(None) => stage.mark("ledger: a compare-and-swap fails"),

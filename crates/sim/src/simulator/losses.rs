@@ -32,12 +32,15 @@ impl Fleet {
         forgot: bool,
     ) -> Option<&'static str> {
         let (host, guest) = (self.host(&deletion.host), client.guest);
-        let was_wiped = self.storm.wipes.lock().iter().any(|(name, _)| *name == host.name);
-        if host.is_written_off() {
-            Some("it was deleted on a host that was retired before the ledger knew")
+        let was_wiped = self.was_wiped(&host.name, |at| *at >= deletion.at);
+        let was_recorded = self.store.deletions.lock().contains(&format!("guest/{guest}"));
+        if was_recorded && !forgot {
+            None
+        } else if host.is_written_off() {
+            Some("it was deleted, the ledger did not keep that, and its host was retired")
         } else if self.has_grave(guest) {
             None
-        } else if was_wiped || forgot {
+        } else if was_wiped || was_recorded {
             Some("it was deleted, and neither the ledger nor its host's disk kept that")
         } else if client.deleted.load(Relaxed) {
             None
@@ -46,6 +49,10 @@ impl Fleet {
         } else {
             None
         }
+    }
+
+    fn was_wiped(&self, host: &str, when: impl Fn(&Nanos) -> bool) -> bool {
+        self.storm.wipes.lock().iter().any(|(name, at)| name == host && when(at))
     }
 
     /// Whether a living host's disk has the guest's deletion.
@@ -62,13 +69,12 @@ impl Fleet {
     fn double_fault(&self, departure: &Departure) -> Option<&'static str> {
         let (to, salvaged) = (self.host(&departure.ticket.to), departure.salvaged?);
         let is_within = |at: &Nanos| (departure.began..=salvaged).contains(at);
-        let is_its_wipe = |(host, at): &(String, Nanos)| *host == to.name && is_within(at);
         if !self.storm.restarts.lock().iter().any(is_within) {
             None
         } else if departure.heir_died || to.is_written_off() {
             Some("the ledger restarted, and the destination died")
         } else {
-            let was_wiped = self.storm.wipes.lock().iter().any(is_its_wipe);
+            let was_wiped = self.was_wiped(&to.name, is_within);
             was_wiped.then_some("the ledger restarted, and the destination lost its disk")
         }
     }

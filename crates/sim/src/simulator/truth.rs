@@ -46,10 +46,17 @@ pub struct Departure {
 #[derive(Clone)]
 pub struct Deletion {
     pub host: String,
+    pub at: Nanos,
     /// Whether the process agreed. One that did not answer was killed.
     pub was_agreed: bool,
     /// A fault ended the process before its daemon did.
     pub witness_died: bool,
+}
+
+impl Deletion {
+    fn new(host: &str, at: Nanos, was_agreed: bool) -> Option<Self> {
+        Some(Self { host: host.into(), at, was_agreed, witness_died: false })
+    }
 }
 
 impl Lineage {
@@ -96,11 +103,7 @@ impl Truth {
             (false, true) => {
                 (lineage.owner, lineage.legacy) = (None, Some(Legacy::of(copy)));
                 if state.tenure == Tenure::Ended {
-                    lineage.deletion = Some(Deletion {
-                        host: copy.host.clone(),
-                        was_agreed: true,
-                        witness_died: false,
-                    });
+                    lineage.deletion = Deletion::new(&copy.host, self.stage.now(), true);
                 }
             }
             (true, true) => {
@@ -143,11 +146,7 @@ impl Truth {
         }
         self.with(copy, |lineage| {
             if lineage.owner.take_if(|owner| *owner == copy.pid).is_some() && !by_fault {
-                lineage.deletion = Some(Deletion {
-                    host: copy.host.clone(),
-                    was_agreed: false,
-                    witness_died: false,
-                });
+                lineage.deletion = Deletion::new(&copy.host, self.stage.now(), false);
             }
         });
     }

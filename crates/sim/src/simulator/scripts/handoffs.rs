@@ -1,5 +1,7 @@
 //! Faults in the switch-over.
 
+use stillpoint_runstate::Command;
+
 use super::*;
 
 #[test]
@@ -89,5 +91,18 @@ fn a_source_that_cannot_know_whether_the_guest_ran_saves_it_and_says_where() {
         let saved = scene.operator.ask("snapshots", list).await.unwrap().items.remove(0);
         let (migrations, _) = scene.operator.watch().await.unwrap();
         assert!(migrations[0].reason.as_ref().unwrap().contains(&saved.id), "{migrations:?}");
+    });
+}
+
+#[test]
+fn a_source_that_is_cut_off_under_its_hold_does_not_seal_even_with_no_page_to_send() {
+    play(|scene| async move {
+        let pause = Command::Pause { ttl: Some(ms(2000)), holder: "client".into() };
+        scene.client.command("pause", pause).await.unwrap();
+        let (id, reached) = scene.hold_at(Step::FinalPause, move_to(B)).await;
+        scene.cut(Some(A), None, ms(10_000)).await;
+        drop(reached);
+        assert!(scene.until_copy(A, runs).await < ms(2000));
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
     });
 }
