@@ -55,6 +55,11 @@ which a task can fall several steps behind.
 Reading the host's code in order to drive it found a worse one, before the first seed ran: a late
 `send` for a guest that had left and come back made the daemon discard the running guest.
 
+A seed stops reaching its bug as soon as the code changes, so `simulator/scripts` keeps these as orders
+of events, under the same judges. Thirteen of the fifteen have one, and eleven of those were seen to fail
+with the bug put back; the cancelled release and the drain's count were not tried. The panic and the
+controller that took an empty ledger for a new cluster have none.
+
 It also decided against [the rival handoff](rival-handoff.md), which broke P2 in it.
 
 ## Wrong guesses

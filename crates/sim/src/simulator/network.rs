@@ -60,14 +60,16 @@ pub struct Wires {
     listeners: Mutex<BTreeMap<String, Listener>>,
     cuts: Mutex<Vec<Cut>>,
     mended: Notify,
+    /// The next call of this name is lost without a trace.
+    doomed: Mutex<Option<&'static str>>,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
 }
 
 impl Wires {
     pub fn new(stage: Arc<Stage>, noise: Noise) -> Arc<Self> {
-        let (listeners, cuts, mended, streams) = Default::default();
-        Arc::new(Self { stage, noise, listeners, cuts, mended, streams })
+        let (listeners, cuts, mended, doomed, streams) = Default::default();
+        Arc::new(Self { stage, noise, listeners, cuts, mended, doomed, streams })
     }
 
     pub fn plug(self: &Arc<Self>, node: &str, identity: Identity, life: &Arc<Life>) -> Arc<Plug> {
@@ -84,6 +86,11 @@ impl Wires {
         let streams = &mut *self.streams.lock();
         let of_node = streams.extract_if(.., |(ends, _)| ends.iter().any(|end| end == node));
         of_node.for_each(|(_, carrier)| carrier.abort());
+    }
+
+    #[cfg(test)]
+    pub fn lose_next(&self, call: &'static str) {
+        *self.doomed.lock() = Some(call);
     }
 
     pub fn cut(&self, cut: Cut) {
@@ -175,6 +182,9 @@ impl Plug {
     async fn exchange(self, to: Peer, request: Bytes, budget: Duration) -> Result<Bytes> {
         let Self { wires, node: from, identity, .. } = self;
         let stage = &wires.stage;
+        if wires.doomed.lock().take_if(|call| *call == method(&request)).is_some() {
+            std::future::pending::<()>().await;
+        }
         wires.lose_by_chance(&from, &to.address).await?;
         let refused = || Problem::unsent(format!("{} refused the connection", to.address));
         let Listener { life, endpoint, .. } = wires.reach(&from, &to).await.ok_or_else(refused)?;

@@ -33,3 +33,20 @@ fn a_daemon_can_die_while_it_releases_a_hold() {
         assert!(scene.until_copy(A, runs).await < ms(100));
     });
 }
+
+#[test]
+fn one_lost_message_does_not_hold_up_the_lookup_of_a_snapshot() {
+    play(|scene| async move {
+        let GuestReply::Snapshot(taken) = scene.call(A, snapshot()).await.unwrap() else {
+            panic!("a snapshot is answered with the snapshot")
+        };
+        let began = Instant::now();
+        scene.fleet.wires.lose_next("snapshot");
+        scene
+            .operator
+            .ask("snapshot", |api| async move { api.snapshot(&taken.id).await })
+            .await
+            .unwrap();
+        assert!((ms(1000)..ms(30_000)).contains(&began.elapsed()));
+    });
+}

@@ -13,6 +13,13 @@ impl Scene {
         self.begin(async move { count_during(&troubles.full, time).await }).await;
     }
 
+    /// The first record under `prefix`, or nothing.
+    async fn record_of(&self, prefix: &str) -> String {
+        let (entries, _) =
+            self.fleet.store.memory.open().await.unwrap().range(prefix).await.unwrap();
+        entries.first().map(|it| String::from_utf8_lossy(&it.value).into()).unwrap_or_default()
+    }
+
     /// It is recorded, whether or not the answer says so.
     async fn drain(&self) {
         let drain =
@@ -37,6 +44,7 @@ fn a_creation_is_not_acknowledged_before_it_is_recorded() {
     });
 }
 
+/// Nor does the call with which the controller then checks on the frozen source.
 #[test]
 fn reading_the_ledger_again_does_not_put_off_a_deadline() {
     play_on_etcd(|scene| async move {
@@ -62,19 +70,7 @@ fn reading_the_ledger_again_does_not_put_off_a_deadline() {
 fn a_drain_goes_on_after_a_move_that_the_ledger_could_not_write() {
     play(|scene| async move {
         let fill_the_disk = async {
-            while scene
-                .fleet
-                .store
-                .memory
-                .open()
-                .await
-                .unwrap()
-                .range("drain/")
-                .await
-                .unwrap()
-                .0
-                .is_empty()
-            {
+            while scene.record_of("drain/").await.is_empty() {
                 sleep(ms(1)).await;
             }
             scene.fill_ledger(ms(2000)).await;
