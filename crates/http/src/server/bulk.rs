@@ -54,9 +54,13 @@ impl Bulk {
     {
         let _turn = match limit {
             Some(limit) if limit as usize <= SHORT_LIST => None,
-            _ => Some(
-                timeout(TURN_WITHIN, self.builders.acquire()).await.map_err(|_| overloaded())?,
-            ),
+            _ => {
+                let turn = timeout(TURN_WITHIN, self.builders.acquire()).await;
+                // The runtime prefers a task that was just woken, so builders that hand on their
+                // turns would keep its threads from all others.
+                tokio::task::yield_now().await;
+                Some(turn.map_err(|_| overloaded())?)
+            }
         };
         let page = page.await?;
         if page.items.len() <= SHORT_LIST {
