@@ -1,12 +1,13 @@
 //! The host's folder: its snapshots and its notes.
 
-use std::io::{self, Seek, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, mem};
 
 use async_trait::async_trait;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 /// A flat set of files, each of which appears whole or not at all.
 #[async_trait]
@@ -37,7 +38,7 @@ pub trait NewFile: Send {
 const PARTIAL: &str = ".partial";
 
 /// One long flush would hold up a ledger on the same disk, and with it other guests' blackouts.
-const FLUSH_EVERY: u64 = 4 << 20;
+const FLUSH_EVERY: usize = 4 << 20;
 
 pub struct FileDisk {
     folder: PathBuf,
@@ -65,7 +66,7 @@ fn make_private(folder: &Path) -> io::Result<()> {
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
+    spawn_blocking(work).await?
 }
 
 #[async_trait]
@@ -81,7 +82,8 @@ impl Disk for FileDisk {
                 .truncate(true)
                 .mode(0o600)
                 .open(&partial)?;
-            Ok(Box::new(Arc::new(Draft { file, partial, folder, name })) as Box<dyn NewFile>)
+            let draft = Arc::new(Draft { file, partial, folder, name });
+            Ok(Box::new(Writer { draft, unflushed: 0, flush: None }) as Box<dyn NewFile>)
         })
         .await
     }
@@ -126,27 +128,45 @@ struct Draft {
     name: String,
 }
 
+/// Writes one stretch of a draft while the one before is flushed.
+struct Writer {
+    draft: Arc<Draft>,
+    unflushed: usize,
+    flush: Option<JoinHandle<io::Result<()>>>,
+}
+
+impl Writer {
+    /// Linux reports a lost write to one flush alone, so none may go unheard.
+    async fn finish_flush(&mut self) -> io::Result<()> {
+        match self.flush.take() {
+            Some(flush) => flush.await?,
+            None => Ok(()),
+        }
+    }
+}
+
 #[async_trait]
-impl NewFile for Arc<Draft> {
+impl NewFile for Writer {
     async fn append(&mut self, bytes: Vec<u8>) -> io::Result<()> {
-        let draft = self.clone();
-        blocking(move || {
-            let mut file = &draft.file;
-            let before = file.stream_position()?;
-            file.write_all(&bytes)?;
-            if (before + bytes.len() as u64) / FLUSH_EVERY > before / FLUSH_EVERY {
-                file.sync_data()?;
-            }
-            Ok(())
-        })
-        .await
+        let draft = self.draft.clone();
+        self.unflushed += bytes.len();
+        blocking(move || (&draft.file).write_all(&bytes)).await?;
+        if self.unflushed >= FLUSH_EVERY {
+            self.finish_flush().await?;
+            let draft = self.draft.clone();
+            self.flush = Some(spawn_blocking(move || draft.file.sync_data()));
+            self.unflushed = 0;
+        }
+        Ok(())
     }
 
-    async fn commit(self: Box<Self>) -> io::Result<()> {
+    async fn commit(mut self: Box<Self>) -> io::Result<()> {
+        self.finish_flush().await?;
+        let draft = self.draft;
         blocking(move || {
-            self.file.sync_all()?;
-            fs::rename(&self.partial, self.folder.join(&self.name))?;
-            fs::File::open(&self.folder)?.sync_all()
+            draft.file.sync_all()?;
+            fs::rename(&draft.partial, draft.folder.join(&draft.name))?;
+            fs::File::open(&draft.folder)?.sync_all()
         })
         .await
     }
