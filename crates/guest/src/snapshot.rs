@@ -1,17 +1,22 @@
 //! Fills a new guest from a snapshot file.
 
 use std::fs::File;
-use std::io::{self, BufReader};
+use std::io::{self, BufReader, Read};
 
+use parking_lot::Mutex;
 use stillpoint_machine::snapshot::Reader;
-use stillpoint_machine::{MachineError, PAGE_BYTES, Result, Shape};
+use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Result, Shape};
 
 use crate::guest::cannot;
 use crate::memory::Memory;
 use crate::memory::checksum::words_of;
 use crate::saved::{SavedVcpus, decode};
+use crate::threads;
 
-const READ_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 64 << 10;
+const BATCH_PAGES: usize = 128;
+/// Enough that one of them is always reading.
+const THREADS: usize = 6;
 
 fn unreadable(cause: io::Error) -> MachineError {
     match cause.kind() {
@@ -22,7 +27,7 @@ fn unreadable(cause: io::Error) -> MachineError {
 
 pub fn restore(path: &str, shape: &Shape, memory: &Memory) -> Result<SavedVcpus> {
     let file = BufReader::with_capacity(READ_BYTES, File::open(path).map_err(unreadable)?);
-    let mut reader = Reader::open(file).map_err(unreadable)?;
+    let reader = Reader::open(file).map_err(unreadable)?;
     let header = reader.header().clone();
     let (vcpus, memory_bytes) = (header.shape.vcpus, header.shape.memory_bytes);
     if (vcpus, memory_bytes) != (shape.vcpus, shape.memory_bytes) {
@@ -31,15 +36,53 @@ pub fn restore(path: &str, shape: &Shape, memory: &Memory) -> Result<SavedVcpus>
         )));
     }
     let saved: SavedVcpus = decode(&header.saved.bytes)?;
-    let (mut writer, mut bytes) = (memory.writer(), [0; PAGE_BYTES]);
-    while let Some(page) = reader.next_page(&mut bytes).map_err(unreadable)? {
-        writer.place(page, |words| words.copy_from_slice(&words_of(&bytes)));
-    }
-    drop(writer);
+    place_pages(reader, memory).map_err(unreadable)?;
     if memory.running_checksum() != header.saved.checksum || saved.steps.len() != usize::from(vcpus)
     {
         let cause = "the snapshot is damaged: its contents do not match its header";
         return Err(MachineError::Invalid(cause.into()));
     }
     Ok(saved)
+}
+
+/// Threads take turns to read a batch, so the file is read in order, and store their batches together.
+fn place_pages(reader: Reader<impl Read + Send>, memory: &Memory) -> io::Result<()> {
+    let source = Mutex::new(Source::Reading(reader));
+    threads::share(memory.pages(), THREADS, || {
+        let (mut writer, mut batch) = (memory.writer(), vec![[0; PAGE_BYTES]; BATCH_PAGES]);
+        loop {
+            let pages = source.lock().fill(&mut batch);
+            if pages.is_empty() {
+                return;
+            }
+            for (page, bytes) in pages.into_iter().zip(&batch) {
+                memory.fault_in(page);
+                writer.place(page, |words| words.copy_from_slice(&words_of(bytes)));
+            }
+        }
+    });
+    match source.into_inner() {
+        Source::Ended(outcome) => outcome,
+        Source::Reading(_) => unreachable!("a batch is empty only at the end"),
+    }
+}
+
+enum Source<R> {
+    Reading(Reader<R>),
+    Ended(io::Result<()>),
+}
+
+impl<R: Read> Source<R> {
+    /// Returns the numbers of the pages that it has put in `batch`.
+    fn fill(&mut self, batch: &mut [[u8; PAGE_BYTES]]) -> Vec<PageNumber> {
+        let read = |bytes| {
+            let Self::Reading(reader) = self else { return None };
+            match reader.next_page(bytes) {
+                Ok(Some(page)) => return Some(page),
+                last => *self = Self::Ended(last.map(drop)),
+            }
+            None
+        };
+        batch.iter_mut().map_while(read).collect()
+    }
 }

@@ -29,24 +29,28 @@ pub fn for_each_chunk(
     work: impl Fn(Range<PageNumber>) + Sync,
 ) {
     let next = AtomicU32::new(0);
-    let take_chunks = || {
+    share(pages, most_threads, || {
         loop {
             match next.fetch_add(CHUNK_PAGES, Relaxed) {
                 first if first < pages => work(first..pages.min(first + CHUNK_PAGES)),
                 _ => return,
             }
         }
-    };
+    });
+}
+
+/// Runs `work` on this thread, and on as many more as `pages` are worth.
+pub fn share(pages: PageNumber, most_threads: usize, work: impl Fn() + Sync) {
     let threads = match ((pages / PAGES_PER_THREAD) as usize).min(most_threads) {
         // Counting the cores reads several files.
-        0 | 1 => return take_chunks(),
+        0 | 1 => return work(),
         wanted => wanted.min(thread::available_parallelism().map_or(1, usize::from)),
     };
     thread::scope(|scope| {
         for _ in 1..threads {
             // If a thread cannot start, the others do its share.
-            drop(builder("helper").spawn_scoped(scope, take_chunks));
+            drop(builder("helper").spawn_scoped(scope, &work));
         }
-        take_chunks();
+        work();
     });
 }
