@@ -1,5 +1,6 @@
 //! New guests from snapshot files.
 
+use serde_json::json;
 use stillpoint_machine::snapshot::{END, Header, encode_page};
 use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Start};
 
@@ -8,7 +9,8 @@ use crate::rig::*;
 #[tokio::test]
 async fn a_snapshot_is_restored_whole_or_refused() {
     let rig = Rig::new();
-    let guest = rig.busy().await;
+    // Large enough that several threads restore it.
+    let guest = rig.guest(shape(2, 64), Start::Running, json!({"write_rate": "max"})).await;
     assert!(matches!(guest.save_vcpus().await, Err(MachineError::Invalid(_))), "it is running");
     until_every_vcpu_steps(&guest).await;
     let epoch = pause(&guest).await;
@@ -25,7 +27,7 @@ async fn a_snapshot_is_restored_whole_or_refused() {
     let restore = async |bytes: &[u8], vcpus| {
         let path = folder.path().join("snapshot").display().to_string();
         std::fs::write(&path, bytes).unwrap();
-        rig.launch(&shape(vcpus, 16), Origin::Snapshot { path, start: Start::Paused }).await
+        rig.launch(&shape(vcpus, 64), Origin::Snapshot { path, start: Start::Paused }).await
     };
     let restored = restore(&file, 2).await.unwrap();
     assert_eq!(assert_checksums_agree(&restored).await, saved.checksum);
