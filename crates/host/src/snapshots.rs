@@ -5,10 +5,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result, Snapshot, checksum_text, snapshot_host};
 use stillpoint_machine::snapshot::{END, Header, Reader, encode_page};
-use stillpoint_machine::{LANE_PAGES, Machine, MachineError, PAGE_BYTES, PageNumber};
+use stillpoint_machine::{LANE_PAGES, Lane, Machine, MachineError, PAGE_BYTES, PageNumber};
 use stillpoint_runstate::Epoch;
 use stillpoint_wire::spawn;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
@@ -26,6 +28,10 @@ const BUFFERED_CHUNKS: usize = 512;
 /// A capture is given up when the guest or the disk makes no progress for this long.
 const STALL: Duration = Duration::from_secs(5);
 const HEADER_BYTES: usize = 1 << 20;
+/// The guest fills some lanes while the daemon empties another.
+const MOST_LANES: usize = 3;
+/// Fewer are not worth opening a lane for.
+const BATCHES_A_LANE: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CaptureError {
@@ -191,6 +197,20 @@ async fn unless_stalled<T>(
     timeout(STALL, call).await.unwrap_or(Err(MachineError::Silent))
 }
 
+/// Gives the lane back with the file's bytes for `batch`.
+async fn read_chunk(
+    mut lane: Box<dyn Lane>,
+    batch: Vec<PageNumber>,
+) -> Result<(Box<dyn Lane>, Vec<u8>), MachineError> {
+    let zero = lane.read(&batch).await?;
+    let filled = batch.iter().zip(zero).filter(|(_, zero)| !zero);
+    let mut chunk = Vec::with_capacity(batch.len() * (size_of::<PageNumber>() + PAGE_BYTES));
+    for ((number, _), page) in filled.zip(lane.buffer().chunks(PAGE_BYTES)) {
+        encode_page(&mut chunk, *number, page);
+    }
+    Ok((lane, chunk))
+}
+
 impl Draft<'_> {
     /// Reads a stopped guest. Ends because each read takes the next pages of a fixed number.
     pub async fn capture(
@@ -203,16 +223,17 @@ impl Draft<'_> {
         self.queue(header.encode()).await?;
         let pages = header.shape.pages();
         self.header = Some(header);
-        let mut lane = unless_stalled(machine.open_lane()).await?;
-        for first in (0..pages).step_by(LANE_PAGES) {
-            let batch: Vec<PageNumber> = (first..pages).take(LANE_PAGES).collect();
-            let zero = unless_stalled(lane.read(&batch)).await?;
-            let filled = batch.iter().zip(zero).filter(|(_, zero)| !zero);
-            let mut chunk =
-                Vec::with_capacity(batch.len() * (size_of::<PageNumber>() + PAGE_BYTES));
-            for ((number, _), page) in filled.zip(lane.buffer().chunks(PAGE_BYTES)) {
-                encode_page(&mut chunk, *number, page);
-            }
+        let mut batches =
+            (0..pages).step_by(LANE_PAGES).map(|first| (first..pages).take(LANE_PAGES));
+        let lanes = (batches.len() / BATCHES_A_LANE).clamp(1, MOST_LANES);
+        let mut reads = FuturesOrdered::new();
+        for batch in batches.by_ref().take(lanes) {
+            let lane = unless_stalled(machine.open_lane()).await?;
+            reads.push_back(read_chunk(lane, batch.collect()));
+        }
+        // Only time spent on the guest counts as its stall, since reads rest while the disk is slow.
+        while let Some((lane, chunk)) = unless_stalled(reads.try_next()).await? {
+            reads.extend(batches.next().map(|batch| read_chunk(lane, batch.collect())));
             self.queue(chunk).await?;
         }
         Ok(self.queue(END.to_vec()).await?)
