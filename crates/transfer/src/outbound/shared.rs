@@ -11,7 +11,7 @@ use stillpoint_machine::{LANE_PAGES, Machine, PAGE_BYTES};
 use stillpoint_runstate::AttemptId;
 use stillpoint_wire::{Network, Peer};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::frame::Cargo;
 use crate::link::Copying;
