@@ -9,6 +9,7 @@ mod problem;
 mod service;
 mod token;
 mod units;
+mod words;
 
 pub use census::*;
 pub use drain::*;
@@ -19,8 +20,4 @@ pub use problem::*;
 pub use service::*;
 pub use token::*;
 pub use units::*;
-
-/// How an enum's variant is spelt in the API.
-pub fn word(variant: &impl serde::Serialize) -> String {
-    serde_json::to_value(variant).ok().and_then(|v| v.as_str().map(Into::into)).unwrap_or_default()
-}
+pub use words::*;

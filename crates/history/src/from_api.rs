@@ -55,10 +55,7 @@ impl Reply {
     pub fn of_problem(problem: &Problem) -> Self {
         // A guest can act on a command and die before it answers.
         let unknown = problem.outcome_unknown() || problem.code == Code::Lost;
-        match serde_json::to_value(problem.code) {
-            Ok(serde_json::Value::String(code)) if !unknown => Self::Refused(code),
-            _ => Self::Unknown,
-        }
+        if unknown { Self::Unknown } else { Self::Refused(api::word(&problem.code)) }
     }
 }
 

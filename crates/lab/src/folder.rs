@@ -124,6 +124,7 @@ impl Folder {
     }
 
     /// Readers see the whole file or none. It holds the token, so only its owner can read it.
+    /// It is not synced: a restart publishes it while callers are being timed.
     pub fn publish(&self, lab: &LabFile) -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(&self.root)?;
         file.write_all(&serde_json::to_vec_pretty(lab)?)?;

@@ -18,7 +18,7 @@ pub struct Layout<'a> {
     pub step_socket: Option<&'a str>,
 }
 
-pub fn host_name(number: usize) -> String {
+pub fn host_name(number: impl std::fmt::Display) -> String {
     format!("host-{number}")
 }
 

@@ -30,6 +30,7 @@ pub use command::Command;
 pub use config::{LabConfig, LedgerKind, Share};
 pub use faults::{Fault, FaultKind, OldDisk};
 pub use hook::StepArgs;
+pub use layout::host_name;
 pub use node::{LabFile, Node, Role};
 pub use processes::Process;
 pub use proxy::Cut;

@@ -38,6 +38,15 @@ impl Process {
         Duration::from_secs(ticks) / procfs::ticks_per_second() as u32
     }
 
+    /// The most that it has had resident. `None` once it is gone.
+    pub fn peak_mib(self) -> Option<u64> {
+        Some(procfs::process::Process::new(self.pid).ok()?.status().ok()?.vmhwm? >> 10)
+    }
+
+    pub fn open_files(self) -> Option<usize> {
+        procfs::process::Process::new(self.pid).ok()?.fd_count().ok()
+    }
+
     pub(crate) fn children(self) -> Vec<Self> {
         self.threads()
             .flat_map(|it| it.children().unwrap_or_default())

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -89,10 +89,7 @@ impl Proxy {
     ) -> io::Result<()> {
         let runtime = self.runtime.as_ref().expect("only drop takes the runtime");
         let _context = runtime.enter();
-        let socket = TcpSocket::new_v4()?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(front)?;
-        runtime.spawn(self.switch.clone().accept(socket.listen(4096)?, back, diallers));
+        runtime.spawn(self.switch.clone().accept(stillpoint_net::listen(front)?, back, diallers));
         Ok(())
     }
 

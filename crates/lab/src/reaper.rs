@@ -110,7 +110,6 @@ impl Reaper {
             .arg(&marks.cluster_id)
             .args(marks.hosts.as_ref().map(|_| "--hosts"))
             .args(marks.hosts.iter().flatten())
-            .env("TOKIO_WORKER_THREADS", "1")
             .process_group(0)
             .stdin(Stdio::piped())
             // It holds the folder's lock, so that its sweep cannot hit the next lab in that folder.

@@ -11,11 +11,11 @@ use stillpoint_api::{Filter, HostState, Problem};
 use stillpoint_guest::monotonic_ns;
 use stillpoint_history::{Fault, Harm, Nanos};
 use stillpoint_http::{Client, ClientConfig};
+use stillpoint_lab::host_name;
 use tokio::time::{Instant, sleep};
 
 use crate::Scenario;
 use crate::faults::Damage;
-use crate::population::host_name;
 
 const HOSTS_UP_WITHIN: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_millis(500);

@@ -8,10 +8,10 @@ use serde::Deserialize;
 use stillpoint_api::{
     Content, GuestState, Limit, NewGuest, Problem, Rate, Size, Span, Workload, check_name,
 };
-use stillpoint_lab::{FaultKind, Step};
+use stillpoint_lab::{FaultKind, Step, host_name};
 use toml::Spanned;
 
-use crate::population::{guest_name, host_name};
+use crate::population::guest_name;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_HOSTS: usize = 100_000;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use stillpoint_api::{Drain, Filter, Migration, Outcome, Size};
 use stillpoint_history::{Event, History};
 use stillpoint_http::{Client, ClientConfig, new_request_id};
+use stillpoint_lab::host_name;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -17,7 +18,7 @@ use crate::faults::{Damage, Saboteur};
 use crate::inspection::{CALLS_AT_ONCE, steps_often};
 use crate::links::Links;
 use crate::operator::{Ending, Operator};
-use crate::population::{Member, host_name};
+use crate::population::Member;
 use crate::report::Evidence;
 use crate::retry::{Grace, persist_for};
 use crate::storm::Storm;

@@ -4,15 +4,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 use stillpoint_api::{NewGuest, default_deadline};
-use stillpoint_lab::Needs;
+use stillpoint_lab::{Needs, host_name};
 use stillpoint_machine::PAGE_BYTES;
 
 use crate::Scenario;
 use crate::seed::{Purpose, stream};
-
-pub fn host_name(index: usize) -> String {
-    format!("host-{index}")
-}
 
 pub fn guest_name(group: &str, host: usize, index: usize) -> String {
     format!("{group}-{host}-{index}")

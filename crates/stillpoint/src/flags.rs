@@ -1,7 +1,5 @@
 //! Parsers for the values of flags.
 
-use serde::de::{DeserializeOwned, IntoDeserializer};
-
 pub fn label(text: &str) -> Result<(String, String), &'static str> {
     match text.split_once('=') {
         Some((key, value)) if !key.is_empty() => Ok((key.into(), value.into())),
@@ -14,9 +12,4 @@ pub fn address(text: &str) -> Result<String, &'static str> {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
         _ => Err("write it as HOST:PORT"),
     }
-}
-
-/// Reads an enum's variant as the API spells it.
-pub fn variant<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Error> {
-    T::deserialize(text.into_deserializer())
 }

@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use stillpoint_api::{DrainState, Filter, Limit, NewDrain, Span};
 use stillpoint_http::{Client, Pause};
-use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Needs, Process, Role};
+use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Needs, Process, Role, host_name};
 use stillpoint_os::interrupted;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
 use crate::outage::Outage;
 use crate::report::{HostLog, Report, now_s, peak_in_flight};
-use crate::worker::{GUESTS, MAX_HOSTS, guest_name, host_name};
+use crate::worker::{GUESTS, MAX_HOSTS, guest_name};
 use crate::workers::{Workers, address_of};
 
 const PATIENCE: Duration = Duration::from_secs(150);
@@ -302,7 +302,7 @@ impl Night<'_> {
     }
 
     fn note_memory(&mut self) {
-        let peaks = self.processes(Role::Controller).into_iter().filter_map(peak_mib);
+        let peaks = self.processes(Role::Controller).into_iter().filter_map(Process::peak_mib);
         self.report.controller_peak_mib = peaks.fold(self.report.controller_peak_mib, u64::max);
     }
 
@@ -332,10 +332,4 @@ async fn keep_pausing(api: &Client, drained: &[u32], pauses: &mut JoinSet<(f64, 
 
 fn cpu_s(processes: &[Process]) -> f64 {
     processes.iter().map(|process| process.cpu_time().as_secs_f64()).sum()
-}
-
-fn peak_mib(process: Process) -> Option<u64> {
-    let status = std::fs::read_to_string(format!("/proc/{}/status", process.pid())).ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-    Some(line.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
 }

@@ -36,7 +36,7 @@ impl Outage<'_> {
             if !self.api.census().await.is_ok_and(|census| census.hosts_up == self.hosts as usize) {
                 last_short = Instant::now();
             }
-            let open_files = self.controllers.iter().filter_map(|it| open_files(*it));
+            let open_files = self.controllers.iter().filter_map(|it| it.open_files());
             self.most_open_files = open_files.fold(self.most_open_files, usize::max);
             sleep(LOOK_EVERY).await;
         }
@@ -51,8 +51,4 @@ impl Drop for Frozen<'_> {
     fn drop(&mut self) {
         self.0.iter().for_each(|process| process.thaw());
     }
-}
-
-fn open_files(process: Process) -> Option<usize> {
-    Some(std::fs::read_dir(format!("/proc/{}/fd", process.pid())).ok()?.count())
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use stillpoint_api::Span;
 use stillpoint_handoff::GuestId;
+use stillpoint_lab::host_name;
 use stillpoint_net::TlsNetwork;
 use stillpoint_net::pki::Authority;
 use stillpoint_wire::{GuestFacts, HostFacts, Identity};
@@ -43,10 +44,6 @@ pub const GUESTS: [(u16, u64); 15] = [
 /// Room for its own guests and another host's.
 const HOST_MEMORY: u64 = 512 << 30;
 const LINK_BYTES_S: u64 = 1_250_000_000;
-
-pub fn host_name(number: u32) -> String {
-    format!("host-{number}")
-}
 
 pub fn guest_name(host: u32, number: usize) -> String {
     format!("guest-{host}-{number}")

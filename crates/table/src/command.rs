@@ -9,8 +9,6 @@ use anyhow::{Context, Result, anyhow};
 use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::iproduct;
-use serde::Deserialize;
-use serde::de::IntoDeserializer;
 use stillpoint_api::Span;
 use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Needs, Step};
 use stillpoint_os::interrupted;
@@ -25,7 +23,7 @@ use crate::trial::{self, Finding, Timing};
 #[derive(Clone, Debug, clap::Args)]
 pub struct TableArgs {
     /// Only these steps: copying, final_pause, sealed, verified, committed
-    #[arg(long, value_delimiter = ',', value_parser = parse_step)]
+    #[arg(long, value_delimiter = ',', value_parser = stillpoint_api::variant::<Step>)]
     step: Vec<Step>,
     /// Only these nodes
     #[arg(long, value_delimiter = ',')]
@@ -54,10 +52,6 @@ pub struct TableArgs {
     /// Where to keep the logs and history of failed cases [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
-}
-
-fn parse_step(text: &str) -> Result<Step, serde::de::value::Error> {
-    Step::deserialize(text.into_deserializer())
 }
 
 fn chosen_or<'a, T>(chosen: &'a [T], all: &'a [T]) -> &'a [T] {

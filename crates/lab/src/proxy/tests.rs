@@ -30,7 +30,7 @@ impl Pair {
     }
 
     async fn dial(&self) -> io::Result<TcpStream> {
-        let socket = TcpSocket::new_v4()?;
+        let socket = tokio::net::TcpSocket::new_v4()?;
         socket.bind((self.a, 0).into())?;
         socket.connect(self.front).await
     }

@@ -17,12 +17,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
-use procfs::process::Process;
 use rustix::process::{Resource, Rlimit, prlimit};
 use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 use stillpoint_api::{Limit, NewGuest, Problem, Size, Span, word};
 use stillpoint_http::{Client, Pause, Resume};
-use stillpoint_lab::{Cluster, LabConfig, Role};
+use stillpoint_lab::{Cluster, LabConfig, Process, Role};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -103,7 +102,7 @@ async fn main() -> Result<()> {
 fn pin(pid: u32, cores: Range<usize>) -> Result<()> {
     let mut set = CpuSet::new();
     cores.for_each(|core| set.set(core));
-    for thread in Process::new(pid as i32)?.tasks()? {
+    for thread in procfs::process::Process::new(pid as i32)?.tasks()? {
         _ = sched_setaffinity(Pid::from_raw(thread?.tid), &set);
     }
     Ok(())
@@ -115,7 +114,6 @@ async fn measure(cluster: &Cluster, args: &Args, flood: Flood) -> Result<String>
         client.create_guest(NewGuest::new(name, 2, Size(1 << 20))).await?;
     }
     let pid = cluster.node("controller-0")?.pid.context("the controller has exited")?;
-    let controller = Process::new(pid as i32)?;
     let cap = Some(args.memory_cap.0);
     prlimit(Pid::from_raw(pid as i32), Resource::Data, Rlimit { current: cap, maximum: cap })?;
 
@@ -138,12 +136,8 @@ async fn measure(cluster: &Cluster, args: &Args, flood: Flood) -> Result<String>
         .into_iter()
         .for_each(|(took, answer)| paused.add(took, outcome(answer)));
     flooding.shutdown_background();
-    let peak_kib = controller
-        .status()
-        .ok()
-        .and_then(|status| status.vmhwm)
-        .context("the controller has died")?;
-    Ok(format!("controller {} MiB\n  pauses {paused}\n  flood  {flooded}", peak_kib / 1024))
+    let peak = Process::find(pid).and_then(Process::peak_mib).context("the controller has died")?;
+    Ok(format!("controller {peak} MiB\n  pauses {paused}\n  flood  {flooded}"))
 }
 
 /// The pause is timed from when it was due.

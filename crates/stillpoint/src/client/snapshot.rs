@@ -7,14 +7,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use futures_util::TryStreamExt;
-use stillpoint_api::{GuestState, Snapshot};
+use stillpoint_api::{GuestState, Snapshot, variant};
 use stillpoint_http::{Client, Deleted, Restore, SnapshotList};
 use tempfile::NamedTempFile;
 
 use super::guest::describe::created;
 use super::waiting::{start, unless_interrupted};
 use super::{Narrowing, Repeatable, Session};
-use crate::flags::variant;
 use crate::terminal::{Progress, Table, Tame, bytes};
 
 #[derive(Subcommand)]

@@ -5,12 +5,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use stillpoint_api::{Problem, Span, Token};
+use stillpoint_api::{Problem, Span, Token, variant};
 use stillpoint_http::access::{Scope, Signer};
 use stillpoint_http::{IssuedToken, NewToken, TokenList};
 
 use super::{Repeatable, Session, or_dash};
-use crate::flags::variant;
 use crate::terminal::{self, Table};
 
 #[derive(Subcommand)]

@@ -1,8 +1,9 @@
+use stillpoint_lab::host_name;
+
 use std::collections::BTreeSet;
 
 use super::rig::*;
 use crate::report::peak_in_flight;
-use crate::worker::host_name;
 
 /// As many at once from each host as the other limits allow.
 fn eager() -> NewDrain {

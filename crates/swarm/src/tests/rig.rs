@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 pub use stillpoint_api::*;
 pub use stillpoint_controller::{Controller, ControllerConfig, Limits};
 use stillpoint_handoff::{GuestId, Incarnation};
+use stillpoint_lab::host_name;
 use stillpoint_ledger::{
     self as ledger, Change, Entry, Ledger, LedgerSource, Memory, Revision, Transaction,
 };
@@ -26,7 +27,6 @@ pub use tokio::time::{Instant, sleep};
 
 use crate::host::LightHost;
 use crate::report::{HostLog, Sending};
-use crate::worker::host_name;
 
 const LATENCY: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);

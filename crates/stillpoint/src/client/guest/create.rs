@@ -1,10 +1,9 @@
 //! The flags of `guest create`.
 
 use clap::Args;
-use stillpoint_api::{Content, GuestState, Limit, NewGuest, Rate, Size, Span, Workload};
+use stillpoint_api::{Content, GuestState, Limit, NewGuest, Rate, Size, Span, Workload, variant};
 
 use crate::client::Repeatable;
-use crate::flags::variant;
 
 #[derive(Args)]
 pub struct Create {
