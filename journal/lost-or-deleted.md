@@ -51,6 +51,9 @@ time in the run. It now demands both faults within that attempt, and on its dest
 
 - *A host need hand over old deletions only at its first audit.* A guest that was frozen then is unknown to
   an empty ledger, which later took its deletion for already noted (1 of 30,000 seeds).
+- *Only a forgetful ledger lets a create act twice.* A partition was enough (2 of 100,000 seeds). It held the
+  order for over 10 s, the audit gave the guest up, and the order then arrived beside the client's repeat. The
+  audit now bars the id on the host before it gives the guest up.
 - *With hosts' deletions, no repeated create acts twice.* The first create can still be on its way when
   the ledger forgets it (1 of 40,000 seeds). Fencing it needs an order on incarnations, which
   [the handoff](handoff.md) does without, so the guarantees name the case instead.

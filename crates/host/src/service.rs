@@ -163,7 +163,13 @@ impl HostService for Host {
         })?
     }
 
-    async fn inventory(&self, _: Context, with_graves: bool) -> Result<Inventory> {
+    async fn inventory(
+        &self,
+        _: Context,
+        with_graves: bool,
+        barred: Vec<GuestId>,
+    ) -> Result<Inventory> {
+        barred.into_iter().for_each(|guest| self.registry.lock().created.insert(guest, ()));
         Ok(self.take_inventory(with_graves))
     }
 

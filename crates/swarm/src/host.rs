@@ -172,7 +172,7 @@ impl HostService for LightHost {
         Ok(self.obey(&attempt, side, ruling))
     }
 
-    async fn inventory(&self, _: Context, _: bool) -> Result<Inventory> {
+    async fn inventory(&self, _: Context, _: bool, _: Vec<GuestId>) -> Result<Inventory> {
         let state = self.state.lock();
         let copies = state.copies.values().cloned().collect();
         Ok(Inventory {

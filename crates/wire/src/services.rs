@@ -115,8 +115,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn question(attempt: Attempt, side: Side, ruling: Ruling) -> Report;
 
     /// Everything on the host, now. A copy that exists before this call is received and after it
-    /// is answered is in the reply.
-    fn inventory(with_graves: bool) -> Inventory;
+    /// is answered is in the reply. Guests that are `barred`, and not in it, can no longer be created.
+    fn inventory(with_graves: bool, barred: Vec<GuestId>) -> Inventory;
     /// Hands over what the host keeps for a ledger that forgets. A lower version is ignored.
     fn keep(standing: Standing) -> ();
     /// The ledger has noted these deletions.

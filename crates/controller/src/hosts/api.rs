@@ -114,7 +114,7 @@ impl Controller {
             host.peer().filter(|_| !host.mark.retired)
         };
         if let Some(peer) = peer
-            && self.host_client(&peer, CALL_BUDGET).inventory(false).await.is_ok()
+            && self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new()).await.is_ok()
         {
             return Err(Problem::invalid(format!("{name} is alive; drain it and stop it first")));
         }

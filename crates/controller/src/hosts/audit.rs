@@ -36,18 +36,35 @@ impl Controller {
             identity: Identity::Host(name.to_owned()),
             address: facts.address.clone(),
         });
-        let (peer, incarnation, revision, may_have_forgotten) = {
+        let (peer, incarnation, revision, may_have_forgotten, barred) = {
             let view = self.store.view();
             let peer = announced.or_else(|| view.hosts.get(name)?.peer());
+            let barred = repair::overdue_creations(&view, name);
             let is_audited = view.host_is(name, |host| host.audited);
-            (peer.ok_or(AuditError::Unanswered)?, view.incarnation, view.revision, !is_audited)
+            (
+                peer.ok_or(AuditError::Unanswered)?,
+                view.incarnation,
+                view.revision,
+                !is_audited,
+                barred,
+            )
         };
         let asked = Instant::now();
-        let inventory = self.host_client(&peer, CALL_BUDGET).inventory(may_have_forgotten).await;
+        let inventory = self
+            .host_client(&peer, CALL_BUDGET)
+            .inventory(may_have_forgotten, barred.clone())
+            .await;
         let inventory = inventory.map_err(|_| AuditError::Unanswered)?;
         self.with_presence(name, |presence| presence.heard = Some(Instant::now()));
 
-        let evidence = Evidence { host: name, inventory: &inventory, incarnation, revision, asked };
+        let evidence = Evidence {
+            host: name,
+            inventory: &inventory,
+            incarnation,
+            revision,
+            asked,
+            barred: &barred,
+        };
         self.act_on(&evidence, &peer, unfiled).await.map_err(AuditError::Unfinished)
     }
 

@@ -14,7 +14,7 @@ use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::{Stored, View};
 
-/// A guest whose process has not appeared by then was never created.
+/// A guest whose process has not appeared by then is given up.
 const CREATION_GRACE: Duration = Duration::from_secs(10);
 
 /// An inventory, and how the view stood just before it was asked for. It says nothing about a
@@ -26,6 +26,17 @@ pub struct Evidence<'a> {
     pub incarnation: Incarnation,
     pub revision: Revision,
     pub asked: Instant,
+    /// The guests that the host was told not to create any more.
+    pub barred: &'a [GuestId],
+}
+
+/// The order to create these may still be on its way, so the host is told to refuse it.
+pub fn overdue_creations(view: &View, name: &str) -> Vec<GuestId> {
+    let host = view.hosts.get(name).filter(|host| host.starting > 0);
+    let guests = host.into_iter().flat_map(|host| &host.guests).map(|(_, id)| &view.guests[id]);
+    let overdue =
+        guests.filter(|it| it.life == Life::Starting && it.since.elapsed() >= CREATION_GRACE);
+    overdue.map(|guest| guest.facts.id).collect()
 }
 
 /// Adds repairs until the edit is full. `trusts_absence` is false while a missing guest may have
@@ -78,7 +89,7 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
         {
             continue;
         }
-        if guest.life == Life::Live || evidence.asked >= guest.since + CREATION_GRACE {
+        if guest.life == Life::Live || evidence.barred.contains(id) {
             give_up(edit, guest);
         }
     }

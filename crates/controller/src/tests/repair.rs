@@ -3,7 +3,7 @@ use std::time::Duration;
 use stillpoint_wire::{CopyReport, Inventory, Role, Standing, digest};
 
 use super::*;
-use crate::hosts::repair::{Evidence, bury, repair, set_life};
+use crate::hosts::repair::{Evidence, bury, overdue_creations, repair, set_life};
 
 fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
@@ -28,8 +28,9 @@ impl Fleet {
         inventory: &Inventory,
         trusts_absence: bool,
     ) {
+        let barred = &overdue_creations(&self.view, host);
         let evidence =
-            Evidence { host, inventory, incarnation: NOW, revision, asked: Instant::now() };
+            Evidence { host, inventory, incarnation: NOW, revision, asked: Instant::now(), barred };
         while self.edit(|edit| {
             repair(edit, &evidence, trusts_absence, 0);
             edit.is_full()

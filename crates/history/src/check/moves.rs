@@ -49,6 +49,14 @@ impl World<'_> {
         deaths.map(|fault| (fault.from, fault.until.unwrap_or(NEVER)))
     }
 
+    /// Whether faults explain that a decision which was `due` had not been made `at` that time. An
+    /// old disk opens a decided migration again, whose verdict is then due at once.
+    fn may_be_undecided(&self, migration: &MigrationLook, due: Nanos, at: Nanos) -> bool {
+        let forgot = self.faults.iter().filter(|fault| fault.harm == Harm::LedgerForgot);
+        let dues = forgot.map(|fault| fault.from).filter(|from| (due..=at).contains(from));
+        dues.chain([due]).any(|due| at <= self.put_off(migration, due))
+    }
+
     /// Puts off a decision that is due at `due` for as long as faults may keep it from the ledger.
     /// Once that has restarted, faults of the migration's two hosts do so too.
     fn put_off(&self, migration: &MigrationLook, due: Nanos) -> Nanos {
@@ -99,12 +107,8 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
         let age = if migration.first.is_rebuilt() { 0 } else { *elapsed };
         let due = during.returned().saturating_sub(age).saturating_add(*deadline);
         if let Some(undecided) = migration.undecided_at() {
-            // An old disk opens a decided migration again, whose verdict is then due at once.
-            let forgot = world.faults.iter().filter(|fault| fault.harm == Harm::LedgerForgot);
-            let dues =
-                forgot.map(|fault| fault.from).filter(|from| (due..=undecided).contains(from));
             require!(
-                dues.chain([due]).any(|due| undecided <= world.put_off(migration.first, due)),
+                world.may_be_undecided(migration.first, due, undecided),
                 Promise::P2,
                 "migration {id:?} was undecided {:.3} s after its deadline",
                 seconds(undecided - due)
@@ -181,7 +185,7 @@ pub fn abort_for_a_dead_destination(record: &Record, world: &World) -> Verdict {
         let Some(undecided) = migration.undecided_at() else { continue };
         for (died, _) in world.deaths(to).filter(|(died, _)| during.returned() < *died) {
             require!(
-                undecided <= world.put_off(migration.first, died.saturating_add(LAST_WORD)),
+                world.may_be_undecided(migration.first, died.saturating_add(LAST_WORD), undecided),
                 Promise::P5,
                 "migration {id:?} committed, though it was undecided long after {to:?} had died"
             );

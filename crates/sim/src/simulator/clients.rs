@@ -161,8 +161,18 @@ impl Client {
         // A guest can die between acting and answering.
         let is_open =
             |problem: &Problem| (may_act || self.is_gone()) && !is_the_guests_word(problem);
-        let reply =
-            if outcome.as_ref().is_err_and(is_open) { Reply::Unknown } else { Reply::of(&outcome) };
+        // Nobody can end a guest whose host was retired while it lived.
+        let is_beyond_reach = matches!(outcome, Ok(GuestReply::Deleted))
+            && self.fleet.copies_of(self.guest).any(|process| {
+                process.peek(|copy| {
+                    copy.state().tenure.has_right() && self.fleet.host(&copy.host).is_written_off()
+                })
+            });
+        let reply = if is_beyond_reach || outcome.as_ref().is_err_and(is_open) {
+            Reply::Unknown
+        } else {
+            Reply::of(&outcome)
+        };
         let (guest, request) = (self.created.id.clone(), request.into());
         stage.record(Event::Call(Call {
             guest,

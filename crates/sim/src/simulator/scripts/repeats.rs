@@ -96,3 +96,40 @@ fn a_prepare_that_overtakes_its_twin_does_not_abort_the_move() {
         assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
     });
 }
+
+#[test]
+fn a_create_that_arrives_after_it_was_given_up_makes_no_guest() {
+    play(|scene| async move {
+        let guest = NewGuest {
+            name: "h".into(),
+            host: Some(B.into()),
+            request_id: Some("create-h".into()),
+            ..the_guest()
+        };
+        scene.record(B, Harm::HostDisturbed, ms(0));
+        scene.fleet.wires.lose_next("create");
+        let first = guest.clone();
+        let create =
+            scene.operator.ask("create", |api| async move { api.create_guest(first).await });
+        let find_id = async {
+            sleep(ms(100)).await;
+            let list =
+                |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+            scene
+                .operator
+                .ask("guests", list)
+                .await
+                .unwrap()
+                .items
+                .pop()
+                .unwrap()
+                .id
+                .parse()
+                .unwrap()
+        };
+        let (refusal, id) = tokio::join!(biased; create, find_id);
+        assert!(refusal.unwrap_err().outcome_unknown());
+        scene.operator.create_as(guest.clone()).await.unwrap();
+        scene.as_controller(B, async |host| host.create(id, guest).await).await.unwrap_err();
+    });
+}
