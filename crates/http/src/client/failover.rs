@@ -14,11 +14,13 @@ use stillpoint_api::{Code, Problem, Result};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ClientConfig;
-use super::server::{Call, Failure, Server};
+use super::backlog::Backlog;
+use super::server::{Call, Failure, Pace, Server};
 
 pub struct Servers {
     servers: Vec<Server>,
     turn: AtomicUsize,
+    pub backlog: Arc<Backlog>,
 }
 
 impl Servers {
@@ -32,7 +34,7 @@ impl Servers {
         })?;
         let servers = config.api.iter().map(|url| Server::new(url, &tls, &config.token));
         let turn = AtomicUsize::new(rand::random::<u32>() as usize);
-        Ok(Self { servers: servers.collect::<Result<_>>()?, turn })
+        Ok(Self { servers: servers.collect::<Result<_>>()?, turn, backlog: Arc::default() })
     }
 
     pub async fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
@@ -55,6 +57,7 @@ impl Servers {
     where
         F: Future<Output = Result<T, Failure>>,
     {
+        let _under_way = (call.pace == Pace::Command).then(|| self.backlog.enter());
         let deadline = Instant::now() + call.pace.limit();
         let halfway = deadline - call.pace.limit() / 2;
         let patience = call.pace.patience();

@@ -1,5 +1,6 @@
 //! The client: one method for each route.
 
+mod backlog;
 mod failover;
 mod server;
 mod withdrawal;
@@ -184,8 +185,9 @@ impl Client {
 
     /// If the outcome is unknown, or this future is dropped, the pause is withdrawn by its request
     /// id in the background: see [`Client::withdrawn`]. That id is then spent, so the refusal is
-    /// not `retryable`.
+    /// not `retryable`. While this process is behind with many commands, it is refused unsent.
     pub async fn pause(&self, guest: &str, mut pause: Pause) -> Result<Paused> {
+        self.servers.backlog.check()?;
         let unsettled = self.withdrawals.watch(guest, stamp(&mut pause.request_id))?;
         unsettled.settle(self.post(Pace::Command, path("guests", guest, "/pause"), &pause).await)
     }
