@@ -3,7 +3,7 @@
 ## The problem
 
 A controller must refuse what it cannot serve, and serve pauses first. My first server gave each kind
-of call a lane of 8,192 places, and I took that to be enough. So I wrote `examples/api_load.rs`. It
+of call a lane of 8,192 places, and I took that to be enough. So I wrote `examples/api_load`. It
 pins a controller to two cores, keeps 20,000 calls of one kind open with no backing off, and times
 500 pauses a second on other guests.
 
@@ -55,12 +55,50 @@ The stricter rule is better here, but it also refused 14% in a run beside which 
 everything. A refused pause counts against a storm on a busy machine, which is far more common than a
 controller out of CPU, so I took the milder rule. That last step is judgement, not measurement.
 
+## A quiet machine was worse
+
+Those runs looked good partly because the busy machine slowed the flood too. They also pinned the
+controller after it had started 32 threads. I started it on two cores, gave the clients the other 30 of
+an idle machine, and added floods of large, deep and slow bodies. The flood now got up to 80,000
+refusals a second, and pauses timed out behind them.
+
+A refusal is cheap, but it is a ready task, and 12,000 of them stood before each step of a pause. So
+refusals, token checks after a wrong one, handshakes and the reading of refused bodies now pass a
+turnstile: two at a time for each thread, and each yields first. A flood that waits for its answers then
+sleeps instead of queueing. The pauses' p50 and p99 in ms, as the worst of three runs:
+
+| Flood | Before (df57507) | With turnstiles (0e5405d) |
+| --- | --- | --- |
+| Reads of one guest | 318, 1,000 | 15, 54 |
+| Lists | 732, 1,500; **583 of 3,000 unanswered** | 3.3, 8.4 |
+| Wrong tokens | 346, 1,400; **23 unanswered** | 3.1, 8.4 |
+| Pauses of one guest | 886, 1,500; **812 unanswered** | 35, 194 |
+| Bodies of 1 MiB | 727, 1,200; 291 MiB | 4.0, 119; 157 MiB |
+| Bodies that never end | 2.2, 355; 396 MiB | 4.1, **883**; 214 MiB |
+
+Served reads rose from at most 1,500 a second to over 10,000. The price is that a refusal under such a
+flood takes 750 ms instead of about 50.
+
+The last row is a trade. A slow body costs some 70 KiB with its connection, and 8,192 were allowed; with
+32 threads, 5,000 killed the controller at its cap. Keeping 2,048 bounds the memory, but the evicted
+clients reconnect, which turns a sleeping flood into one of handshakes.
+
+Giving a connection fewer streams, or running its streams inside its own task, were only reasoned about.
+The first moves the queue into the client, where a pause waits unseen. The second holds a connection to
+one core.
+
 ## Wrong guesses
 
+- With the smaller lobby alone, **no** pause got through the flood of slow bodies. Over 1,024 handshakes
+  were waiting for the CPU, and each newcomer evicted the oldest before it could finish. The clients of
+  a dead controller could have done the same. Accepting now passes the turnstile too, so the crowd waits
+  in the kernel's backlog.
+- With turnstiles, a flood of lists still cost a pause 150 to 330 ms. The two builders of lists handed
+  their turns straight on; my reading is that tokio, which runs a task that was just woken first, then
+  neglected its other queues. One yield between turns made it 2 ms.
 - One HTTP/2 connection carried 10,000 commands a second, and at 25,000 left up to 66% of pauses
   unanswered with no refusal at all. My first comparison with four connections showed no gain, and I
   nearly dropped them. With the refusals above in place, four served all 50,000 on 16 cores.
-
 - I bounded the number of slow bodies and the size of each, and forgot their product: a drain's body
   may be 4 MiB. 300 unfinished ones of 1 MB took the controller to 358 MiB. With a lobby of 16 for
   large bodies the same client took it to 82 MiB.
