@@ -45,16 +45,16 @@ impl Layout {
         let rate = bytes_s.unwrap_or(u64::MAX).clamp(1, 1 << 40);
         let shares = u64::from(pages) / PAGES_PER_STREAM;
         // A stream keeps most of a core busy, and the guests need some too.
-        let affordable = (cores as u64 * knob("TRY_EIGHTHS", 5) / 8).clamp(2, MOST_STREAMS);
+        let affordable = (cores as u64 * 5 / 8).clamp(2, MOST_STREAMS);
         let worthwhile = shares.clamp(1, FEW_STREAMS).max(shares / 8).min(affordable);
         let burst = burst_bytes(rate);
         let batch_pages =
-            (burst / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), knob("TRY_BATCH", 256)) as usize;
+            (burst / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end()) as usize;
         // What a slice leaves of the burst is how late its sender may wake without losing rate.
-        let slice = (burst - rate * 65 / 100_000).min(burst * 3 / 4).min(knob("TRY_SLICE", LARGEST_SLICE));
+        let slice = (burst - rate * 65 / 100_000).min(burst * 3 / 4).min(LARGEST_SLICE);
         let two_batches = (2 * batch_pages * PAGE_BYTES) as f64 / rate as f64;
         Self {
-            streams: rate.div_ceil(knob("TRY_RATE", STREAM_BYTES_S)).min(worthwhile) as usize,
+            streams: rate.div_ceil(STREAM_BYTES_S).min(worthwhile) as usize,
             batch_pages,
             slice_bytes: slice as usize,
             catch_up_bytes: (burst * 13 / 16).min(LARGEST_SLICE).saturating_sub(slice) as usize,
@@ -187,4 +187,3 @@ mod tests {
         assert_eq!(Packets::new(1500).forward(1448 - 22), 1514);
     }
 }
-fn knob(n: &str, d: u64) -> u64 { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }

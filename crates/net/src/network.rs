@@ -99,7 +99,7 @@ impl Network for TlsNetwork {
         let mut connection =
             dialled.map_err(|error| io::Error::new(error.kind(), cannot_reach(to, error)))?;
         let (socket, session) = connection.get_mut();
-        session.set_buffer_limit(Some(std::env::var("TRY_WB").map_or(WRITE_BYTES, |v| v.parse().unwrap())));
+        session.set_buffer_limit(Some(WRITE_BYTES));
         socket.carry_pages(self.tally.clone())?;
         let mut paths = self.packet_bytes.lock();
         if paths.len() >= MAX_REMEMBERED_PATHS {

@@ -102,8 +102,7 @@ impl Socket {
 
     /// Makes this the socket of a page stream. Called at most once.
     pub fn carry_pages(&mut self, tally: Arc<Tally>) -> io::Result<()> {
-        SockRef::from(&self.tcp).set_tcp_notsent_lowat(std::env::var("TRY_U").map_or(UNSENT_BYTES, |v| v.parse().unwrap()))?;
-if let Ok(cc) = std::env::var("TRY_CC") { SockRef::from(&self.tcp).set_tcp_congestion(cc.as_bytes())?; }
+        SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         tally.0.lock().open.insert(self.tcp.as_raw_fd());
         let read_ahead = vec![0; READ_AHEAD_BYTES].into();
         self.stream = Some(StreamState {

@@ -29,8 +29,8 @@ impl Role {
     /// has, so call it once. If the kernel refuses, waits are only longer.
     pub fn assume(self) {
         let (nicer_by, slice) = match self {
-            Self::Control => (0, if std::env::var("TRY_S").is_ok() { DEFAULT_SLICE } else { SHORTEST_SLICE }),
-            Self::Bulk => (std::env::var("TRY_N").map_or(0, |w| w.parse().unwrap()), std::env::var("TRY_B").map_or(DEFAULT_SLICE, |w| Duration::from_micros(w.parse().unwrap()))),
+            Self::Control => (0, SHORTEST_SLICE),
+            Self::Bulk => (0, DEFAULT_SLICE),
             Self::Vcpu => (10, DEFAULT_SLICE),
             Self::Background => (2 * LOWEST_PRIORITY, DEFAULT_SLICE),
         };

@@ -26,8 +26,7 @@ pub fn on_at_most<T>(workers: usize, task: impl Future<Output = Result<T>>) -> R
     reserve_descriptors();
     // The workers inherit it.
     Role::Control.assume();
-    if workers == 0 { return run(&mut Builder::new_current_thread(), task); }
-run(Builder::new_multi_thread().worker_threads(workers.min(cores)), task)
+    run(Builder::new_multi_thread().worker_threads(workers.min(cores)), task)
 }
 
 /// Linux doubles a process's table of descriptors when it is full. If there are several threads by

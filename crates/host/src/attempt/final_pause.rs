@@ -55,7 +55,6 @@ impl Drop for FinalPause {
         });
         let mut progress = self.progress.lock();
         progress.blackout_ms = Some(ms(now - self.began));
-if let Ok(p) = std::env::var("TRY_LOG") { use std::io::Write; let _ = std::fs::OpenOptions::new().append(true).create(true).open(p).unwrap().write_all(format!("{:.1} stop {stop_ms:.1} pages {last_pages_ms:.1} seal {seal_ms:.1} hand {handoff_ms:.1} rounds {} left {} MB {}\n", ms(now-self.began), progress.rounds, progress.time_left_s.unwrap_or(0.), progress.sent_bytes>>20).as_bytes()); }
         progress.blackout_parts =
             Some(BlackoutParts { stop_ms, last_pages_ms, seal_ms, handoff_ms });
     }

@@ -50,7 +50,7 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn run(self) -> Result<()> {
-        crate::runtime::on_at_most(std::env::var("TRY_W").map_or(MAX_WORKERS, |w| w.parse().unwrap()), self.serve())
+        crate::runtime::on_at_most(MAX_WORKERS, self.serve())
     }
 
     async fn serve(self) -> Result<()> {

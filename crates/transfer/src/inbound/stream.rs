@@ -160,7 +160,7 @@ impl Receiver<'_> {
     /// Sleeps through slices for as long as it has no answer to give.
     async fn read(&mut self, mut rest: &mut [u8]) -> Result<()> {
         while !rest.is_empty() {
-            self.stream.expect(self.due.min(*WAKE));
+            self.stream.expect(self.due.min(WAKE_FOR_BYTES));
             let read = timeout_at(self.replied_at + ANSWER_EVERY, self.stream.read(rest)).await;
             self.stream.expect(0);
             let count = match read {
@@ -233,4 +233,3 @@ impl Receiver<'_> {
         .await
     }
 }
-static WAKE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TRY_WAKE").map_or(WAKE_FOR_BYTES, |v| v.parse().unwrap()));

@@ -125,9 +125,7 @@ impl Rounds {
                 state.post(Cargo::Ahead { bytes: 0 }, Bytes::new());
             }
         });
-        let n = self.shared.state.lock().backlog.left_in_round();
-self.finish_round(false).await?;
-self.shared.progress.lock().time_left_s = Some(n as f64);
+        self.finish_round(false).await?;
         self.shared.state.lock().copying = None;
         Ok(())
     }
@@ -142,6 +140,7 @@ self.shared.progress.lock().time_left_s = Some(n as f64);
             self.wait_until(|state| state.runs_there, false).await
         }
         .await;
+        self.report();
         // The word may have come while the streams were being replaced.
         if self.shared.state.lock().runs_there { Ok(()) } else { outcome }
     }

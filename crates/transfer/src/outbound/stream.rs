@@ -163,7 +163,7 @@ impl Sender<'_> {
                     // If this stream cannot fill the link, a second would only slow the host further.
                     if self.is_paced {
                         shared.insist(PACED_LEASE);
-} else if std::env::var_os("TRY_INSIST").is_some() { shared.insist(Duration::from_millis(10)); }
+                    }
                     let is_zero = self.ping_until(ask(lane.read(&pages))).await??;
                     if is_zero.len() != pages.len() {
                         let cause = "the guest answered for other pages than were read";
