@@ -4,3 +4,4 @@ mod calls;
 mod fixture;
 mod silence;
 mod strangers;
+mod streams;

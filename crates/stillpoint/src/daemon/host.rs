@@ -18,7 +18,9 @@ use super::local::{Local, survey_holds};
 use crate::flags::{address, label};
 
 /// With the main thread and the log's, an idle daemon stays under 8 threads.
-const MAX_WORKERS: usize = 5;
+const MAX_WORKERS: u64 = 5;
+/// Idle workers wake each other to look for work, which is most of what a small host would do.
+const MEMORY_PER_WORKER: u64 = 2 << 30;
 
 #[derive(Args)]
 pub struct Daemon {
@@ -50,7 +52,8 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn run(self) -> Result<()> {
-        crate::runtime::on_at_most(MAX_WORKERS, self.serve())
+        let workers = (self.memory.0 / MEMORY_PER_WORKER).clamp(1, MAX_WORKERS);
+        crate::runtime::on_at_most(workers as usize, self.serve())
     }
 
     async fn serve(self) -> Result<()> {

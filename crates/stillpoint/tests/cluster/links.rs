@@ -93,6 +93,21 @@ async fn a_links_limit_binds_moves_out_of_one_host_and_into_one() {
 }
 
 #[tokio::test]
+async fn a_guest_that_out_writes_a_slow_link_is_slowed_and_moves_beside_a_quiet_one() {
+    let lab = Lab::with(|config| config.link = unit("100Mbit")).await;
+    let mut hot = full("hot", "8MiB");
+    (hot.workload.working_set, hot.workload.skew) = (0.8, 0.0);
+    hot.workload.write_rate = unit("30MiB/s");
+    for guest in [hot, full("quiet", "8MiB")] {
+        lab.create(guest).await;
+    }
+    tokio::join!(lab.move_to("hot", B), lab.move_to("quiet", C));
+    lab.assert_at("hot", B, GuestState::Running).await;
+    lab.assert_at("quiet", C, GuestState::Running).await;
+    lab.assert_tidy().await;
+}
+
+#[tokio::test]
 async fn pages_of_zeros_do_not_cross_the_link() {
     let lab = Lab::proxied().await;
     let mut guest = NewGuest { state: Some(GuestState::Paused), ..full("g", "64MiB") };

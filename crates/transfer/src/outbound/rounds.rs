@@ -187,6 +187,9 @@ impl Rounds {
                 self.policy.lift_limit();
                 if harvests {
                     self.steer().await?;
+                } else {
+                    // The host may have lifted the final pause by now.
+                    self.set_limit(None).await?;
                 }
                 self.streams.retry(&shared).await?;
             } else if !harvests {
@@ -246,6 +249,10 @@ impl Rounds {
             (false, None, 1) => Urgency::Bulk,
             _ => Urgency::Tail,
         });
+        self.set_limit(limit).await
+    }
+
+    async fn set_limit(&mut self, limit: Option<u32>) -> Result<()> {
         if std::mem::replace(&mut self.limit, limit) != limit {
             ask(self.shared.machine.limit_dirtying(limit)).await?;
         }
