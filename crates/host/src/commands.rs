@@ -12,7 +12,6 @@ use stillpoint_wire::Deliver;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::copy::GuestCopy;
-use crate::uplink::First;
 use crate::{Host, problem_of};
 
 /// Kept back from a deadline, so that a last refusal is explicit and not a timeout.
@@ -82,9 +81,7 @@ impl Deliver for Host {
     ) -> Result<Answer> {
         match self.submit(guest, request, deadline).await {
             Err(left) if left.moved_to.is_some() && request.command == Command::Withdraw => {
-                self.uplink
-                    .call(First::LastToAnswer, |to| Box::pin(to.withdraw(guest, request.clone())))
-                    .await
+                self.uplink.call(|to| Box::pin(to.withdraw(guest, request.clone()))).await
             }
             outcome => outcome,
         }

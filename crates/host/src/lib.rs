@@ -33,7 +33,7 @@ use tokio::sync::Notify;
 
 use crate::registry::Registry;
 use crate::snapshots::SnapshotStore;
-pub use crate::uplink::{First, Uplink};
+pub use crate::uplink::Uplink;
 
 pub struct HostConfig {
     pub name: String,

@@ -32,7 +32,7 @@ struct Addresses {
 
 /// Which controller to try first.
 #[derive(Clone, Copy, PartialEq)]
-pub enum First {
+enum First {
     /// The one that this host is assigned to, which watches its health.
     Assigned,
     LastToAnswer,
@@ -75,10 +75,9 @@ impl Uplink {
     /// Tries each controller once, until one gives an answer that another would not improve on.
     pub async fn call<T>(
         &self,
-        first: First,
         call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
     ) -> Result<T> {
-        self.try_each(first, BUDGET, call).await
+        self.try_each(First::LastToAnswer, BUDGET, call).await
     }
 
     async fn try_each<T>(

@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use stillpoint_api::{Progress, Result};
 use stillpoint_handoff::{GuestId, Ruling, Side, Testimony, Verdict};
-use stillpoint_host::First;
 use stillpoint_wire::{Attempt, ControllerClient, Peer, Plan, Report, Role, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
@@ -116,7 +115,7 @@ impl LightHost {
         call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
     ) -> T {
         loop {
-            match self.uplink.call(First::LastToAnswer, &call).await {
+            match self.uplink.call(&call).await {
                 Ok(answer) => return answer,
                 Err(_) => self.wait_about(RETRY_AFTER).await,
             }

@@ -280,7 +280,7 @@ impl Controller {
         }
     }
 
-    /// Newest first.
+    /// Newest first, unless the query asks for the oldest.
     pub(crate) async fn list_migrations(&self, mut filter: Filter) -> Result<Page<Migration>> {
         let state = wanted_state(&filter, &STATES)?.map(str::to_owned);
         let wants_live = state.as_ref().is_some_and(|state| STATES[..5].contains(&state.as_str()));

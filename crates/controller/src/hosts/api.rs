@@ -97,7 +97,7 @@ impl Controller {
             Ok(())
         });
         write.await?;
-        tracing::info!(host = name, cordoned, "the host's cordon is set");
+        tracing::info!(host = name, "{}", if cordoned { "cordoned" } else { "uncordoned" });
         // A forgotten uncordon is the safe mistake, and a night has thousands, so the archivists
         // learn of those with their next heartbeat.
         self.publish(&[name.to_owned()], cordoned).await;

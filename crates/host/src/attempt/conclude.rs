@@ -14,7 +14,6 @@ use tracing::{info, warn};
 
 use super::{Failure, Part, Step};
 use crate::copy::{GuestCopy, facts_of};
-use crate::uplink::First;
 use crate::{Host, problem_of};
 
 /// A guest may be stopped for as long as this goes on, so it is short.
@@ -195,7 +194,7 @@ impl Host {
 
     async fn propose(&self, part: &Part, verdict: Verdict, reason: &Option<String>) {
         let reason = reason.as_ref().filter(|_| verdict == Verdict::Aborted);
-        let ruling = self.uplink.call(First::LastToAnswer, |to| {
+        let ruling = self.uplink.call(|to| {
             Box::pin(to.propose(part.attempt.clone(), verdict, reason.cloned(), part.progress()))
         });
         if let Ok(ruling) = ruling.await {
@@ -222,9 +221,9 @@ impl Host {
     /// Ends when a controller has recorded the report, or refuses it for good.
     async fn volunteer(&self, part: &Part, report: Report) {
         loop {
-            let told = self.uplink.call(First::LastToAnswer, |to| {
-                Box::pin(to.testify(part.attempt.clone(), part.side, report.clone()))
-            });
+            let told = self
+                .uplink
+                .call(|to| Box::pin(to.testify(part.attempt.clone(), part.side, report.clone())));
             match told.await {
                 Err(problem) if problem.retryable => sleep(TRY_AGAIN_AFTER).await,
                 _ => return,

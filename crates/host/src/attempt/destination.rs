@@ -18,9 +18,6 @@ use super::{Failure, Part, Step, Word};
 use crate::Host;
 use crate::copy::GuestCopy;
 use crate::registry::Registry;
-use crate::uplink::First;
-
-const GREETING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Well before a controller makes a grant final, and before the network gives up the connection,
 /// which a deaf host could not open again.
@@ -85,10 +82,9 @@ impl Host {
 
     /// Takes pages only for a prepared attempt, and only from its source.
     pub(crate) async fn receive_stream(&self, from: &Identity, mut stream: Box<dyn Stream>) {
-        let greeting = match timeout(GREETING_PATIENCE, read_greeting(&mut stream)).await {
-            Ok(Ok(greeting)) => greeting,
-            Ok(Err(error)) => return warn!(?from, %error, "refused a page stream"),
-            Err(_) => return warn!(?from, "refused a page stream that sent no greeting"),
+        let greeting = match read_greeting(&mut stream).await {
+            Ok(greeting) => greeting,
+            Err(error) => return warn!(?from, %error, "refused a page stream"),
         };
         let part = self.registry.lock().parts.get(&greeting.attempt).cloned();
         let part = part.filter(|part| *from == Identity::Host(part.attempt.ticket.from.clone()));
@@ -123,9 +119,8 @@ impl Host {
     /// Asks for leave to run. A destination that does not hear the answer, or has no copy left to
     /// run, says so: its source would otherwise stay stopped for a grant that nobody uses.
     async fn claim(&self, part: &Part) {
-        let claim = self.uplink.call(First::LastToAnswer, |to| {
-            Box::pin(to.claim(part.attempt.clone(), part.progress()))
-        });
+        let claim =
+            self.uplink.call(|to| Box::pin(to.claim(part.attempt.clone(), part.progress())));
         let answer = tokio::select! {
             biased;
             () = part.copy.machine.gone() => None,
@@ -135,9 +130,7 @@ impl Host {
             return self.tell(part, ruling, false);
         }
         loop {
-            let disclaim = self
-                .uplink
-                .call(First::LastToAnswer, |to| Box::pin(to.disclaim(part.attempt.clone())));
+            let disclaim = self.uplink.call(|to| Box::pin(to.disclaim(part.attempt.clone())));
             match disclaim.await {
                 Ok(ruling) => return self.tell(part, ruling, false),
                 Err(_) => sleep(ASK_AGAIN_AFTER).await,

@@ -18,7 +18,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::final_pause::{self, FinalPause};
 use super::{Failure, Part, Step};
 use crate::Host;
-use crate::uplink::First;
 
 /// How lately the ledger must have answered for the final pause to be taken.
 const A_MOMENT: Duration = Duration::from_millis(250);
@@ -173,10 +172,7 @@ impl Host {
     ) -> (Instant, OwnedMutexGuard<()>) {
         loop {
             let no_captures = part.copy.capturing.clone().lock_owned().await;
-            let probe = self
-                .uplink
-                .call(First::LastToAnswer, |to| Box::pin(to.probe(part.attempt.clone())))
-                .await;
+            let probe = self.uplink.call(|to| Box::pin(to.probe(part.attempt.clone()))).await;
             awaits_ledger.store(probe.is_err(), Relaxed);
             match probe {
                 Ok(Ruling::Undecided) => return (Instant::now(), no_captures),
