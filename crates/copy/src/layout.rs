@@ -10,6 +10,8 @@ pub const HANDSHAKE_BYTES: u64 = 4096;
 const MOST_STREAMS: u64 = 32;
 /// What one stream is trusted to carry while its host is busy.
 const STREAM_BYTES_S: u64 = 210_000_000;
+/// Any slower, and a sign of life would queue for too long behind paced bytes.
+const PACED_BYTES_S: std::ops::RangeInclusive<u64> = 1_000_000..=STREAM_BYTES_S;
 /// A further stream must have this much to carry, to be worth its handshake.
 const PAGES_PER_STREAM: u64 = 4096;
 /// Past this many streams, it must have eight times as much.
@@ -66,8 +68,9 @@ impl Layout {
     /// How the kernel should send, where one stream can fill the source's own link. It makes up for a late piece
     /// by sending the next up to half a piece early.
     pub fn pace(&self, packets: Packets, own_bytes_s: Option<u64>) -> Option<Pace> {
-        let rate =
-            self.bytes_s.filter(|rate| *rate <= STREAM_BYTES_S && own_bytes_s == Some(*rate))?;
+        let rate = self
+            .bytes_s
+            .filter(|rate| PACED_BYTES_S.contains(rate) && own_bytes_s == Some(*rate))?;
         let most = (burst_bytes(rate) * 9 / 16).min(60 << 10);
         let payload_bytes = packets.payload_bytes.min(most);
         Some(Pace {

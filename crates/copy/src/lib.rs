@@ -2,7 +2,7 @@
 //!
 //! - [`Backlog`] knows which pages are owed, and in which order they go.
 //! - [`Convergence`] says when to stop copying, when to slow the guest and when to give up.
-//! - [`Schedule`] shares one direction of a host's link, and [`Precedence`] a path that is slower.
+//! - [`Schedule`] shares one direction of a host's link, and [`Roster`] a path that is slower.
 //! - [`Layout`] and [`Packets`] size streams and frames, and say what they cost on the wire.
 //!
 //! Time is always an argument. `docs/copy.md` proves that each loop ends.

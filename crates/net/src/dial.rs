@@ -13,7 +13,8 @@ use tokio_rustls::TlsConnector;
 
 use crate::hello::{self, Purpose, malformed};
 use crate::pki::{self, Credentials, Pass, Revoked};
-use crate::socket::{Socket, connect_tcp};
+use crate::socket::Socket;
+use crate::tcp::connect_tcp;
 
 /// How long the first try may take. A busy peer needs the time.
 const PATIENCE: Duration = Duration::from_secs(10);

@@ -15,8 +15,10 @@ mod records;
 mod server;
 mod socket;
 mod stream;
+mod tally;
+mod tcp;
 
 pub use frame::MAX_MESSAGE_BYTES;
 pub use hello::PROTOCOL_VERSION;
 pub use network::TlsNetwork;
-pub use socket::{connect_tcp, listen};
+pub use tcp::{connect_tcp, listen};

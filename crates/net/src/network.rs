@@ -18,7 +18,8 @@ use crate::dial::Dialer;
 use crate::hello::Purpose;
 use crate::pki::{Credentials, describe};
 use crate::server::Server;
-use crate::socket::{self, Tally};
+use crate::tally::Tally;
+use crate::{stream, tcp};
 
 /// Ethernet's, for a path that has carried no stream yet.
 const USUAL_PACKET_BYTES: u32 = 1500;
@@ -43,7 +44,7 @@ pub struct TlsNetwork {
 impl TlsNetwork {
     /// Each peer takes up to two open files, so raise the limit on them first.
     pub async fn bind(listen: SocketAddr, credentials: &Credentials) -> io::Result<Arc<Self>> {
-        let listener = socket::listen(listen)?;
+        let listener = tcp::listen(listen)?;
         let closed = CancellationToken::new();
         Ok(Arc::new(Self {
             address: listener.local_addr()?,
@@ -106,7 +107,7 @@ impl Network for TlsNetwork {
             paths.clear();
         }
         paths.insert(to.address.clone(), socket.packet_bytes().unwrap_or(USUAL_PACKET_BYTES));
-        Ok(crate::stream::boxed(connection))
+        Ok(stream::boxed(connection))
     }
 
     fn packet_bytes(&self, to: &Peer) -> u32 {

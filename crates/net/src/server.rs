@@ -22,7 +22,8 @@ use crate::dial::{explain, pass_of};
 use crate::frame::{Frame, check_length, write_frames};
 use crate::hello::{self, Purpose, malformed};
 use crate::pki::{Credentials, Pass, Revoked};
-use crate::socket::{Socket, Tally};
+use crate::socket::Socket;
+use crate::tally::Tally;
 
 const MAX_HANDSHAKES: usize = 1024;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);

@@ -1,72 +1,26 @@
-//! The TCP connection beneath TLS, and the kernel's count of what page streams have sent.
+//! The TCP connection beneath TLS.
 
-use std::collections::BTreeSet;
-use std::ffi::c_int;
 use std::io::{self, IoSlice};
-use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use parking_lot::Mutex;
 use rustix::net::sockopt;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::TcpStream;
 
 use crate::pki::Pass;
-
 use crate::records::Records;
-
-/// The kernel lowers this to `net.core.somaxconn`.
-const BACKLOG: u32 = 16_384;
+use crate::tally::Tally;
+use crate::tcp::set_option;
 
 /// rustls asks for 4 KiB at a time, which would cost a stream one system call a page.
 const READ_AHEAD_BYTES: usize = 128 << 10;
 
 /// What a stream may leave unsent in the kernel. The last pages of a guest queue behind it.
 const UNSENT_BYTES: u32 = 128 << 10;
-
-/// Has room for all the clients of a dead controller, who come at once.
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = socket_for(address)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
-}
-
-/// Connects to `HOST:PORT`. Each `turn` starts at another of the name's addresses, in case one of
-/// them is silent.
-pub async fn connect_tcp(from: IpAddr, address: &str, turn: usize) -> io::Result<TcpStream> {
-    let addresses: Vec<_> = lookup_host(address).await?.collect();
-    let mut failure = io::Error::other("its name has no address");
-    for to in addresses.iter().cycle().skip(turn).take(addresses.len()) {
-        match connect_from(from, *to).await {
-            Ok(tcp) => return Ok(tcp),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
-}
-
-/// Dials from the node's own address where that can work, so that its traffic keeps to the network
-/// on which it listens.
-async fn connect_from(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
-    let socket = socket_for(to)?;
-    let can_reach =
-        from.is_ipv4() == to.is_ipv4() && (to.ip().is_loopback() || !from.is_loopback());
-    if can_reach && !from.is_unspecified() {
-        // Otherwise `bind` reserves a port for this connection alone, and a controller runs out.
-        set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
-        socket.bind(SocketAddr::new(from, 0))?;
-    }
-    socket.connect(to).await
-}
-
-fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
-    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
-}
 
 pub(crate) struct Socket {
     tcp: TcpStream,
@@ -103,7 +57,7 @@ impl Socket {
     /// Makes this the socket of a page stream. Called at most once.
     pub fn carry_pages(&mut self, tally: Arc<Tally>) -> io::Result<()> {
         SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        tally.0.lock().open.insert(self.tcp.as_raw_fd());
+        tally.add(self.tcp.as_raw_fd());
         let read_ahead = vec![0; READ_AHEAD_BYTES].into();
         self.stream = Some(StreamState {
             tally,
@@ -137,9 +91,7 @@ impl Socket {
     pub fn move_here(&mut self) -> io::Result<()> {
         let twin = TcpStream::from_std(self.tcp.as_fd().try_clone_to_owned()?.into())?;
         if let Some(stream) = &self.stream {
-            let open = &mut stream.tally.0.lock().open;
-            open.remove(&self.tcp.as_raw_fd());
-            open.insert(twin.as_raw_fd());
+            stream.tally.replace(self.tcp.as_raw_fd(), twin.as_raw_fd());
         }
         self.tcp = twin;
         Ok(())
@@ -149,9 +101,7 @@ impl Socket {
 impl Drop for Socket {
     fn drop(&mut self) {
         if let Some(stream) = &self.stream {
-            let mut counts = stream.tally.0.lock();
-            counts.open.remove(&self.tcp.as_raw_fd());
-            counts.closed_bytes += bytes_sent(self.tcp.as_raw_fd());
+            stream.tally.note_closing(self.tcp.as_raw_fd());
         }
     }
 }
@@ -233,49 +183,5 @@ impl AsyncWrite for Socket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.tcp).poll_shutdown(context)
-    }
-}
-
-/// Sums the bytes that a node's streams have sent, TLS and retransmissions included.
-#[derive(Default)]
-pub(crate) struct Tally(Mutex<Counts>);
-
-#[derive(Default)]
-struct Counts {
-    /// A socket leaves this set before it is closed.
-    open: BTreeSet<RawFd>,
-    closed_bytes: u64,
-}
-
-impl Tally {
-    pub fn total(&self) -> u64 {
-        let counts = self.0.lock();
-        counts.closed_bytes + counts.open.iter().copied().map(bytes_sent).sum::<u64>()
-    }
-}
-
-/// Includes what the kernel has accepted and not sent yet, which it still sends after a close.
-#[allow(unsafe_code)]
-fn bytes_sent(socket: RawFd) -> u64 {
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: `tcp_info` holds only integers, so zeros are valid, and the kernel writes at most
-    // `length` bytes of it. A failure leaves the zeros.
-    let info = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let place = (&raw mut info).cast();
-        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
-        info
-    };
-    info.tcpi_bytes_sent + u64::from(info.tcpi_notsent_bytes)
-}
-
-/// For the options that neither rustix nor socket2 has.
-#[allow(unsafe_code)]
-fn set_option(socket: &impl AsRawFd, level: c_int, option: c_int, value: c_int) -> io::Result<()> {
-    let (place, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: the socket is open, and the kernel reads `length` bytes at `place`, which is `value`.
-    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, place, length) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
     }
 }

@@ -113,7 +113,7 @@ impl Link {
     /// Counts what answers an outbound slice: TCP's acknowledgements.
     pub(crate) fn note_slice_sent(&self, packets: Packets, bytes: usize) {
         // No host has the empty name. These bytes crowd a sender like any others.
-        self.is_alone("");
+        self.hear_from("");
         self.incoming.charge(packets.backward(bytes));
     }
 
@@ -127,7 +127,7 @@ impl Link {
         alarm: &Alarm,
     ) -> bool {
         let is_no_faster = sender_bytes_s.is_some() && sender_bytes_s <= self.bytes_s;
-        let is_alone = self.is_alone(sender);
+        let is_alone = self.hear_from(sender);
         if self.incoming.admit_if_idle(claim.bytes) || (is_alone && is_no_faster) {
             return false;
         }
@@ -154,7 +154,8 @@ impl Link {
         }
     }
 
-    fn is_alone(&self, sender: &str) -> bool {
+    /// Returns whether no other sender has been heard of late.
+    fn hear_from(&self, sender: &str) -> bool {
         let crowding = self.crowding.as_ref();
         crowding.is_none_or(|crowding| crowding.lock().is_alone(sender, self.now()))
     }

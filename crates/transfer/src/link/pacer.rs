@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_copy::{Claim, ClaimId, Schedule, Turn, Urgency};
@@ -50,31 +51,30 @@ impl Pacer {
 
     /// Counts `bytes` if the rate allows them now, whoever else is waiting.
     pub fn admit_if_free(&self, bytes: u64) -> bool {
-        self.0.as_ref().map(Mutex::lock).is_none_or(|mut queue| {
-            let now = queue.origin.elapsed();
-            queue.schedule.charge_if_free(bytes, now)
-        })
+        self.at_once(|queue, now| queue.schedule.charge_if_free(bytes, now)).unwrap_or(true)
     }
 
     /// The same, but only if nobody is waiting.
     pub fn admit_if_idle(&self, bytes: u64) -> bool {
-        self.0.as_ref().is_none_or(|queue| queue.lock().waiting.is_empty())
-            && self.admit_if_free(bytes)
+        self.at_once(|queue, now| {
+            queue.waiting.is_empty() && queue.schedule.charge_if_free(bytes, now)
+        })
+        .unwrap_or(true)
     }
 
     /// Counts a few bytes that go at once.
     pub fn charge(&self, bytes: u64) {
-        if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {
-            let now = queue.origin.elapsed();
-            queue.schedule.charge(bytes, now);
-        }
+        self.at_once(|queue, now| queue.schedule.charge(bytes, now));
     }
 
     pub fn note_queued(&self, bytes: u64) {
-        if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {
-            let now = queue.origin.elapsed();
-            queue.schedule.note_queued(bytes, now);
-        }
+        self.at_once(|queue, now| queue.schedule.note_queued(bytes, now));
+    }
+
+    fn at_once<T>(&self, work: impl FnOnce(&mut Queue, Duration) -> T) -> Option<T> {
+        let mut queue = self.0.as_ref()?.lock();
+        let now = queue.origin.elapsed();
+        Some(work(&mut queue, now))
     }
 
     pub fn rerank(&self, owner: u128, urgency: Urgency) {

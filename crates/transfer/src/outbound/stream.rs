@@ -223,7 +223,7 @@ impl Sender<'_> {
         Ok(())
     }
 
-    /// On a slow link, waking costs more than sending. So a stream that woke late adds to its slice
+    /// Waking costs more than sending a small slice. So a stream that woke late adds to its slice
     /// as many bytes as the link has had time for, out of those that are `left`.
     fn make_up_for_lateness(&self, slice: usize, left: usize) -> usize {
         let Shared { link, layout, .. } = self.shared;
@@ -272,7 +272,6 @@ impl Sender<'_> {
         self.writer.write_all_buf(bytes).await?;
         self.writer.flush().await?;
         self.wrote_at = Instant::now();
-
         Ok(())
     }
 }

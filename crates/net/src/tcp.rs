@@ -1,0 +1,67 @@
+//! Listens, connects and sets options.
+
+use std::ffi::c_int;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: u32 = 16_384;
+
+/// Has room for all the clients of a dead controller, who come at once.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = socket_for(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Connects to `HOST:PORT`. Each `turn` starts at another of the name's addresses, in case one of
+/// them is silent.
+pub async fn connect_tcp(from: IpAddr, address: &str, turn: usize) -> io::Result<TcpStream> {
+    let addresses: Vec<_> = lookup_host(address).await?.collect();
+    let mut failure = io::Error::other("its name has no address");
+    for to in addresses.iter().cycle().skip(turn).take(addresses.len()) {
+        match connect_from(from, *to).await {
+            Ok(tcp) => return Ok(tcp),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+/// Dials from the node's own address where that can work, so that its traffic keeps to the network
+/// on which it listens.
+async fn connect_from(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = socket_for(to)?;
+    let can_reach =
+        from.is_ipv4() == to.is_ipv4() && (to.ip().is_loopback() || !from.is_loopback());
+    if can_reach && !from.is_unspecified() {
+        // Otherwise `bind` reserves a port for this connection alone, and a controller runs out.
+        set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
+        socket.bind(SocketAddr::new(from, 0))?;
+    }
+    socket.connect(to).await
+}
+
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+/// For the options that neither rustix nor socket2 has.
+#[allow(unsafe_code)]
+pub(crate) fn set_option(
+    socket: &impl AsRawFd,
+    level: c_int,
+    option: c_int,
+    value: c_int,
+) -> io::Result<()> {
+    let (place, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the socket is open, and the kernel reads `length` bytes at `place`, which is `value`.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, place, length) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
