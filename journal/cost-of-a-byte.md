@@ -44,3 +44,29 @@ I built the threads to shorten pauses. On an earlier machine, whose own host was
 Tried without gain: Reno in place of BBR with a larger unsent queue (`night`, on the busy machine), and batches of 64 pages to stay in cache (28 against 36 Gb/s, since each batch costs four wakeups).
 
 Not built: a TLS record layer of our own on keys taken from rustls, which would save at most the 11%, for cryptographic code that we would have to keep. Kernel TLS is not in this kernel.
+
+## A second look: whose reactor, and how many wake-ups
+
+The threads above still waited through the daemon's runtime: a worker's `epoll_wait`, and then a futex. Now each stream has a runtime of its own, an accepted socket is registered again with it, and `SO_RCVLOWAT` keeps the receiver asleep until half a batch is there. Up to three streams of a copy have their alarms set, and whichever wakes first lets the others go, so one late thread costs no rate. Packing a whole batch at once replaced a frame for each slice.
+
+These landed together with a handoff that needs no flush and with lanes that wake once a call, so the gains in [performance.md](../docs/performance.md) are not theirs alone.
+
+**Where the rest goes.** The same move of 3.9 GB cost 1.0 CPU seconds a GB with everything on one core, 1.6 on four and 2.4 to 2.7 on all 32 (AVX-512 machine, one or two runs each). So more than half of a byte's cost is in crossing between cores, and in sharing a physical core. It shows as `memmove` (24% of the page threads) and as the kernel clearing socket buffers (15%), since those touch a cache line first. AES-GCM is 14%. I had read the `memmove` as rustls's copies, which a record layer of our own would remove. Most of that time would only move to the cipher.
+
+**Settings that were tried**, in commit d5aaf72, on that machine with compilers running at idle priority. One run each unless more are given.
+
+| Setting | `giant` at 12 GiB, Gb/s | `night` on 22 cores: ratio, worst blackout in ms |
+| --- | --- | --- |
+| As shipped | 96, 93, 92 | 1.033, 4.2; 1.031, 4.6; 1.027, 4.8 |
+| Reno in place of BBR | 102, 103 | 1.027, 3.8; 1.025, 4.6 |
+| Reno, and waking for a whole batch | 100 | 1.075, 3.3 |
+| Reno, and batches of 128 or 64 pages | 99, 81 | |
+| Reno, and 16 or 28 streams | 98, 98 | |
+| One runtime thread, and four streams | | 1.030, 8.3 |
+| One runtime thread, and slices of 430 KiB | | 1.031, 4.9 |
+| One runtime thread, and a time slice of 0.3 ms for page threads | | 1.031, 15.3 |
+| One runtime thread, and later copies wait for the first | | 1.073, 3.8 |
+
+Reno is 8% faster on loopback, and does not ship: it would override the administrator's choice on a real network, where that matters more. The rate stops near 100 Gb/s whatever the number of streams, so I take that for the memory's limit.
+
+**Workers.** A host's runtime had five, which wake each other to look for work. With 400 small hosts on a Zen 3 machine, `crowd` took 2.37 to 3.03 times the floor with five and 2.25 to 2.40 with one thread (three runs each, in turn). In `night` one thread lengthened the pauses (p99 14 against 7 ms, one run each). So a host has one worker for each 2 GiB that it offers, and at most five.
