@@ -50,7 +50,7 @@ page() {
 
 openapi() {
     [ -x venv/bin/schemathesis ] || { python3 -m venv venv && venv/bin/pip -q install 'schemathesis<5'; }
-    start_lab --hosts 4 --host-memory 128MiB
+    start_lab --hosts 3 --host-memory 128MiB
     # Things for the routes to find, named in schemathesis.toml.
     "$STILLPOINT" guest create vm --memory 1MiB --host host-0
     "$STILLPOINT" guest create doomed --memory 1MiB --host host-0
@@ -61,8 +61,11 @@ openapi() {
     DOOMED_SNAPSHOT=$(id_from guest snapshot doomed)
     TOKEN=$(id_from token create doomed --scope read)
     export MIGRATION DRAIN SNAPSHOT DOOMED_SNAPSHOT TOKEN
-    venv/bin/schemathesis --config-file "$here/schemathesis.toml" run "$url/v1/openapi.json" \
-        --tls-verify "$lab/ca.pem" -H "$bearer"
+    # Revoking comes last: a call that needs a revoked host gets 503, as for any unreachable one.
+    for selection in --exclude-operation-id --include-operation-id; do
+        venv/bin/schemathesis --config-file "$here/schemathesis.toml" run "$url/v1/openapi.json" \
+            --tls-verify "$lab/ca.pem" -H "$bearer" "$selection" revoke_host
+    done
 }
 
 # Runs the manual's own script against a guest that is moving.
