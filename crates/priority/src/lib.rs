@@ -24,6 +24,10 @@ const LOWEST_PRIORITY: i32 = 19;
 const SHORTEST_SLICE: Duration = Duration::from_micros(100);
 const DEFAULT_SLICE: Duration = Duration::ZERO;
 
+pub fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
+}
+
 impl Role {
     /// Applies to this thread and to those that it starts. Niceness is added to what the thread
     /// has, so call it once. If the kernel refuses, waits are only longer.
@@ -34,14 +38,19 @@ impl Role {
             Self::Vcpu => (10, DEFAULT_SLICE),
             Self::Background => (2 * LOWEST_PRIORITY, DEFAULT_SLICE),
         };
+        let n = match self { Self::Control => "C", Self::Bulk => "P", Self::Vcpu => "V", Self::Background => "B" };
+        let nicer_by = knob(&format!("X_{n}NICE"), nicer_by as u64) as i32;
+        let slice = Duration::from_micros(knob(&format!("X_{n}SLICE"), slice.as_micros() as u64));
+        #[allow(unsafe_code)]
+        unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, knob(&format!("X_{n}SLACK"), 50) * 1000) };
         let this_thread = Some(rustix::thread::gettid());
         if let Ok(niceness) = rustix::process::getpriority_process(this_thread) {
-            schedule(LOWEST_PRIORITY.min(niceness + nicer_by), slice);
+            schedule(LOWEST_PRIORITY.min(niceness + nicer_by), slice, knob(&format!("X_{n}POL"), 0));
         }
     }
 }
 
-fn schedule(niceness: i32, slice: Duration) {
+fn schedule(niceness: i32, slice: Duration, pol: u64) {
     #[allow(unsafe_code)]
     // SAFETY: it takes no pointer.
     let policy = unsafe { libc::sched_getscheduler(0) };
@@ -51,7 +60,7 @@ fn schedule(niceness: i32, slice: Duration) {
     }
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: policy as u32,
+        sched_policy: pol as u32,
         sched_flags: 0,
         sched_nice: niceness,
         sched_priority: 0,

@@ -80,8 +80,11 @@ impl Gate {
                 guard = self.admitting.wait(guard).unwrap_or_else(PoisonError::into_inner);
             }
             drop(guard);
-            self.admitting.notify_one();
-            self.admitting.notify_one();
+            static FAN: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X_FAN").map_or(2, |v| v.parse().unwrap()));
+            match *FAN {
+                0 => self.admitting.notify_all(),
+                fan => (0..fan).for_each(|_| self.admitting.notify_one()),
+            }
         }
     }
 
@@ -147,7 +150,11 @@ impl Gate {
             self.reset_due.notify_one();
         }
         if admit(word).is_some() {
-            self.admitting.notify_one();
+            static FIRST: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X_FIRST").map_or(1, |v| v.parse().unwrap()));
+            match *FIRST {
+                0 => self.admitting.notify_all(),
+                fan => (0..fan).for_each(|_| self.admitting.notify_one()),
+            }
         }
     }
 
