@@ -4,7 +4,13 @@
 //! from Linux 6.12 on, a thread that wakes takes the core from one whose slice is longer. Older
 //! kernels ignore the slice.
 
+use std::ffi::c_int;
+use std::num::NonZero;
 use std::time::Duration;
+
+use libc::{SCHED_BATCH, SCHED_OTHER};
+use rustix::process::getpriority_process;
+use rustix::thread::{gettid, set_current_timer_slack};
 
 /// What a thread is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,7 +19,8 @@ pub enum Role {
     Control,
     /// Works through pages for as long as there are any.
     Bulk,
-    /// Runs guest code, and stands below the daemons.
+    /// Runs guest code. It stands below the daemons, and never takes a core by waking: that would
+    /// catch another vCPU inside its gate.
     Vcpu,
     /// Does what nobody waits for yet.
     Background,
@@ -23,44 +30,42 @@ const LOWEST_PRIORITY: i32 = 19;
 /// The least that Linux allows.
 const SHORTEST_SLICE: Duration = Duration::from_micros(100);
 const DEFAULT_SLICE: Duration = Duration::ZERO;
-
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
-}
+/// A vCPU that yields forfeits the rest of its slice, and one whose slice runs out is stopped inside
+/// the gate. So this is a little over two of its turns.
+const VCPU_SLICE: Duration = Duration::from_micros(500);
+/// Lets one interrupt wake several vCPUs.
+const VCPU_TIMER_SLACK_NS: u64 = 500_000;
 
 impl Role {
     /// Applies to this thread and to those that it starts. Niceness is added to what the thread
     /// has, so call it once. If the kernel refuses, waits are only longer.
     pub fn assume(self) {
-        let (nicer_by, slice) = match self {
-            Self::Control => (0, SHORTEST_SLICE),
-            Self::Bulk => (0, DEFAULT_SLICE),
-            Self::Vcpu => (10, DEFAULT_SLICE),
-            Self::Background => (2 * LOWEST_PRIORITY, DEFAULT_SLICE),
+        let (policy, nicer_by, slice) = match self {
+            Self::Control => (SCHED_OTHER, 0, SHORTEST_SLICE),
+            Self::Bulk => (SCHED_OTHER, 0, DEFAULT_SLICE),
+            Self::Vcpu => (SCHED_BATCH, 10, VCPU_SLICE),
+            Self::Background => (SCHED_BATCH, 2 * LOWEST_PRIORITY, DEFAULT_SLICE),
         };
-        let n = match self { Self::Control => "C", Self::Bulk => "P", Self::Vcpu => "V", Self::Background => "B" };
-        let nicer_by = knob(&format!("X_{n}NICE"), nicer_by as u64) as i32;
-        let slice = Duration::from_micros(knob(&format!("X_{n}SLICE"), slice.as_micros() as u64));
-        #[allow(unsafe_code)]
-        unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, knob(&format!("X_{n}SLACK"), 50) * 1000) };
-        let this_thread = Some(rustix::thread::gettid());
-        if let Ok(niceness) = rustix::process::getpriority_process(this_thread) {
-            schedule(LOWEST_PRIORITY.min(niceness + nicer_by), slice, knob(&format!("X_{n}POL"), 0));
+        if let Ok(niceness) = getpriority_process(Some(gettid())) {
+            schedule(policy, LOWEST_PRIORITY.min(niceness + nicer_by), slice);
+        }
+        if self == Self::Vcpu {
+            let _ = set_current_timer_slack(NonZero::new(VCPU_TIMER_SLACK_NS));
         }
     }
 }
 
-fn schedule(niceness: i32, slice: Duration, pol: u64) {
+fn schedule(policy: c_int, niceness: i32, slice: Duration) {
     #[allow(unsafe_code)]
     // SAFETY: it takes no pointer.
-    let policy = unsafe { libc::sched_getscheduler(0) };
+    let inherited = unsafe { libc::sched_getscheduler(0) };
     // Whoever started the process under another policy wants no changes.
-    if ![libc::SCHED_OTHER, libc::SCHED_BATCH].contains(&policy) {
+    if ![SCHED_OTHER, SCHED_BATCH].contains(&inherited) {
         return;
     }
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: pol as u32,
+        sched_policy: policy as u32,
         sched_flags: 0,
         sched_nice: niceness,
         sched_priority: 0,
@@ -82,7 +87,7 @@ mod tests {
     fn niceness_after(roles: &'static [Role]) -> i32 {
         let assume = move || {
             roles.iter().for_each(|role| role.assume());
-            rustix::process::getpriority_process(Some(rustix::thread::gettid())).unwrap()
+            getpriority_process(Some(gettid())).unwrap()
         };
         std::thread::spawn(assume).join().unwrap()
     }

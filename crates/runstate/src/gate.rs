@@ -4,9 +4,8 @@
 //! closing change the same word, so one of them comes first and the other sees it. Sleepers test
 //! the word under a mutex that every waker takes after changing it, so no wakeup is lost.
 //!
-//! Opening wakes one vCPU, and each that wakes to an open gate wakes two more. Whoever opens is
-//! then free to answer at once, instead of losing its core to the crowd that it has woken. If the
-//! relay meets a closed gate it stops, and the next opening starts another.
+//! Opening wakes every vCPU at once, so that a guest that is paused often gets to use the gaps. Run
+//! vCPUs under `SCHED_BATCH`, or the crowd takes the core of whoever woke it.
 
 #[cfg(loom)]
 use loom::sync::{Condvar, Mutex, MutexGuard, atomic::AtomicU64};
@@ -79,12 +78,6 @@ impl Gate {
             while admit(self.word.load(Acquire)).is_none() {
                 guard = self.admitting.wait(guard).unwrap_or_else(PoisonError::into_inner);
             }
-            drop(guard);
-            static FAN: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X_FAN").map_or(2, |v| v.parse().unwrap()));
-            match *FAN {
-                0 => self.admitting.notify_all(),
-                fan => (0..fan).for_each(|_| self.admitting.notify_one()),
-            }
         }
     }
 
@@ -148,13 +141,9 @@ impl Gate {
         }
         if reset_may_start(word) {
             self.reset_due.notify_one();
-        }
-        if admit(word).is_some() {
-            static FIRST: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X_FIRST").map_or(1, |v| v.parse().unwrap()));
-            match *FIRST {
-                0 => self.admitting.notify_all(),
-                fan => (0..fan).for_each(|_| self.admitting.notify_one()),
-            }
+            self.admitting.notify_one();
+        } else if admit(word).is_some() {
+            self.admitting.notify_all();
         }
     }
 

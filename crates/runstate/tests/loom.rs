@@ -139,9 +139,8 @@ fn the_vcpus_go_on_after_a_reset() {
     });
 }
 
-/// With a third sleeper, some vCPU must be woken by one that was itself woken.
 #[test]
-fn a_relay_of_wakeups_that_meets_a_closed_gate_strands_nobody() {
+fn three_sleepers_that_wake_to_a_closed_gate_are_woken_again() {
     check(1, |guest| {
         let sleepers = [(); 3].map(|()| {
             let guest = guest.clone();

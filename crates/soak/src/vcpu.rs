@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use stillpoint_priority::Role;
 use stillpoint_runstate::Order;
 
 use crate::guest::{BUDGET, Guest};
 
-const NICENESS: i32 = 10;
 /// Long enough for most stops of a running guest to find a vCPU inside.
 pub const BURST_STEPS: u64 = 256;
 const BURSTS_PER_NAP: u64 = 61;
@@ -15,8 +15,7 @@ const NAP: Duration = Duration::from_micros(100);
 const BURSTS_PER_REBOOT: u64 = 251;
 
 pub fn run(guest: &Guest, index: usize) {
-    // If it is refused, the soak is only slower.
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+    Role::Vcpu.assume();
     let gate = guest.control.gate();
     for burst in index as u64.. {
         let pass = gate.enter();

@@ -44,7 +44,6 @@ pub fn run(guest: &Guest, index: usize) {
     let mut thread =
         Thread { guest, index, vcpu: &guest.vcpus[index], throttle: Allowance::default() };
     let (gate, mut turn_began) = (guest.control.gate(), Instant::now());
-    let turn = Duration::from_micros(stillpoint_priority::knob("X_TURN", TURN.as_micros() as u64));
     loop {
         let pass = gate.enter();
         let program = guest.program.get().expect("the gate opens only for a complete guest");
@@ -57,7 +56,7 @@ pub fn run(guest: &Guest, index: usize) {
         let rest = thread.burst(program, &pass);
         drop(pass);
         match rest {
-            Duration::ZERO if turn_began.elapsed() < turn => continue,
+            Duration::ZERO if turn_began.elapsed() < TURN => continue,
             Duration::ZERO => std::thread::yield_now(),
             // One vCPU must be within reach of a reset.
             _ if index == 0 => gate.nap(rest),

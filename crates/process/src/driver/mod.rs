@@ -65,7 +65,6 @@ impl ProcessHypervisor {
         command.arg(SUBCOMMAND).args(badge.to_args());
         // The daemon's environment may hold secrets. One malloc arena keeps 64 threads small.
         command.env_clear().env("MALLOC_ARENA_MAX", "1");
-        command.envs(std::env::vars().filter(|v| v.0.starts_with("X_")));
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
         let spawn = move || Process::reaping(command.spawn()?).map(|p| Unfinished(Some(p)));
         Ok((tokio::task::spawn_blocking(spawn).await??, ours))
