@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use stillpoint_api::{Code, Problem};
 use stillpoint_wire::{Endpoint, refusal};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -122,6 +123,11 @@ impl Server {
         _place: OwnedSemaphorePermit,
     ) -> io::Result<(Pass, Purpose, Box<Connection>)> {
         let handshake = async {
+            // After a freeze the backlog is full of callers who have given up, and each would cost
+            // a signature.
+            if has_hung_up(&tcp) {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
             let mut connection = self.acceptor.accept(Socket::new(tcp)?).await.map_err(explain)?;
             let pass = pass_of(connection.get_ref().1, &self.revoked)?;
             let purpose = hello::answer(&mut connection).await?;
@@ -183,6 +189,11 @@ impl Server {
             tracing::warn!("{complaint}");
         }
     }
+}
+
+fn has_hung_up(tcp: &TcpStream) -> bool {
+    let mut watched = [PollFd::new(tcp, PollFlags::RDHUP)];
+    poll(&mut watched, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
 /// The call has been served, so a reply that is too long leaves its outcome unknown.

@@ -48,6 +48,23 @@ async fn impostor(cluster: &Node, bytes: Vec<u8>) -> Peer {
 }
 
 #[tokio::test]
+async fn a_caller_that_hung_up_in_the_backlog_gets_no_handshake() {
+    let (_, node, _) = pair().await;
+    let config = Arc::new(node.credentials.node_client_config());
+    let mut hello = Vec::new();
+    let mut session = rustls::ClientConnection::new(config, NODE_NAME.try_into().unwrap()).unwrap();
+    session.write_tls(&mut hello).unwrap();
+    // Without an await, so that the node, on this same thread, is as good as frozen.
+    let mut tcp = std::net::TcpStream::connect(&node.peer.address).unwrap();
+    std::io::Write::write_all(&mut tcp, &hello).unwrap();
+    tcp.shutdown(std::net::Shutdown::Write).unwrap();
+    tcp.set_nonblocking(true).unwrap();
+    let mut answer = Vec::new();
+    let _ = TcpStream::from_std(tcp).unwrap().read_to_end(&mut answer).await;
+    assert_eq!(answer, b"");
+}
+
+#[tokio::test]
 async fn nothing_is_sent_to_the_wrong_node() {
     let (controller, node, _) = pair().await;
     for identity in [Identity::Controller, host("rack_1"), host("Rack_10")] {
