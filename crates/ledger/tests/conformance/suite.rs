@@ -70,6 +70,7 @@ pub async fn the_old_incarnation_is_shut_out(old: &dyn Ledger, mut watch: Watch,
     commit(new, put("news", "x")).await;
     assert!(matches!(next(&mut watch).await, Some(Err(Reincarnated))));
     assert!(next(&mut watch).await.is_none());
+    assert!(matches!(old.revision().await, Err(LedgerError::Reincarnated)));
 }
 
 /// `revision` lies before the oldest change that is kept.
