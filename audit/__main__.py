@@ -8,7 +8,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from audit.lab import Lab
+from audit.lab import LINK, LINKS_BIT_S, Lab
 from audit.record import Expectation, Recorder, load
 from audit.report import report
 from audit.run import run
@@ -22,6 +22,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="seeds the clients and the faults")
     parser.add_argument("--seconds", type=float, default=30, help="the length of the storm")
     parser.add_argument("--ledger", choices=("embedded", "etcd"), default="embedded")
+    parser.add_argument("--link", choices=LINKS_BIT_S, default=LINK, help="the storm's links")
     parser.add_argument("--keep", action="store_true", help="keep a passing run's record and logs")
     options = parser.parse_args()
     if not (options.binary or options.record).is_file():
@@ -32,14 +33,15 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="stillpoint-audit-"))
     print(
-        f"seed {options.seed}, {options.ledger} ledger; a failed run is kept in {folder}",
+        f"seed {options.seed}, {options.ledger} ledger, {options.link} links;",
+        f"a failed run is kept in {folder}",
         flush=True,
     )
     recorder = Recorder(folder / "record.jsonl")
     lab = Lab(options.binary.resolve(), folder / "lab", options.ledger)
     try:
         lab.wait_until_ready()
-        run(lab, recorder, options.seed, options.seconds)
+        run(lab, recorder, options.seed, options.seconds, options.link)
     finally:
         left = lab.end()
         shutil.rmtree(folder / "old-disks", ignore_errors=True)

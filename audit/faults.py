@@ -26,9 +26,7 @@ class Faults:
         nodes = [self.lab.nodes[name] for name in names]
         whole_ledger = list(names) == (self.lab.names("ledger") or self.lab.names("controller"))
         began = time.monotonic()
-        for node in nodes:
-            alive = not node.process.has_ended()
-            self._recorder.add(Expectation("no node ends by itself", node.name, alive, began, ""))
+        self.expect_alive(*names)
         stopped = [] if kind == "freeze_guests" else [node.process for node in nodes]
         stop(stopped)
         guests = self._guests_on(names) if kind in ("freeze", "freeze_guests", "power_off") else []
@@ -69,6 +67,11 @@ class Faults:
                     ledger_forgot=whole_ledger and kind in ("empty_disk", "old_disk"),
                 )
             )
+
+    def expect_alive(self, *names: str) -> None:
+        for name in names:
+            alive, now = not self.lab.nodes[name].process.has_ended(), time.monotonic()
+            self._recorder.add(Expectation("no node ends by itself", name, alive, now, ""))
 
     def keep_disk(self, node: Node) -> None:
         """Copies the disk of a node that is not running, for a later `old_disk`."""

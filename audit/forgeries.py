@@ -71,6 +71,10 @@ def early_deletes(event: Event) -> Event:
     return event
 
 
+def five_final_pauses(call: Call) -> list[Json]:
+    return [{"what": "held", "kind": "migration", "holder": "m", "epoch": e} for e in range(5)]
+
+
 def tick(call: Call) -> int:
     return int(call.sent * 1e6)
 
@@ -92,6 +96,7 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a sleeper woken", holds.sleepers_stay_asleep, edit("look", suspended_at=None)),
     ("a stale resume served", holds.stale_endings_refused, swap_refusal("stale_epoch", 200, {})),
     ("no verdict", moves.end_by_deadline, no_faults_and_no_outcome),
+    ("a fifth final pause", moves.final_pauses_are_few, edit("history", events=five_final_pauses)),
     ("an abort that moved", moves.outcome_is_true, edit("migration", outcome="aborted")),
     ("two running copies", moves.one_copy_executes, both_run),
     ("a second start", moves.one_copy_executes, edit("look", pid=tick)),
@@ -108,10 +113,16 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a repeated reboot", order.reboots_run_once, edit("look", reboots=tick)),
     ("a loss without cause", fleet.lost_only_with_machine, no_power_cut),
     ("life after deletion", fleet.deleted_stays_deleted, early_deletes),
+    (
+        "a deletion forgotten",
+        fleet.deleted_stays_deleted,
+        swap_refusal("not_found", 410, {"code": "lost"}),
+    ),
     ("a wrong snapshot", fleet.snapshots_restore, edit("snapshot", checksum="0")),
     ("a forgotten cordon", fleet.cordons_last, edit("hosts", hosts=uncordoned)),
     ("a copy on a safe host", fleet.safe_means_empty, copies_stay),
     ("a repeat that acts", replies.repeats_agree, edit("reboot", epoch=tick)),
+    ("a second guest", replies.repeats_agree, edit("create", id=lambda c: str(tick(c)))),
     ("a wrong state", replies.state_is_derived, edit("look", state="running")),
     ("a bare refusal", replies.have_their_shape, swap_refusal("not_here", 404, {})),
 ]

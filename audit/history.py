@@ -11,6 +11,7 @@ from audit.record import Call, Copy, Event, Expectation, Fault, Json, Rivalry
 
 # docs/lab.md: a deadline waits while the control plane is disturbed, and for this long afterwards.
 RECOVERY_S = 5.0
+MIGRATION_LISTS = ("drain_migrations", "guest_migrations")
 
 Command = list[Call]  # The deliveries under one request id, in the order of sending.
 
@@ -99,6 +100,15 @@ class History:
         faults = self.faults_during(start, end)
         return any(node in fault.nodes and fault.kind.endswith("_disk") for fault in faults)
 
+    def hosts_of(self, guest: str) -> set[str]:
+        """Every host on which a reply or /proc showed the guest."""
+        shown = [*self.looks.get(guest, []), *filter(None, [self.guests.get(guest)])]
+        copies = {copy.host for copy in self.copies if copy.guest == guest}
+        return copies | {call.reply["host"] for call in shown}
+
+    def struck(self, hosts: set[str], start: float, end: float) -> bool:
+        return any(hosts & set(fault.nodes) for fault in self.faults_during(start, end))
+
     @cached_property
     def guests(self) -> dict[str, Call]:
         return {made.reply["id"]: made for _, made in self.granted("create", "restore")}
@@ -150,7 +160,7 @@ class History:
     @cached_property
     def migrations(self) -> dict[str, list[Sighting]]:
         found = defaultdict(list)
-        for call in self.served("migrate", "migration", "cancel", "drain_migrations"):
+        for call in self.served("migrate", "migration", "cancel", *MIGRATION_LISTS):
             for fields in call.reply.get("migrations", [call.reply]):
                 found[fields["id"]].append(Sighting(call, fields))
         return found

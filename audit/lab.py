@@ -1,16 +1,19 @@
 """Starts and ends `stillpoint lab up`, and restarts its nodes from their `argv`."""
 
 import json
+import math
 import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from audit.processes import Handle, command_lines, guest_processes
+from audit.processes import Handle, command_line, command_lines, guest_processes
 
 HOSTS = 4
 # Slow enough that a small guest's copy lasts long enough for faults to find it.
 LINK = "100Mbit"
+# Under 1.6 Gb/s the kernel paces one stream. Above it the daemon paces several.
+LINKS_BIT_S = {LINK: 1e8, "2Gbit": 2e9, "10Gbit": 1e10, "unlimited": math.inf}
 HOST_MEMORY = "256MiB"
 START_S = 120
 
@@ -30,6 +33,7 @@ class Lab:
         self.binary = binary
         self.folder = folder
         self.ledger = ledger
+        self.link = LINK
         self.config = folder / "lab.json"
         self.cluster = ""  # Learnt from the first guest's command line.
         self.ca = ""
@@ -69,14 +73,21 @@ class Lab:
         node.process = Handle(child.pid)
         self._restarted.append(child)
 
-    def find_nodes(self) -> None:
-        """Looks up the nodes' processes again, after another process has restarted some."""
-        for pid, words in command_lines():
-            for node in self.nodes.values():
-                if "--data-dir" in words and any(
-                    Path(w).is_relative_to(node.data_dir) for w in words
-                ):
-                    node.process = Handle(pid)
+    def set_link(self, link: str) -> None:
+        """Takes effect as each host restarts."""
+        self.link = link
+        for name in self.names("host"):
+            argv = self.nodes[name].argv
+            argv[argv.index("--link") + 1] = link
+
+    def pids(self) -> dict[str, int]:
+        return {node.name: node.process.pid for node in self.nodes.values()}
+
+    def adopt(self, pids: dict[str, int]) -> None:
+        """Takes over the nodes that a forked process restarted. One that has ended stays ended."""
+        for name, pid in pids.items():
+            if pid != self.nodes[name].process.pid and "--data-dir" in command_line(pid):
+                self.nodes[name].process = Handle(pid)
 
     def end(self) -> list[str]:
         """Sends SIGTERM to the lab, and returns whatever outlived it, which it then kills."""

@@ -22,7 +22,7 @@ class Handle:
     """One process, even after its pid has gone to another."""
 
     def __init__(self, pid: int) -> None:
-        self._pid = pid
+        self.pid = pid
         self._fd = os.pidfd_open(pid)
 
     def send(self, number: signal.Signals) -> None:
@@ -37,7 +37,7 @@ class Handle:
     def wait_until_stopped(self) -> None:
         """SIGSTOP reaches one thread first, and the others can still answer a call meanwhile."""
         deadline = time.monotonic() + 30
-        while not self.has_ended() and not thread_states(self._pid) <= {b"T", b"Z"}:
+        while not self.has_ended() and not thread_states(self.pid) <= {b"T", b"Z"}:
             if time.monotonic() > deadline:
                 raise TimeoutError("a stopped process still runs after 30 s")
             time.sleep(0.002)

@@ -10,7 +10,7 @@ from functools import partial
 from multiprocessing.process import BaseProcess
 
 from audit.client import Client
-from audit.drills import access, aftermath, calm, outages
+from audit.drills import access, aftermath, calm, deletions, outages
 from audit.drills.drill import Drill
 from audit.faults import Faults
 from audit.lab import Lab
@@ -37,9 +37,12 @@ DRILLS: list[tuple[str, Script]] = [
     ("limits are kept", access.limits),
     ("the CLI outlasts a frozen cluster", outages.command_line_gives_up),
     ("the ledger is rebuilt", outages.ledger_is_lost),
+    ("deletions outlive the ledger", deletions.outlive_the_ledger),
+    ("deletions need no ledger", deletions.need_no_ledger),
     ("the control plane is away", outages.control_plane_away),
     ("a host's daemon is away", outages.host_daemon_away),
     ("replies are lost", outages.lost_replies),
+    ("the destination stutters", outages.destination_stutters),
     ("the destination crashes", outages.destination_crashes),
     ("the source loses power", outages.source_loses_power),
 ]
@@ -47,7 +50,7 @@ DRILLS: list[tuple[str, Script]] = [
 FORK = multiprocessing.get_context("fork")
 
 
-def run(lab: Lab, recorder: Recorder, seed: int, seconds: float) -> None:
+def run(lab: Lab, recorder: Recorder, seed: int, seconds: float, link: str) -> None:
     client = Client(lab, recorder)
     faults = Faults(lab, recorder)
     drill = Drill(client, faults, recorder)
@@ -62,6 +65,7 @@ def run(lab: Lab, recorder: Recorder, seed: int, seconds: float) -> None:
         for promise, script in DRILLS:
             perform(drill, promise, script)
         perform(drill, "nothing is left", aftermath.nothing_is_left)
+        perform(drill, "a copy keeps to its link", partial(calm.link_is_kept, link=link))
         stage = Stage(lab, client, seed, time.monotonic())
         perform(drill, "every command ends", partial(weather, stage=stage, seconds=seconds))
         survivors = partial(aftermath.survivors_are_whole, guests=list(stage.guests.values()))
@@ -69,6 +73,8 @@ def run(lab: Lab, recorder: Recorder, seed: int, seconds: float) -> None:
         perform(drill, "the cluster still drains", aftermath.cluster_still_drains)
         perform(drill, "nothing is left", aftermath.nothing_is_left)
         perform(drill, "a retired host stays out", outages.host_is_retired)
+        perform(drill, "a revoked host stays out", access.host_is_revoked)
+        perform(drill, "no node ends by itself", lambda _: faults.expect_alive(*lab.nodes))
     finally:
         stop_watching.set()
         watcher.join()
@@ -97,13 +103,22 @@ def weather(drill: Drill, stage: Stage, seconds: float) -> None:
             drill.faults.keep_disk(node)
     stage.until = time.monotonic() + seconds
     drill.client.forget_connections()  # Two processes cannot share one.
-    dealer = fork(lambda: nemesis.deal_faults(drill, stage.seed, stage.until))
+    restarted = FORK.SimpleQueue()
+
+    def deal() -> None:
+        try:
+            nemesis.deal_faults(drill, stage.seed, stage.until)
+        finally:
+            restarted.put(drill.lab.pids())
+
+    dealer = fork(deal)
     try:
         errors = storm.play(stage)
         dealer.join()
     finally:
         dealer.kill()
-    drill.lab.find_nodes()
+    if not restarted.empty():
+        drill.lab.adopt(restarted.get())
     for error in errors:
         drill.expect("every client finishes", False, "".join(traceback.format_exception(error)))
     drill.expect("every fault was dealt and healed", dealer.exitcode == 0)

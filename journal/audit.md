@@ -24,6 +24,29 @@ With 49 Python threads on a machine at a load of 200 to 400, one call took 1.93 
 and 1.70 s by the kernel's. Slack on the 2 s would have weakened the rule. The audit reads the times of
 the last bytes sent and received from `TCP_INFO` instead, and allows none.
 
+## Making a final pause overrun
+
+The rule that an attempt takes at most four final pauses passed in four runs, and meant nothing: all
+542 attempts that they showed had taken one. A drill now lets the destination's daemon run for 1 ms in
+every 34, with a blackout limit of 40 ms.
+
+| Guest | Of 8 moves |
+| --- | --- |
+| Writes at the default rate | 5 aborted before any pause, since the copy looked too slow. 1 had a pause lifted, and none took a second. |
+| Writes 8 KiB/s | 7 were paused again, and 4 of those aborted at the fourth. Chosen. |
+
+## Fast links
+
+The drills need a copy that lasts seconds, which at 10 Gb/s takes gigabytes of guest (reasoned, not
+tried). So they keep their slow link, and the hosts restart on the fast one for the storm.
+
+## Finding restarted nodes
+
+A forked process deals the storm's faults, so the audit must learn the pids of the nodes that it
+restarted. It used to search `/proc` for their data folders, and asked whether a node lived only before
+striking it. An etcd member that died by itself after its last restart would have gone unseen, as two
+others still serve. The dealer now hands over its pids, and every node must be alive at the end.
+
 ## What it found
 
 No run broke P1 to P5. Every finding was a reply that was wrong or undocumented:

@@ -1,6 +1,8 @@
-"""Drills for tokens and for the limits in docs/api.md."""
+"""Drills for tokens, for certificates and for the limits in docs/api.md."""
 
-from audit.drills.drill import Drill
+import time
+
+from audit.drills.drill import Drill, host_in
 from audit.record import Call
 
 MOST_HOLDS = 1024
@@ -40,3 +42,25 @@ def limits(drill: Drill) -> None:
     drill.move(guest, "host-1")
     drill.expect("they all travel", len(drill.must("look", guest)["holds"]) == MOST_HOLDS)
     drill.must("delete", guest)
+
+
+def host_is_revoked(drill: Drill) -> None:
+    guest = drill.create("host-2")
+    generation = drill.must("certificate", "host-2")["generation"]
+    for _ in range(2):
+        now = drill.must("revoke_host", "host-2", generation=generation)["generation"]
+        drill.expect("a repeat spares the next certificate", now == generation + 1, now)
+    drill.until("hosts", "", lambda seen: host_in(seen, "host-2")["state"] == "silent")
+    drill.refused("unreachable", drill.call("pause", guest, ttl="1s"))
+    drill.is_running(guest, "host-2")
+    drill.lose_ledger()
+    drill.until("certificate", "host-2", lambda seen: seen["generation"] == generation + 1)
+    with drill.faults.during("kill", "host-2"):
+        pass
+    drill.client.forget_connections()
+    drill.is_running(guest, "host-2")
+    time.sleep(1.5)  # For a heartbeat, which must be refused.
+    for via in drill.lab.names("controller"):
+        look = drill.call("look", guest, via)
+        drill.expect("no controller speaks to it", not look.ok, look)
+    drill.must("delete", guest, "host-2")

@@ -5,6 +5,7 @@ import json
 import time
 
 from audit.drills.drill import Drill, host_in
+from audit.lab import LINK, LINKS_BIT_S
 
 
 def overlapping_holds(drill: Drill) -> None:
@@ -80,6 +81,23 @@ def aborts(drill: Drill) -> None:
     drill.expect("the guest is the same process", drill.is_running(guest)["pid"] == pid)
     drill.has_copies(guest, 1)
     drill.until("hosts", "", lambda seen: not any(h["reserved_bytes"] for h in seen["hosts"]))
+    drill.must("delete", guest)
+
+
+def link_is_kept(drill: Drill, link: str) -> None:
+    if link != drill.lab.link:
+        drill.lab.set_link(link)
+        with drill.faults.during("kill", *drill.lab.names("host")):
+            pass
+        drill.wait_until_healed()
+    mebibytes = 8 if link == LINK else 192
+    guest = drill.create("host-0", f"{mebibytes}MiB", fill=1, content="random")
+    began = time.monotonic()
+    ended = drill.outcome(drill.must("migrate", guest=guest, to="host-1")["id"])
+    took, floor = time.monotonic() - began, mebibytes * 2**23 / LINKS_BIT_S[link]
+    drill.expect("it commits", ended["outcome"] == "committed", ended)
+    drill.expect("it is no faster than the link", took >= floor, (took, floor))
+    drill.must("checksum", guest)
     drill.must("delete", guest)
 
 

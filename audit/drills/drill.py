@@ -110,6 +110,13 @@ class Drill:
             self.until("ready", "", bool, controller)
             self.until("hosts", "", lambda reply: hosts_up(reply) == hosts, controller)
 
+    def lose_ledger(self, kind: str = "empty_disk") -> None:
+        with self.faults.during(kind, *(self.lab.names("ledger") or [self.controller])):
+            pass
+        self.client.forget_connections()
+        # Only the new ledger can serve a write, so no old view can answer what follows.
+        self.until("uncordon", "host-0", bool)
+
     def cli(self, *words: str) -> "subprocess.CompletedProcess[str]":
         argv = [str(self.lab.binary), "--config", str(self.lab.config), *words]
         return subprocess.run(argv, capture_output=True, encoding="utf-8", timeout=60, check=False)

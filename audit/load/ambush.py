@@ -51,8 +51,17 @@ def comes_out_of_it(drill: Drill, guest: str) -> None:
             settled = not look.unknown and not drill.copies(guest)
         if settled or time.monotonic() > deadline:
             drill.expect("an ambushed guest is released, or is gone", settled, look)
-            return
+            return saved_copy_is_there(drill, guest)
         time.sleep(0.05)
+
+
+def saved_copy_is_there(drill: Drill, guest: str) -> None:
+    for move in drill.call("guest_migrations", guest).reply.get("migrations", [])[:1]:
+        if move["outcome"] == "committed" and "snapshot" in (move["reason"] or ""):
+            listed = drill.call("guest_snapshots", guest)
+            if listed.ok:
+                named = any(file["id"] in move["reason"] for file in listed.reply["snapshots"])
+                drill.expect("the reason names the last copy's snapshot", named, (move, listed))
 
 
 def wait_for_final_pause(drill: Drill, until: float) -> list[GuestProcess]:

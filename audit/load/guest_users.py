@@ -5,7 +5,7 @@ import time
 from audit.load.actor import Actor, Guest
 from audit.record import Call
 
-# How long a controller is left to withdraw a pause by itself.
+# How long a daemon is left to withdraw a pause by itself.
 ABANDON_S = 7.0
 
 
@@ -20,8 +20,7 @@ def hold(actor: Actor) -> None:
     ttl = actor.rng.choice(("forever", "forever", "40ms", "300ms", "5000ms"))
     paused = actor.send("pause", guest, actor.new(ttl=ttl, holder=actor.name))
     if paused.unknown:
-        by_controller = paused.status and paused.via in actor.stage.lab.names("controller")
-        if by_controller and actor.chance(0.2):
+        if paused.status and actor.chance(0.3):
             actor.stage.abandoned.append((guest, paused))
             return
         if actor.chance(0.5):

@@ -2,6 +2,7 @@
 
 import time
 
+from audit.lab import LINK
 from audit.load.actor import Actor, Guest
 from audit.processes import guest_processes
 from audit.record import Call, Json
@@ -24,11 +25,20 @@ ROLES: dict[str, Json] = {
     },
     "brief": {"vcpus": 2, "memory": "1MiB"},
 }
+# A guest gets a stream for each 16 MiB, and would hog a slow link.
+FAST_LINK_ROLES: dict[str, Json] = {
+    "large": {"vcpus": 2, "memory": "48MiB", "fill": 0.7, "content": "mixed"},
+    "torrent": {"vcpus": 2, "memory": "32MiB", "write_rate": "400MiB/s", "working_set": 0.5},
+}
+
+
+def roles(link: str) -> dict[str, Json]:
+    return ROLES if link == LINK else ROLES | FAST_LINK_ROLES
 
 
 def create(actor: Actor, role: str) -> None:
     while True:
-        body = actor.new(name=actor.new_id(), **ROLES[role])
+        body = actor.new(name=actor.new_id(), **roles(actor.stage.lab.link)[role])
         made = first_try = actor.send("create", "", body)
         if made.unknown:
             made = actor.insist("create", "", body)

@@ -26,7 +26,7 @@ CAST: list[tuple[Turn, int]] = [
 
 
 def populate(stage: Stage) -> None:
-    for role in operators.ROLES:
+    for role in operators.roles(stage.lab.link):
         operators.create(Actor(stage, f"first-{role}"), role)
 
 
@@ -50,9 +50,9 @@ def play(stage: Stage) -> list[BaseException]:
         for turn, count in CAST
         for index in range(count)
     ]
-    with ThreadPoolExecutor(len(parts) + len(operators.ROLES)) as pool:
+    with ThreadPoolExecutor(len(parts) + len(stage.guests)) as pool:
         try:
-            keepers = [pool.submit(keep, role) for role in operators.ROLES]
+            keepers = [pool.submit(keep, role) for role in list(stage.guests)]
             others = [pool.submit(part) for part in parts]
             wait(others)
             others.append(pool.submit(withdraw_the_rest, stage))

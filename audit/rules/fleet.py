@@ -7,6 +7,10 @@ from audit.record import Call
 from audit.rules.tally import Tally
 
 
+def is_lost(call: Call) -> bool:
+    return call.code == "lost" or call.reply.get("state") == "lost"
+
+
 def may_have_died(history: History, guest: str, by: float) -> bool:
     """Whether a process of the guest lost power, and no other was seen to own it afterwards."""
     return any(
@@ -17,21 +21,45 @@ def may_have_died(history: History, guest: str, by: float) -> bool:
     )
 
 
+def nobody_speaks_for(history: History, guest: str, call: Call) -> bool:
+    """Whether the ledger forgot, and the guest has died or its host may not have reported since."""
+    faults = history.faults_during(history.guests[guest].sent - RECOVERY_S, call.done)
+    losses = [fault.began for fault in faults if fault.ledger_forgot]
+    if not losses:
+        return False
+    hosts, lately = history.hosts_of(guest), max(min(losses), call.sent - RECOVERY_S)
+    cut_off = any(r.subject in hosts and r.sent < call.done for r in history.served("revoke_host"))
+    silent = cut_off or history.struck(hosts, lately, call.done)
+    return silent or may_have_died(history, guest, call.done)
+
+
+def deletion_may_be_forgotten(history: History, guest: str, by: float) -> bool:
+    """The cases under "Deletion" in docs/guarantees.md, for a deletion that was answered."""
+    asked = [call.sent for call in history.by_subject[guest] if call.verb == "delete"]
+    if not asked:
+        return False
+    began = asked[0]
+    if history.ledger_forgot(began, by) and may_have_died(history, guest, by):
+        return True
+    ledger_away = history.faults_during(began - RECOVERY_S, by, ("controller", "ledger"))
+    disk_lost = any(history.disk_lost(host, began, by) for host in history.hosts_of(guest))
+    return bool(ledger_away) and disk_lost
+
+
 def lost_only_with_machine(history: History, tally: Tally) -> None:
     for guest, made in history.guests.items():
         calls = history.by_subject[guest]
         deleted = min([math.inf, *(call.sent for call in calls if call.verb == "delete")])
         for call in calls:
-            lost = call.code == "lost" or call.reply.get("state") == "lost"
+            lost = is_lost(call)
             if call.done > deleted or not (lost or call.code == "not_found"):
                 continue
             if lost:
                 died = may_have_died(history, guest, call.done)
                 tally.check(died, "it is lost, though its machine lives", call)
             else:
-                # A ledger that forgot knows nothing of a guest until its host has reported.
-                forgot = history.ledger_forgot(made.sent - RECOVERY_S, call.done)
-                tally.forbid(not forgot, "a guest that nobody deleted is not found", made, call)
+                forgotten = nobody_speaks_for(history, guest, call)
+                tally.forbid(not forgotten, "a guest that nobody deleted is not found", made, call)
         last_seen = max([0, *(copy.last_seen for copy in history.copies if copy.guest == guest)])
         if last_seen and deleted == math.inf:
             tally.forbid(not may_have_died(history, guest, math.inf), "it has vanished", made)
@@ -41,8 +69,10 @@ def deleted_stays_deleted(history: History, tally: Tally) -> None:
     for deleted in history.served("delete"):
         for call in within(history.by_subject[deleted.subject], deleted.done, math.inf):
             if call.verb != "delete" and call.status:
-                alive = call.ok and call.reply.get("state") != "lost"
-                tally.check(not alive, "it answers after its deletion", deleted, call)
+                lost = is_lost(call)
+                tally.check(lost or not call.ok, "it answers after its deletion", deleted, call)
+                if lost and not deletion_may_be_forgotten(history, deleted.subject, call.done):
+                    tally.forbid(True, "it is lost after its deletion", deleted, call)
 
 
 def snapshots_restore(history: History, tally: Tally) -> None:

@@ -96,12 +96,12 @@ def none_left_behind(history: History, tally: Tally) -> None:
 
 
 def check_withdrawn(history: History, tally: Tally, pause: Call, showing: list[Call]) -> None:
-    """A controller that answered `unreachable`, and lives, withdraws the pause by itself."""
+    """A daemon that answered `unreachable`, and lives, withdraws the pause by itself."""
     for look in showing:
         since = look.sent - PROMPTLY_S
         was_there = showing[0].done < since and pause.done < since
         died = any(pause.via in f.nodes for f in history.faults_during(pause.sent, look.done))
-        if was_there and pause.via.startswith("controller") and not died:
+        if was_there and not died:
             calm = not history.faults_during(since, look.done, ["host"])
             tally.forbid(calm, "nobody withdrew the pause", pause, showing[0], look)
 

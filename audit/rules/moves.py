@@ -11,6 +11,7 @@ from audit.rules.tally import Tally
 
 # A stopped vCPU may wake to find the gate closed, but not in this many windows in a row.
 WINDOWS_OF_EXECUTION = 4
+MOST_FINAL_PAUSES = 4
 
 
 def end_by_deadline(history: History, tally: Tally) -> None:
@@ -21,11 +22,29 @@ def end_by_deadline(history: History, tally: Tally) -> None:
         due = first.call.done - first.fields["elapsed_s"] + allowed
         tally.evidence += any(seen.fields["outcome"] and seen.call.done < due for seen in sightings)
         for seen in sightings:
-            if seen.call.sent > due and seen.call.verb != "migrate":
-                since = first.call.sent - RECOVERY_S
-                if not history.faults_during(since, seen.call.done, ["controller", "ledger"]):
-                    late = f"it is undecided {seen.call.sent - due:.3f} s after its deadline"
-                    tally.check(seen.fields["outcome"], late, first, seen)
+            overdue = seen.call.sent > due and seen.call.verb != "migrate"
+            if overdue and not verdict_may_wait(history, first, seen):
+                late = f"it is undecided {seen.call.sent - due:.3f} s after its deadline"
+                tally.check(seen.fields["outcome"], late, first, seen)
+
+
+def verdict_may_wait(history: History, first: Sighting, seen: Sighting) -> bool:
+    """For the control plane or, if that may have restarted, for the hosts that it must question."""
+    control, lately, now = ("controller", "ledger"), seen.call.sent - RECOVERY_S, seen.call.done
+    if history.faults_during(lately, now, control):
+        return True
+    restarted = history.faults_during(first.call.sent - RECOVERY_S, now, control)
+    return bool(restarted) and history.struck({seen.fields["from"], seen.fields["to"]}, lately, now)
+
+
+def final_pauses_are_few(history: History, tally: Tally) -> None:
+    epochs: dict[str, set[int]] = defaultdict(set)
+    for call in history.served("history"):
+        for event in call.reply["events"]:
+            if event["what"] == "held" and event["kind"] == "migration":
+                taken = epochs[event["holder"]]
+                taken.add(event["epoch"])
+                tally.check(len(taken) <= MOST_FINAL_PAUSES, "it was paused again", taken, call)
 
 
 def outcome_is_true(history: History, tally: Tally) -> None:

@@ -2,6 +2,7 @@
 
 from audit.history import History, has_hold
 from audit.record import Call, Json
+from audit.rules.fleet import deletion_may_be_forgotten, nobody_speaks_for
 from audit.rules.tally import Tally
 
 GUEST = "id name host pid state executing epoch holds suspended_at steps reboots"
@@ -79,6 +80,11 @@ def essence(call: Call) -> object:
 
 
 def may_differ(history: History, first: Call, repeat: Call) -> bool:
+    if first.verb == "create" and first.ok and first.reply["id"] in history.guests:
+        guest = first.reply["id"]
+        unknown = deletion_may_be_forgotten(history, guest, repeat.done)
+        forgot = history.ledger_forgot(first.sent, repeat.done)
+        return forgot and (unknown or nobody_speaks_for(history, guest, repeat))
     if first.verb in LEDGER_COMMANDS:
         return history.ledger_forgot(first.sent, repeat.done)
     if first.verb == "snapshot" and first.ok and repeat.code == "too_late":
