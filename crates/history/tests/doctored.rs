@@ -274,6 +274,54 @@ fn a_migration_ends_in_time_unless_the_ledger_was_out_of_reach() {
 }
 
 #[test]
+fn after_a_restart_of_the_ledger_a_migration_may_wait_for_its_own_hosts() {
+    let late = |host| {
+        Night::good().undecided_until(20_000).and(fault(
+            host,
+            Harm::HostDisturbed,
+            10,
+            Some(16_000),
+        ))
+    };
+    let restart = |ms| fault("ledger", Harm::LedgerRestarted, ms, Some(ms));
+    late("a").and(restart(9000)).passes();
+    late("b").and(restart(9000)).passes();
+    late("c").and(restart(9000)).breaks(P2, "after its deadline");
+    late("b").and(restart(1)).breaks(P2, "after its deadline");
+    late("b").and(restart(11_000)).breaks(P2, "after its deadline");
+    Night::good().undecided_until(20_000).and(restart(9000)).breaks(P2, "after its deadline");
+}
+
+#[test]
+fn an_old_disk_opens_a_migration_again_and_excuses_nothing_before_that() {
+    let forgot = || fault("c", Harm::LedgerForgot, 30_000, Some(30_100));
+    let reopened = |ms| Night::good().undecided_until(ms).and(forgot());
+    reopened(31_000).passes();
+    reopened(36_000).breaks(P2, "after its deadline");
+    reopened(31_000)
+        .and(Event::Migration(migration(20_000, None)))
+        .breaks(P2, "after its deadline");
+    let dead = || reopened(31_000).and(fault("b", Harm::HostDied, 7, Some(8)));
+    dead().passes();
+    dead().and(Event::Migration(migration(3000, None))).breaks(P5, "long after");
+}
+
+#[test]
+fn a_rebuilt_migration_is_due_when_it_is_first_seen() {
+    let rebuilt = |ms| {
+        let night =
+            Night::good().undecided_until(ms).and(fault("c", Harm::LedgerForgot, 1, Some(2)));
+        night.change(|event| {
+            if let Event::Migration(look) = event {
+                look.deadline = 0;
+            }
+        })
+    };
+    rebuilt(5000).passes();
+    rebuilt(5100).breaks(P2, "after its deadline");
+}
+
+#[test]
 fn an_outcome_is_final_and_leaves_nothing_behind() {
     let aborted = || Night::good().verdict(|look| look.outcome = Some(Outcome::Aborted));
     aborted().breaks(P2, "every migration to that host aborted");

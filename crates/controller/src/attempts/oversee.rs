@@ -19,6 +19,9 @@ pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A destination that is silent this long after its grant is taken to have heard it.
 const CONFIRM_AFTER: Duration = Duration::from_millis(1200);
 
+/// A destination that has restarted, and has no part in the attempt by then, has lost it.
+const PREPARE_WITHIN: Duration = Duration::from_secs(1);
+
 /// Why an attempt must end, and whose fault that is.
 pub(super) type Grounds = (String, Option<Side>);
 
@@ -177,13 +180,18 @@ impl Controller {
             (Side::Source, launched_here.then_some(terms.source_boot)),
             (Side::Destination, Some(terms.destination_boot)),
         ];
-        let check = told.into_iter().filter(|_| !is_launching).find_map(|(side, told)| {
+        // A host that has yet to be told has no part either.
+        let prepared_by = record.since + PREPARE_WITHIN;
+        let awaits_prepare = is_launching && Instant::now() < prepared_by;
+        let is_told = |side| if side == Side::Source { !is_launching } else { !awaits_prepare };
+        let check = told.into_iter().filter(|(side, _)| is_told(*side)).find_map(|(side, told)| {
             let host = &view.hosts[record.host(side)];
             let boot = host
                 .boot()
                 .filter(|boot| Some(*boot) != told && !checked.contains(&(side, *boot)))?;
             Some(Duty::Check { side, peer: host.peer()?, boot, abort_at })
         });
-        Some(check.unwrap_or(Duty::WaitUntil(abort_at)))
+        let until = if awaits_prepare { abort_at.min(prepared_by) } else { abort_at };
+        Some(check.unwrap_or(Duty::WaitUntil(until)))
     }
 }

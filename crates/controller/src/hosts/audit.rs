@@ -45,7 +45,7 @@ impl Controller {
                 peer.ok_or(AuditError::Unanswered)?,
                 view.incarnation,
                 view.revision,
-                !is_audited,
+                !is_audited || unfiled.is_some(),
                 barred,
             )
         };

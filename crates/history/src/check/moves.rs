@@ -25,10 +25,10 @@ impl Migration<'_> {
         self.looks.iter().rev().find_map(|look| look.outcome)
     }
 
-    /// It was still undecided at this time.
-    fn undecided_at(&self) -> Option<Nanos> {
+    /// It was still undecided at these times.
+    fn undecided_at(&self) -> impl Iterator<Item = Nanos> {
         let undecided = self.looks.iter().take_while(|look| look.outcome.is_none());
-        undecided.last().map(|look| look.during.sent())
+        undecided.map(|look| look.during.sent())
     }
 }
 
@@ -106,7 +106,7 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
         let MigrationLook { id, deadline, during, elapsed, .. } = migration.first;
         let age = if migration.first.is_rebuilt() { 0 } else { *elapsed };
         let due = during.returned().saturating_sub(age).saturating_add(*deadline);
-        if let Some(undecided) = migration.undecided_at() {
+        for undecided in migration.undecided_at() {
             require!(
                 world.may_be_undecided(migration.first, due, undecided),
                 Promise::P2,
@@ -182,10 +182,10 @@ fn commits<'a>(record: &'a Record) -> impl Iterator<Item = Migration<'a>> {
 pub fn abort_for_a_dead_destination(record: &Record, world: &World) -> Verdict {
     for migration in commits(record) {
         let MigrationLook { id, to, during, .. } = migration.first;
-        let Some(undecided) = migration.undecided_at() else { continue };
         for (died, _) in world.deaths(to).filter(|(died, _)| during.returned() < *died) {
+            let due = died.saturating_add(LAST_WORD);
             require!(
-                world.may_be_undecided(migration.first, died.saturating_add(LAST_WORD), undecided),
+                migration.undecided_at().all(|at| world.may_be_undecided(migration.first, due, at)),
                 Promise::P5,
                 "migration {id:?} committed, though it was undecided long after {to:?} had died"
             );

@@ -1,5 +1,6 @@
 //! Faults, at random times and at the steps of a handoff.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -53,6 +54,17 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// If it keeps a host from writing its notes, for how long after its end.
+    fn delays_notes(self) -> Option<Duration> {
+        use Kind::*;
+        match self {
+            KillHost | PowerOff | WipeHost | FreezeHost | FreezeDaemon => Some(Duration::ZERO),
+            // A slow write goes on, and a failed one is repeated after a rest.
+            HostDisk => Some(Duration::from_secs(2)),
+            _ => None,
+        }
+    }
+
     fn harm(self) -> Option<Harm> {
         use Kind::*;
         Some(match self {
@@ -77,6 +89,8 @@ pub struct Storm {
     pub ledger_forgot: AtomicBool,
     /// A host has lost a copy of a guest, or what it remembered.
     pub host_forgot: AtomicBool,
+    /// When faults kept each host from writing its notes.
+    pub unwritable: Mutex<Vec<(String, RangeInclusive<Nanos>)>>,
     /// The next attempt to reach this step sends a token, and waits until that is dropped.
     pub trap: Mutex<Option<(Step, oneshot::Sender<oneshot::Sender<()>>)>>,
     /// Every disk as it was at earlier times.
@@ -176,6 +190,10 @@ impl Fleet {
         stage.mark(format_args!("fault: {kind:?}"));
         if matches!(kind, Kind::WipeHost | Kind::PowerOff | Kind::WriteOff | Kind::KillGuest) {
             self.storm.host_forgot.store(true, Relaxed);
+        }
+        if let Some(aftermath) = kind.delays_notes() {
+            let span = from..=from + (time + aftermath).as_nanos() as Nanos;
+            self.storm.unwritable.lock().push((node.name.clone(), span));
         }
         let guests = node.computer.processes();
         let guest = (!guests.is_empty()).then(|| dice.pick(&guests));

@@ -9,6 +9,9 @@ use super::clients::Client;
 use super::fleet::Fleet;
 use super::truth::{Deletion, Departure};
 
+/// A healthy host has its notes on disk within this.
+const TIME_TO_WRITE: Nanos = 120_000_000;
+
 impl Fleet {
     pub fn cause_of_loss(&self, client: &Client) -> Option<&'static str> {
         let forgot = self.storm.ledger_forgot.load(Relaxed);
@@ -40,7 +43,7 @@ impl Fleet {
             Some("it was deleted, the ledger did not keep that, and its host was retired")
         } else if self.has_grave(guest) {
             None
-        } else if was_wiped || was_recorded {
+        } else if was_wiped || was_recorded && self.could_not_write(deletion) {
             Some("it was deleted, and neither the ledger nor its host's disk kept that")
         } else if client.deleted.load(Relaxed) {
             None
@@ -49,6 +52,14 @@ impl Fleet {
         } else {
             None
         }
+    }
+
+    fn could_not_write(&self, deletion: &Deletion) -> bool {
+        self.storm.unwritable.lock().iter().any(|(host, span)| {
+            *host == deletion.host
+                && *span.start() <= deletion.at + TIME_TO_WRITE
+                && *span.end() >= deletion.at
+        })
     }
 
     fn was_wiped(&self, host: &str, when: impl Fn(&Nanos) -> bool) -> bool {

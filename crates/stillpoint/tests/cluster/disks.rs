@@ -143,7 +143,7 @@ async fn a_ledger_that_cannot_write_refuses_moves_serves_pauses_and_recovers() {
 
 #[tokio::test]
 async fn a_ledger_that_cannot_write_stops_no_guest_and_shows_no_outcome() {
-    for how in ["full", "stalled"] {
+    for (how, dies) in itertools::iproduct!(["full", "stalled"], [false, true]) {
         let lab = lab_with_a_guest().await;
         let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
         let spoilt = spoil(&lab, CONTROLLER, how);
@@ -152,10 +152,14 @@ async fn a_ledger_that_cannot_write_stops_no_guest_and_shows_no_outcome() {
         lab.host_client(A).unwrap().guest("g").await.unwrap_err();
         assert_eq!(lab.api.migration(&id).await.unwrap().outcome, None);
 
-        // The grant dies with the controller.
-        let outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
-        drop(spoilt);
-        lab.recover(outage).await;
+        if dies {
+            // The grant dies with the controller.
+            let outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
+            drop(spoilt);
+            lab.recover(outage).await;
+        } else {
+            drop(spoilt);
+        }
         lab.assert_commits(&id).await;
         lab.assert_at("g", B, GuestState::Running).await;
         lab.assert_tidy().await;

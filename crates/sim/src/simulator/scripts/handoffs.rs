@@ -106,3 +106,14 @@ fn a_source_that_is_cut_off_under_its_hold_does_not_seal_even_with_no_page_to_se
         assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
     });
 }
+
+#[test]
+fn a_destination_that_reboots_before_it_has_heard_of_the_move_aborts_it() {
+    play(|scene| async move {
+        scene.fleet.wires.lose_next("prepare");
+        let (id, began) = (scene.start(move_to(B)).await, Instant::now());
+        scene.fault(Kind::PowerOff, B, ms(10)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+        assert!(began.elapsed() < ms(2000));
+    });
+}
