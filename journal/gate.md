@@ -10,7 +10,7 @@ The gate is one atomic word that holds what it admits and how many vCPUs are ins
 for that count, not for each thread, so a vCPU that is asleep or preempted outside costs it nothing.
 The questions were how to make sure that vCPUs are outside, and how to wake them.
 
-The first variants are in commit 1dc319f, behind an environment variable. The figures are from
+The last section overturns two of the choices before it. The first variants are in commit 1dc319f, behind an environment variable. The figures are from
 `cargo bench -p stillpoint-guest -- gate` on a quiet 32-core AMD EPYC virtual machine with Linux
 6.18: real guest processes whose vCPUs write as fast as they can, paused every 4 ms or so for 2 s.
 Times are round trips through the driver. Where a variant ran twice, both runs are given.
@@ -93,4 +93,69 @@ which is preempted inside the gate now gets its core back first; I did not trace
 of 10 gave `storm.toml` 8.5 and 9.9 ms, so no gain. Its p99 was 48 to 52 ms before these changes. It
 hardly follows the gate any more: a pause there also crosses a client, a controller and a daemon.
 
-An unpaced guest still gets only a tenth of its speed on a host with no core to spare.
+An unpaced guest then got only a tenth of its speed on a host with no core to spare.
+
+## Giving the guests their speed back
+
+With all that, `storm.toml` lost up to 25% of its guests' work, and 61% for one guest. I blamed the
+niceness. Each busy guest's own meter showed something else: the loser was the guest that was paused
+most. One that ran for 0.4 s of the drain made 10 million writes a second, and one that was hardly
+paused made 30, against 17 and 18 before the drain. A gap between pauses is a millisecond or two, and
+each hop of the relay waits for a core.
+
+The loser is commit de394fd, and every variant is in 74e1ab3. The machine was a quiet 32-core AMD
+EPYC virtual machine with Linux 6.18. First, what `storm.toml` gave for the obvious knob, two runs
+each with the relay:
+
+| vCPUs | Work lost, % | `pause_executing_ms`: p50 | p99 |
+| --- | --- | --- | --- |
+| Nice 5, with a 0.3 ms slice | 0.7, 2.6 | 4.9, 3.5 | 20, 15 |
+| Nice 10 | 16, 18 | 2.5, 3.1 | 9.8, 12 |
+| Nice 19 | 15, 15 | 2.0, 1.8 | 7.7, 6.0 |
+| `SCHED_IDLE` | 33, 26 | 1.1, 1.1 | 7.5, 6.4 |
+
+Priority only trades one for the other, and part of the trade is an illusion: slow pauses hold guests
+for longer, held time does not count, and the others use the cores meanwhile. That is probably why
+the baseline, whose p99 was 132 ms, lost nothing. `SCHED_IDLE` has the best pauses, because Linux
+then takes a vCPU's core for idle. But a vCPU that is stopped inside the gate may wait seconds for
+its core, so it is no choice.
+
+Three changes together do better. Waking all at once had lost above because the crowd preempted the
+control thread, and vCPUs that were inside the gate. Under `SCHED_BATCH` a wake-up preempts nobody.
+And a yield forfeits the rest of a slice, by default 2.8 ms for a turn of 0.2, so the slice sets how
+much of its share a vCPU keeps. `storm.toml`, the range of four runs:
+
+| | Work lost, % | Worst guest, % | `pause_executing_ms.p99` |
+| --- | --- | --- | --- |
+| The relay | 5.7 to 22 | 32 to 45 | 6.6 to 20 |
+| All at once, `SCHED_BATCH`, the default slice | 0.5 to 6.9 | 4 to 13 | 9.2 to 10 |
+| That, with a slice of 1 ms | 0 to 9.4 | 11 to 36 | 6.4 to 11 |
+| **0.5 ms** | 0.4 to 8.0 | 6 to 25 | 7.3 to 9.0 |
+| 0.25 ms | 0.2 to 7.9 | 9 to 16 | 8.7 to 10 |
+
+The last four also have timer slack. The runs cannot tell the slices apart, so the gate's own
+benchmark chose. Each cell is million writes a second, then the pause's p99 in ms, from one run:
+
+| | Six guests | The one being paused, between pauses | Six, and 32 busy threads |
+| --- | --- | --- | --- |
+| The relay | 14.9, 0.32 | 4.2 | 2.0, 0.29 |
+| All at once, the default slice | 14.7, 0.37 | 10.4 | 1.4, 0.32 |
+| 1 ms | 15.0, 0.36 | 8.2 | 3.9, 0.79 |
+| **0.5 ms** | 15.0, 1.8 | 7.2 | 6.7, 4.1 |
+| 0.25 ms | 14.3, 4.1 | 9.7 | 8.6, 8.9 |
+
+0.5 ms is the most speed that keeps the p99 under 5 ms. I suppose that shorter slices run out inside
+the gate; I did not trace that. A resume of 64 vCPUs now takes 0.7 ms instead of 0.07.
+
+What failed:
+
+| Tried | Result |
+| --- | --- |
+| A relay in which the first vCPU wakes all the rest, or the opener wakes four | The worst guest still lost 11 to 50%. |
+| All at once without `SCHED_BATCH` | Pause p99 of 3.8 ms for six guests, against 0.35 (Linux 7.3). |
+| Turns of 50 or 100 µs | 60% more context switches at 50, and no clear gain from either. |
+| Answering a pause while a preempted vCPU is frozen inside | Only reasoned about. It would have to finish its write under the hold before a snapshot or a move. |
+
+`storm.toml`'s p99 is still above 5 ms. The wait for the vCPUs alone has a p99 of 5.5 to 6.3 ms among
+the stops that find one inside. Client, controller and host each spend about 0.2 ms
+of CPU on a call, with no hot spot, and queue behind each other.
