@@ -90,10 +90,16 @@ async fn a_flood_of_calls_is_refused_by_the_server() {
     let refusal = loop {
         assert!(flood.len() < 20_000, "nothing was refused");
         flood.extend((0..1000).map(|_| controller.call(&host.peer, "sleep 60000")));
+        let sent = flood.len();
+        let all_are_served = async {
+            while host.echo.served.lock().len() < sent {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
         tokio::select! {
-            biased;
-            Some(reply) = futures_util::StreamExt::next(&mut flood) => break reply.unwrap(),
-            _ = sleep(Duration::from_millis(20)) => {}
+                    biased;
+                    Some(reply) = futures_util::StreamExt::next(&mut flood) => break reply.unwrap(),
+                    () = all_are_served => {}
         }
     };
     assert_eq!(problem_in(&refusal).code, Code::Overloaded);
