@@ -37,8 +37,9 @@ Each of these showed in a packet capture, replayed through a token bucket.
 - It sends a late piece's successor up to half a piece early, which is why a piece is 9/16 of the burst.
 - It does not pace a connection's first ten segments. A stream spends them on pings.
 - My first version counted one header for each 64 KiB of loopback, not for each piece. The schedule then freed the link 0.6% early, two copies overlapped at every change of guest, and the rate was 100.2% with bursts of 120 KB.
+- It can fall behind its pace, unseen by the schedule, and the next copy then starts too soon. With two copies taking turns, three of eight sources had a burst of 20 to 53 KB. The link now asks for the socket's unsent bytes before it changes hands.
 
-Now the rate is 99.6% of the limit and the median burst 13 KB. **The limit on bursts is kept less exactly than before.** Over twelve sources of 6,300 packets each, the largest burst was under 16 KiB on six, up to 25 KB on five and 50 KB on one, where slices had kept all four of their sources under it. I put that down to a late timer at the change from one socket to the next, which the schedule cannot see.
+The rate is now 99.5% of the limit, and the median burst 13.6 KB. Of twelve sources with 6,250 packets each, eleven never exceeded 16 KiB, and **one reached 18.6 KB**, which is two pieces back to back. Slices had kept all of four sources under the limit.
 
 ## Wrong guesses
 

@@ -141,7 +141,14 @@ impl Schedule {
         })
     }
 
-    /// These paced `bytes` reach the kernel only now, perhaps well after their turn.
+    /// Whether a claim is due that would take the link from the copy whose paced bytes went last.
+    pub fn is_changing_hands(&self, now: Duration) -> bool {
+        self.best().map(|index| &self.claims[index].1).is_some_and(|claim| {
+            self.paced_last.is_some_and(|last| last != claim.owner) && self.due_for(claim, 0) <= now
+        })
+    }
+
+    /// The kernel still has these paced `bytes` to send, perhaps well after their turn.
     pub fn note_queued(&mut self, bytes: u64, now: Duration) {
         self.busy_until = self.busy_until.max(now + time_for(bytes, self.bytes_s));
     }

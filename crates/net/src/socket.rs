@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use rustix::net::sockopt;
 use socket2::SockRef;
+use stillpoint_wire::Unsent;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -78,13 +79,15 @@ impl Socket {
         }
     }
 
-    pub fn pace(&mut self, bytes_s: u32, piece_bytes: usize) -> io::Result<()> {
+    pub fn pace(&mut self, bytes_s: u32, piece_bytes: usize) -> io::Result<Arc<Unsent>> {
+        let stream = self.stream.as_mut().ok_or(io::ErrorKind::Unsupported)?;
         let socket = SockRef::from(&self.tcp);
         // The link's schedule bounds what is queued.
         socket.set_tcp_notsent_lowat(u32::MAX >> 1)?;
         set_option(&self.tcp, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, bytes_s as _)?;
-        self.stream.iter_mut().for_each(|stream| stream.piece_bytes = Some(piece_bytes));
-        Ok(())
+        stream.piece_bytes = Some(piece_bytes);
+        let (tally, socket) = (stream.tally.clone(), self.tcp.as_raw_fd());
+        Ok(Arc::new(move || tally.unsent(socket)))
     }
 
     /// Registers the socket with the current runtime instead.

@@ -2,9 +2,10 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use stillpoint_wire::Stream;
+use stillpoint_wire::{Stream, Unsent};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::TlsStream;
 
@@ -25,8 +26,8 @@ impl Stream for PageStream {
         self.0.get_mut().0.wake_for(bytes);
     }
 
-    fn pace(&mut self, bytes_s: u32, piece_bytes: usize) -> bool {
-        self.0.get_mut().0.pace(bytes_s, piece_bytes).is_ok()
+    fn pace(&mut self, bytes_s: u32, piece_bytes: usize) -> Option<Arc<Unsent>> {
+        self.0.get_mut().0.pace(bytes_s, piece_bytes).ok()
     }
 }
 

@@ -13,6 +13,6 @@ mod task;
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver};
 pub use entropy::Entropy;
 pub use messages::*;
-pub use network::{Endpoint, Identity, Network, Peer, Stream, UNPACED_WRITES};
+pub use network::{Endpoint, Identity, Network, Peer, Stream, UNPACED_WRITES, Unsent};
 pub use services::*;
 pub use task::{Scope, spawn, spawn_in};

@@ -1,5 +1,6 @@
 //! Calls and streams between nodes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -27,6 +28,9 @@ pub struct Peer {
 /// its greeting are at least three of them.
 pub const UNPACED_WRITES: u32 = 7;
 
+/// Says how many bytes a paced stream has been given and has not sent yet.
+pub type Unsent = dyn Fn() -> u64 + Send + Sync;
+
 /// An ordered byte stream of its own, for pages.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// From now on it waits on the caller's runtime, and no longer on the one that opened it.
@@ -38,9 +42,9 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     fn expect(&mut self, _bytes: usize) {}
 
     /// Asks that what is written leave in pieces of `piece_bytes`, at no more than `bytes_s`, while
-    /// the writer sleeps. Says whether it will, after [`UNPACED_WRITES`] more writes.
-    fn pace(&mut self, _bytes_s: u32, _piece_bytes: usize) -> bool {
-        false
+    /// the writer sleeps. If it will, that begins after [`UNPACED_WRITES`] more writes.
+    fn pace(&mut self, _bytes_s: u32, _piece_bytes: usize) -> Option<Arc<Unsent>> {
+        None
     }
 }
 

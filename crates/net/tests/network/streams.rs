@@ -13,7 +13,7 @@ async fn a_paced_stream_is_never_further_ahead_of_its_rate_than_a_burst() {
     const BYTES_S: u32 = 1 << 20;
     let (controller, host, _) = pair().await;
     let mut stream = controller.network.open_stream(&host.peer).await.unwrap();
-    assert!(stream.pace(BYTES_S, 9 << 10));
+    let unsent = stream.pace(BYTES_S, 9 << 10).unwrap();
     // The first stands for a greeting.
     for _ in 0..=UNPACED_WRITES {
         stream.write_u8(0).await.unwrap();
@@ -22,13 +22,15 @@ async fn a_paced_stream_is_never_further_ahead_of_its_rate_than_a_burst() {
     let (began, sent) = (Instant::now(), vec![7; 256 << 10]);
     stream.write_all(&sent).await.unwrap();
     stream.flush().await.unwrap();
+    let gone = sent.len() as f64 - unsent() as f64;
+    assert!(gone <= began.elapsed().as_secs_f64() * f64::from(BYTES_S) + f64::from(16 << 10));
     let mut echoed = Vec::new();
     while echoed.len() < sent.len() {
         assert!(stream.read_buf(&mut echoed).await.unwrap() > 0);
         let ahead = echoed.len() as f64 - began.elapsed().as_secs_f64() * f64::from(BYTES_S);
         assert!(ahead <= f64::from(16 << 10), "{ahead} bytes ahead");
     }
-    assert!(echoed == sent);
+    assert!(echoed == sent && unsent() == 0);
 }
 
 #[tokio::test]

@@ -6,17 +6,21 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_copy::{Claim, ClaimId, Schedule, Turn, Urgency};
+use stillpoint_wire::Unsent;
 use tokio::time::Instant;
 
 use super::alarm::Alarm;
 
 /// How many claims have their alarms set.
 const ALARMS: usize = 3;
+/// How often a paced stream's turn is lengthened. One whose path has stalled would never finish.
+const EXTENSIONS: u32 = 2;
 
 /// Without a limit, nothing waits.
 pub(crate) struct Pacer(Option<Mutex<Queue>>);
@@ -26,6 +30,8 @@ struct Queue {
     origin: Instant,
     /// A claim has gone when it is no longer here.
     waiting: BTreeMap<ClaimId, (Waker, Alarm)>,
+    /// The last paced stream to write, and how often the link may still wait for it.
+    paced: Option<(Weak<Unsent>, u32)>,
 }
 
 /// Withdraws a claim whose wait is dropped.
@@ -36,10 +42,9 @@ struct Place<'a> {
 
 impl Pacer {
     pub(super) fn new(schedule: Option<Schedule>, origin: Instant) -> Self {
-        Self(
-            schedule
-                .map(|schedule| Mutex::new(Queue { schedule, origin, waiting: BTreeMap::new() })),
-        )
+        Self(schedule.map(|schedule| {
+            Mutex::new(Queue { schedule, origin, waiting: BTreeMap::new(), paced: None })
+        }))
     }
 
     /// Returns when the claim's bytes may be sent.
@@ -67,8 +72,12 @@ impl Pacer {
         self.at_once(|queue, now| queue.schedule.charge(bytes, now));
     }
 
-    pub fn note_queued(&self, bytes: u64) {
-        self.at_once(|queue, now| queue.schedule.note_queued(bytes, now));
+    /// A paced stream is about to write the `bytes` of its turn.
+    pub fn note_queued(&self, bytes: u64, unsent: &Arc<Unsent>) {
+        self.at_once(|queue, now| {
+            queue.schedule.note_queued(bytes, now);
+            queue.paced = Some((Arc::downgrade(unsent), EXTENSIONS));
+        });
     }
 
     fn at_once<T>(&self, work: impl FnOnce(&mut Queue, Duration) -> T) -> Option<T> {
@@ -86,11 +95,23 @@ impl Pacer {
 }
 
 impl Queue {
+    /// The kernel can fall behind its pace, and two streams at that pace would exceed the limit.
+    fn wait_for_the_kernel(&mut self, now: Duration) {
+        if let Some((unsent, extensions @ 1..)) = &mut self.paced
+            && self.schedule.is_changing_hands(now)
+        {
+            *extensions -= 1;
+            self.schedule.note_queued(unsent.upgrade().map_or(0, |unsent| unsent()), now);
+        }
+    }
+
     /// Each pass of the loop removes a claim, returns, or finds that the clock has reached the time
     /// for the best one. `awake` is being polled and needs no waking.
     fn advance(&mut self, awake: Option<ClaimId>) {
         loop {
-            match self.schedule.turn(self.origin.elapsed()) {
+            let now = self.origin.elapsed();
+            self.wait_for_the_kernel(now);
+            match self.schedule.turn(now) {
                 Turn::Idle => return,
                 Turn::Go(id) => {
                     if let Some((waker, _)) = self.waiting.remove(&id).filter(|_| Some(id) != awake)

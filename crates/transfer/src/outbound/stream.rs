@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Buf;
 use parking_lot::Mutex;
 use stillpoint_copy::{Claim, HANDSHAKE_BYTES, Packets, Urgency};
 use stillpoint_machine::{Lane, MachineError};
-use stillpoint_wire::{Stream, UNPACED_WRITES};
+use stillpoint_wire::{Stream, UNPACED_WRITES, Unsent};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -41,8 +42,8 @@ struct Sender<'a> {
     wrote_at: Instant,
     packer: Packer,
     alarm: &'a Alarm,
-    /// By the kernel.
-    is_paced: bool,
+    /// If the kernel paces the stream.
+    unsent: Option<Arc<Unsent>>,
 }
 
 /// Carries work until something fails or the destination says that the guest runs.
@@ -55,11 +56,9 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
     let open_lane = async { shared.machine.open_lane().await.map_err(lane_refused) };
     let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };
     let ((mut stream, packets), mut lane) = within(SILENCE * 2, open).await?;
-    let pace = shared
-        .layout
-        .pace(packets, shared.link.bytes_s())
-        .filter(|pace| stream.pace(pace.bytes_s, pace.piece_bytes));
-    let packets = pace.map_or(packets, |pace| pace.packets);
+    let pace = shared.layout.pace(packets, shared.link.bytes_s());
+    let unsent = pace.and_then(|pace| stream.pace(pace.bytes_s, pace.piece_bytes));
+    let packets = pace.filter(|_| unsent.is_some()).map_or(packets, |pace| pace.packets);
 
     let (reader, writer) = tokio::io::split(stream);
     let (window, greeted_at) = (Window::default(), Instant::now());
@@ -71,7 +70,7 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
         wrote_at: greeted_at,
         packer: Packer::default(),
         alarm: &alarm,
-        is_paced: pace.is_some(),
+        unsent,
     };
     let welcome = Notify::new();
     let speak = async {
@@ -145,11 +144,16 @@ impl Window {
 }
 
 impl Sender<'_> {
+    fn is_paced(&self) -> bool {
+        self.unsent.is_some()
+    }
+
     /// Each pass takes work from the round, which nothing refills while this stream lives.
     async fn carry_work(&mut self, lane: &mut dyn Lane) -> Result<Infallible> {
         let (shared, window, mut packed) = (self.shared, self.window, Vec::new());
-        let layout = if self.is_paced { shared.layout.with_long_batches() } else { shared.layout };
-        if self.is_paced {
+        let layout =
+            if self.is_paced() { shared.layout.with_long_batches() } else { shared.layout };
+        if self.is_paced() {
             for _ in 0..UNPACED_WRITES {
                 self.ping().await?;
             }
@@ -161,7 +165,7 @@ impl Sender<'_> {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
                 Work::Pages(pages) => {
                     // If this stream cannot fill the link, a second would only slow the host further.
-                    if self.is_paced {
+                    if self.is_paced() {
                         shared.insist(PACED_LEASE);
                     }
                     let is_zero = self.ping_until(ask(lane.read(&pages))).await??;
@@ -194,7 +198,7 @@ impl Sender<'_> {
         let mut cargo = Some(cargo);
         while rest.has_remaining() {
             let head_left = rest.first_ref().first_ref().len();
-            let is_paced = self.is_paced;
+            let is_paced = self.is_paced();
             let most = if is_paced { shared.paced_turn_bytes() } else { shared.layout.slice_bytes };
             let slice = rest.remaining().min(head_left + most);
             let claim = Claim { is_paced, ..shared.claim(self.packets.forward(slice)) };
@@ -211,8 +215,8 @@ impl Sender<'_> {
                 }
             }
             let mut slice = slice.min(rest.remaining());
-            if is_paced {
-                shared.link.outgoing.note_queued(claim.bytes);
+            if let Some(unsent) = &self.unsent {
+                shared.link.outgoing.note_queued(claim.bytes, unsent);
             } else {
                 slice += self.make_up_for_lateness(slice, rest.remaining() - slice);
             }

@@ -93,6 +93,7 @@ async fn a_malformed_stream_is_told_why_and_changes_nothing() {
         let answer = answer(&rig, &bytes).await;
         assert!(answer.contains(cause), "{answer:?} does not say {cause:?}");
     }
+    answer(&rig, &then(&pages(&[0, 1])[..5000])).await;
     assert_eq!(rig.destination.pages_stored(), 0);
     answer(&rig, &greeting).await;
     rig.migrate().await.unwrap();

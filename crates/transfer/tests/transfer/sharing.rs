@@ -132,3 +132,30 @@ async fn a_parked_copy_finishes_as_soon_as_it_is_cleared_although_the_link_is_bu
         tokio::try_join!(parked.migrate_after(async { sleep(ms(1500)).await }), long_copy).unwrap();
     assert!(moved.took < ms(2600), "{moved:?}");
 }
+
+/// Starts a second copy after a second, when the first has a path that is far under the limit and
+/// falls silent at `silent_at`. Returns when the second was through.
+async fn second_copy_ends(first_deadline: Duration, silent_at: Duration) -> Duration {
+    let (first, _) = pair(Setup { deadline: first_deadline, ..Setup::new(1024, Some(SLOW)) });
+    let setup = Setup { pages: 128, filled: 128, working_set: 128, ..first.setup.clone() };
+    let second = Setup { destination_link: link(Some(SLOW)), ..setup }.rig();
+    let began = Instant::now();
+    first.network.decide_fates(move |_, _| match began.elapsed() < silent_at {
+        true => Fate::Trickled(724_000),
+        false => Fate::Silenced,
+    });
+    let later = async {
+        sleep(ms(1000)).await;
+        second.migrate().await.unwrap();
+        began.elapsed()
+    };
+    tokio::join!(first.migrate(), later).1
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_copy_waits_only_while_the_first_is_short_of_time_and_moving() {
+    let beside_one_with_time = second_copy_ends(ms(30_000), ms(30_000)).await;
+    assert!(beside_one_with_time < ms(1500), "{beside_one_with_time:?}");
+    let behind_one_that_stops = second_copy_ends(ms(7000), ms(2000)).await;
+    assert!((ms(2500)..ms(3700)).contains(&behind_one_that_stops), "{behind_one_that_stops:?}");
+}
