@@ -34,13 +34,13 @@ So the guess was mostly wrong: a wake-up is quick. The milliseconds had four oth
 | A 0.1 ms slice for control threads | Pausing 64 busy vCPUs: p50 0.61 ms against 0.76. `giant`'s worst pause: 7.7 ms against 15, in one run each. No clear change in `storm` or `night`. | Yes |
 | A 0.5 ms slice for page threads | `night`'s `ratio` was 1.08 and 1.07, against 1.06 and 1.07. | No |
 | 0.5 ms of timer slack for vCPUs | `night`'s engine used 78 and 80 CPU seconds against 84 and 85, presumably since fewer interrupts break into it. | Yes |
-| A host daemon on one thread | `storm`'s p99 was 17 and 22 ms against 10 and 12. `crowd` used 2% less CPU. | No |
+| A host daemon on one thread | `storm`'s p99 was 17 and 22 ms against 10 and 12. `crowd` used 2% less CPU, on a shared machine. | No |
 | Controllers on 4 or 8 workers | `storm`'s p99 was 10 and 12 ms with 4, and 6.9 and 7.7 with 8. But a saturated machine is shared by thread, and `crowd` did worse with fewer. | No |
 | `SCHED_BATCH` for page threads | Not built: on a limited link, a page thread that wakes late loses rate for good. | No |
 
 ## Wake-ups that did nothing
 
-In `crowd.toml` a sleep and wake-up cost a vCPU about 23 µs of CPU, so their number matters more
+In a profile of `crowd.toml` on a shared machine, a sleep and wake-up cost a vCPU about 23 µs, so their number matters more
 than the code between them. These were removed together, and not measured one by one:
 
 - A unix socket tells its *sender* that there is room whenever the peer reads. That woke the daemon

@@ -54,3 +54,30 @@ impl Socket {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn messages_around_every_buffers_size_arrive_and_then_the_end() {
+        let (near, far) = UnixStream::pair().unwrap();
+        let (near, far) = (Socket::new(near).unwrap(), Socket::new(far).unwrap());
+        let messages = || (4080..4100).chain([0, 4 << 20, 1]).map(|size| vec![size as u8; size]);
+        let send = async move {
+            for message in messages() {
+                near.send(Frame::new(&message).unwrap()).await.unwrap();
+            }
+        };
+        let receive = async {
+            let mut inbox = Inbox::default();
+            for message in messages() {
+                assert!(far.receive::<Vec<u8>>(&mut inbox).await.unwrap() == message);
+            }
+            far.receive::<Vec<u8>>(&mut inbox).await.unwrap_err().kind()
+        };
+        assert_eq!(tokio::join!(send, receive).1, ErrorKind::UnexpectedEof);
+    }
+}
