@@ -94,10 +94,12 @@ impl Controller {
         Problem::new(Code::NotFound, format!("there is no {kind} {name:?}"))
     }
 
-    /// Waits while a ledger that has restarted may have cordons wrong. A new cluster has none.
-    pub(crate) async fn cordons_known(&self) -> Result<()> {
-        let has_past = self.catch_up.lock().has_past;
-        if has_past { self.caught_up().await } else { Ok(()) }
+    /// Whether a ledger that has restarted may have cordons wrong. A new cluster has none, and no
+    /// host that it knows only from another's word.
+    pub(crate) fn may_lack_cordons(&self) -> bool {
+        let view = self.store.view();
+        let catch_up = self.catch_up.lock();
+        (catch_up.has_past || view.hosts.len() > view.tally.hosts) && catch_up.is_behind(&view)
     }
 
     /// Returns when the view is current, and the ledger has heard from the hosts that are alive.

@@ -142,11 +142,11 @@ impl Host {
                 if *host != *self.config.name {
                     return Ok(SnapshotTaken::Elsewhere(id));
                 }
-                self.snapshots.get(&id).await.map(SnapshotTaken::Here).map_err(|_| {
-                    let detail =
-                        "this request's snapshot failed or was deleted; use a new request id";
-                    Problem::new(Code::TooLate, detail)
-                })
+                self.snapshots
+                    .get(&id)
+                    .await
+                    .map(SnapshotTaken::Here)
+                    .map_err(|_| SnapshotTaken::gone())
             }
             Err(_) => Err(took_no_hold()),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{OldestHold, Snapshot};
+use stillpoint_api::{Code, OldestHold, Problem, Snapshot};
 use stillpoint_handoff::{GuestId, Ticket};
 
 /// Enough to rebuild an attempt's record.
@@ -42,6 +42,16 @@ pub enum SnapshotTaken {
     Here(Snapshot),
     /// A repeat of a request that another host served. This is the snapshot's id.
     Elsewhere(String),
+}
+
+impl SnapshotTaken {
+    /// The answer to a repeat whose file no longer exists.
+    pub fn gone() -> Problem {
+        Problem::new(
+            Code::TooLate,
+            "this request's snapshot failed or was deleted; use a new request id",
+        )
+    }
 }
 
 /// How a host describes itself.

@@ -102,7 +102,13 @@ impl Controller {
                 };
                 GuestReply::Snapshot(match self.follow(id, long, call).await? {
                     SnapshotTaken::Here(snapshot) => snapshot,
-                    SnapshotTaken::Elsewhere(snapshot) => self.show_snapshot(&snapshot).await?,
+                    SnapshotTaken::Elsewhere(snapshot) => match self.show_snapshot(&snapshot).await
+                    {
+                        Err(gone) if gone.code == Code::NotFound => {
+                            return Err(SnapshotTaken::gone());
+                        }
+                        found => found?,
+                    },
                 })
             }
         })

@@ -47,27 +47,34 @@ impl Controller {
 
     pub(crate) async fn list_hosts(&self, filter: Filter) -> Result<Page<Host>> {
         let state = wanted_state(&filter, &STATES)?;
-        self.cordons_known().await?;
         let has_state = |view: &View, host: &HostEntry| match state {
             None => true,
             Some("cordoned") => host.is_cordoned(),
             Some("safe_to_reboot") => host.is_safe_to_reboot(view.incarnation),
             Some(state) => word(&host.state()) == state,
         };
-        let page = self.page(&filter, |view, after, pager| {
-            let range = match filter.host.as_deref() {
-                Some(only) => (Bound::Included(only), Bound::Included(only)),
-                None => (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded),
-            };
-            let hosts = view.hosts.range::<str, _>(range).map(|(_, host)| host);
-            pager.fill(
-                hosts,
-                |host| host.name.clone(),
-                |host| has_state(view, host).then(|| describe(view, host)),
-            );
-            Ok(())
-        });
-        page.await
+        let page = || {
+            self.page(&filter, |view, after, pager| {
+                let range = match filter.host.as_deref() {
+                    Some(only) => (Bound::Included(only), Bound::Included(only)),
+                    None => (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded),
+                };
+                let hosts = view.hosts.range::<str, _>(range).map(|(_, host)| host);
+                pager.fill(
+                    hosts,
+                    |host| host.name.clone(),
+                    |host| has_state(view, host).then(|| describe(view, host)),
+                );
+                Ok(())
+            })
+        };
+        // Asked afterwards, since the first sign of a past can come during the read.
+        let first = page().await?;
+        if !self.may_lack_cordons() {
+            return Ok(first);
+        }
+        self.caught_up().await?;
+        page().await
     }
 
     pub(crate) async fn cordon(

@@ -50,3 +50,19 @@ fn one_lost_message_does_not_hold_up_the_lookup_of_a_snapshot() {
         assert!((ms(1000)..ms(30_000)).contains(&began.elapsed()));
     });
 }
+
+#[test]
+fn the_repeat_of_a_snapshot_whose_file_is_gone_is_too_late_on_any_host() {
+    play(|scene| async move {
+        let GuestReply::Snapshot(taken) = scene.call(CONTROLLER, snapshot()).await.unwrap() else {
+            panic!("a snapshot is answered with the snapshot")
+        };
+        let delete =
+            |api: Arc<dyn FleetService>| async move { api.delete_snapshot(&taken.id).await };
+        scene.operator.ask("delete", delete).await.unwrap();
+        assert_eq!(scene.call(CONTROLLER, snapshot()).await.unwrap_err().code, Code::TooLate);
+        let id = scene.start(move_to(B)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        assert_eq!(scene.call(CONTROLLER, snapshot()).await.unwrap_err().code, Code::TooLate);
+    });
+}

@@ -80,3 +80,22 @@ fn a_drain_goes_on_after_a_move_that_the_ledger_could_not_write() {
         assert!(scene.node(A).computer.processes().is_empty());
     });
 }
+
+#[test]
+fn hosts_that_an_empty_ledger_knows_only_from_a_move_are_not_listed_without_their_cordons() {
+    play(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        let cordon =
+            |api: Arc<dyn FleetService>| async move { api.set_cordon(A, true, None).await };
+        scene.operator.ask("cordon", cordon).await.unwrap();
+        scene.roll_back(Backup::default()).await;
+        drop(reached);
+        for _ in 0..200 {
+            let list =
+                |api: Arc<dyn FleetService>| async move { api.hosts(Filter::default()).await };
+            let hosts = scene.operator.ask("hosts", list).await.map_or(Vec::new(), |it| it.items);
+            assert!(hosts.iter().all(|host| host.cordoned || host.name != A), "{hosts:?}");
+            sleep(ms(5)).await;
+        }
+    });
+}
