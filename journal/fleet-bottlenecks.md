@@ -11,10 +11,8 @@ guest is only 3.6 MiB, so this measures the fixed cost of a move, and how a crow
 process among 400 daemons, fell behind, and final pauses overran by the hundred. A tenth of it under `perf`,
 built without LTO, cost about 40 ms a move in the host daemons, 14 in etcd, 12 in the controllers, 10 in the
 guests and 7 in the run itself. The daemons' share is mostly waking up, not bytes: a slow link is paced in
-slices of 16 KiB, 230 of them a move. On a quiet machine the final code still needs 110 ms a move, takes three
-times the floor, and starves the run's own client so badly that P1 is broken there. That is open. Not tried:
-giving the lab's hosts a lower priority than its client and control plane, which have machines of their own in a
-fleet; and admitting fewer copies when final pauses begin to overrun.
+slices of 16 KiB, 230 of them a move. On a quiet machine it took three times the floor and broke P1. [A crowd on one
+machine](crowd.md) has what was done about that.
 
 **2. The same on virtual machines, only dearer.** The rehearsal at a tenth put 600 hosts, etcd and three
 controllers on three machines of 8 cores. Hundreds of threads were runnable on each; the ratio was 3.47, 1,143
@@ -22,16 +20,49 @@ final pauses overran, and 8% of pauses were refused. No promise broke. That is a
 of it in the kernel and with no single hot spot. From that, the full run got 536 cores for hosts, and etcd and
 the controllers got machines of their own.
 
-**3. Seats that are not sending.** At full size the machines that were sampled were no longer saturated (hosts
-25 to 40% idle, etcd's first member 35 to 45%, a controller 55 to 60%), and the ratio was still 2. A migration
-took 2.55 s on average from its record to its verdict, of which its bytes need 1.5 s of a link; the handoff was
-61 ms. 45,000 of those on 5,000 seats would take 23 s, and 21 s into the run with faults about 30,000 had
-moved. So the time goes in two places: between one verdict and the next record, and in a tail, as the slowest
-hosts work through their 15 guests. Neither was measured apart, and the aim of 1.5 is missed.
+**3. One controller that fell behind.** At full size the machines that were sampled were no longer saturated
+(hosts 25 to 40% idle, etcd's first member 35 to 45%, a controller 55 to 60%), and the ratio was still 2.05. I
+first blamed the time between one verdict and the next record. The run's history says otherwise. Seven eighths of
+the sources were on their last guests at 29 s, which is 1.3 times the floor. The rest were 358 hosts, scattered
+over all machines, which is one controller's share:
 
-Sharing scarce seats more fairly among controllers and sources did not help here. Before that change and those
-around it: ratio 1.98, 5,000 in flight, 3 aborts, blackout p50 35 ms. After: 2.05, 4,901, 83 and 51 ms. That is
-one run each, on machines whose speed varies.
+| Seconds | 0 to 2.8 | to 8.0 | to 12.6 | to 21.5 | to 29.4 | to 43.6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Moves that those hosts began | 715 | 698 | 540 | 92 | 149 | 3,118 |
+
+Their copies took as long as anyone's. They were just not started, ever less so, until the moment that the other
+controllers stopped writing. The run with faults, on the same code, had no such laggard.
+
+That controller's logs were not kept, so the cause is **inferred**: its view lagged. Every transaction was a
+revision of its own, about 7,000 a second, and etcd serves a watch that has fallen behind at most 1,000 revisions
+every 100 ms. A move waits four times for its controller's view, and a controller that lags also loses the races
+for free seats and idle destinations. Three changes followed, and a controller now logs it when its view lags.
+
+*Fewer revisions* (9a44fd5). Requests that would overlap leave 4 ms apart and carry all that waits, reads
+included, so eight controllers make about 2,000 a second whatever the load. I tried to provoke the lag on one
+machine, by freezing a controller for 1.2 s in a swarm of 20,000 with copies of 1 s. It recovered with the old code
+too, so this is not shown to be the cure. Old and new, one run each: 15.4 and 13.5 s for the drain, 3.6 and 2.5 s for
+the longest idle source, 3.3 and 2.6 ms of etcd's CPU a move.
+
+*Seats and destinations of its own* (9d84d36, b61cf80). On the simulated clock, with 4,500 moves of 1 s and one of
+five controllers' watches delayed:
+
+| Lag | Before: drain, refused transactions | A stripe of the seats | And its own destinations first |
+| --- | --- | --- | --- |
+| None | 10.4 s, 1,229 | 10.3 s, 710 | 10.2 s, 532 |
+| 50 ms | 13.3 s, 4,054 | 12.1 s, 3,438 | 12.3 s, 1,886 |
+| 300 ms | 23.6 s, 4,460 | 22.5 s, 3,601 | 22.1 s, 2,278 |
+| 1 s | 42.8 s, 2,350 | 41.6 s, 2,079 | 41.7 s, 2,115 |
+
+I had expected the races to be most of the harm. They are not: the lag itself is, so a controller that stays slow
+still makes its hosts late. Having it give up its share was not built, since under a slow ledger all would.
+
+*The peak.* All 5,000 seats are sending at once only if they fill before the first copies end. A refused write
+counted against its controller's share for up to a second, which fits the 4,901 here and the swarm's 4,848. The
+share is now counted exactly (9d84d36), and the swarm has reached 5,000 in every run without faults since.
+
+**The full run could not be repeated**, because no machines were to be had. At a tenth of the size on one machine
+the ratio is now 1.16, but that has a tenth of the writes, and says nothing of this lag.
 
 **4. The run itself.** The first attempt with faults failed in the harness, not the engine. With a tenth of the
 guests out of reach, every waiting resume retried by itself, and each try went to all eight controllers in turn.
@@ -48,9 +79,8 @@ are due are the same as before. Any busy client can make the same mistake.
   later copies, and such a guest is retried alone.
 - **etcd lost for good, in 3 of 20 seeds.** A restarted member gave up its vote to rejoin as a learner, and
   `faults.toml` wipes the next leader half a second later. A member with its own disk now stays a voter.
-- **A starved client cannot keep P1.** At a load average near 590 on 32 cores, a campaign's client returned
-  pauses after up to 3.8 s, though it gives up at 1.45 s. The checker counts that as broken, and it was left so.
-  The promise assumes that the caller gets a processor.
+- **A starved client could not keep P1.** At a load average near 590 on 32 cores, a campaign's client returned
+  pauses after up to 3.8 s, though it gives up at 1.45 s. See [why](crowd.md#why-pauses-were-late).
 
 ## Wrong guesses
 

@@ -29,6 +29,9 @@ etcd tests every nested condition before it writes anything. A batch therefore e
 transaction that touches a key which an earlier one writes. Transactions in one batch share a revision,
 so the trait no longer promises each its own.
 
+Batches formed only once eight requests were in flight, which a healthy etcd seldom has. Since 9a44fd5 requests
+that would overlap are spaced 4 ms apart, to spare [the watches](fleet-bottlenecks.md). A lone writer never waits.
+
 ## Failover
 
 etcd tells nobody when an election has dropped a request. The client asks each member for its status
