@@ -136,6 +136,9 @@ def snapshots(drill: Drill) -> None:
     drill.must("checksum", copy)
     drill.must("delete_snapshot", taken.reply["id"])
     drill.must("delete", copy)
+    drill.refused("too_late", drill.repeat(taken))
+    drill.move(guest, "host-1")
+    drill.refused("too_late", drill.repeat(taken))
     drill.must("delete", guest)
 
 

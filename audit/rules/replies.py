@@ -88,7 +88,9 @@ def may_differ(history: History, first: Call, repeat: Call) -> bool:
     if first.verb in LEDGER_COMMANDS:
         return history.ledger_forgot(first.sent, repeat.done)
     if first.verb == "snapshot" and first.ok and repeat.code == "too_late":
-        return history.disk_lost(first.reply["host"], first.sent, repeat.done)
+        of_file = history.by_subject[first.reply["id"]]
+        removed = any(c.verb == "delete_snapshot" and c.sent < repeat.done for c in of_file)
+        return removed or history.disk_lost(first.reply["host"], first.sent, repeat.done)
     mortal = first.verb in ("pause", "renew") and first.body["ttl"] != "forever"
     return mortal and repeat.code == "hold_lapsed"
 
