@@ -59,6 +59,15 @@ No run broke P1 to P5. Every finding was a reply that was wrong or undocumented:
 - The documents lacked three exceptions for repeats: a lapsed renewal, a snapshot whose file is gone,
   and a create after the ledger lost its disk.
 
+Two more came from eight runs with storms of 65 s, four of them on fast links. Both
+were in those four, where runs made 391 to 585 moves against 264 to 337, and ten runs of 30 s had shown
+neither:
+
+- 0.1 s after the ledger came back empty, the list of hosts showed three hosts that it knew only from
+  their moves, one of them without its cordon.
+- The repeat of a snapshot whose file was gone said `not_found`, as if of the guest, once the guest had
+  moved. It takes no fault, and is now a drill.
+
 ## Wrong guesses
 
 - That a process is frozen when `kill(SIGSTOP)` returns. A "frozen" daemon granted a pause 2 ms later.
