@@ -72,6 +72,10 @@ impl Uplink {
         (pulse, rest)
     }
 
+    pub fn has_lone_controller(&self) -> bool {
+        self.addresses.lock().live.len() <= 1
+    }
+
     /// Tries each controller once, until one gives an answer that another would not improve on.
     pub async fn call<T>(
         &self,

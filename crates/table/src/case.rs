@@ -49,8 +49,8 @@ impl Case {
         let is_spared = match self.node {
             Target::Source => self.step < Step::Sealed && self.fault != FaultKind::Freeze,
             Target::Destination => true,
-            Target::Controller => lab.controllers > 1,
-            Target::Ledger => lab.ledger == LedgerKind::Etcd,
+            Target::Controller => lab.controllers > 1 || self.step < Step::Sealed,
+            Target::Ledger => lab.ledger == LedgerKind::Etcd || self.step < Step::Sealed,
         };
         is_spared && self.step != Step::Committed
     }

@@ -147,10 +147,12 @@ impl Host {
             };
             let mut last_pages = pin!(async {
                 self.reached(Step::FinalPause, part).await;
-                outbound.send_last_pages().await
+                let (sent, answers) = tokio::join!(biased; outbound.send_last_pages(), self.ledger_still_answers(part));
+                sent.map(|()| answers)
             });
-            if let Ok(sent) = timeout_at(pause.began + limit, &mut last_pages).await {
-                sent?;
+            let in_time =
+                timeout_at(pause.began + limit, &mut last_pages).await.ok().transpose()?;
+            if in_time == Some(true) {
                 pause.lap();
                 return Ok(pause);
             }
@@ -159,9 +161,22 @@ impl Host {
                 return Err(Failure::Overrun(plan.max_blackout));
             }
             final_pause::lift(part).await?;
-            // They are now just one more round.
-            last_pages.await?;
+            if in_time.is_none() {
+                // They are now just one more round.
+                last_pages.await?;
+            }
         }
+    }
+
+    /// A lone controller has no stand-in, so a guest that was sealed just after its death would stay
+    /// stopped until it is back. It is therefore asked once more, while the last pages travel.
+    async fn ledger_still_answers(&self, part: &Part) -> bool {
+        !self.uplink.has_lone_controller()
+            || matches!(self.probe(part).await, Ok(Ruling::Undecided))
+    }
+
+    async fn probe(&self, part: &Part) -> Result<Ruling> {
+        self.uplink.call(|to| Box::pin(to.probe(part.attempt.clone()))).await
     }
 
     /// Waits for running captures to end and for the ledger to answer. Returns when it did.
@@ -172,7 +187,7 @@ impl Host {
     ) -> (Instant, OwnedMutexGuard<()>) {
         loop {
             let no_captures = part.copy.capturing.clone().lock_owned().await;
-            let probe = self.uplink.call(|to| Box::pin(to.probe(part.attempt.clone()))).await;
+            let probe = self.probe(part).await;
             awaits_ledger.store(probe.is_err(), Relaxed);
             match probe {
                 Ok(Ruling::Undecided) => return (Instant::now(), no_captures),

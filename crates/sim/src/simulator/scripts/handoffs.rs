@@ -117,3 +117,15 @@ fn a_destination_that_reboots_before_it_has_heard_of_the_move_aborts_it() {
         assert!(began.elapsed() < ms(2000));
     });
 }
+
+#[test]
+fn a_source_does_not_seal_after_its_only_controller_has_died() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::FinalPause, move_to(B)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(2000)).await;
+        drop(reached);
+        assert!(scene.until_copy(A, runs).await < ms(100));
+        scene.fault(Kind::PowerOff, B, ms(30_000)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+    });
+}
