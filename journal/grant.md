@@ -77,6 +77,10 @@ A quiet guest often has no dirty page in its final pause. The last round was the
 once, so the source sealed without a word from the destination since before its hold. An empty round now
 sends an empty frame, and waits for its answer. A guest that has last pages pays nothing.
 
+The ledger had the same gap. Its last answer could be 250 ms old at the seal, and in 4 of 20 seeds of
+`faults.toml` a guest then stalled for seconds or its move stayed undecided. A lone controller is now asked
+again beside the last pages: 0 of 20. Several controllers stand in for each other, and are not asked.
+
 ## Wrong guesses
 
 - *Losing a grant in a restart is harmless.* It is safe, but not true. In 8 of 36,000 simulated seeds the
