@@ -129,10 +129,11 @@ impl Host {
                 let epoch = turn.hold;
                 let mut draft =
                     slot.begin(snapshot_id(&self.config.name, &guest.to_string(), epoch));
-                draft
-                    .capture(&*turn.machine, epoch)
-                    .await
-                    .map_err(|error| error.into_problem(failure_of_capture))?;
+                if let Err(error) = draft.capture(&*turn.machine, epoch).await {
+                    // The hold ends before the refusal is given, unless the guest is slow to answer.
+                    let _ = turn.machine.order(&Order::Release(epoch), COMMAND_BUDGET).await;
+                    return Err(error.into_problem(failure_of_capture));
+                }
                 turn.release().await.map_err(failure_of_capture)?;
                 draft.finish().await.map(SnapshotTaken::Here)
             }

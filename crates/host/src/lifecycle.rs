@@ -43,8 +43,9 @@ impl Host {
                 || !registry.copies_of(id).is_empty()
                 || registry.notes.departed.get(&id).is_some();
             if !known {
-                self.reserve(registry, &launch)?;
+                // Even if it is refused, since the controller then creates the guest elsewhere.
                 registry.created.insert(id, ());
+                self.reserve(registry, &launch)?;
             }
             Ok::<_, Problem>(known)
         })?;

@@ -1,6 +1,6 @@
 //! A controller's calls that reach a host again, and late.
 
-use stillpoint_handoff::{AttemptId, Ticket};
+use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_wire::{Attempt, GuestFacts, HostClient, Identity, Peer, Plan};
 
 use super::*;
@@ -131,5 +131,24 @@ fn a_create_that_arrives_after_it_was_given_up_makes_no_guest() {
         assert!(refusal.unwrap_err().outcome_unknown());
         scene.operator.create_as(guest.clone()).await.unwrap();
         scene.as_controller(B, async |host| host.create(id, guest).await).await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_create_that_was_refused_does_not_act_when_it_comes_again() {
+    play(|scene| async move {
+        let cordon = async |on| {
+            let call =
+                |api: Arc<dyn FleetService>| async move { api.set_cordon(B, on, None).await };
+            scene.operator.ask("cordon", call).await.unwrap();
+        };
+        for is_cordoned in [true, false] {
+            cordon(is_cordoned).await;
+            let guest = NewGuest { name: "h".into(), ..the_guest() };
+            scene
+                .as_controller(B, async |host| host.create(GuestId(1), guest).await)
+                .await
+                .unwrap_err();
+        }
     });
 }
