@@ -78,3 +78,7 @@ It also decided against [the rival handoff](rival-handoff.md), which broke P2 in
   last fault.
 - *The guest's stress tests would catch a page that is marked before it is written.* The window is a
   few instructions, and none did. A test now copies the page from inside the write.
+
+## A seed that failed for the judge's impatience
+
+Seed 34302 repeated a create 0.8 s after its host had thawed, on a ledger that had forgotten the deletion. The replay shows the controller listing that host as `silent` 34 ms before, and the guarantees allow the repeat to act for a silent host. The ending had never asked that living hosts come back. It now does, and repeats creates only after that, with the same demand of them.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stillpoint_api::{
-    Code, DrainState, Filter, GuestState, GuestSummary, Host, NewGuest, Problem, Size,
+    Code, DrainState, Filter, GuestState, GuestSummary, Host, HostState, NewGuest, Problem, Size,
 };
 use stillpoint_history::Event;
 use stillpoint_runstate::{HoldKind, Tenure};
@@ -110,6 +110,7 @@ impl Operator {
         for migration in migrations {
             require!(migration.outcome.is_some(), "migration {} is undecided", migration.id);
         }
+        self.living_hosts_are_up(&hosts)?;
         self.room_adds_up(&hosts)?;
         self.cordons_have_lasted(&hosts)?;
         let listed =
@@ -173,6 +174,14 @@ impl Operator {
 
     fn ledger_forgot(&self) -> bool {
         self.fleet.storm.ledger_forgot.load(Relaxed)
+    }
+
+    fn living_hosts_are_up(&self, listed: &[Host]) -> Check {
+        for host in self.fleet.living_hosts() {
+            let state = listed.iter().find(|it| it.name == host.name).map(|it| it.state);
+            require!(state == Some(HostState::Up), "{} is listed as {state:?}", host.name);
+        }
+        Ok(())
     }
 
     fn room_adds_up(&self, listed: &[Host]) -> Check {
