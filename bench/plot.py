@@ -11,7 +11,7 @@ PANELS = {
 }
 ROW = re.compile(
     r"\| `(?P<scenario>[\w-]+)` \| `(?P<figure>[\w.]+)` \| (?P<target>[\d.]+) "
-    r"\| \**(?P<now>[\d.]+)\** \|[^|]*\| (?P<baseline>[\d.]+) \|"
+    r"\|[^|]*\| \**(?P<now>[\d.]+)[^|]*\| (?P<baseline>[\d.]+) \|"
 )
 COLOURS = {"baseline": "#b9c0c9", "now": "#1f6feb"}
 PANEL_WIDTH, LABEL_WIDTH, BAR_WIDTH, ROW_HEIGHT, TOP = 430, 100, 270, 44, 40
