@@ -86,3 +86,7 @@ are due are the same as before. Any busy client can make the same mistake.
 
 - That the control plane would be the limit at full size. With machines of its own it was about half idle.
 - That the checker would be slow. It reads and checks the 1.5 million events of a night in 3.6 s.
+
+## Figures that did not repeat
+
+`crowd`'s best runs, 1.34 to 1.44 with stalls of 36 ms at most, were taken with the session's scheduling group at a higher priority, to keep compilers out of the way. The plain command on the same machine, by then idle, gave 1.82 to 2.21 and 85 to 112 ms. I suspected a regression, but the two commits gave the same in turn (2.15 and 2.12 against 2.21 and 2.10). Raising the priority again gave 1.72 and 47 ms. So the priority is worth a fifth of the ratio and half of the stall even with no rival in sight, and the machine itself had slowed by the rest. Why the priority matters so much was not found.
