@@ -68,8 +68,10 @@ def lost_only_with_machine(history: History, tally: Tally) -> None:
 def deleted_stays_deleted(history: History, tally: Tally) -> None:
     for deleted in history.served("delete"):
         for call in within(history.by_subject[deleted.subject], deleted.done, math.inf):
-            # Its past migrations stay listed.
-            if call.verb not in ("delete", "guest_migrations") and call.status:
+            # Its past migrations and its snapshots stay listed.
+            if call.ok and call.verb in ("guest_migrations", "guest_snapshots"):
+                continue
+            if call.verb != "delete" and call.status:
                 lost = is_lost(call)
                 tally.check(lost or not call.ok, "it answers after its deletion", deleted, call)
                 if lost and not deletion_may_be_forgotten(history, deleted.subject, call.done):
