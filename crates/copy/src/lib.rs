@@ -11,7 +11,6 @@ mod backlog;
 mod convergence;
 mod layout;
 mod page_set;
-
 mod roster;
 mod schedule;
 mod throttle;
@@ -20,7 +19,6 @@ pub use backlog::{Backlog, Batch};
 pub use convergence::{Convergence, Next, ROUND_LIMIT, RoundEnd, Sample};
 pub use layout::{HANDSHAKE_BYTES, Layout, Pace, Packets, burst_bytes};
 pub use page_set::PageSet;
-
 pub use roster::Roster;
 pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};
 

@@ -26,7 +26,6 @@ pub struct Link {
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
     crowding: Option<Mutex<Crowding>>,
-
     pub(crate) roster: Mutex<Roster>,
     /// Wakes the streams that wait for an earlier copy, when one no longer insists.
     pub(crate) relented: Notify,
@@ -55,7 +54,6 @@ impl Link {
             outgoing: Pacer::new(bytes_s.map(Schedule::outgoing), origin),
             incoming: Pacer::new(bytes_s.map(Schedule::incoming), origin),
             crowding: bytes_s.map(Crowding::new).map(Mutex::new),
-
             roster: Mutex::default(),
             relented: Notify::new(),
             copies: Mutex::default(),
@@ -88,7 +86,8 @@ impl Link {
     }
 
     pub(crate) fn alarm(&self) -> Alarm {
-        Alarm::new(self.timer)
+        // Without a limit it is never set, so it needs no timerfd.
+        Alarm::new(if self.bytes_s.is_some() { self.timer } else { Timer::Runtime })
     }
 
     /// `instant` on the schedule's clock.
