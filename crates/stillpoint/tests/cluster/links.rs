@@ -93,7 +93,7 @@ async fn a_links_limit_binds_moves_out_of_one_host_and_into_one() {
 }
 
 #[tokio::test]
-async fn a_guest_that_out_writes_a_slow_link_is_slowed_and_moves_beside_a_quiet_one() {
+async fn a_hot_guest_and_a_quiet_one_both_arrive_over_one_slow_link() {
     let lab = Lab::with(|config| config.link = unit("100Mbit")).await;
     let mut hot = full("hot", "8MiB");
     (hot.workload.working_set, hot.workload.skew) = (0.8, 0.0);
