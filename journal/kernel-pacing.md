@@ -43,7 +43,7 @@ The rate is now 99.5% of the limit, and the median burst 13.6 KB. Of twelve sour
 
 ## Wrong guesses
 
-- **That the wake-ups through the daemon's runtime were the cost.** Removing them changed nothing at first. A wake-up costs about 200 µs here, mostly in cold caches and page tables, whichever thread it goes through. Only having fewer helps.
+- **That the wake-ups through the daemon's runtime were the cost.** Removing them changed nothing at first. The page threads' CPU time, divided by their switches, came to about 200 µs. That includes the bytes themselves, and I only infer from a flat profile that most of it is cold caches. Only having fewer wake-ups helped.
 - **That BBR would sit below a capped pace**, so that the socket needed Reno. Both reached 99.6%, and the administrator's choice is left alone.
 - **That every batch could simply be longer.** A fault test showed that a cut link then wastes more than it allows. Only paced streams have long batches, and a cut there wastes up to 80 ms of the link.
 - **That the destination's memory of other senders could stay at 20 bursts.** It now hears each sender once a batch, took two for one, and let them exceed its limit by a third. A test on real processes caught it.
