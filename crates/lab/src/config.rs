@@ -16,10 +16,6 @@ pub const ETCD_MEMBERS: usize = 3;
 const MAX_CONTROLLERS: usize = 16;
 const MAX_HOSTS: usize = 3800;
 
-const WEIGHT_PER_NICENESS: f64 = 1.25;
-/// Leaves room below a host for its vCPUs.
-const MAX_HOST_NICENESS: i32 = 9;
-
 /// On each machine of a plan, the slots of ports before this one are for controllers and etcd.
 pub const FIRST_HOST_SLOT: usize = MAX_CONTROLLERS + ETCD_MEMBERS;
 const _: () = assert!(FIRST_HOST_SLOT + MAX_HOSTS <= MAX_NODES);
@@ -125,14 +121,6 @@ impl LabConfig {
         first..first + self.hosts
     }
 
-    /// Linux shares a processor by thread, so hundreds of hosts would leave the controllers, etcd and
-    /// the client, which have machines of their own in a fleet, a sliver each. With this niceness all
-    /// the hosts together weigh about as much as two for each core.
-    pub(crate) fn host_niceness(&self) -> i32 {
-        let crowding = self.hosts as f64 / (2 * cores()) as f64;
-        (crowding.log(WEIGHT_PER_NICENESS) as i32).clamp(0, MAX_HOST_NICENESS)
-    }
-
     fn check_values(&self) -> Result<(), Problem> {
         let hosts = self.hosts;
         self.ledger.check_controllers(self.controllers)?;
@@ -154,11 +142,8 @@ impl LabConfig {
         // A proxy holds both ends of every connection.
         let open_files = if self.proxied { 16 } else { 4 };
         let host = Needs { memory_bytes: 8 << 20, threads: 6, open_files };
-        let server = Needs { memory_bytes: 64 << 20, threads: cores() + 8, open_files: 64 };
+        let threads = crate::cores::count() as u64 + 8;
+        let server = Needs { memory_bytes: 64 << 20, threads, open_files: 64 };
         host * self.hosts as u64 + server * (self.controllers + self.ledger.members()) as u64
     }
-}
-
-fn cores() -> u64 {
-    std::thread::available_parallelism().map_or(1, usize::from) as u64
 }

@@ -12,6 +12,7 @@ use tokio::process::{Child, Command};
 use tokio::runtime::Handle;
 
 use crate::addresses::Address;
+use crate::cores::Berth;
 use crate::{Node, Process};
 
 /// How much of a log explains a failed start.
@@ -22,8 +23,7 @@ pub struct Daemon {
     pub node: Node,
     pub address: Address,
     pub log: PathBuf,
-    /// Added to the lab's own.
-    niceness: i32,
+    berth: Berth,
     lives: Mutex<Lives>,
 }
 
@@ -34,8 +34,8 @@ struct Lives {
 }
 
 impl Daemon {
-    pub fn new(node: Node, address: Address, log: PathBuf, niceness: i32) -> Self {
-        Self { node, address, log, niceness, lives: Mutex::default() }
+    pub fn new(node: Node, address: Address, log: PathBuf, berth: Berth) -> Self {
+        Self { node, address, log, berth, lives: Mutex::default() }
     }
 
     pub fn start(&self, env: &[(&str, OsString)]) -> Result<()> {
@@ -49,7 +49,7 @@ impl Daemon {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log);
-        let mut child = spawn_nicely(&mut command, self.niceness)
+        let mut child = spawn_at(&self.berth, &mut command)
             .with_context(|| format!("cannot start {}", self.node.name))?;
         self.lives.lock().latest = child.id().and_then(Process::find);
         // Whoever kills it expects its pid to disappear.
@@ -92,14 +92,13 @@ impl Daemon {
     }
 }
 
-/// A process inherits the niceness of the thread that starts it, and a thread cannot take its own back.
-fn spawn_nicely(command: &mut Command, niceness: i32) -> std::io::Result<Child> {
+/// A process inherits the berth of the thread that starts it, and a thread cannot leave its own.
+fn spawn_at(berth: &Berth, command: &mut Command) -> std::io::Result<Child> {
     let runtime = Handle::current();
     std::thread::scope(|scope| {
         let starter = std::thread::Builder::new().spawn_scoped(scope, || {
             let _entered = runtime.enter();
-            // If it is refused, a crowded lab is only slower to answer.
-            let _ = rustix::process::nice(niceness);
+            berth.take();
             command.spawn()
         })?;
         starter.join().expect("starting a process does not panic")

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 
 use crate::addresses::{Address, Port};
+use crate::cores::{Berth, Berths};
 use crate::daemon::Daemon;
 use crate::folder::Folder;
 use crate::plan::{Plan, Seat};
@@ -28,23 +29,26 @@ impl Layout<'_> {
         let share = self.config.share.as_ref();
         let is_here = |seat: &&Seat| share.is_none_or(|it| it.machine == seat.address.machine);
         let enroller = self.plan.enroller()?;
+        let has_servers =
+            self.plan.controllers.iter().chain(&self.plan.ledger).any(|s| is_here(&s));
+        let berths = Berths::on_this_machine(self.config.hosts, self.config.link, has_servers);
         let mut daemons = Vec::new();
-        for (number, address) in self.config.host_numbers().zip(hosts) {
+        for (index, (number, address)) in self.config.host_numbers().zip(hosts).enumerate() {
             let name = host_name(number);
             let identity = self.folder.identities().join(&name);
             enroller.enrol_host(&name, &address, &identity)?;
-            daemons.push(self.host(&Seat { name, address }, &identity)?);
+            daemons.push(self.host(&Seat { name, address }, &identity, berths.of_host(index))?);
         }
         for seat in self.plan.controllers.iter().filter(is_here) {
-            daemons.push(self.controller(seat)?);
+            daemons.push(self.controller(seat, berths.of_server())?);
         }
         for seat in self.plan.ledger.iter().filter(is_here) {
-            daemons.push(self.ledger_member(seat)?);
+            daemons.push(self.ledger_member(seat, berths.of_server())?);
         }
         Ok(daemons)
     }
 
-    fn host(&self, seat: &Seat, identity: &Path) -> Result<Daemon> {
+    fn host(&self, seat: &Seat, identity: &Path, berth: Berth) -> Result<Daemon> {
         let mut flags = self.network_flags(&seat.address);
         flags.extend([
             ("--name", seat.name.clone()),
@@ -58,10 +62,10 @@ impl Layout<'_> {
             flags.push(("--witness-dir", text(&self.folder.witness())?));
         }
         flags.extend(self.step_socket.map(|socket| (crate::hook::FLAG, socket.into())));
-        self.daemon(Role::Host, seat, identity, flags)
+        self.daemon(Role::Host, seat, identity, flags, berth)
     }
 
-    fn controller(&self, seat: &Seat) -> Result<Daemon> {
+    fn controller(&self, seat: &Seat, berth: Berth) -> Result<Daemon> {
         let mut flags = self.network_flags(&seat.address);
         let url =
             |member: &Seat| format!("https://{}", self.advertised(&member.address, Port::Api));
@@ -69,10 +73,10 @@ impl Layout<'_> {
         if !members.is_empty() {
             flags.push(("--ledger", members.join(",")));
         }
-        self.daemon(Role::Controller, seat, &self.plan.identity(&seat.name), flags)
+        self.daemon(Role::Controller, seat, &self.plan.identity(&seat.name), flags, berth)
     }
 
-    fn ledger_member(&self, seat: &Seat) -> Result<Daemon> {
+    fn ledger_member(&self, seat: &Seat, berth: Berth) -> Result<Daemon> {
         let mut flags = vec![
             ("--name", seat.name.clone()),
             ("--etcd", text(&stillpoint_etcd::find_program()?)?),
@@ -83,7 +87,7 @@ impl Layout<'_> {
             let [client, peer] = [Port::Api, Port::Peer].map(|port| self.advertised(address, port));
             flags.push(("--member", format!("{name}={client},{peer}")));
         }
-        self.daemon(Role::Ledger, seat, &self.plan.identity(&seat.name), flags)
+        self.daemon(Role::Ledger, seat, &self.plan.identity(&seat.name), flags, berth)
     }
 
     fn network_flags(&self, address: &Address) -> Vec<(&'static str, String)> {
@@ -105,6 +109,7 @@ impl Layout<'_> {
         Seat { name, address }: &Seat,
         identity: &Path,
         flags: Vec<(&str, String)>,
+        berth: Berth,
     ) -> Result<Daemon> {
         let verb = match role {
             Role::Host => "host",
@@ -116,8 +121,7 @@ impl Layout<'_> {
         let flags = folders.into_iter().chain(flags).flat_map(|(flag, value)| [flag.into(), value]);
         let argv = [text(self.program)?, verb.into()].into_iter().chain(flags).collect();
         let node = Node { name: name.clone(), role, pid: None, api: address.url(), data_dir, argv };
-        let niceness = if role == Role::Host { self.config.host_niceness() } else { 0 };
-        Ok(Daemon::new(node, address.clone(), self.folder.log(name), niceness))
+        Ok(Daemon::new(node, address.clone(), self.folder.log(name), berth))
     }
 }
 

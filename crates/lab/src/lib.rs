@@ -9,6 +9,7 @@ mod capacity;
 mod cluster;
 mod command;
 mod config;
+mod cores;
 mod daemon;
 mod diallers;
 mod faults;
