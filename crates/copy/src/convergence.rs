@@ -14,10 +14,14 @@ pub const ROUND_LIMIT: u32 = 200;
 
 /// A rest that takes this long to send is not worth another round.
 const NEGLIGIBLE_S: f64 = 0.0005;
+/// The smallest batch.
+const FEW_PAGES: u64 = 32;
 /// A rest that takes this long to send is not worth a dirty limit.
 const TOLERABLE_S: f64 = 0.003;
 /// The end counts as near when the rest takes this long to send.
 const NEAR_S: f64 = 0.01;
+/// Well within the time for which a host trusts the ledger's answer.
+const SOON_S: f64 = 0.15;
 /// A round that leaves more than this share of its own size has not shrunk the rest.
 const SHRINKING: f64 = 0.75;
 /// The share of the copy's rate at which a guest under its first dirty limit may dirty pages.
@@ -110,6 +114,12 @@ impl Convergence {
         owed as f64 <= self.capacity * NEAR_S
     }
 
+    /// Whether a clearance that is asked for now would still be fresh at the final pause.
+    pub fn ends_soon(&self, owed: u64, in_flight: u64) -> bool {
+        self.is_near_the_end((owed - in_flight).saturating_sub(FEW_PAGES))
+            && owed as f64 <= self.capacity * SOON_S
+    }
+
     /// Follows a round while it runs. A limit cannot help while cold pages wait: the guest would
     /// dirty its whole working set under it anyway, before their turn is over.
     pub fn observe(&mut self, sample: Sample, owed: u64, has_cold_pages: bool) {
@@ -154,7 +164,10 @@ impl Convergence {
         let is_stuck = self.stuck.0 >= 2;
         let is_last = self.rounds_asked == ROUND_LIMIT;
         let hurried = is_last || end.time_left.as_secs_f64() < 4.0 * blackout;
-        if fits && (sending <= NEGLIGIBLE_S || hurried) {
+        // Where waiting outweighs the pages, another round would leave about as many.
+        let waited = took - end.pages as f64 / self.capacity;
+        let is_mostly_waiting = end.rest <= FEW_PAGES && on_the_wire <= waited;
+        if fits && (sending <= NEGLIGIBLE_S || is_mostly_waiting || hurried) {
             return Next::FinalPause;
         }
         let stronger = self.stronger();
@@ -261,6 +274,18 @@ mod tests {
         assert_eq!(policy.judge(hiccup), Next::AnotherRound);
         assert_eq!(policy.judge(round(2000, 100)), Next::FinalPause);
         assert_eq!(policy.dirty_limit(), None);
+    }
+
+    #[test]
+    fn a_few_pages_get_no_further_round_if_the_last_was_mostly_waiting() {
+        let after = |took_ms, rest| {
+            let (slow, limit) = (Some(12_500_000), Duration::from_millis(300));
+            let end = RoundEnd { took: Duration::from_millis(took_ms), ..round(60, rest) };
+            Convergence::new(&Layout::new(slow, 1024, 32), slow, 2, limit).judge(end)
+        };
+        // The round's pages take 20 ms on this link, and 10 more take 3 ms.
+        assert_eq!([after(21, 10), after(25, 10)], [Next::AnotherRound, Next::FinalPause]);
+        assert_eq!(after(60, 40), Next::AnotherRound);
     }
 
     #[test]

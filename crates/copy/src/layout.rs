@@ -21,6 +21,8 @@ const BATCH_PAGES: std::ops::RangeInclusive<u64> = 32..=256;
 const LARGEST_SLICE: u64 = 256 << 10;
 /// How long a paced stream may keep the kernel busy with one batch, and so how late it may wake.
 const LONG_BATCH: Duration = Duration::from_millis(40);
+const LONG_COPY: Duration = Duration::from_millis(200);
+const RAREST_BUSY_HARVEST: Duration = Duration::from_millis(100);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
 /// The most that a link may send above its rate: 1 ms or 16 KiB, whichever is more.
@@ -60,7 +62,7 @@ impl Layout {
             batch_pages,
             slice_bytes: slice as usize,
             catch_up_bytes: (burst * 13 / 16).min(LARGEST_SLICE).saturating_sub(slice) as usize,
-            harvest_every: Duration::from_secs_f64(two_batches.clamp(0.005, 0.1)),
+            harvest_every: Duration::from_secs_f64(two_batches.max(0.005)).min(RAREST_BUSY_HARVEST),
             bytes_s,
         }
     }
@@ -93,13 +95,27 @@ impl Layout {
     }
 
     /// The time between readings of the dirty log during a round. A copy that waits for its turn
-    /// reads no pages, so none can be spoiled, and the log only tells it which are hot.
-    pub fn harvest_after(&self, stands_still: bool) -> Duration {
+    /// reads no pages, so none can be spoiled, and the log only tells it which are hot. Early
+    /// readings find those; once pages are `confirmed`, one in two long batches is enough.
+    pub fn harvest_after(&self, stands_still: bool, confirmed: u64) -> Duration {
         if stands_still {
-            (self.harvest_every * 10).min(RAREST_HARVEST)
-        } else {
-            self.harvest_every
+            return (self.harvest_every * 10).min(RAREST_HARVEST);
         }
+        let pages = confirmed.min(2 * self.with_long_batches().batch_pages as u64);
+        let is_paced = self.bytes_s.is_some_and(|rate| PACED_BYTES_S.contains(&rate));
+        let slowed = if is_paced { self.time_for(pages) } else { Duration::ZERO };
+        slowed.clamp(self.harvest_every, RAREST_BUSY_HARVEST)
+    }
+
+    /// Whether a first round of so many `pages` takes so long that later copies should wait for its
+    /// handoff. They would gain a few milliseconds, and cost it wake-ups while its guest is stopped.
+    pub fn is_long(&self, pages: u64) -> bool {
+        self.time_for(pages) >= LONG_COPY
+    }
+
+    fn time_for(&self, pages: u64) -> Duration {
+        let seconds = |rate: u64| (pages * PAGE_BYTES as u64) as f64 / rate.max(1) as f64;
+        Duration::from_secs_f64(self.bytes_s.map_or(0.0, seconds))
     }
 
     /// How many of the `waiting` pages one stream takes. All share the end of a round.
@@ -183,6 +199,18 @@ mod tests {
         assert_eq!(Layout::new(None, 1 << 16, 32).streams, 8);
         assert_eq!(Layout::new(None, 1 << 23, 32).streams, 20);
         assert_eq!(Layout::new(None, 1 << 23, 2).streams, 2);
+    }
+
+    #[test]
+    fn a_paced_copy_reads_the_dirty_log_less_often_once_it_is_under_way() {
+        let ms = |rate, confirmed| {
+            Layout::new(Some(rate), 1024, 32).harvest_after(false, confirmed).as_millis()
+        };
+        assert_eq!(
+            [0, 122, 244, 1000].map(|confirmed| ms(12_500_000, confirmed)),
+            [20, 39, 79, 79]
+        );
+        assert_eq!([ms(1_000_000, 1000), ms(1_250_000_000, 1 << 20)], [100, 5]);
     }
 
     #[test]

@@ -34,7 +34,6 @@ struct Entry {
 }
 
 impl Roster {
-    /// Only a first round can go on insisting.
     pub fn note(
         &mut self,
         owner: u128,
@@ -48,7 +47,7 @@ impl Roster {
         let fresh = Entry {
             urgency,
             deadline,
-            insists_until: Duration::ZERO,
+            insists_until: before.map_or(Duration::ZERO, |entry| entry.insists_until),
             hurried_since,
             is_ending: false,
         };
@@ -65,7 +64,7 @@ impl Roster {
         self.0.remove(&owner);
     }
 
-    /// Keeps later copies from beginning a batch, at least `until` then.
+    /// Keeps later copies from beginning a batch, at least `until` then. Only a first round can.
     pub fn insist(&mut self, owner: u128, until: Duration) {
         if let Some(entry) = self.0.get_mut(&owner).filter(|entry| entry.urgency == Urgency::Bulk) {
             entry.insists_until = entry.insists_until.max(until);
@@ -142,6 +141,9 @@ mod tests {
         assert!(roster.relent(1) && roster.waits_until(2).is_zero());
         roster.insist(1, s(5));
         roster.note(1, Urgency::Tail, Some(s(10)), s(0));
+        roster.insist(1, s(6));
+        assert_eq!(roster.waits_until(2), s(5), "later rounds keep a lease, and cannot renew it");
+        roster.leave(1);
         assert!(roster.waits_until(2).is_zero());
     }
 }

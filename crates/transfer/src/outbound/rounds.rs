@@ -176,11 +176,15 @@ impl Rounds {
     async fn wait_until(&mut self, is_done: fn(&State) -> bool, harvests: bool) -> Result<()> {
         let shared = self.shared.clone();
         loop {
-            let (done, failed, stands_still) = {
+            let (done, failed, rest) = {
                 let state = shared.state.lock();
-                (is_done(&state), state.failure.is_some(), state.stands_still)
+                let rest = shared.layout.harvest_after(state.stands_still, state.confirmed_pages);
+                (is_done(&state), state.failure.is_some(), rest)
             };
-            let harvest_at = self.sampled.0 + shared.layout.harvest_after(stands_still);
+            if self.is_about_to_end() && shared.is_long() {
+                self.near_the_end.notify_one();
+            }
+            let harvest_at = self.sampled.0 + rest;
             if done {
                 return Ok(());
             } else if failed {
@@ -199,6 +203,14 @@ impl Rounds {
                 self.steer().await?;
             }
         }
+    }
+
+    /// Whether the first round's last batch has been taken, and the rest will soon have followed it.
+    fn is_about_to_end(&self) -> bool {
+        let backlog = &self.shared.state.lock().backlog;
+        let (owed, in_flight) = (backlog.owed().into(), backlog.left_in_round().into());
+        let has_the_link = self.shared.place.is_some() && backlog.round() == 1;
+        has_the_link && backlog.waiting() == 0 && self.policy.ends_soon(owed, in_flight)
     }
 
     async fn harvest(&mut self) -> Result<()> {

@@ -31,7 +31,8 @@ pub(super) struct Shared {
     /// Wakes one stream when there is work, and that one the next if it leaves some. A short round
     /// thus wakes one thread.
     pub work: Notify,
-    /// Wakes the copy when a round or a stream has ended, or the guest runs.
+    /// Wakes the copy when a round or a stream has ended, a long first round is about to, or the
+    /// guest runs.
     pub news: Notify,
 }
 
@@ -43,7 +44,8 @@ pub(super) struct State {
     /// Opaque state that is owed. One at a time keeps it in order.
     parcel: Option<Parcel>,
     pub confirmed_pages: u64,
-
+    /// Whether the kernel paces its stream.
+    pub is_paced: bool,
     /// Nothing has happened since the reading of the dirty log before the last.
     pub stands_still: bool,
     pub sent_bytes: u64,
@@ -76,7 +78,7 @@ impl Shared {
 
     pub fn set_urgency(&self, urgency: Urgency) {
         let before = std::mem::replace(&mut self.state.lock().urgency, urgency);
-        if urgency != Urgency::Bulk {
+        if urgency == Urgency::Parked || urgency != Urgency::Bulk && !self.is_long() {
             self.relent();
         }
         self.link.roster.lock().note(self.attempt.0, urgency, self.place, self.link.now());
@@ -94,6 +96,13 @@ impl Shared {
         if state.backlog.waiting() > 0 && !state.takes_turns {
             self.link.roster.lock().insist(self.attempt.0, self.link.now() + lease);
         }
+    }
+
+    /// Whether it keeps its lease on the link through its handoff, and asks for clearance while its
+    /// last batches cross.
+    pub fn is_long(&self) -> bool {
+        let state = self.state.lock();
+        state.is_paced && self.layout.is_long(state.confirmed_pages)
     }
 
     fn relent(&self) {
@@ -120,18 +129,22 @@ impl Shared {
             let relented = self.link.relented.notified();
             let waits_until = self.link.roster.lock().waits_until(self.attempt.0);
             let wait = waits_until.saturating_sub(self.link.now());
-            let (work, has_more, takes_turns) = {
+            let (work, has_more, takes_turns, is_first_round) = {
                 let mut state = self.state.lock();
                 let work = state
                     .take_parcel()
                     .or_else(|| wait.is_zero().then(|| state.take_pages(layout))?);
-                (work, state.backlog.waiting() > 0, state.takes_turns)
+                (work, state.backlog.waiting() > 0, state.takes_turns, state.backlog.round() == 1)
             };
             if !has_more {
                 self.link.roster.lock().note_last_batch(self.attempt.0);
             }
-            if takes_turns || !has_more {
+            let is_ending_slowly = !has_more && self.is_long();
+            if takes_turns || !has_more && !is_ending_slowly {
                 self.relent();
+            }
+            if is_ending_slowly && is_first_round && work.is_some() {
+                self.news.notify_one();
             }
             match work {
                 Some(work) => {
@@ -196,7 +209,7 @@ impl State {
             takes_turns: false,
             parcel: None,
             confirmed_pages: 0,
-
+            is_paced: false,
             stands_still: false,
             sent_bytes: 0,
             round_trip: None,

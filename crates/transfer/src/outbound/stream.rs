@@ -60,6 +60,8 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
     let unsent = pace.and_then(|pace| stream.pace(pace.bytes_s, pace.piece_bytes));
     let packets = pace.filter(|_| unsent.is_some()).map_or(packets, |pace| pace.packets);
 
+    shared.state.lock().is_paced = unsent.is_some();
+
     let (reader, writer) = tokio::io::split(stream);
     let (window, greeted_at) = (Window::default(), Instant::now());
     let mut sender = Sender {

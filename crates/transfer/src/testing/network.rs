@@ -1,14 +1,18 @@
 //! Streams from one source to one [`Inbound`], which fail where a test says.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::Problem;
-use stillpoint_wire::{Network, Peer, Stream, spawn};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy, duplex, split};
+use stillpoint_wire::{Network, Peer, Stream, Unsent, spawn};
+use tokio::io::{
+    AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf, copy, duplex, split,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{Inbound, read_greeting};
@@ -41,16 +45,27 @@ struct Wire {
     judge: Judge,
     carried: u64,
     log: Vec<(Instant, u64)>,
+    claims_to_pace: bool,
 }
 
 impl MemoryNetwork {
     pub fn new(inbound: Arc<Inbound>) -> Arc<Self> {
-        let wire = Wire { judge: Box::new(|_, _| Fate::Delivered), carried: 0, log: Vec::new() };
+        let wire = Wire {
+            judge: Box::new(|_, _| Fate::Delivered),
+            carried: 0,
+            log: Vec::new(),
+            claims_to_pace: false,
+        };
         Arc::new(Self { inbound, wire: Arc::new(Mutex::new(wire)) })
     }
 
     pub fn decide_fates(&self, judge: impl FnMut(&[u8], u64) -> Fate + Send + 'static) {
         self.wire.lock().judge = Box::new(judge);
+    }
+
+    /// Makes later streams accept a pace, as a socket does. Their bytes still arrive at once.
+    pub fn claim_to_pace(&self) {
+        self.wire.lock().claims_to_pace = true;
     }
 
     /// When bytes left the source, and how many.
@@ -74,11 +89,47 @@ impl Network for MemoryNetwork {
                 inbound.serve(greeting, Box::new(destination)).await;
             }
         });
-        Ok(Box::new(source))
+        Ok(if self.wire.lock().claims_to_pace { Box::new(Paced(source)) } else { Box::new(source) })
     }
 
     fn stream_bytes(&self) -> u64 {
         self.wire.lock().carried
+    }
+}
+
+struct Paced(DuplexStream);
+
+impl Stream for Paced {
+    fn pace(&mut self, _: u32, _: usize) -> Option<Arc<Unsent>> {
+        Some(Arc::new(|| 0))
+    }
+}
+
+impl AsyncRead for Paced {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Polled<()> {
+        self.pipe().poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Paced {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        self.pipe().poll_write(cx, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        self.pipe().poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        self.pipe().poll_shutdown(cx)
+    }
+}
+
+type Polled<T> = Poll<std::io::Result<T>>;
+
+impl Paced {
+    fn pipe(self: Pin<&mut Self>) -> Pin<&mut DuplexStream> {
+        Pin::new(&mut self.get_mut().0)
     }
 }
 
@@ -88,7 +139,7 @@ async fn relay(near: DuplexStream, far: DuplexStream, wire: Arc<Mutex<Wire>>) ->
     let forward = async {
         while from_source.read_buf(&mut bytes).await.ok()? > 0 {
             let fate = {
-                let Wire { judge, carried, log } = &mut *wire.lock();
+                let Wire { judge, carried, log, .. } = &mut *wire.lock();
                 log.push((Instant::now(), bytes.len() as u64));
                 judge(&bytes, std::mem::replace(carried, *carried + bytes.len() as u64))
             };

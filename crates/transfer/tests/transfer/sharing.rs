@@ -31,6 +31,40 @@ async fn one_copies_at_the_full_rate_and_the_next_follows_without_a_gap() {
     assert!(largest_burst([first.network.log(), second.network.log()].concat(), SLOW) <= 16 << 10);
 }
 
+/// When the first of two paced copies ends, and when the second's pages begin. The first's ledger
+/// answers after `wait`.
+async fn paced_turns(wait: Duration) -> (Duration, Duration) {
+    let (first, second) = pair(Setup::new(512, Some(SLOW)));
+    [&first, &second].iter().for_each(|rig| rig.network.claim_to_pace());
+    let (began, ledger) = (Instant::now(), async { sleep(wait).await });
+    let behind = async {
+        sleep(ms(10)).await;
+        second.migrate().await
+    };
+    let (a, b) = tokio::try_join!(first.migrate_after(ledger), behind).unwrap();
+    assert!(b.took < ALONE * 2 + ms(250), "{b:?}");
+    let pages = second.network.log().into_iter().find(|(_, bytes)| *bytes > 4096);
+    (a.took, pages.unwrap().0 - began)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_paced_copy_keeps_the_link_through_its_handoff_but_not_for_a_slow_ledger() {
+    let (ended, next_began) = paced_turns(ms(120)).await;
+    assert!((ended..ended + ms(10)).contains(&next_began), "{ended:?} {next_began:?}");
+    let (ended, next_began) = paced_turns(ms(2000)).await;
+    assert!(ended > ms(2000) && next_began < ALONE + ms(250), "{ended:?} {next_began:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_paced_copy_asks_the_ledger_while_its_last_batches_cross() {
+    let rig = Setup { writes_s: 20, ..Setup::new(512, Some(SLOW)) }.rig();
+    rig.network.claim_to_pace();
+    let asked_in = Mutex::new(None);
+    let ledger = async { *asked_in.lock() = Some(rig.progress.lock().remaining_bytes) };
+    rig.migrate_after(ledger).await.unwrap();
+    assert!(asked_in.lock().unwrap() >= 32 * 4096, "{asked_in:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn copies_that_share_the_link_go_at_once() {
     let (first, second) = pair(Setup { shares_link: true, ..Setup::new(512, Some(SLOW)) });
