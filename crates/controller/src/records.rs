@@ -135,6 +135,9 @@ pub struct Terms {
     pub destination_boot: u64,
 }
 
+/// Of the blackout limit.
+const QUICK_SHARE: f64 = 0.05;
+
 impl AttemptRecord {
     pub fn ticket(&self) -> &Ticket {
         &self.attempt.ticket
@@ -145,6 +148,12 @@ impl AttemptRecord {
             Side::Source => &self.ticket().from,
             Side::Destination => &self.ticket().to,
         }
+    }
+
+    /// Whether its blackout, if it had one, left no doubt that its hosts and the ledger keep up.
+    pub fn was_quick(&self) -> Option<bool> {
+        let limit_ms = self.terms.as_ref()?.max_blackout.as_secs_f64() * 1e3;
+        Some(self.progress.as_ref()?.blackout_ms? <= limit_ms * QUICK_SHARE)
     }
 
     pub fn drain(&self) -> Option<DrainId> {

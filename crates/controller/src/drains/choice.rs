@@ -25,9 +25,9 @@ const COPY_FACTOR: f64 = 2.0;
 /// Assumed of a link without a limit, for the same question.
 const UNLIMITED_BYTES_S: u64 = 1 << 30;
 
-/// On a link under 1 Gb/s, a copy that takes this long gets no queue behind it. Starting the next
-/// one then idles the link for under a tenth of the time. In return a source asks for more only as
-/// fast as it and the controllers get through their work, so short CPU slows a drain and no guest.
+/// On a link under 1 Gb/s, a copy that takes this long has one other queued behind it, and none
+/// unless the source's last handoff was quick. A source that is short of CPU then asks for more only
+/// as fast as it and the controllers get through their work, which slows the drain and no guest.
 const SLOW_BYTES_S: u64 = 125_000_000;
 const LONG_COPY: Duration = Duration::from_millis(250);
 
@@ -131,9 +131,9 @@ impl<'a> Chooser<'a> {
         let rate = source.link_bytes_s().unwrap_or(UNLIMITED_BYTES_S).max(1);
         let needed = (ahead + bytes) as f64 * COPY_FACTOR / rate as f64;
         let deadline: Duration = order.deadline.unwrap_or_else(|| default_deadline(bytes));
-        let gains_little =
-            rate < SLOW_BYTES_S && ahead as f64 / rate as f64 >= LONG_COPY.as_secs_f64();
-        ahead == 0 || order.per_host.is_some() || !gains_little && needed <= deadline.as_secs_f64()
+        let is_long = rate < SLOW_BYTES_S && ahead as f64 / rate as f64 >= LONG_COPY.as_secs_f64();
+        let has_place = !is_long || source.outbound == 1 && source.hands_over_quickly;
+        ahead == 0 || order.per_host.is_some() || has_place && needed <= deadline.as_secs_f64()
     }
 
     fn place(&self, drain: DrainId, source: &'a HostEntry, guest: &GuestRecord) -> Place<'a> {
