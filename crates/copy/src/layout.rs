@@ -21,8 +21,10 @@ const BATCH_PAGES: std::ops::RangeInclusive<u64> = 32..=256;
 const LARGEST_SLICE: u64 = 256 << 10;
 /// How long a paced stream may keep the kernel busy with one batch, and so how late it may wake.
 const LONG_BATCH: Duration = Duration::from_millis(40);
+/// On the slowest links, a batch may last this long to reach so many pages.
+const LONGEST_BATCH: Duration = Duration::from_millis(110);
+const WORTH_A_WAKE_UP: usize = 64;
 const LONG_COPY: Duration = Duration::from_millis(200);
-const RAREST_BUSY_HARVEST: Duration = Duration::from_millis(100);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
 /// The most that a link may send above its rate: 1 ms or 16 KiB, whichever is more.
@@ -39,6 +41,9 @@ pub struct Layout {
     pub slice_bytes: usize,
     /// What a slice may add when its stream woke late, and still fit the burst.
     pub catch_up_bytes: usize,
+    least_batch_pages: usize,
+    /// Batches shrink when fewer than this many full ones wait.
+    batches_left: usize,
     harvest_every: Duration,
     bytes_s: Option<u64>,
 }
@@ -57,12 +62,15 @@ impl Layout {
         // What a slice leaves of the burst is how late its sender may wake without losing rate.
         let slice = (burst - rate * 65 / 100_000).min(burst * 3 / 4).min(LARGEST_SLICE);
         let two_batches = (2 * batch_pages * PAGE_BYTES) as f64 / rate as f64;
+        let streams = rate.div_ceil(STREAM_BYTES_S).min(worthwhile) as usize;
         Self {
-            streams: rate.div_ceil(STREAM_BYTES_S).min(worthwhile) as usize,
+            streams,
             batch_pages,
+            least_batch_pages: *BATCH_PAGES.start() as usize,
+            batches_left: streams,
             slice_bytes: slice as usize,
             catch_up_bytes: (burst * 13 / 16).min(LARGEST_SLICE).saturating_sub(slice) as usize,
-            harvest_every: Duration::from_secs_f64(two_batches.max(0.005)).min(RAREST_BUSY_HARVEST),
+            harvest_every: Duration::from_secs_f64(two_batches.clamp(0.005, 0.1)),
             bytes_s,
         }
     }
@@ -82,11 +90,13 @@ impl Layout {
         })
     }
 
-    /// For a paced stream. Each batch costs wake-ups on both hosts.
+    /// For a paced stream. Each batch costs wake-ups on both hosts. The longest are not for the end of
+    /// a round, where the hot pages would be read early and spoiled.
     pub fn with_long_batches(self) -> Self {
-        let batch_pages = (self.bytes_in(LONG_BATCH) / PAGE_BYTES)
-            .clamp(self.batch_pages, *BATCH_PAGES.end() as usize);
-        Self { batch_pages, ..self }
+        let pages_in = |time| self.bytes_in(time) / PAGE_BYTES;
+        let least = pages_in(LONG_BATCH).clamp(self.batch_pages, *BATCH_PAGES.end() as usize);
+        let batch_pages = pages_in(LONGEST_BATCH).min(WORTH_A_WAKE_UP).max(least);
+        Self { batch_pages, least_batch_pages: least, batches_left: 3, ..self }
     }
 
     /// The bytes for a turn that should last about so long.
@@ -104,7 +114,7 @@ impl Layout {
         let pages = confirmed.min(2 * self.with_long_batches().batch_pages as u64);
         let is_paced = self.bytes_s.is_some_and(|rate| PACED_BYTES_S.contains(&rate));
         let slowed = if is_paced { self.time_for(pages) } else { Duration::ZERO };
-        slowed.clamp(self.harvest_every, RAREST_BUSY_HARVEST)
+        slowed.clamp(self.harvest_every, RAREST_HARVEST)
     }
 
     /// Whether a first round of so many `pages` takes so long that later copies should wait for its
@@ -120,7 +130,7 @@ impl Layout {
 
     /// How many of the `waiting` pages one stream takes. All share the end of a round.
     pub fn next_batch(&self, waiting: u32) -> usize {
-        (waiting as usize / self.streams).clamp(*BATCH_PAGES.start() as usize, self.batch_pages)
+        (waiting as usize / self.batches_left).clamp(self.least_batch_pages, self.batch_pages)
     }
 
     /// A stream begins no batch while it has this many bytes unconfirmed. That bounds what a lost
@@ -210,7 +220,17 @@ mod tests {
             [0, 122, 244, 1000].map(|confirmed| ms(12_500_000, confirmed)),
             [20, 39, 79, 79]
         );
-        assert_eq!([ms(1_000_000, 1000), ms(1_250_000_000, 1 << 20)], [100, 5]);
+        assert_eq!([ms(1_000_000, 1000), ms(1_250_000_000, 1 << 20)], [250, 5]);
+    }
+
+    #[test]
+    fn the_slowest_links_longest_batches_shrink_towards_a_rounds_end() {
+        let batches = |rate| {
+            let layout = Layout::new(Some(rate), 1024, 32).with_long_batches();
+            [1024, 150, 60].map(|waiting| layout.next_batch(waiting))
+        };
+        assert_eq!(batches(2_500_000), [64, 50, 32]);
+        assert_eq!([batches(1_000_000), batches(12_500_000)], [[32; 3], [122; 3]]);
     }
 
     #[test]
