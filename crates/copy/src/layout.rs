@@ -117,6 +117,13 @@ impl Layout {
         slowed.clamp(self.harvest_every, RAREST_HARVEST)
     }
 
+    /// The time between rounds that only keep up with the guest, once the copy has `waited` so long
+    /// for its clearance. A slow link could not send much more often.
+    pub fn rest_after(&self, waited: Duration) -> Duration {
+        let rest = (waited / 4).max(self.time_for(8));
+        rest.clamp(Duration::from_millis(1), Duration::from_millis(100))
+    }
+
     /// Whether a first round of so many `pages` takes so long that later copies should wait for its
     /// handoff. They would gain a few milliseconds, and cost it wake-ups while its guest is stopped.
     pub fn is_long(&self, pages: u64) -> bool {

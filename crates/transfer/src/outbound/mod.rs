@@ -158,7 +158,7 @@ impl Outbound {
             let ready_at = Instant::now();
             loop {
                 let waited = ready_at.elapsed();
-                let rest = (waited / 4).clamp(Duration::from_millis(1), Duration::from_millis(100));
+                let rest = rounds.shared.layout.rest_after(waited);
                 let is_cleared = timeout(rest, clearance.wait_for(is_given)).await.is_ok();
                 if waited >= PARK_AFTER {
                     rounds.park(clearance.clone());

@@ -209,8 +209,10 @@ impl Rounds {
     fn is_about_to_end(&self) -> bool {
         let backlog = &self.shared.state.lock().backlog;
         let (owed, in_flight) = (backlog.owed().into(), backlog.left_in_round().into());
-        let has_the_link = self.shared.place.is_some() && backlog.round() == 1;
-        has_the_link && backlog.waiting() == 0 && self.policy.ends_soon(owed, in_flight)
+        // Beside copies that share the link, there is no telling how long those in flight will take.
+        let is_foreseeable =
+            backlog.round() == 1 && (self.shared.place.is_some() || in_flight == 0);
+        is_foreseeable && backlog.waiting() == 0 && self.policy.ends_soon(owed, in_flight)
     }
 
     async fn harvest(&mut self) -> Result<()> {

@@ -24,6 +24,8 @@ use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The length of `Landed` or `Alive`.
 const REPLY_BYTES: usize = 3;
+/// Fits the burst beside another stream's paced pieces, so it need not wait for their turn to end.
+const SLIPS_THROUGH_BYTES: usize = 1400;
 /// A paced stream that takes no batch for this long has stalled, and leaves the link to the next.
 const PACED_LEASE: Duration = Duration::from_millis(250);
 
@@ -197,7 +199,12 @@ impl Sender<'_> {
             if packs { self.packer.pack(plain, packed) } else { (Vec::new(), plain) };
         frame::append(&mut head, &Frame::Cargo { cargo: cargo.clone(), urgency, blocks });
         let mut rest = Buf::chain(&head[..], &packed[..]).chain(plain);
-        let mut cargo = Some(cargo);
+        let (whole, mut cargo) = (rest.remaining(), Some(cargo));
+        if self.is_paced() && urgency > Urgency::Bulk && whole <= SLIPS_THROUGH_BYTES {
+            shared.link.note_small_sent(self.packets, whole);
+            shared.note_sent(self.packets.forward(whole));
+            return self.write_part(&mut rest, whole, &mut cargo).await;
+        }
         while rest.has_remaining() {
             let head_left = rest.first_ref().first_ref().len();
             let is_paced = self.is_paced();

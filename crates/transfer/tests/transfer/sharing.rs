@@ -49,7 +49,7 @@ async fn paced_turns(wait: Duration) -> (Duration, Duration) {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_paced_copy_keeps_the_link_through_its_handoff_but_not_for_a_slow_ledger() {
-    let (ended, next_began) = paced_turns(ms(120)).await;
+    let (ended, next_began) = paced_turns(ms(170)).await;
     assert!((ended..ended + ms(10)).contains(&next_began), "{ended:?} {next_began:?}");
     let (ended, next_began) = paced_turns(ms(2000)).await;
     assert!(ended > ms(2000) && next_began < ALONE + ms(250), "{ended:?} {next_began:?}");
