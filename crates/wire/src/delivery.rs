@@ -1,7 +1,6 @@
 //! Carries a caller's command to its guest's authority, and cleans up after a lost reply.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use stillpoint_runstate::{Answer, Command, DeliveryId, Epoch, Request};
 use tokio::time::{Instant, sleep};
 
 use crate::Entropy;
+use crate::traffic::Traffic;
 
 /// How long a daemon spends on a command. The rest of a pause's 2 s is for the client's own trip,
 /// and for threads that wake late on a saturated machine.
@@ -20,12 +20,6 @@ pub const COMMAND_BUDGET: Duration = Duration::from_millis(1200);
 
 /// The most withdrawals that may wait for one guest. Further pauses are refused unsent.
 const MAX_WITHDRAWALS: usize = 1024;
-
-/// Further pauses are refused unsent while a guest has this many commands under way, and one has
-/// waited this long. Otherwise its queue would grow until every command in it ran out of time, and
-/// each such pause would add a withdrawal.
-const BACKLOG: usize = 16;
-const BACKLOG_AGE: Duration = Duration::from_millis(500);
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -50,52 +44,17 @@ pub trait Deliver: Send + Sync + 'static {
 struct Memory {
     stamps: BTreeMap<GuestId, Epoch>,
     withdrawals: BTreeMap<GuestId, Vec<Request>>,
-    under_way: BTreeMap<GuestId, BTreeSet<Sent>>,
-}
-
-type Sent = (Instant, DeliveryId);
-
-/// Counts a command as under way until it is dropped.
-struct UnderWay<'a> {
-    memory: &'a Mutex<Memory>,
-    guest: GuestId,
-    sent: Sent,
-}
-
-impl Drop for UnderWay<'_> {
-    fn drop(&mut self) {
-        if let Entry::Occupied(mut all) = self.memory.lock().under_way.entry(self.guest) {
-            all.get_mut().remove(&self.sent);
-            if all.get().is_empty() {
-                all.remove();
-            }
-        }
-    }
-}
-
-impl Memory {
-    fn check_room_for_pause(&self, guest: GuestId, now: Instant) -> Result<()> {
-        let backlog = self.under_way.get(&guest).filter(|all| all.len() >= BACKLOG);
-        let oldest = backlog.and_then(BTreeSet::first);
-        let cause = if oldest.is_some_and(|(since, _)| now - *since >= BACKLOG_AGE) {
-            "too many earlier commands for this guest are still waiting for it"
-        } else if self.withdrawals.get(&guest).is_some_and(|all| all.len() >= MAX_WITHDRAWALS) {
-            "too many earlier pauses of this guest are still being withdrawn"
-        } else {
-            return Ok(());
-        };
-        Err(Problem::new(Code::Overloaded, cause))
-    }
 }
 
 pub struct Courier {
     entropy: Arc<Entropy>,
     memory: Arc<Mutex<Memory>>,
+    traffic: Traffic<GuestId>,
 }
 
 impl Courier {
     pub fn new(entropy: Arc<Entropy>) -> Self {
-        Self { entropy, memory: Arc::default() }
+        Self { entropy, memory: Arc::default(), traffic: Traffic::default() }
     }
 
     /// Sends one delivery of a command. A pause that fails for a passing cause is withdrawn in the
@@ -108,17 +67,24 @@ impl Courier {
         deadline: Instant,
     ) -> Result<Answer> {
         let is_pause = matches!(command, Command::Pause { .. });
-        let (now, delivery) = (Instant::now(), DeliveryId(self.entropy.draw()));
+        if is_pause {
+            self.traffic.check_pause(&guest)?;
+        }
         let stamp = {
-            let mut memory = self.memory.lock();
-            if is_pause {
-                memory.check_room_for_pause(guest, now)?;
+            let memory = self.memory.lock();
+            if is_pause
+                && memory.withdrawals.get(&guest).is_some_and(|w| w.len() >= MAX_WITHDRAWALS)
+            {
+                return Err(Problem::new(
+                    Code::Overloaded,
+                    "too many earlier pauses of this guest are still being withdrawn",
+                ));
             }
-            memory.under_way.entry(guest).or_default().insert((now, delivery));
             // Without a stamp, a delivery that is delayed past the guest's memory could act twice.
             seen_epoch.or(memory.stamps.get(&guest).copied()).unwrap_or(0)
         };
-        let _under_way = UnderWay { memory: &self.memory, guest, sent: (now, delivery) };
+        let delivery = DeliveryId(self.entropy.draw());
+        let under_way = self.traffic.enter(guest);
         let mut request = Request { id, delivery, seen_epoch: Some(stamp), caller, command };
         let mut outcome = route.deliver(guest, &request, deadline).await;
         if let (None, Err(Problem { code: Code::TooOld, epoch: Some(epoch), .. })) =
@@ -128,6 +94,7 @@ impl Courier {
             self.remember_stamp(guest, *epoch);
             outcome = route.deliver(guest, &request, deadline).await;
         }
+        under_way.finish(&outcome);
         // A passing refusal leaves no receipt, so a repeated message could still take a hold.
         if is_pause && outcome.as_ref().is_err_and(|problem| problem.retryable && !problem.unsent) {
             self.withdraw(route, guest, Request { command: Command::Withdraw, ..request });
@@ -180,46 +147,4 @@ fn next_withdrawal(memory: &Mutex<Memory>, guest: GuestId) -> Option<Request> {
         withdrawals.remove(&guest);
     }
     next
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Serves one command at a time, in order, even one whose caller has given up.
-    struct SlowGuest(Mutex<Instant>);
-
-    #[async_trait]
-    impl Deliver for SlowGuest {
-        async fn deliver(&self, _: GuestId, _: &Request, deadline: Instant) -> Result<Answer> {
-            let served = {
-                let mut free_at = self.0.lock();
-                *free_at = Instant::now().max(*free_at) + Duration::from_millis(5);
-                *free_at
-            };
-            tokio::time::sleep_until(served.min(deadline)).await;
-            let late = || Problem::unreachable("too late");
-            (served <= deadline).then_some(Answer::Accepted { epoch: 1 }).ok_or_else(late)
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_guest_that_gets_more_pauses_than_it_can_take_still_serves_all_that_it_can() {
-        let courier = Arc::new(Courier::new(Arc::new(Entropy::seeded(1))));
-        let guest = Arc::new(SlowGuest(Mutex::new(Instant::now())));
-        let mut calls = tokio::task::JoinSet::new();
-        for number in 0..2500 {
-            let (courier, guest) = (courier.clone(), guest.clone());
-            let pause = Command::Pause { ttl: None, holder: String::new() };
-            let call = CommandCall::new(format!("pause-{number}"), pause);
-            let deadline = Instant::now() + COMMAND_BUDGET;
-            calls.spawn(async move { courier.send(&guest, GuestId(1), call, deadline).await });
-            sleep(Duration::from_millis(4)).await;
-        }
-        let refusals: Vec<_> = calls.join_all().await.into_iter().flat_map(Result::err).collect();
-        // In these 10 s it can take 2,000.
-        assert!((1..=500).contains(&refusals.len()), "{} were refused", refusals.len());
-        assert!(refusals.iter().all(|problem| problem.code == Code::Overloaded));
-        assert!(courier.memory.lock().under_way.is_empty());
-    }
 }

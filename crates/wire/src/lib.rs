@@ -9,6 +9,7 @@ mod messages;
 mod network;
 mod services;
 mod task;
+mod traffic;
 
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver};
 pub use entropy::Entropy;
@@ -16,3 +17,4 @@ pub use messages::*;
 pub use network::{Endpoint, Identity, Network, Peer, Stream, UNPACED_WRITES, Unsent};
 pub use services::*;
 pub use task::{Scope, spawn, spawn_in};
+pub use traffic::Traffic;

@@ -11,6 +11,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
 use stillpoint_api::{Code, Problem, Result};
+use stillpoint_wire::Traffic;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ClientConfig;
@@ -21,6 +22,7 @@ pub struct Servers {
     servers: Vec<Server>,
     turn: AtomicUsize,
     pub backlog: Arc<Backlog>,
+    pub traffic: Traffic<String>,
 }
 
 impl Servers {
@@ -34,7 +36,8 @@ impl Servers {
         })?;
         let servers = config.api.iter().map(|url| Server::new(url, &tls, &config.token));
         let turn = AtomicUsize::new(rand::random::<u32>() as usize);
-        Ok(Self { servers: servers.collect::<Result<_>>()?, turn, backlog: Arc::default() })
+        let (backlog, traffic) = Default::default();
+        Ok(Self { servers: servers.collect::<Result<_>>()?, turn, backlog, traffic })
     }
 
     pub async fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {

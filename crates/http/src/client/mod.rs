@@ -84,6 +84,18 @@ impl Client {
         self.servers.call(&Call::bare(Method::GET, pace, path)).await
     }
 
+    async fn command<T: DeserializeOwned>(
+        &self,
+        guest: &str,
+        verb: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        let under_way = self.servers.traffic.enter(guest.into());
+        let outcome = self.post(Pace::Command, path("guests", guest, verb), body).await;
+        under_way.finish(&outcome);
+        outcome
+    }
+
     async fn post<T: DeserializeOwned>(
         &self,
         pace: Pace,
@@ -185,11 +197,13 @@ impl Client {
 
     /// If the outcome is unknown, or this future is dropped, the pause is withdrawn by its request
     /// id in the background: see [`Client::withdrawn`]. That id is then spent, so the refusal is
-    /// not `retryable`. While this process is behind with many commands, it is refused unsent.
+    /// not `retryable`. While this process, the guest or the way to all guests is behind with many
+    /// commands, it is refused unsent.
     pub async fn pause(&self, guest: &str, mut pause: Pause) -> Result<Paused> {
         self.servers.backlog.check()?;
+        self.servers.traffic.check_pause(&guest.into())?;
         let unsettled = self.withdrawals.watch(guest, stamp(&mut pause.request_id))?;
-        unsettled.settle(self.post(Pace::Command, path("guests", guest, "/pause"), &pause).await)
+        unsettled.settle(self.command(guest, "/pause", &pause).await)
     }
 
     /// Returns once no withdrawal is owed. That takes as long as a guest stays out of reach, so
@@ -200,27 +214,27 @@ impl Client {
 
     pub async fn renew(&self, guest: &str, mut renew: Renew) -> Result<Accepted> {
         stamp(&mut renew.request_id);
-        self.post(Pace::Command, path("guests", guest, "/renew"), &renew).await
+        self.command(guest, "/renew", &renew).await
     }
 
     pub async fn resume(&self, guest: &str, mut resume: Resume) -> Result<Released> {
         stamp(&mut resume.request_id);
-        self.post(Pace::Command, path("guests", guest, "/resume"), &resume).await
+        self.command(guest, "/resume", &resume).await
     }
 
     pub async fn suspend(&self, guest: &str, mut suspend: Plain) -> Result<Accepted> {
         stamp(&mut suspend.request_id);
-        self.post(Pace::Command, path("guests", guest, "/suspend"), &suspend).await
+        self.command(guest, "/suspend", &suspend).await
     }
 
     pub async fn wake(&self, guest: &str, mut wake: Wake) -> Result<Released> {
         stamp(&mut wake.request_id);
-        self.post(Pace::Command, path("guests", guest, "/wake"), &wake).await
+        self.command(guest, "/wake", &wake).await
     }
 
     pub async fn reboot(&self, guest: &str, mut reboot: Plain) -> Result<Accepted> {
         stamp(&mut reboot.request_id);
-        self.post(Pace::Command, path("guests", guest, "/reboot"), &reboot).await
+        self.command(guest, "/reboot", &reboot).await
     }
 
     /// Returns once the file is safe on disk.

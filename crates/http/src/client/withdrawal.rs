@@ -14,6 +14,8 @@ use crate::{Paused, Released, Resume, new_request_id};
 /// The most withdrawals that may be owed to one guest. Further pauses are refused unsent.
 const MAX_OWED: usize = 4096;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// Thousands of guests can be out of reach at once, and their retries must not swamp the servers.
+const LONGEST_WAIT: Duration = Duration::from_millis(800);
 
 pub struct Withdrawals {
     servers: Arc<Servers>,
@@ -54,8 +56,10 @@ impl Withdrawals {
                 ..Resume::default()
             };
             let call = Call::post(Pace::Command, super::path("guests", &guest, "/resume"), &resume);
+            let mut wait = RETRY_AFTER;
             while self.servers.call::<Released>(&call).await.is_err_and(|no| no.retryable) {
-                tokio::time::sleep(RETRY_AFTER).await;
+                tokio::time::sleep(wait).await;
+                wait = LONGEST_WAIT.min(wait * 2);
             }
         }
     }
