@@ -142,7 +142,7 @@ impl LabConfig {
         // A proxy holds both ends of every connection.
         let open_files = if self.proxied { 16 } else { 4 };
         let host = Needs { memory_bytes: 8 << 20, threads: 6, open_files };
-        let threads = crate::cores::count() as u64 + 8;
+        let threads = 2 * crate::cores::count() as u64 + 8;
         let server = Needs { memory_bytes: 64 << 20, threads, open_files: 64 };
         host * self.hosts as u64 + server * (self.controllers + self.ledger.members()) as u64
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
 use stillpoint_priority::Role;
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// How long a thread that did blocking work waits for more.
 const SPARE_THREADS_LAST: Duration = Duration::from_millis(500);
@@ -21,12 +21,37 @@ pub fn on_all_cores<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 pub fn on_at_most<T>(workers: usize, task: impl Future<Output = Result<T>>) -> Result<T> {
+    prepare_for_workers();
+    run(&mut with_workers(workers)?, task)
+}
+
+/// Also gives `task` a second runtime, whose work never waits in the same queue as the first one's.
+pub fn on_two_runtimes<T, F: Future<Output = Result<T>>>(
+    task: impl FnOnce(Handle) -> F,
+) -> Result<T> {
+    prepare_for_workers();
+    let second = build(&mut with_workers(usize::MAX)?)?;
+    let outcome = run(&mut with_workers(usize::MAX)?, task(second.handle().clone()));
+    second.shutdown_background();
+    outcome
+}
+
+fn prepare_for_workers() {
+    reserve_descriptors();
+    // They inherit it.
+    Role::Control.assume();
+}
+
+fn with_workers(most: usize) -> Result<Builder> {
     // With two, one long poll does not hold up a pause.
     let cores = std::thread::available_parallelism()?.get().max(2);
-    reserve_descriptors();
-    // The workers inherit it.
-    Role::Control.assume();
-    run(Builder::new_multi_thread().worker_threads(workers.min(cores)), task)
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(most.min(cores));
+    Ok(builder)
+}
+
+fn build(builder: &mut Builder) -> Result<Runtime> {
+    Ok(builder.enable_all().thread_keep_alive(SPARE_THREADS_LAST).build()?)
 }
 
 /// Linux doubles a process's table of descriptors when it is full. If there are several threads by
@@ -38,7 +63,7 @@ fn reserve_descriptors() {
 }
 
 fn run<T>(builder: &mut Builder, task: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = builder.enable_all().thread_keep_alive(SPARE_THREADS_LAST).build()?;
+    let runtime = build(builder)?;
     let outcome = runtime.block_on(task);
     // A stuck disk or name lookup must not keep the process from ending.
     runtime.shutdown_background();

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Problem, Result};
 use stillpoint_wire::Peer;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -85,11 +86,13 @@ pub(crate) struct Pool {
     pub dialer: Dialer,
     lines: Mutex<HashMap<Peer, Arc<Line>>>,
     closed: CancellationToken,
+    /// Every line runs here, whoever calls first.
+    home: Handle,
 }
 
 impl Pool {
     pub fn new(dialer: Dialer, closed: CancellationToken) -> Arc<Self> {
-        Arc::new(Self { dialer, lines: Mutex::default(), closed })
+        Arc::new(Self { dialer, lines: Mutex::default(), closed, home: Handle::current() })
     }
 
     pub async fn call(self: &Arc<Self>, to: &Peer, body: Bytes, budget: Duration) -> Result<Bytes> {
@@ -120,7 +123,7 @@ impl Pool {
         }
         let line = lines.entry(to.clone()).or_default();
         let task = self.clone().tend(to.clone(), line.clone());
-        tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
+        self.home.spawn(self.closed.clone().run_until_cancelled_owned(task));
         line.push(slot)
     }
 

@@ -12,6 +12,7 @@ use stillpoint_http::{Api, ControllerSide, Metrics, Registrar};
 use stillpoint_ledger::{Embedded, LedgerSource};
 use stillpoint_net::pki::{Authority, CA_FILE, CA_KEY_FILE};
 use stillpoint_wire::{Entropy, Identity};
+use tokio::runtime::Handle;
 
 use super::NodeFlags;
 
@@ -45,21 +46,27 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn run(self) -> Result<()> {
-        crate::runtime::on_all_cores(self.serve())
+        crate::runtime::on_two_runtimes(|decisions| self.serve(decisions))
     }
 
-    async fn serve(self) -> Result<()> {
+    /// The ledger and hosts' calls run on `decisions`, so that no flood of clients' calls can make a
+    /// handoff overrun or a host seem silent.
+    async fn serve(self, decisions: Handle) -> Result<()> {
         let node = self.node.open(&Identity::Controller).await?;
         let signer = Signer::load(&self.node.identity).map_err(Problem::invalid)?;
         let authority = self.authority()?;
         let metrics = Arc::<Metrics>::default();
-        let controller = Controller::start(
+        let ledger = {
+            let _there = decisions.enter();
+            self.ledger(node.credentials.cluster_id())?
+        };
+        let start = Controller::start(
             self.config(&node.address, metrics.clone()),
             node.network.clone(),
-            self.ledger(node.credentials.cluster_id())?,
+            ledger,
             Arc::new(Entropy::from_os()),
-        )
-        .await;
+        );
+        let controller = decisions.spawn(start).await?;
         let (fleet, own) = (controller.clone(), node.address.clone());
         let controllers = Box::new(move || {
             // Until it has read the ledger, it does not even know of itself.
@@ -71,7 +78,7 @@ impl Daemon {
         let this = controller.clone();
         let is_ready = Box::new(move || this.is_ready());
         let side = ControllerSide { fleet: controller.clone(), is_ready, signer, ca, registrar };
-        node.serve(controller, Api::of_controller(side, metrics)).await
+        node.serve(controller, Api::of_controller(side, metrics), &decisions).await
     }
 
     fn config(&self, address: &str, metrics: Arc<Metrics>) -> ControllerConfig {

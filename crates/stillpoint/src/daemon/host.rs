@@ -88,6 +88,7 @@ impl Daemon {
         let host =
             Host::start(config, network, Arc::new(hypervisor), Arc::new(disk), entropy).await?;
         tokio::spawn(survey_holds(host.clone()));
-        node.serve(host.clone(), Api::of_host(host.clone(), Arc::new(Local(host)), checker)).await
+        let api = Api::of_host(host.clone(), Arc::new(Local(host.clone())), checker);
+        node.serve(host, api, &tokio::runtime::Handle::current()).await
     }
 }

@@ -130,11 +130,14 @@ impl Node {
         self,
         daemon: Arc<impl Endpoint + GuestService + 'static>,
         api: Api,
+        for_nodes: &tokio::runtime::Handle,
     ) -> Result<()> {
         let interruption = stillpoint_os::interrupted();
         let heard = daemon.clone();
         self.credentials.revoked().ask(move |id| heard.is_revoked(id));
+        let there = for_nodes.enter();
         self.network.serve(daemon);
+        drop(there);
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
             cluster = self.credentials.cluster_id(),
