@@ -71,6 +71,20 @@ def early_deletes(event: Event) -> Event:
     return event
 
 
+def slow_early_deletes(event: Event) -> Event:
+    """So slow that a migration may begin afterwards, which leaves only its commit to be caught."""
+    if isinstance(event, Call) and event.verb == "delete":
+        return replace(event, sent=0, done=fleet.LEDGER_PATIENCE_S)
+    return event
+
+
+def migration_of_nobody(event: Event) -> Event:
+    if isinstance(event, Call) and event.verb == "migrate" and event.code == "not_found":
+        begun = {"id": event.request_id, "guest_id": event.body["guest"]}
+        return replace(event, status=200, reply=begun | {"drain": None, "outcome": None})
+    return event
+
+
 def five_final_pauses(call: Call) -> list[Json]:
     return [{"what": "held", "kind": "migration", "holder": "m", "epoch": e} for e in range(5)]
 
@@ -118,6 +132,8 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
         fleet.deleted_stays_deleted,
         swap_refusal("not_found", 410, {"code": "lost"}),
     ),
+    ("a deleted guest's migration", fleet.deleted_is_not_moved, migration_of_nobody),
+    ("a move after deletion", fleet.deleted_is_not_moved, slow_early_deletes),
     ("a wrong snapshot", fleet.snapshots_restore, edit("snapshot", checksum="0")),
     ("a forgotten cordon", fleet.cordons_last, edit("hosts", hosts=uncordoned)),
     ("a copy on a safe host", fleet.safe_means_empty, copies_stay),

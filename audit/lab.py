@@ -13,9 +13,13 @@ HOSTS = 4
 # Slow enough that a small guest's copy lasts long enough for faults to find it.
 LINK = "100Mbit"
 # Under 1.6 Gb/s the kernel paces one stream. Above it the daemon paces several.
-LINKS_BIT_S = {LINK: 1e8, "2Gbit": 2e9, "10Gbit": 1e10, "unlimited": math.inf}
+LINKS_BIT_S = {"20Mbit": 2e7, LINK: 1e8, "2Gbit": 2e9, "10Gbit": 1e10, "unlimited": math.inf}
 HOST_MEMORY = "256MiB"
 START_S = 120
+
+
+def is_fast(link: str) -> bool:
+    return LINKS_BIT_S[link] > LINKS_BIT_S[LINK]
 
 
 @dataclass

@@ -31,6 +31,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("snapshots restore", calm.snapshots),
     ("bad input changes nothing", calm.bad_input),
     ("names are reused, ids are not", calm.names_are_reused),
+    ("deleted guests are not moved", deletions.refuse_migrations),
     ("drains block and retry", calm.drains),
     ("the CLI's exit codes", calm.command_line),
     ("tokens keep to their scopes", access.scopes),

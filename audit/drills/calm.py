@@ -5,7 +5,7 @@ import json
 import time
 
 from audit.drills.drill import Drill, host_in
-from audit.lab import LINK, LINKS_BIT_S
+from audit.lab import LINKS_BIT_S, is_fast
 
 
 def overlapping_holds(drill: Drill) -> None:
@@ -90,7 +90,7 @@ def link_is_kept(drill: Drill, link: str) -> None:
         with drill.faults.during("kill", *drill.lab.names("host")):
             pass
         drill.wait_until_healed()
-    mebibytes = 8 if link == LINK else 192
+    mebibytes = 192 if is_fast(link) else 8
     guest = drill.create("host-0", f"{mebibytes}MiB", fill=1, content="random")
     began = time.monotonic()
     ended = drill.outcome(drill.must("migrate", guest=guest, to="host-1")["id"])

@@ -17,7 +17,19 @@ def stays_deleted(drill: Drill, made: Call) -> None:
     names = [listed["name"] for listed in drill.must("guests")["guests"]]
     drill.expect("its create does not act again", made.body["name"] not in names, names)
     drill.refused("not_found", drill.call("look", guest))
+    drill.refused("not_found", drill.call("migrate", guest=guest))
     drill.has_copies(guest, 0)
+
+
+def refuse_migrations(drill: Drill) -> None:
+    """Must come before the first fault of the control plane, which would excuse a migration."""
+    for via in (drill.controller, "host-1"):
+        for controller in drill.lab.names("controller"):
+            guest = create(drill).reply["id"]
+            drill.must("delete", guest, via)
+            if (started := drill.call("migrate", "", controller, guest=guest)).ok:
+                drill.outcome(started.reply["id"])
+            drill.has_copies(guest, 0)
 
 
 def outlive_the_ledger(drill: Drill) -> None:

@@ -2,7 +2,7 @@
 
 import time
 
-from audit.lab import LINK
+from audit.lab import is_fast
 from audit.load.actor import Actor, Guest
 from audit.processes import guest_processes
 from audit.record import Call, Json
@@ -33,7 +33,7 @@ FAST_LINK_ROLES: dict[str, Json] = {
 
 
 def roles(link: str) -> dict[str, Json]:
-    return ROLES if link == LINK else ROLES | FAST_LINK_ROLES
+    return ROLES | FAST_LINK_ROLES if is_fast(link) else ROLES
 
 
 def create(actor: Actor, role: str) -> None:
@@ -91,6 +91,8 @@ def delete(actor: Actor, guest: Guest) -> None:
             break
         actor.wait_to_retry(deleted)
     guest.gone = True
+    if (started := actor.send("migrate", "", actor.new(guest=guest.id, deadline="2s"))).ok:
+        follow(actor, started)
 
 
 def migrate(actor: Actor) -> None:
@@ -103,16 +105,14 @@ def migrate(actor: Actor) -> None:
         body["to"] = actor.rng.choice(actor.stage.lab.names("host"))
     if actor.chance(0.2):
         body["max_blackout"] = actor.rng.choice(("5ms", "30ms"))
-    polled = started = actor.insist("migrate", "", body)
+    started = actor.insist("migrate", "", body)
     if not started.ok:
         return
     migration = started.reply["id"]
     if actor.chance(0.25):
         actor.rest(0.15)
         actor.send("cancel", migration, actor.new())
-    while not has_ended(polled):
-        actor.wait_to_retry(polled)
-        polled = actor.send("migration", migration)
+    follow(actor, started)
     actor.send("history", guest)
     actor.send("look", guest)
     actor.send("migration", migration)
@@ -120,8 +120,12 @@ def migrate(actor: Actor) -> None:
         actor.send("migrate", "", body)
 
 
-def has_ended(polled: Call) -> bool:
-    return polled.reply.get("outcome") is not None or polled.code == "not_found"
+def follow(actor: Actor, started: Call) -> None:
+    """Polls a migration until it has ended, or the ledger has forgotten it."""
+    polled = started
+    while polled.reply.get("outcome") is None and polled.code != "not_found":
+        actor.wait_to_retry(polled)
+        polled = actor.send("migration", started.reply["id"])
 
 
 def drain(actor: Actor) -> None:

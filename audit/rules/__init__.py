@@ -26,6 +26,7 @@ RULES: dict[str, Rule] = {
     "replies and refusals have their shape": replies.have_their_shape,
     "a snapshot's file has its checksum": fleet.snapshots_restore,
     "a deleted guest stays deleted": fleet.deleted_stays_deleted,
+    "a deleted guest gets no new migration": fleet.deleted_is_not_moved,
     "a cordon lasts until it is lifted": fleet.cordons_last,
     "safe_to_reboot means empty": fleet.safe_means_empty,
 }

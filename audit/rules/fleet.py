@@ -1,10 +1,14 @@
 """Rules for the lives of guests, snapshots and hosts."""
 
 import math
+from collections import defaultdict
 
 from audit.history import RECOVERY_S, History, has_hold, within
 from audit.record import Call
 from audit.rules.tally import Tally
+
+# docs/guarantees.md: after this long, the host's disk is enough to acknowledge a deletion.
+LEDGER_PATIENCE_S = 0.4
 
 
 def is_lost(call: Call) -> bool:
@@ -76,6 +80,40 @@ def deleted_stays_deleted(history: History, tally: Tally) -> None:
                 tally.check(lost or not call.ok, "it answers after its deletion", deleted, call)
                 if lost and not deletion_may_be_forgotten(history, deleted.subject, call.done):
                     tally.forbid(True, "it is lost after its deletion", deleted, call)
+
+
+def ledger_may_lack(history: History, deleted: Call, by: float) -> bool:
+    """Whether only the host's disk may have had an acknowledged deletion."""
+    lately = deleted.sent - RECOVERY_S
+    was_slow = deleted.done - deleted.sent >= LEDGER_PATIENCE_S
+    was_away = history.faults_during(lately, deleted.done, ("controller", "ledger"))
+    return was_slow or bool(was_away) or history.ledger_forgot(lately, by)
+
+
+def deleted_is_not_moved(history: History, tally: Tally) -> None:
+    deletions: dict[str, list[Call]] = defaultdict(list)
+    for deleted in history.served("delete"):
+        deletions[deleted.subject].append(deleted)
+    for call in history.calls:
+        if call.verb == "migrate" and call.code == "not_found":
+            tally.evidence += any(
+                deleted.done < call.sent and not ledger_may_lack(history, deleted, call.done)
+                for deleted in deletions.get(call.body["guest"], [])
+            )
+    # A repeat may only show what its first delivery began.
+    ordered = {
+        call.reply["id"]: history.commands.get(call.request_id, [call])[0].sent
+        for call in history.served("migrate", "drain")
+    }
+    for migration, sightings in history.migrations.items():
+        first = min(sightings, key=lambda seen: seen.call.done)
+        not_before = ordered.get(first.fields["drain"] or migration, -math.inf)
+        for deleted in deletions.get(first.fields["guest_id"], []):
+            if deleted.done < not_before:
+                excused = ledger_may_lack(history, deleted, first.call.done)
+                tally.check(excused, "a migration began after its deletion", deleted, first)
+                committed = [seen for seen in sightings if seen.fields["outcome"] == "committed"]
+                tally.forbid(committed, "it moved after its deletion", deleted, *committed[:1])
 
 
 def snapshots_restore(history: History, tally: Tally) -> None:
