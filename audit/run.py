@@ -10,7 +10,7 @@ from functools import partial
 from multiprocessing.process import BaseProcess
 
 from audit.client import Client
-from audit.drills import access, aftermath, calm, deletions, outages
+from audit.drills import access, aftermath, calm, deletions, outages, overload
 from audit.drills.drill import Drill
 from audit.faults import Faults
 from audit.lab import Lab
@@ -36,6 +36,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("the CLI's exit codes", calm.command_line),
     ("tokens keep to their scopes", access.scopes),
     ("limits are kept", access.limits),
+    ("a backlog refuses only pauses", overload.commands_back_up),
     ("the CLI outlasts a frozen cluster", outages.command_line_gives_up),
     ("the ledger is rebuilt", outages.ledger_is_lost),
     ("deletions outlive the ledger", deletions.outlive_the_ledger),
