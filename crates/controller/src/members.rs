@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::Controller;
 use crate::key::Key;
 use crate::records::{FORMAT, Format, Member};
+use crate::store::Edit;
 use crate::view::View;
 
 const BEAT_EVERY: Duration = Duration::from_millis(500);
@@ -77,18 +78,33 @@ impl Controller {
     }
 
     async fn beat(&self) -> Result<()> {
-        let address = &self.config.address;
         let beat = self.store.transact(|edit| {
             if edit.view.format.is_none() {
                 edit.put(Key::Format, &Format { version: FORMAT, trimmed: 0 });
             }
-            let listed = edit.view.members.get(address).is_some_and(|me| me.boot == self.boot);
-            if !listed || edit.view.members.len() > 1 {
-                edit.put(Key::Member(address.clone()), &Member { boot: self.boot });
+            if !self.is_listed(edit.view) || edit.view.members.len() > 1 {
+                self.sign_in(edit);
             }
             Ok(())
         });
         beat.await
+    }
+
+    /// For an edit that records an attempt. The others would take a starter that is not listed for
+    /// dead, and abort the attempt before its source had been told.
+    pub(crate) fn as_starter(&self, edit: &mut Edit) -> u64 {
+        if !self.is_listed(edit.view) {
+            self.sign_in(edit);
+        }
+        self.boot
+    }
+
+    fn is_listed(&self, view: &View) -> bool {
+        view.members.get(&self.config.address).is_some_and(|me| me.boot == self.boot)
+    }
+
+    fn sign_in(&self, edit: &mut Edit) {
+        edit.put(Key::Member(self.config.address.clone()), &Member { boot: self.boot });
     }
 
     async fn remove_the_dead(&self, hearing: &Vigil) -> Result<()> {

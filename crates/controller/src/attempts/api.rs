@@ -209,7 +209,8 @@ impl Controller {
             seats: vec![seat.ok_or_else(|| at_limit("the fleet"))?],
         };
         fresh.guard(edit);
-        record(edit, step, self.boot, self.wall_ms());
+        let starter = self.as_starter(edit);
+        record(edit, step, starter, self.wall_ms());
         Ok(AttemptId(fresh.value))
     }
 

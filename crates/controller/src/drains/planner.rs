@@ -322,7 +322,8 @@ impl Planner {
             shares_link: order.per_host.is_some_and(|copies| copies > 1),
             seats,
         };
-        record(edit, step, controller.boot, controller.wall_ms());
+        let starter = controller.as_starter(edit);
+        record(edit, step, starter, controller.wall_ms());
         // One that keeps failing stays a blocker while it is tried again.
         let mut blockers = source.status.blockers.clone();
         if self.setbacks.of(view, guest).is_none() {

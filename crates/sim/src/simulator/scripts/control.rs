@@ -99,3 +99,26 @@ fn hosts_that_an_empty_ledger_knows_only_from_a_move_are_not_listed_without_thei
         }
     });
 }
+
+/// The others abort a move whose starter they take for dead, if its source has not been told yet.
+#[test]
+fn a_move_survives_being_started_by_a_controller_that_has_only_just_restarted() {
+    play_with_three_controllers(|scene| async move {
+        let rounds = ["c0", "c1", "c2"].into_iter().flat_map(|name| [(name, 100), (name, 5000)]);
+        for ((name, down_ms), to) in rounds.zip([B, A].into_iter().cycle()) {
+            scene.fault(Kind::KillController, name, ms(down_ms)).await.await.unwrap();
+            scene.fault(Kind::FreezeDaemon, to, ms(300)).await;
+            let started = loop {
+                if let Ok(door) = scene.node(name).fleet_door() {
+                    let start = async move { door.service.migrate(move_to(to)).await };
+                    if let Ok(started) = door.life.spawn(start).await.unwrap() {
+                        break started;
+                    }
+                }
+                sleep(ms(1)).await;
+            };
+            assert_eq!(scene.outcome_of(&started.id).await, Outcome::Committed, "{name}");
+            sleep(ms(3000)).await;
+        }
+    });
+}

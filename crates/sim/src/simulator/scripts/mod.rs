@@ -43,7 +43,7 @@ fn ms(time: u64) -> Duration {
     Duration::from_millis(time)
 }
 
-/// Three hosts, one controller, and a busy guest on host A.
+/// Three hosts, their controllers, and a busy guest on host A.
 #[derive(Clone)]
 struct Scene {
     fleet: Arc<Fleet>,
@@ -52,18 +52,26 @@ struct Scene {
 }
 
 fn play<F: Future<Output = ()> + Send + 'static>(script: fn(Scene) -> F) {
-    play_with(true, script);
+    play_with(true, 1, script);
 }
 
 /// The controller outlives the ledger's restarts.
 fn play_on_etcd<F: Future<Output = ()> + Send + 'static>(script: fn(Scene) -> F) {
-    play_with(false, script);
+    play_with(false, 1, script);
 }
 
-fn play_with<F: Future<Output = ()> + Send + 'static>(embedded: bool, script: fn(Scene) -> F) {
+fn play_with_three_controllers<F: Future<Output = ()> + Send + 'static>(script: fn(Scene) -> F) {
+    play_with(false, 3, script);
+}
+
+fn play_with<F: Future<Output = ()> + Send + 'static>(
+    embedded: bool,
+    controllers: usize,
+    script: fn(Scene) -> F,
+) {
     let calm = |dice: &Dice| Profile {
         hosts: 3,
-        controllers: 1,
+        controllers,
         embedded,
         link_bytes_s: None,
         storm: Duration::ZERO,
