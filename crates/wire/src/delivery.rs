@@ -148,3 +148,44 @@ fn next_withdrawal(memory: &Mutex<Memory>, guest: GuestId) -> Option<Request> {
     }
     next
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Serves one command at a time, in order, even one whose caller has given up.
+    struct SlowGuest(Mutex<Instant>);
+
+    #[async_trait]
+    impl Deliver for SlowGuest {
+        async fn deliver(&self, _: GuestId, _: &Request, deadline: Instant) -> Result<Answer> {
+            let served = {
+                let mut free_at = self.0.lock();
+                *free_at = Instant::now().max(*free_at) + Duration::from_millis(5);
+                *free_at
+            };
+            tokio::time::sleep_until(served.min(deadline)).await;
+            let late = || Problem::unreachable("too late");
+            (served <= deadline).then_some(Answer::Accepted { epoch: 1 }).ok_or_else(late)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_guest_that_gets_more_pauses_than_it_can_take_still_serves_all_that_it_can() {
+        let courier = Arc::new(Courier::new(Arc::new(Entropy::seeded(1))));
+        let guest = Arc::new(SlowGuest(Mutex::new(Instant::now())));
+        let mut calls = tokio::task::JoinSet::new();
+        for number in 0..2500 {
+            let (courier, guest) = (courier.clone(), guest.clone());
+            let pause = Command::Pause { ttl: None, holder: String::new() };
+            let call = CommandCall::new(format!("pause-{number}"), pause);
+            let deadline = Instant::now() + COMMAND_BUDGET;
+            calls.spawn(async move { courier.send(&guest, GuestId(1), call, deadline).await });
+            sleep(Duration::from_millis(4)).await;
+        }
+        let refusals: Vec<_> = calls.join_all().await.into_iter().flat_map(Result::err).collect();
+        // In these 10 s it can take 2,000.
+        assert!((1..=500).contains(&refusals.len()), "{} were refused", refusals.len());
+        assert!(refusals.iter().all(|problem| problem.code == Code::Overloaded));
+    }
+}

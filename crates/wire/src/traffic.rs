@@ -16,9 +16,12 @@ const BACKLOG: usize = 16;
 const BACKLOG_AGE: Duration = Duration::from_millis(500);
 
 /// The way to all guests is jammed when this many are being waited for, and none has answered
-/// promptly for a while. A stuck host cannot cause that while another's guests answer.
+/// promptly for a while. Stuck hosts cause that only if hardly any command goes elsewhere.
 const CROWD: usize = 128;
+/// Beyond the quickest answer ever, which stands for the distance.
 const PROMPT: Duration = Duration::from_millis(80);
+/// More than any distance on Earth explains.
+const FARTHEST: Duration = Duration::from_millis(400);
 const JAMMED_AFTER: Duration = Duration::from_millis(250);
 /// Finds out when a jam is over.
 const SCOUT_EVERY: Duration = Duration::from_millis(5);
@@ -32,6 +35,7 @@ pub struct Traffic<G>(Mutex<State<G>>);
 struct State<G> {
     under_way: BTreeMap<G, BTreeSet<Sent>>,
     numbered: u64,
+    quickest: Duration,
     flowed_at: Instant,
     scouted_at: Instant,
 }
@@ -46,7 +50,13 @@ pub struct UnderWay<'a, G: Ord> {
 impl<G> Default for Traffic<G> {
     fn default() -> Self {
         let (under_way, now) = (BTreeMap::new(), Instant::now());
-        Self(Mutex::new(State { under_way, numbered: 0, flowed_at: now, scouted_at: now }))
+        Self(Mutex::new(State {
+            under_way,
+            numbered: 0,
+            quickest: FARTHEST,
+            flowed_at: now,
+            scouted_at: now,
+        }))
     }
 }
 
@@ -83,8 +93,13 @@ impl<G: Ord + Clone> Traffic<G> {
 
 impl<G: Ord> UnderWay<'_, G> {
     pub fn finish<T>(self, outcome: &Result<T>) {
-        if outcome.is_ok() && self.sent.0.elapsed() < PROMPT {
-            self.traffic.0.lock().flowed_at = Instant::now();
+        if outcome.is_ok() {
+            let (mut state, now) = (self.traffic.0.lock(), Instant::now());
+            let took = now - self.sent.0;
+            state.quickest = state.quickest.min(took);
+            if took < state.quickest + PROMPT {
+                state.flowed_at = now;
+            }
         }
     }
 }
@@ -161,6 +176,13 @@ mod tests {
             let queue = Arc::new(Queue(Mutex::new(Instant::now())));
             let (refused, late) = play(|number| (number % guests, queue.clone())).await;
             assert!((1..=2100).contains(&refused) && late == 0, "{guests}: {refused}, {late}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn distance_is_no_jam() {
+        for round_trip in [150, 300].map(Duration::from_millis) {
+            assert_eq!(play(|number| (number, Arc::new(round_trip))).await, (0, 0));
         }
     }
 

@@ -164,3 +164,20 @@ async fn commands_that_pile_up_on_one_guest_leave_room_for_the_others() {
     let reboot = async |client: Client| client.reboot("slow", Plain::default()).await.err();
     overfill(&Rig::start().await, 1024, reboot).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_sends_no_pause_to_a_guest_that_is_backed_up() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    let stale = || Resume { epoch: Some(1), ..Resume::default() };
+    let resume = move |client: Client| async move { client.resume("slow", stale()).await };
+    let waiting: JoinSet<_> = (0..16).map(|_| resume(client.clone())).collect();
+    until(|| rig.guest.gate.receiver_count() >= 16).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let problem = client.pause("slow", forever()).await.unwrap_err();
+    assert!(problem.code == Code::Overloaded && !problem.outcome_unknown(), "{problem}");
+    rig.guest.gate.send_replace(true);
+    waiting.join_all().await;
+    assert_eq!(rig.guest.holds(), 0);
+    client.pause("slow", forever()).await.unwrap();
+}
