@@ -31,16 +31,22 @@ struct Entry {
     hurried_since: Option<Duration>,
     /// Its first round has taken its last batch.
     is_ending: bool,
+    /// Its lease outlasts its first round.
+    is_long: bool,
 }
 
 impl Roster {
+    /// Returns whether that ended its lease.
     pub fn note(
         &mut self,
         owner: u128,
         urgency: Urgency,
         deadline: Option<Duration>,
         now: Duration,
-    ) {
+    ) -> bool {
+        let is_long = self.0.get(&owner).is_some_and(|entry| entry.is_long);
+        let keeps_lease = urgency == Urgency::Bulk || is_long && urgency != Urgency::Parked;
+        let has_relented = !keeps_lease && self.relent(owner);
         let before = self.0.get(&owner).copied();
         let hurried_since = (urgency > Urgency::Bulk)
             .then(|| before.and_then(|entry| entry.hurried_since).unwrap_or(now));
@@ -50,8 +56,16 @@ impl Roster {
             insists_until: before.map_or(Duration::ZERO, |entry| entry.insists_until),
             hurried_since,
             is_ending: false,
+            is_long,
         };
         self.0.insert(owner, before.filter(|entry| entry.urgency == urgency).unwrap_or(fresh));
+        has_relented
+    }
+
+    pub fn note_long(&mut self, owner: u128) {
+        if let Some(entry) = self.0.get_mut(&owner) {
+            entry.is_long = true;
+        }
     }
 
     pub fn note_last_batch(&mut self, owner: u128) {
@@ -140,10 +154,23 @@ mod tests {
         assert_eq!([0, 1, 2, 3, 4].map(|copy| roster.waits_until(copy).as_secs()), [0, 0, 4, 0, 0]);
         assert!(roster.relent(1) && roster.waits_until(2).is_zero());
         roster.insist(1, s(5));
-        roster.note(1, Urgency::Tail, Some(s(10)), s(0));
-        roster.insist(1, s(6));
-        assert_eq!(roster.waits_until(2), s(5), "later rounds keep a lease, and cannot renew it");
-        roster.leave(1);
+        assert!(roster.note(1, Urgency::Tail, Some(s(10)), s(0)));
+        assert!(roster.waits_until(2).is_zero());
+    }
+
+    #[test]
+    fn a_long_copy_keeps_its_lease_unrenewed_until_it_is_parked() {
+        let mut roster = Roster::default();
+        roster.note(1, Urgency::Bulk, Some(s(9)), s(0));
+        roster.note(2, Urgency::Bulk, Some(s(10)), s(0));
+        roster.insist(1, s(5));
+        roster.note_long(1);
+        for urgency in [Urgency::Tail, Urgency::FinalPause] {
+            assert!(!roster.note(1, urgency, Some(s(9)), s(0)));
+            roster.insist(1, s(6));
+            assert_eq!(roster.waits_until(2), s(5));
+        }
+        assert!(roster.note(1, Urgency::Parked, Some(s(9)), s(0)));
         assert!(roster.waits_until(2).is_zero());
     }
 }

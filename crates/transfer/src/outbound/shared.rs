@@ -78,10 +78,12 @@ impl Shared {
 
     pub fn set_urgency(&self, urgency: Urgency) {
         let before = std::mem::replace(&mut self.state.lock().urgency, urgency);
-        if urgency == Urgency::Parked || urgency != Urgency::Bulk && !self.is_long() {
-            self.relent();
+        if self.is_long() {
+            self.link.roster.lock().note_long(self.attempt.0);
         }
-        self.link.roster.lock().note(self.attempt.0, urgency, self.place, self.link.now());
+        if self.link.roster.lock().note(self.attempt.0, urgency, self.place, self.link.now()) {
+            self.link.relented.notify_waiters();
+        }
         // Also when it is unchanged, since a claim may have been made up just before the change.
         self.link.outgoing.rerank(self.attempt.0, urgency);
         if before == Urgency::Parked && urgency > before {
