@@ -165,7 +165,7 @@ pub enum Refusal {
     Suspended(Epoch),
     #[error("the hold at epoch {0} is another caller's; only an administrator can break it")]
     HeldByAnother(Epoch),
-    #[error("a vCPU did not leave guest code in time")]
+    #[error("the guest got to the command too late, or a vCPU did not leave guest code in time")]
     VcpuUnresponsive,
     #[error("the guest is switching over to another host")]
     SwitchingOver,
