@@ -199,9 +199,17 @@ impl Client {
     /// id in the background: see [`Client::withdrawn`]. That id is then spent, so the refusal is
     /// not `retryable`. While this process, the guest or the way to all guests is behind with many
     /// commands, it is refused unsent.
-    pub async fn pause(&self, guest: &str, mut pause: Pause) -> Result<Paused> {
+    pub async fn pause(&self, guest: &str, pause: Pause) -> Result<Paused> {
+        // A caller that retries at once must not keep its thread from the commands that are behind.
+        tokio::task::consume_budget().await;
         self.servers.backlog.check()?;
         self.servers.traffic.check_pause(&guest.into())?;
+        self.pause_however_far_behind(guest, pause).await
+    }
+
+    /// For testing a server's own limits.
+    #[doc(hidden)]
+    pub async fn pause_however_far_behind(&self, guest: &str, mut pause: Pause) -> Result<Paused> {
         let unsettled = self.withdrawals.watch(guest, stamp(&mut pause.request_id))?;
         unsettled.settle(self.command(guest, "/pause", &pause).await)
     }

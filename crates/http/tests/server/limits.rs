@@ -165,7 +165,8 @@ async fn commands_that_pile_up_on_one_guest_leave_room_for_the_others() {
     overfill(&Rig::start().await, 1024, reboot).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// On one thread, which the retries must share with the commands that they wait for.
+#[tokio::test]
 async fn a_client_sends_no_pause_to_a_guest_that_is_backed_up() {
     let rig = Rig::start().await;
     let client = rig.client();
@@ -177,7 +178,10 @@ async fn a_client_sends_no_pause_to_a_guest_that_is_backed_up() {
     let problem = client.pause("slow", forever()).await.unwrap_err();
     assert!(problem.code == Code::Overloaded && !problem.outcome_unknown(), "{problem}");
     rig.guest.gate.send_replace(true);
+    let give_up = Instant::now() + Duration::from_secs(10);
+    while client.pause("slow", forever()).await.is_err() {
+        assert!(Instant::now() < give_up, "the backlog never clears");
+    }
     waiting.join_all().await;
-    assert_eq!(rig.guest.holds(), 0);
-    client.pause("slow", forever()).await.unwrap();
+    assert_eq!(rig.guest.holds(), 1);
 }

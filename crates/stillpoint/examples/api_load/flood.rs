@@ -85,7 +85,9 @@ impl Flood {
         match self {
             Self::None | Self::Shows | Self::Strangers => outcome(client.guest(VICTIM).await),
             Self::Lists => outcome(client.guests(Filter::default()).await),
-            Self::Holds => outcome(client.pause(VICTIM, Pause::lasting(PAUSE)).await),
+            Self::Holds => {
+                outcome(client.pause_however_far_behind(VICTIM, Pause::lasting(PAUSE)).await)
+            }
             Self::Oversized | Self::Nested | Self::Slow => match raw.send().await {
                 Ok(problem) => outcome::<()>(Err(problem)),
                 Err(_) => "closed".into(),
