@@ -156,6 +156,10 @@ mod tests {
         roster.insist(1, s(5));
         assert!(roster.note(1, Urgency::Tail, Some(s(10)), s(0)));
         assert!(roster.waits_until(2).is_zero());
+        roster.insist(0, s(6));
+        assert_eq!(roster.waits_until(2), s(6));
+        roster.leave(0);
+        assert!(roster.waits_until(2).is_zero());
     }
 
     #[test]

@@ -187,5 +187,6 @@ mod tests {
         // In these 10 s it can take 2,000.
         assert!((1..=500).contains(&refusals.len()), "{} were refused", refusals.len());
         assert!(refusals.iter().all(|problem| problem.code == Code::Overloaded));
+        assert!(courier.traffic.is_idle());
     }
 }

@@ -72,6 +72,11 @@ impl<G: Ord + Clone> Traffic<G> {
         UnderWay { traffic: self, guest, sent }
     }
 
+    #[cfg(test)]
+    pub(crate) fn is_idle(&self) -> bool {
+        self.0.lock().under_way.is_empty()
+    }
+
     /// Call it before a pause enters. Other commands are never refused.
     pub fn check_pause(&self, guest: &G) -> Result<()> {
         let (mut state, now) = (self.0.lock(), Instant::now());
@@ -143,7 +148,7 @@ mod tests {
             sleep(Duration::from_millis(1)).await;
         }
         let outcomes = calls.join_all().await;
-        assert!(traffic.0.lock().under_way.is_empty());
+        assert!(traffic.is_idle());
         let count = |outcome| outcomes.iter().filter(|other| **other == outcome).count();
         (count(None), count(Some(true)))
     }
