@@ -50,7 +50,7 @@ Up to one for each source, admitting less costs nothing. Below that it trades th
 | --- | --- |
 | On the host, later copies wait while the first can fill the link (36818e1) | Kept, but not enough: the next copy still starts the moment that it can, so the machine never has slack. |
 | A window for the drain that halves when final pauses overrun | Not built. A fleet's hosts do not share CPU, so one sick host would slow all the others. And it reacts only after the first stalls, which are already over 1% of a short drain. |
-| Let a source queue once its own handoffs have been quick | Not built. It would open the queues until the stalls came back. |
+| Let a source queue once its own handoffs have been quick | Not built at first: I expected it to open the queues until the stalls came back. See [below](#a-queue-after-a-quick-handoff). |
 | **No queue behind a copy of 250 ms or more on a link under 1 Gb/s** (1dbab9c) | A source then asks for more only as fast as it and the controllers get through their work. Nothing has to be measured. |
 
 | Two runs each, with LTO | `ratio` | Stall p99 | `ratio` at a tenth of the size |
@@ -79,3 +79,58 @@ I expected the storm and the ledger to hold the ratio up. They do not (908e2b6, 
 
 None was kept. The run's polling of the drain is every 100 ms until the last two guests of each host; it and
 the listing of migrations cost the client 0.1 s in all, so they were left alone too.
+
+## Idle cores beside queued threads
+
+The ratio stayed near 2 although the sum of everyone's CPU time allowed much less. Sampling the cores showed why:
+about a quarter of them were idle while some 500 threads were runnable on the others. I infer that the
+[raised priority](fleet-bottlenecks.md#figures-that-did-not-repeat) acted through this too.
+
+| Two runs each, while the machine's host took 2 to 8% | `ratio` |
+| --- | --- |
+| Left to Linux | 2.59, 2.87 |
+| Each host and its guests pinned to one core | 2.29, 2.18 |
+| **And separate cores for the controllers and etcd** (5a11259) | 1.97, 1.91 |
+
+With 5, 6 and 7 of 32 cores for those, the stalls' p99 was 70 to 79, 57, and 44 to 50 ms, so they get a fifth. This
+changes the lab and not the engine. A fleet's nodes have their own processors anyway.
+
+## Fewer rounds
+
+A 4 MiB guest took 6.6 rounds, most of them a few pages long, and each wakes threads in four processes. Some ran
+only while the copy waited for the ledger. Others chased a rest of 0.5 ms, which is one page at 100 Mb/s. Now
+(0562252) a long copy asks the ledger while its last batches cross, keeps the link through its handoff, reads the
+dirty log less often, and stops when a round was mostly waiting. That leaves 3.0 rounds.
+
+At 20 Mb/s, longer batches (249f693) and letting a handoff's small frames pass the next copy's paced bytes (830b294)
+followed. With all of these, a tenth of `fleet.toml` went from 4.9 rounds to 3.4, and its stalls from 24 and 83 ms
+(p50, p99) to 11 and 44.
+
+## A queue after a quick handoff
+
+With CPU to spare, having no queue cost a tenth. One queued guest, allowed only while the source's last blackout was
+within 5% of the limit (e31c408), took a tenth of the crowd from 1.14 to 1.05. Queueing more eagerly buys nothing at
+full size. Three runs each, in turn, while the machine was in a slow spell:
+
+| One is queued | `ratio` | Stall p99, ms |
+| --- | --- | --- |
+| **After a blackout within 5% of the limit** | 1.47, 1.56, 1.51 | 45, 39, 36 |
+| Within 10% | 1.55, 1.62, 1.58 | 60, 62, 54 |
+| Within 10%, and before the first handoff | 1.46, 1.69, 1.67 | 52, 69, 70 |
+| Always | 1.36, 1.62, 1.57 | 51, 84, 78 |
+
+The other three differ only in `QUICK_SHARE` and the flag's first value. The flag follows the last record that the
+view applied, so reloading the ledger can set it from an older move. That costs one move's queue at most.
+
+## What gained nothing
+
+Each was tried and dropped: longer time slices or `SCHED_BATCH` for the daemons, fewer workers, no address
+randomisation, skipping the flush of the host's notes, queueing the next guest at the grant, 8 ms between requests to
+etcd, and its `GOGC`. Fat LTO gained 5% at most, for a build of six minutes.
+
+## What is left
+
+The ratio follows the speed of the machine. One binary took 93 s of engine CPU and 1.17 times the floor, and a quarter
+of an hour later 131 s and 1.56. At 1.35 the cores were 80% busy. The kernel's pacing timers are 11 or 12% of the
+machine, and the limit on bursts needs them. All sources also start together, so their first move takes about 540 ms
+instead of 340, and their next few handoffs are too slow to earn a queue.

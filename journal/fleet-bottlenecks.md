@@ -71,6 +71,15 @@ emptied the living hosts meanwhile. Now a guest's waiting calls take turns to re
 knows three controllers, and dead hosts are retired together. The same faults then took 0.9 GiB. The calls that
 are due are the same as before. Any busy client can make the same mistake.
 
+**5. The tunnels, and slow machines.** A half-size night (830b294; 71 hosts on each of 42 machines of 4 cores) had no
+lagging controller, and still a ratio of 2.02. The tunnels between the machines took 1.5 to 2.3 of each one's 4 cores,
+and the drain's tail came from machines that lost about 13% of their time to their own hosts. A quarter-size night
+with 47 hosts a machine gave 1.21. So the aim seems to need about 12 hosts a core or fewer on such machines, which is
+128 of them for the whole fleet. That is an extrapolation from two runs, and the full size has four times the writes.
+
+**6. Overload that feeds itself.** One hot guest caused 6,044 of that half-size night's 6,740 refusals, and the
+quarter-size night never finished once it had lost one of its two controllers. [overload.md](overload.md) has both.
+
 ## Found by the fault runs on one machine
 
 - **Two large guests that starve each other for ever.** When the path was slower than the configured link, the
@@ -79,6 +88,10 @@ are due are the same as before. Any busy client can make the same mistake.
   later copies, and such a guest is retried alone.
 - **etcd lost for good, in 3 of 20 seeds.** A restarted member gave up its vote to rejoin as a learner, and
   `faults.toml` wipes the next leader half a second later. A member with its own disk now stays a voter.
+- **A move that aborted for no reason, in 1 of 320 cases on etcd.** A controller started it some 80 ms after its own
+  restart, before its first beat. To the others its starter was dead, so they asked the source, which had not been told
+  yet. Making them wait would have slowed every real takeover, and making the controller wait would have refused
+  calls. It now lists itself in the same transaction.
 - **A starved client could not keep P1.** At a load average near 590 on 32 cores, a campaign's client returned
   pauses after up to 3.8 s, though it gives up at 1.45 s. See [why](crowd.md#why-pauses-were-late).
 
@@ -89,4 +102,4 @@ are due are the same as before. Any busy client can make the same mistake.
 
 ## Figures that did not repeat
 
-`crowd`'s best runs, 1.34 to 1.44 with stalls of 36 ms at most, were taken with the session's scheduling group at a higher priority, to keep compilers out of the way. The plain command on the same machine, by then idle, gave 1.82 to 2.21 and 85 to 112 ms. I suspected a regression, but the two commits gave the same in turn (2.15 and 2.12 against 2.21 and 2.10). Raising the priority again gave 1.72 and 47 ms. So the priority is worth a fifth of the ratio and half of the stall even with no rival in sight, and the machine itself had slowed by the rest. Why the priority matters so much was not found.
+`crowd`'s best runs, 1.34 to 1.44 with stalls of 36 ms at most, were taken with the session's scheduling group at a higher priority, to keep compilers out of the way. The plain command on the same machine, by then idle, gave 1.82 to 2.21 and 85 to 112 ms. I suspected a regression, but the two commits gave the same in turn (2.15 and 2.12 against 2.21 and 2.10). Raising the priority again gave 1.72 and 47 ms. So the priority is worth a fifth of the ratio and half of the stall even with no rival in sight, and the machine itself had slowed by the rest. A likely cause turned up later: [idle cores](crowd.md#idle-cores-beside-queued-threads).
