@@ -31,20 +31,18 @@ struct Entry {
     hurried_since: Option<Duration>,
     /// Its first round has taken its last batch.
     is_ending: bool,
-    /// Its lease outlasts its first round.
-    is_long: bool,
 }
 
 impl Roster {
-    /// Returns whether that ended its lease.
+    /// Returns whether that ended its lease. Only a long copy's outlasts its first round.
     pub fn note(
         &mut self,
         owner: u128,
         urgency: Urgency,
         deadline: Option<Duration>,
+        is_long: bool,
         now: Duration,
     ) -> bool {
-        let is_long = self.0.get(&owner).is_some_and(|entry| entry.is_long);
         let keeps_lease = urgency == Urgency::Bulk || is_long && urgency != Urgency::Parked;
         let has_relented = !keeps_lease && self.relent(owner);
         let before = self.0.get(&owner).copied();
@@ -56,16 +54,9 @@ impl Roster {
             insists_until: before.map_or(Duration::ZERO, |entry| entry.insists_until),
             hurried_since,
             is_ending: false,
-            is_long,
         };
         self.0.insert(owner, before.filter(|entry| entry.urgency == urgency).unwrap_or(fresh));
         has_relented
-    }
-
-    pub fn note_long(&mut self, owner: u128) {
-        if let Some(entry) = self.0.get_mut(&owner) {
-            entry.is_long = true;
-        }
     }
 
     pub fn note_last_batch(&mut self, owner: u128) {
@@ -120,6 +111,9 @@ fn is_earlier((one, ones): (u128, &Entry), (other, others): (u128, &Entry)) -> b
 mod tests {
     use super::*;
 
+    const SHORT: bool = false;
+    const LONG: bool = true;
+
     const fn s(seconds: u64) -> Duration {
         Duration::from_secs(seconds)
     }
@@ -127,17 +121,17 @@ mod tests {
     #[test]
     fn turns_are_short_only_beside_a_copy_that_is_near_its_end() {
         let mut roster = Roster::default();
-        roster.note(1, Urgency::Bulk, None, s(0));
-        roster.note(2, Urgency::Bulk, None, s(0));
+        roster.note(1, Urgency::Bulk, None, SHORT, s(0));
+        roster.note(2, Urgency::Bulk, None, SHORT, s(0));
         let turns = |roster: &Roster, at| [1, 2].map(|copy| roster.longest_turn(copy, at));
         assert_eq!(turns(&roster, s(1)), [None, None]);
         roster.note_last_batch(1);
         assert_eq!(turns(&roster, s(1)), [None, Some(BRIEF_TURN)]);
-        roster.note(1, Urgency::Tail, None, s(1));
+        roster.note(1, Urgency::Tail, None, SHORT, s(1));
         assert_eq!(turns(&roster, s(1)), [None, Some(s(0))]);
-        roster.note(1, Urgency::FinalPause, None, s(2));
+        roster.note(1, Urgency::FinalPause, None, SHORT, s(2));
         assert_eq!(turns(&roster, s(2)), [None, Some(LONGEST_TURN)]);
-        roster.note(1, Urgency::Parked, None, s(2));
+        roster.note(1, Urgency::Parked, None, SHORT, s(2));
         assert_eq!(turns(&roster, s(2)), [None, None]);
     }
 
@@ -146,15 +140,15 @@ mod tests {
         let mut roster = Roster::default();
         for (copy, deadline) in [Some(s(9)), Some(s(10)), Some(s(10)), None].into_iter().enumerate()
         {
-            roster.note(copy as u128, Urgency::Bulk, deadline, s(0));
+            roster.note(copy as u128, Urgency::Bulk, deadline, SHORT, s(0));
         }
-        roster.note(4, Urgency::Tail, Some(s(20)), s(0));
+        roster.note(4, Urgency::Tail, Some(s(20)), SHORT, s(0));
         roster.insist(1, s(4));
         roster.insist(3, s(8));
         assert_eq!([0, 1, 2, 3, 4].map(|copy| roster.waits_until(copy).as_secs()), [0, 0, 4, 0, 0]);
         assert!(roster.relent(1) && roster.waits_until(2).is_zero());
         roster.insist(1, s(5));
-        assert!(roster.note(1, Urgency::Tail, Some(s(10)), s(0)));
+        assert!(roster.note(1, Urgency::Tail, Some(s(10)), SHORT, s(0)));
         assert!(roster.waits_until(2).is_zero());
         roster.insist(0, s(6));
         assert_eq!(roster.waits_until(2), s(6));
@@ -165,16 +159,15 @@ mod tests {
     #[test]
     fn a_long_copy_keeps_its_lease_unrenewed_until_it_is_parked() {
         let mut roster = Roster::default();
-        roster.note(1, Urgency::Bulk, Some(s(9)), s(0));
-        roster.note(2, Urgency::Bulk, Some(s(10)), s(0));
+        roster.note(1, Urgency::Bulk, Some(s(9)), SHORT, s(0));
+        roster.note(2, Urgency::Bulk, Some(s(10)), SHORT, s(0));
         roster.insist(1, s(5));
-        roster.note_long(1);
         for urgency in [Urgency::Tail, Urgency::FinalPause] {
-            assert!(!roster.note(1, urgency, Some(s(9)), s(0)));
+            assert!(!roster.note(1, urgency, Some(s(9)), LONG, s(0)));
             roster.insist(1, s(6));
             assert_eq!(roster.waits_until(2), s(5));
         }
-        assert!(roster.note(1, Urgency::Parked, Some(s(9)), s(0)));
+        assert!(roster.note(1, Urgency::Parked, Some(s(9)), LONG, s(0)));
         assert!(roster.waits_until(2).is_zero());
     }
 }

@@ -78,10 +78,8 @@ impl Shared {
 
     pub fn set_urgency(&self, urgency: Urgency) {
         let before = std::mem::replace(&mut self.state.lock().urgency, urgency);
-        if self.is_long() {
-            self.link.roster.lock().note_long(self.attempt.0);
-        }
-        if self.link.roster.lock().note(self.attempt.0, urgency, self.place, self.link.now()) {
+        let (is_long, now) = (self.is_long(), self.link.now());
+        if self.link.roster.lock().note(self.attempt.0, urgency, self.place, is_long, now) {
             self.link.relented.notify_waiters();
         }
         // Also when it is unchanged, since a claim may have been made up just before the change.
