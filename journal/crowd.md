@@ -119,7 +119,7 @@ full size. Three runs each, in turn, while the machine was in a slow spell:
 | Within 10%, and before the first handoff | 1.46, 1.69, 1.67 | 52, 69, 70 |
 | Always | 1.36, 1.62, 1.57 | 51, 84, 78 |
 
-The other three differ only in `QUICK_SHARE` and the flag's first value. The flag follows the last record that the
+The other three differ only in `QUICK_SHARE` and the flag's first value, and were not committed. The flag follows the last record that the
 view applied, so reloading the ledger can set it from an older move. That costs one move's queue at most.
 
 ## What gained nothing
@@ -130,7 +130,7 @@ etcd, and its `GOGC`. Fat LTO gained 5% at most, for a build of six minutes.
 
 ## What is left
 
-The ratio follows the speed of the machine. One binary took 93 s of engine CPU and 1.17 times the floor, and a quarter
-of an hour later 131 s and 1.56. At 1.35 the cores were 80% busy. The kernel's pacing timers are 11 or 12% of the
+The ratio follows the speed of the machine. The engine took 93 s of CPU and 1.17 times the floor, and some ten minutes
+later, built with the switches for the queue's table above, 131 s and 1.56. At 1.35 the cores were 80% busy. The kernel's pacing timers are 11 or 12% of the
 machine, and the limit on bursts needs them. All sources also start together, so their first move takes about 540 ms
 instead of 340, and their next few handoffs are too slow to earn a queue.

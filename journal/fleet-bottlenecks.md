@@ -91,7 +91,7 @@ quarter-size night never finished once it had lost one of its two controllers. [
 - **A move that aborted for no reason, in 1 of 320 cases on etcd.** A controller started it some 80 ms after its own
   restart, before its first beat. To the others its starter was dead, so they asked the source, which had not been told
   yet. Making them wait would have slowed every real takeover, and making the controller wait would have refused
-  calls. It now lists itself in the same transaction.
+  calls; neither was built. It now lists itself in the same transaction.
 - **A starved client could not keep P1.** At a load average near 590 on 32 cores, a campaign's client returned
   pauses after up to 3.8 s, though it gives up at 1.45 s. See [why](crowd.md#why-pauses-were-late).
 

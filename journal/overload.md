@@ -19,8 +19,8 @@ One run each, each row adding to the one above.
 
 | | Result |
 | --- | --- |
-| Before | The drain never ends |
-| Daemons refuse a pause that would only queue (f0e23c8, 2e1382c) | It still never ends. A refusal still costs the controller a request. |
+| Before | The drain had not ended when I stopped it |
+| Daemons refuse a pause that would only queue (f0e23c8, 2e1382c) | The same. A refusal still costs the controller a request. |
 | The client refuses by the same rule, and its withdrawals back off (2e1382c) | `ratio` 4.63, with 4,371 aborts |
 | **The ledger and hosts' calls get their own runtime** (0d13a56) | `ratio` 2.25, with 657 aborts |
 
@@ -51,8 +51,8 @@ In the swarm of 40,000 hosts the second runtime left the rate where it was (1,23
 - **That refusing at once is harmless.** A caller that retried in a loop never yielded, so on one thread its earlier
   commands never ended. It showed as ten million refusals of under a microsecond in the flood of holds, which had
   thereby also stopped reaching the server.
-- **That pauses were what filled a survivor's slow link.** With its link cut to 55 Mb/s the drain still did not end. A
-  capture showed 60 Mb/s of the run's own snapshot downloads, which pass through the controller. Without them it ended
+- **That pauses were what filled a survivor's slow link.** With its link cut to 55 Mb/s the drain still did not end. Captures
+  with and without the run's own snapshot downloads, which pass through the controller, differed by 60 Mb/s. Without them it ended
   at 1.27 times the floor, and at 3.04 on 30 Mb/s. Downloads are not throttled, so this limit stands. They may
   have had a part in the failure on real machines too.
 
