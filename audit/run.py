@@ -10,7 +10,7 @@ from functools import partial
 from multiprocessing.process import BaseProcess
 
 from audit.client import Client
-from audit.drills import access, aftermath, calm, deletions, outages, overload
+from audit.drills import access, aftermath, calm, deletions, final_pauses, outages, overload
 from audit.drills.drill import Drill
 from audit.faults import Faults
 from audit.lab import Lab
@@ -44,7 +44,8 @@ DRILLS: list[tuple[str, Script]] = [
     ("the control plane is away", outages.control_plane_away),
     ("a host's daemon is away", outages.host_daemon_away),
     ("replies are lost", outages.lost_replies),
-    ("the destination stutters", outages.destination_stutters),
+    ("slow final pauses are lifted", final_pauses.overruns_are_lifted),
+    ("the destination stutters", final_pauses.destination_stutters),
     ("the destination crashes", outages.destination_crashes),
     ("the source loses power", outages.source_loses_power),
 ]

@@ -1,14 +1,8 @@
 """Drills with one thing broken, after the table "What waits" in docs/guarantees.md."""
 
-import itertools
-import signal
 import time
 
 from audit.drills.drill import Drill, host_in
-from audit.record import Json
-
-# The most moves to spend on finding three whose final pause overruns.
-STUTTERS = 30
 
 
 def serves_commands(drill: Drill, guest: str, via: str) -> None:
@@ -122,36 +116,6 @@ def lost_replies(drill: Drill) -> None:
     drill.must("look", retried)
     drill.must("delete", abandoned)
     drill.must("delete", retried)
-
-
-def destination_stutters(drill: Drill) -> None:
-    """Lets the destination run only in snatches, so that final pauses overrun and are lifted."""
-    retried = (pauses for _ in range(STUTTERS) if (pauses := move_in_snatches(drill)) > 1)
-    drill.expect("a slow final pause is tried again", list(itertools.islice(retried, 3)))
-
-
-def move_in_snatches(drill: Drill) -> int:
-    """Returns the number of final pauses."""
-    guest = drill.create("host-0", "1MiB", fill=0.02, write_rate="8KiB/s")
-    terms: Json = {"to": "host-1", "max_blackout": "40ms", "deadline": "1s"}
-    migration = drill.must("migrate", guest=guest, **terms)["id"]
-    daemon = drill.lab.nodes["host-1"].process
-
-    def snatch(seen: Json) -> object:
-        daemon.send(signal.SIGCONT)
-        time.sleep(0.001)
-        daemon.send(signal.SIGSTOP)
-        time.sleep(0.013)
-        return seen["outcome"]
-
-    with drill.faults.during("freeze_daemon", "host-1"):
-        drill.until("migration", migration, snatch)
-    drill.outcome(migration)
-    drill.is_running(guest)
-    events = drill.must("history", guest)["events"]
-    drill.must("checksum", guest)
-    drill.must("delete", guest)
-    return sum(event["what"] == "held" for event in events)
 
 
 def destination_crashes(drill: Drill) -> None:

@@ -1,0 +1,115 @@
+"""Drills whose final pauses overrun, because the destination's daemon is frozen."""
+
+import signal
+import time
+
+from audit.drills.drill import Drill
+from audit.processes import Handle
+from audit.record import Json
+
+# docs/guarantees.md, P2.
+FINAL_PAUSES = 4
+# The most moves to spend on finding three whose final pause is tried again.
+STUTTERS = 30
+TURN_S = 0.005
+
+
+def overruns_are_lifted(drill: Drill) -> None:
+    for overruns in range(1, FINAL_PAUSES + 1):
+        guest = small_guest(drill)
+        ended = drill.outcome(move_with_overruns(drill, guest, overruns))
+        if overruns < FINAL_PAUSES:
+            host, met = "host-1", ended["outcome"] == "committed"
+            drill.expect("a slow final pause is tried again", met, ended)
+        else:
+            host, met = "host-0", "the final pause overran" in (ended["reason"] or "")
+            drill.expect("the last one's overrun aborts", met, ended)
+        drill.expect("the guest runs where it should", drill.is_running(guest)["host"] == host)
+        pauses = count_pauses_and_delete(drill, guest)
+        drill.expect("each try is a hold", pauses >= min(overruns + 1, FINAL_PAUSES), pauses)
+
+
+def move_with_overruns(drill: Drill, guest: str, overruns: int) -> str:
+    """Lets the guest's process and the destination's daemon run only in turns.
+
+    The last pages need the one and then the other, so no final pause can pass unseen.
+    """
+    source = Handle(drill.must("look", guest)["pid"])
+    destination = drill.lab.nodes["host-1"].process
+
+    def take_turns(seen: Json) -> bool:
+        if seen["phase"] == "final_pause" or seen["outcome"]:
+            return True
+        run_briefly(destination)
+        run_briefly(source)
+        return False
+
+    with (
+        drill.faults.during("freeze_daemon", "host-1"),
+        drill.faults.during("freeze_guests", "host-0"),
+    ):
+        order = drill.must("migrate", guest=guest, to="host-1", max_blackout="600ms")
+        for _ in range(overruns):
+            source.send(signal.SIGSTOP)
+            source.wait_until_stopped()
+            seen = drill.until("migration", order["id"], take_turns)
+            drill.expect("a final pause begins", not seen["outcome"], seen)
+            source.send(signal.SIGCONT)
+            drill.until("look", guest, lambda seen: not seen["holds"], "host-0")
+            drill.until("migration", order["id"], has_left_its_pause)
+    return str(order["id"])
+
+
+def has_left_its_pause(migration: Json) -> bool:
+    return bool(migration["phase"] != "final_pause" or migration["outcome"])
+
+
+def run_briefly(process: Handle) -> None:
+    process.send(signal.SIGCONT)
+    time.sleep(TURN_S)
+    process.send(signal.SIGSTOP)
+    process.wait_until_stopped()
+
+
+def destination_stutters(drill: Drill) -> None:
+    """Lets the destination run only in snatches, which end at any step of a move.
+
+    Most moves rightly take no final pause, so this cannot count on seeing one.
+    """
+    retried = 0
+    for _ in range(STUTTERS):
+        retried += move_in_snatches(drill) > 1
+        if retried == 3:
+            break
+
+
+def move_in_snatches(drill: Drill) -> int:
+    """Returns the number of final pauses."""
+    guest = small_guest(drill)
+    terms: Json = {"to": "host-1", "max_blackout": "40ms", "deadline": "1s"}
+    migration = drill.must("migrate", guest=guest, **terms)["id"]
+    daemon = drill.lab.nodes["host-1"].process
+
+    def snatch(seen: Json) -> object:
+        daemon.send(signal.SIGCONT)
+        time.sleep(0.001)
+        daemon.send(signal.SIGSTOP)
+        time.sleep(0.013)
+        return seen["outcome"]
+
+    with drill.faults.during("freeze_daemon", "host-1"):
+        drill.until("migration", migration, snatch)
+    drill.outcome(migration)
+    drill.is_running(guest)
+    return count_pauses_and_delete(drill, guest)
+
+
+def small_guest(drill: Drill) -> str:
+    return drill.create("host-0", "1MiB", fill=0.02, write_rate="8KiB/s")
+
+
+def count_pauses_and_delete(drill: Drill, guest: str) -> int:
+    events = drill.must("history", guest)["events"]
+    drill.must("checksum", guest)
+    drill.must("delete", guest)
+    return sum(event["what"] == "held" for event in events)
