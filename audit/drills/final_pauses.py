@@ -1,6 +1,7 @@
 """Drills whose final pauses overrun, because the destination's daemon is frozen."""
 
 import signal
+import statistics
 import time
 
 from audit.drills.drill import Drill
@@ -9,12 +10,17 @@ from audit.record import Json
 
 # docs/guarantees.md, P2.
 FINAL_PAUSES = 4
+MAX_BLACKOUT_MS = 600
+LIFTED_AFTER_MS = 0.75 * MAX_BLACKOUT_MS
+# Tells three quarters of the limit from the whole.
+TOLERANCE_MS = (MAX_BLACKOUT_MS - LIFTED_AFTER_MS) / 2
 # The most moves to spend on finding three whose final pause is tried again.
 STUTTERS = 30
 TURN_S = 0.005
 
 
 def overruns_are_lifted(drill: Drill) -> None:
+    lifted_ms: list[float] = []
     for overruns in range(1, FINAL_PAUSES + 1):
         guest = small_guest(drill)
         ended = drill.outcome(move_with_overruns(drill, guest, overruns))
@@ -24,9 +30,23 @@ def overruns_are_lifted(drill: Drill) -> None:
         else:
             host, met = "host-0", "the final pause overran" in (ended["reason"] or "")
             drill.expect("the last one's overrun aborts", met, ended)
+            whole = MAX_BLACKOUT_MS <= (ended["blackout_ms"] or 0) < 2 * MAX_BLACKOUT_MS
+            drill.expect("the last one gets the whole limit", whole, ended)
         drill.expect("the guest runs where it should", drill.is_running(guest)["host"] == host)
+        lifted_ms += released_holds_ms(drill, guest)[: min(overruns, FINAL_PAUSES - 1)]
         pauses = count_pauses_and_delete(drill, guest)
         drill.expect("each try is a hold", pauses >= min(overruns + 1, FINAL_PAUSES), pauses)
+    # The median, since a busy machine can take or lift any one of them late.
+    on_time = lifted_ms and abs(statistics.median(lifted_ms) - LIFTED_AFTER_MS) < TOLERANCE_MS
+    drill.expect("they are lifted after three quarters of the limit", on_time, lifted_ms)
+
+
+def released_holds_ms(drill: Drill, guest: str) -> list[float]:
+    """How long each lasted, oldest first."""
+    events = drill.must("history", guest)["events"]
+    taken = {event["hold"]: event["age_s"] for event in events if event["what"] == "held"}
+    released = (event for event in events if event["what"] == "released")
+    return [(taken[event["hold"]] - event["age_s"]) * 1e3 for event in released]
 
 
 def move_with_overruns(drill: Drill, guest: str, overruns: int) -> str:
@@ -48,7 +68,7 @@ def move_with_overruns(drill: Drill, guest: str, overruns: int) -> str:
         drill.faults.during("freeze_daemon", "host-1"),
         drill.faults.during("freeze_guests", "host-0"),
     ):
-        order = drill.must("migrate", guest=guest, to="host-1", max_blackout="600ms")
+        order = drill.must("migrate", guest=guest, to="host-1", max_blackout=f"{MAX_BLACKOUT_MS}ms")
         for _ in range(overruns):
             source.send(signal.SIGSTOP)
             source.wait_until_stopped()
