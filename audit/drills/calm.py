@@ -132,9 +132,12 @@ def snapshots(drill: Drill) -> None:
     taken = drill.call("snapshot", guest)
     drill.repeat(taken, "host-0")
     drill.is_running(guest)
-    copy = drill.must("restore", taken.reply["id"], name="restored", state="paused")["id"]
+    restored = drill.call("restore", taken.reply["id"], name="restored", state="paused")
+    copy = restored.reply["id"]
     drill.must("checksum", copy)
     drill.must("delete_snapshot", taken.reply["id"])
+    again = drill.repeat(restored)
+    drill.expect("a repeated restore needs no snapshot", again.reply.get("id") == copy, again)
     drill.must("delete", copy)
     drill.refused("too_late", drill.repeat(taken))
     drill.move(guest, "host-1")

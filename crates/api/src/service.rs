@@ -99,6 +99,14 @@ pub trait FleetService: GuestService {
     async fn census(&self) -> Result<Census>;
 
     async fn create_guest(&self, guest: NewGuest) -> Result<Guest>;
+    /// Starts a new guest from a snapshot, on the host that keeps it.
+    async fn restore_guest(
+        &self,
+        snapshot: &str,
+        name: String,
+        state: Option<GuestState>,
+        request_id: String,
+    ) -> Result<Guest>;
     async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>>;
 
     async fn migrate(&self, migration: NewMigration) -> Result<Migration>;

@@ -37,6 +37,16 @@ impl FleetService for Controller {
         self.admitted(self.create(guest)).await
     }
 
+    async fn restore_guest(
+        &self,
+        snapshot: &str,
+        name: String,
+        state: Option<GuestState>,
+        request_id: String,
+    ) -> Result<Guest> {
+        self.admitted(self.restore(snapshot, name, state, request_id)).await
+    }
+
     async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
         self.admitted(self.list_guests(filter)).await
     }

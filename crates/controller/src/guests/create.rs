@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Guest, NewGuest, Problem, Result, Size};
+use stillpoint_api::{Code, Guest, GuestState, NewGuest, Problem, Result, Size};
 use stillpoint_handoff::GuestId;
 use stillpoint_wire::{COMMAND_BUDGET, GuestFacts};
 use tokio::time::Instant;
@@ -39,10 +39,10 @@ impl Controller {
                 .await?
             {
                 Claim::Taken(record) => record,
-                Claim::Repeat(id) if self.await_creation(id, deadline).await? => {
-                    return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
-                }
-                Claim::Repeat(_) => continue,
+                Claim::Repeat(id) => match self.once_created(id, deadline).await? {
+                    Some(guest) => return Ok(guest),
+                    None => continue,
+                },
             };
             match self.start_on_host(&record, &new, deadline).await {
                 Err(problem) if problem.unsent || problem.code == Code::NoCapacity => {
@@ -53,6 +53,42 @@ impl Controller {
                 }
                 outcome => return outcome,
             }
+        }
+    }
+
+    pub(crate) async fn restore(
+        &self,
+        snapshot: &str,
+        name: String,
+        state: Option<GuestState>,
+        request_id: String,
+    ) -> Result<Guest> {
+        let file = match self.show_snapshot(snapshot).await {
+            Ok(file) => file,
+            // A repeat needs neither the file nor its host, which the guest may have left.
+            Err(problem) => return self.made_by(&request_id, &name).await?.ok_or(problem),
+        };
+        let new = NewGuest {
+            host: Some(file.host),
+            snapshot: Some(file.id),
+            state,
+            request_id: Some(request_id),
+            ..NewGuest::new(name, file.vcpus, Size(file.memory_bytes))
+        };
+        self.create(new).await
+    }
+
+    /// The guest that an earlier delivery of the request has made.
+    async fn made_by(&self, request_id: &str, name: &str) -> Result<Option<Guest>> {
+        self.caught_up().await?;
+        let ids = FreshId::new(Some(request_id), &self.entropy).siblings(GuestId);
+        let first = self.store.view().guests.range(ids).next().map(|(_, it)| it.facts.clone());
+        match first {
+            Some(first) if first.name != name => Err(reused()),
+            Some(first) => {
+                self.once_created(first.id, Instant::now() + time_to_fill(first.memory_bytes)).await
+            }
+            None => Ok(None),
         }
     }
 
@@ -135,10 +171,10 @@ impl Controller {
         outcome.and_then(|guest| noted.map(|()| guest))
     }
 
-    /// False if the earlier delivery came to nothing, and its record is gone.
-    async fn await_creation(&self, id: GuestId, deadline: Instant) -> Result<bool> {
+    /// None if the earlier delivery came to nothing, and its record is gone.
+    async fn once_created(&self, id: GuestId, deadline: Instant) -> Result<Option<Guest>> {
         let host = self.store.view().guests.get(&id).map(|guest| guest.host.clone());
-        let Some(host) = host else { return Ok(false) };
+        let Some(host) = host else { return Ok(None) };
         let is_over =
             |view: &View| view.guests.get(&id).is_none_or(|guest| guest.life != Life::Starting);
         let wait = async {
@@ -149,6 +185,10 @@ impl Controller {
             }
             Ok(self.store.view().guests.contains_key(&id))
         };
-        self.unless_silent(&host, deadline.saturating_duration_since(Instant::now()), wait).await
+        let budget = deadline.saturating_duration_since(Instant::now());
+        if !self.unless_silent(&host, budget, wait).await? {
+            return Ok(None);
+        }
+        self.show_guest(id, Instant::now() + COMMAND_BUDGET).await.map(Some)
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use futures_util::{StreamExt, TryStreamExt};
-use stillpoint_api::{Code, Filter, Guest, NewGuest, Problem, Result, Size, Snapshot};
+use stillpoint_api::{Code, Filter, Guest, Problem, Result, Snapshot};
 use tokio_util::io::ReaderStream;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -84,15 +84,8 @@ async fn restore_snapshot(
     Name(id): Name,
     Body(restore): Body<Restore>,
 ) -> Reply<Guest> {
-    let snapshot = api.fleet()?.snapshot(&id).await?;
-    let guest = NewGuest {
-        host: Some(snapshot.host),
-        snapshot: Some(snapshot.id),
-        state: restore.state,
-        request_id: Some(request_id(restore.request_id)?),
-        ..NewGuest::new(restore.name, snapshot.vcpus, Size(snapshot.memory_bytes))
-    };
-    Ok(Json(api.fleet()?.create_guest(guest).await?))
+    let (fleet, request_id) = (api.fleet()?, request_id(restore.request_id)?);
+    Ok(Json(fleet.restore_guest(&id, restore.name, restore.state, request_id).await?))
 }
 
 impl Api {

@@ -30,6 +30,27 @@ async fn a_snapshot_taken_during_a_move_is_fetched_whole_and_restored() {
 }
 
 #[tokio::test]
+async fn a_repeated_restore_finds_its_guest_without_the_snapshot_or_its_host() {
+    let lab = Lab::start().await;
+    lab.create(small("vm")).await;
+    let snapshot = lab.api.take_snapshot("vm", Once::default()).await.unwrap();
+    let restore = async |name: &str, request_id: &str| {
+        let (name, request_id) = (name.into(), Some(request_id.into()));
+        let restored = lab.api.restore(&snapshot.id, Restore { name, state: None, request_id });
+        restored.await.map(|guest| (guest.id, guest.host))
+    };
+    let (id, _) = restore("twin", "first").await.unwrap();
+    lab.api.delete_snapshot(&snapshot.id).await.unwrap();
+    assert_eq!(restore("twin", "first").await.unwrap(), (id.clone(), A.into()));
+    refused(restore("other", "first").await, Code::Invalid);
+    refused(restore("other", "second").await, Code::NotFound);
+
+    lab.move_to("twin", B).await;
+    let _down = lab.fault(FaultKind::Kill, A).await;
+    assert_eq!(restore("twin", "first").await.unwrap(), (id, B.into()));
+}
+
+#[tokio::test]
 async fn a_host_serves_a_whole_backup_with_no_controller() {
     let lab = Lab::start().await;
     lab.create(small("vm")).await;
