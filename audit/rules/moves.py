@@ -48,12 +48,15 @@ def final_pauses_are_few(history: History, tally: Tally) -> None:
 
 
 def outcome_is_true(history: History, tally: Tally) -> None:
-    arrivals = {
-        event["holder"]: call
-        for call in history.served("history")
-        for event in call.reply["events"]
-        if event["what"] == "arrived"
-    }
+    arrivals: dict[str, Call] = {}
+    for call in history.served("history"):
+        # An arrival names no migration, but the final pause before it does.
+        attempt = ""
+        for event in call.reply["events"]:
+            if event["what"] == "held" and event["kind"] == "migration":
+                attempt = event["holder"]
+            elif event["what"] == "arrived":
+                arrivals[attempt] = call
     for migration, sightings in history.migrations.items():
         decided = [seen for seen in sightings if seen.fields["outcome"]]
         for earlier, later in pairwise(decided):
@@ -113,12 +116,18 @@ def checksums_agree(history: History, tally: Tally) -> None:
             tally.check(len(sums) == 1, "a commit has unequal checksums", last)
 
 
+def is_paused_birth(call: Call) -> bool:
+    return call.verb in ("create", "restore") and call.body.get("state") == "paused"
+
+
 def stops_travel(history: History, tally: Tally) -> None:
     for stop in history.stops:
         for earlier, later in pairwise(history.under(stop, "look")):
             if earlier.reply["host"] != later.reply["host"]:
                 tally.check(is_shown(stop, later), "it stayed behind", stop.granted, earlier, later)
     known = {(stop.guest, stop.epoch) for stop in history.stops}
+    # By name, since the reply that has the id may never have come.
+    born_paused = {call.body.get("name") for call in history.calls if is_paused_birth(call)}
     for guest, looks in history.looks.items():
         suspends = [call for call in history.by_subject[guest] if call.verb == "suspend"]
         unanswered = {c.request_id for c in suspends} - {c.request_id for c in suspends if c.final}
@@ -126,6 +135,8 @@ def stops_travel(history: History, tally: Tally) -> None:
             asleep = look.reply["suspended_at"]
             asked = asleep is None or (guest, asleep) in known or unanswered
             pauses = [hold for hold in look.reply["holds"] if hold["kind"] == "pause"]
+            if look.reply["name"] in born_paused:
+                pauses = [hold for hold in pauses if hold["epoch"] != 1]
             sent = all(hold["request_id"] in history.commands for hold in pauses)
             tally.forbid(not (asked and sent), "nobody asked for this stop", look)
 
