@@ -11,6 +11,7 @@ use stillpoint_api::Result;
 use tokio::time::{Instant, sleep};
 
 use crate::Controller;
+use crate::attempts::{Move, record};
 use crate::key::Key;
 use crate::records::{FORMAT, Format, Member};
 use crate::store::Edit;
@@ -90,13 +91,13 @@ impl Controller {
         beat.await
     }
 
-    /// For an edit that records an attempt. The others would take a starter that is not listed for
-    /// dead, and abort the attempt before its source had been told.
-    pub(crate) fn as_starter(&self, edit: &mut Edit) -> u64 {
+    /// Records an attempt that this controller will launch. The others would take a starter that is
+    /// not listed for dead, and abort the attempt before its source had been told.
+    pub(crate) fn record_move(&self, edit: &mut Edit, step: Move) {
         if !self.is_listed(edit.view) {
             self.sign_in(edit);
         }
-        self.boot
+        record(edit, step, self.boot, self.wall_ms());
     }
 
     fn is_listed(&self, view: &View) -> bool {

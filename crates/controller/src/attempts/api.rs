@@ -10,7 +10,7 @@ use stillpoint_api::{
 use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side, Verdict};
 use tokio::time::{Instant, sleep};
 
-use super::rules::{Move, check_times, is_movable, record};
+use super::rules::{Move, check_times, is_movable};
 use crate::Controller;
 use crate::key::{Key, Pool};
 use crate::paging::{split_cursor, wanted_state};
@@ -209,8 +209,7 @@ impl Controller {
             seats: vec![seat.ok_or_else(|| at_limit("the fleet"))?],
         };
         fresh.guard(edit);
-        let starter = self.as_starter(edit);
-        record(edit, step, starter, self.wall_ms());
+        self.record_move(edit, step);
         Ok(AttemptId(fresh.value))
     }
 

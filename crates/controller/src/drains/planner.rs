@@ -17,7 +17,7 @@ use super::outlook::Outlook;
 use super::rations::{Rations, Stripe};
 use super::setbacks::Setbacks;
 use crate::Controller;
-use crate::attempts::{Move, record};
+use crate::attempts::Move;
 use crate::chores::Alarm;
 use crate::key::{Key, Pool, Seat};
 use crate::records::{DrainId, Status};
@@ -322,8 +322,7 @@ impl Planner {
             shares_link: order.per_host.is_some_and(|copies| copies > 1),
             seats,
         };
-        let starter = controller.as_starter(edit);
-        record(edit, step, starter, controller.wall_ms());
+        controller.record_move(edit, step);
         // One that keeps failing stays a blocker while it is tried again.
         let mut blockers = source.status.blockers.clone();
         if self.setbacks.of(view, guest).is_none() {
