@@ -33,8 +33,8 @@ async fn one_copies_at_the_full_rate_and_the_next_follows_without_a_gap() {
 
 /// When the first of two paced copies ends, and when the second's pages begin. The first's ledger
 /// answers after `wait`.
-async fn paced_turns(wait: Duration) -> (Duration, Duration) {
-    let (first, second) = pair(Setup::new(512, Some(SLOW)));
+async fn paced_turns(pages: u32, wait: Duration) -> (Duration, Duration) {
+    let (first, second) = pair(Setup::new(pages, Some(SLOW)));
     [&first, &second].iter().for_each(|rig| rig.network.claim_to_pace());
     let (began, ledger) = (Instant::now(), async { sleep(wait).await });
     let behind = async {
@@ -49,10 +49,16 @@ async fn paced_turns(wait: Duration) -> (Duration, Duration) {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_paced_copy_keeps_the_link_through_its_handoff_but_not_for_a_slow_ledger() {
-    let (ended, next_began) = paced_turns(ms(170)).await;
+    let (ended, next_began) = paced_turns(512, ms(170)).await;
     assert!((ended..ended + ms(10)).contains(&next_began), "{ended:?} {next_began:?}");
-    let (ended, next_began) = paced_turns(ms(2000)).await;
+    let (ended, next_began) = paced_turns(512, ms(2000)).await;
     assert!(ended > ms(2000) && next_began < ALONE + ms(250), "{ended:?} {next_began:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_paced_copy_leaves_the_link_before_its_handoff() {
+    let (ended, next_began) = paced_turns(100, ms(170)).await;
+    assert!(next_began + ms(100) < ended, "{ended:?} {next_began:?}");
 }
 
 #[tokio::test(start_paused = true)]
