@@ -261,7 +261,16 @@ impl Client {
 
     /// The snapshot's file, as it arrives.
     pub async fn snapshot_file(&self, id: &str) -> Result<Download> {
-        let call = Call::bare(Method::GET, Pace::Lengthy, path("snapshots", id, "/file"));
+        self.download(Pace::Lengthy, id).await
+    }
+
+    /// Its reader must give up by itself if the server freezes.
+    pub(crate) async fn snapshot_file_to_relay(&self, id: &str) -> Result<Download> {
+        self.download(Pace::Relayed, id).await
+    }
+
+    async fn download(&self, pace: Pace, snapshot: &str) -> Result<Download> {
+        let call = Call::bare(Method::GET, pace, path("snapshots", snapshot, "/file"));
         let response = self.servers.open(&call).await?;
         let body = response.into_body().into_data_stream();
         Ok(body

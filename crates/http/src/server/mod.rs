@@ -15,6 +15,7 @@ mod lobby;
 mod metrics;
 mod page;
 mod policy;
+mod relay;
 mod snapshots;
 mod spec;
 mod tokens;
@@ -35,6 +36,7 @@ use self::exchange::Refusal;
 pub use self::joining::Registrar;
 use self::lanes::Lanes;
 pub use self::metrics::{Metrics, Reading};
+use self::relay::Relay;
 pub use self::spec::openapi;
 use crate::access::{Checker, Signer};
 
@@ -72,6 +74,7 @@ pub struct Api {
     door: admission::Door,
     lanes: Lanes,
     bulk: Bulk,
+    relay: Relay,
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -91,8 +94,8 @@ impl Api {
         metrics: Arc<Metrics>,
         side: Side,
     ) -> Self {
-        let door = admission::Door::new();
-        Self { guests, side, checker, metrics, door, lanes: Lanes::new(), bulk: Bulk::new() }
+        let (door, lanes) = (admission::Door::new(), Lanes::new());
+        Self { guests, side, checker, metrics, door, lanes, bulk: Bulk::new(), relay: Relay::new() }
     }
 
     /// Serves HTTP/1.1 and HTTP/2 until it is dropped.

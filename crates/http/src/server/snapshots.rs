@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
@@ -14,6 +14,7 @@ use utoipa_axum::routes;
 
 use super::bulk::{Bulky, CHUNK_BYTES};
 use super::exchange::{Body, Name, Narrowed, Reply, request_id};
+use super::relay::Relay;
 use super::{Api, ControllerSide, Shared, Side};
 use crate::access::{Claims, Scope};
 use crate::*;
@@ -61,7 +62,7 @@ async fn fetch_snapshot(State(api): Shared, Name(id): Name) -> Bulky {
     let snapshot = api.snapshot(&id).await?;
     let chunks = match &api.side {
         Side::Controller(controller) => {
-            let file = controller.fetch(&snapshot.host, &id).await?;
+            let file = controller.fetch(&snapshot.host, &id, api.relay.clone()).await?;
             file.map_err(io::Error::other).boxed()
         }
         Side::Host(_) => {
@@ -99,12 +100,30 @@ impl Api {
 
 impl ControllerSide {
     /// Asks the snapshot's host, which is shown a token for this file alone rather than the caller's.
-    async fn fetch(&self, host: &str, id: &str) -> Result<Download> {
+    async fn fetch(&self, host: &str, id: &str, relay: Relay) -> Result<Download> {
         let host = self.host_named(host).await?;
         let only = Some(format!("/v1/snapshots/{id}/file"));
         let claims = Claims { only, ..Claims::new("controller", Scope::Holds, Some(FETCH_WITHIN)) };
         let token = self.signer.sign(&claims);
         let config = ClientConfig { api: vec![host.api], ca: self.ca.clone(), token };
-        Client::new(&config)?.snapshot_file(id).await
+        let (fleet, snapshot) = (self.fleet.clone(), id.to_owned());
+        let probe = move || {
+            let (fleet, id) = (fleet.clone(), snapshot.clone());
+            // A snapshot may be deleted while its file is being sent.
+            async move { !fleet.snapshot(&id).await.is_err_and(|problem| problem.retryable) }
+        };
+        let asked = Instant::now();
+        probe().await;
+        let round_trip = asked.elapsed();
+        let client = Client::new(&config)?;
+        let file = if std::env::var("X_H2").is_ok() {
+            client.snapshot_file(id).await?
+        } else {
+            client.snapshot_file_to_relay(id).await?
+        };
+        if std::env::var("X_NOPACE").is_ok() {
+            return Ok(file);
+        }
+        Ok(relay.pace(file, round_trip, probe).boxed())
     }
 }
