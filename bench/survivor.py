@@ -25,7 +25,7 @@ from versus.system import enter_private_network, run, wait_until
 from scenarios import SCENARIOS, look_up, show
 
 KILL_AFTER_S = 8
-GIVE_UP_AFTER_S = 130
+GIVE_UP_AFTER_S = 120
 FIGURES = (
     "ratio",
     "aborted",

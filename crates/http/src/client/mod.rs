@@ -264,7 +264,7 @@ impl Client {
         self.download(Pace::Lengthy, id).await
     }
 
-    /// Its reader must give up by itself if the server freezes.
+    /// For a client that fetches this file alone: one that is not read would hold up any other.
     pub(crate) async fn snapshot_file_to_relay(&self, id: &str) -> Result<Download> {
         self.download(Pace::Relayed, id).await
     }

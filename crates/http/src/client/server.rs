@@ -8,7 +8,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Response, Uri, Version};
+use hyper::{Method, Request, Response, Uri};
 use hyper_rustls::{HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -37,7 +37,7 @@ pub enum Pace {
     Ordinary,
     /// It reads or writes a guest's whole memory.
     Lengthy,
-    /// It opens a finished file, which a controller passes on at its own pace.
+    /// It fetches a file that a controller passes on, perhaps slowly.
     Relayed,
 }
 
@@ -46,8 +46,8 @@ impl Pace {
         match self {
             // The rest of the promised 2 s is for being woken late on a saturated machine.
             Self::Command => COMMAND_BUDGET + Duration::from_millis(250),
-            Self::Ordinary | Self::Relayed => Duration::from_secs(30),
-            Self::Lengthy => Duration::from_secs(3600),
+            Self::Ordinary => Duration::from_secs(30),
+            Self::Lengthy | Self::Relayed => Duration::from_secs(3600),
         }
     }
 
@@ -55,8 +55,8 @@ impl Pace {
     pub fn patience(self) -> Duration {
         match self {
             Self::Command => Duration::from_millis(400),
-            Self::Ordinary | Self::Relayed => Duration::from_secs(2),
-            Self::Lengthy => Duration::from_secs(30),
+            Self::Ordinary => Duration::from_secs(2),
+            Self::Lengthy | Self::Relayed => Duration::from_secs(30),
         }
     }
 }
@@ -96,8 +96,8 @@ pub struct Server {
     /// connection is one task at each end, and so no faster than a core.
     commands: [Connection; 4],
     turn: AtomicUsize,
-    /// HTTP/1.1, so that the kernel fits the bytes in flight to the reader's pace. HTTP/2 would ask
-    /// for a megabyte at a time.
+    /// Asks for as many bytes at a time as its reader and the path need. The usual 2 MiB would fill
+    /// a slow link's queue, however slowly they are read.
     relayed: Connection,
     others: Connection,
     standing: Mutex<Standing>,
@@ -121,13 +121,10 @@ impl Server {
         Ok(Self {
             url: url.trim_end_matches('/').into(),
             authorization,
-            commands: std::array::from_fn(|_| connection(tls, Version::HTTP_2)),
+            commands: std::array::from_fn(|_| connection(tls, false)),
             turn: AtomicUsize::new(0),
-            relayed: connection(
-                tls,
-                if std::env::var("X_WIN").is_ok() { Version::HTTP_3 } else { Version::HTTP_11 },
-            ),
-            others: connection(tls, Version::HTTP_2),
+            relayed: connection(tls, true),
+            others: connection(tls, false),
             standing: Mutex::default(),
         })
     }
@@ -191,23 +188,18 @@ impl Server {
     }
 }
 
-fn connection(tls: &rustls::ClientConfig, version: Version) -> Connection {
-    let win: Option<u32> = std::env::var("X_WIN")
-        .ok()
-        .filter(|_| version == Version::HTTP_3)
-        .map(|w| w.parse().unwrap());
+fn connection(tls: &rustls::ClientConfig, adapts_window: bool) -> Connection {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
-    let https = HttpsConnectorBuilder::new().with_tls_config(tls.clone()).https_only();
-    let https = match version {
-        Version::HTTP_2 | Version::HTTP_3 => https.enable_http2().wrap_connector(tcp),
-        _ => https.enable_http1().wrap_connector(tcp),
-    };
+    let https = HttpsConnectorBuilder::new()
+        .with_tls_config(tls.clone())
+        .https_only()
+        .enable_http2()
+        .wrap_connector(tcp);
     legacy::Client::builder(TokioExecutor::new())
-        .http2_only(version != Version::HTTP_11)
-        .http2_initial_stream_window_size(win.filter(|w| *w > 0))
-        .http2_adaptive_window(win == Some(0))
+        .http2_only(true)
+        .http2_adaptive_window(adapts_window)
         .timer(TokioTimer::new())
         .pool_timer(TokioTimer::new())
         .http2_keep_alive_interval(PING_EVERY)

@@ -8,18 +8,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt};
+use futures_util::StreamExt;
 use parking_lot::Mutex;
 use stillpoint_api::Result;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::Download;
+
 const PROBE_EVERY: Duration = Duration::from_millis(20);
 /// Beyond the host's quickest answer, which stands for its distance.
 const LATE: Duration = Duration::from_millis(25);
+const FARTHEST: Duration = Duration::from_secs(1);
 /// What a late answer leaves of the rate.
-const CUT: f64 = 0.8;
+const CUT: f64 = 0.7;
 const DOUBLES_EVERY: Duration = Duration::from_millis(500);
-/// Shared by the most files that can be under way, it still keeps their hosts from cutting them off.
+/// For all files together. A host cuts off a reader that seems to have stalled.
 const LEAST_BYTES_S: f64 = 1e6;
 /// Timers are no finer, so a file may make up for this much.
 const SLACK: Duration = Duration::from_millis(2);
@@ -43,16 +46,16 @@ impl Relay {
         Self(Arc::new(Mutex::new(state)))
     }
 
-    /// `probe` asks the file's host something, which has just taken `round_trip`, and says whether
-    /// the host answered.
-    pub fn pace<F: Future<Output = bool> + Send + 'static>(
+    /// `probe` asks the file's host something, and says whether it answered.
+    pub async fn pace<F: Future<Output = bool> + Send + 'static>(
         self,
-        chunks: impl Stream<Item = Result<Bytes>>,
-        round_trip: Duration,
-        probe: impl Fn() -> F,
-    ) -> impl Stream<Item = Result<Bytes>> {
-        let quickest = Arc::new(Mutex::new(round_trip));
-        chunks.then(move |chunk| {
+        open: impl Future<Output = Result<Download>>,
+        probe: impl Fn() -> F + Send + 'static,
+    ) -> Result<Download> {
+        let quickest = Arc::new(Mutex::new(FARTHEST));
+        // Before the file is in its way.
+        self.clone().judge(probe(), quickest.clone(), f64::INFINITY).await;
+        let chunks = open.await?.then(move |chunk| {
             let mut state = self.0.lock();
             let turn = state.pass(chunk.as_ref().map_or(0, Bytes::len));
             if let Some(bytes_s) = state.rate_if_probe_is_due() {
@@ -64,7 +67,8 @@ impl Relay {
                 }
                 chunk
             }
-        })
+        });
+        Ok(chunks.boxed())
     }
 
     /// Files were passing at `bytes_s` when the probe left.
@@ -83,7 +87,7 @@ impl Relay {
             Ok(false) => {}
             Err(_) => {
                 let mut state = self.0.lock();
-                let left = (state.limit().min(bytes_s) * CUT).max(LEAST_BYTES_S);
+                let left = state.limit().min(bytes_s * CUT).max(LEAST_BYTES_S);
                 state.cut = Some((Instant::now(), left));
             }
         }
@@ -109,5 +113,99 @@ impl State {
         let elapsed = Some(self.probed_at.elapsed()).filter(|time| *time >= PROBE_EVERY)?;
         self.probed_at += elapsed;
         Some(std::mem::take(&mut self.bytes_since_probe) as f64 / elapsed.as_secs_f64())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use futures_util::{FutureExt, TryStreamExt, stream};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const CHUNK: [u8; 16 << 10] = [0; _];
+    const QUEUE: Duration = Duration::from_millis(200);
+    const NEAR: Duration = Duration::from_millis(1);
+
+    /// Its senders keep its queue full, unless they are read more slowly than it carries.
+    struct Link {
+        bytes_s: f64,
+        empty_at: Mutex<Instant>,
+        waits: Mutex<Vec<Duration>>,
+    }
+
+    impl Link {
+        fn new(bytes_s: f64) -> Arc<Self> {
+            Arc::new(Self { bytes_s, empty_at: Instant::now().into(), waits: Mutex::default() })
+        }
+
+        fn wait(&self) -> Duration {
+            self.empty_at.lock().saturating_duration_since(Instant::now())
+        }
+
+        async fn carry(self: Arc<Self>) -> Result<Bytes> {
+            while self.wait() > QUEUE {
+                sleep(NEAR).await;
+            }
+            let wait = self.wait();
+            self.waits.lock().push(wait);
+            let takes = Duration::from_secs_f64(CHUNK.len() as f64 / self.bytes_s);
+            *self.empty_at.lock() = Instant::now() + wait + takes;
+            Ok(Bytes::from_static(&CHUNK))
+        }
+
+        /// Fetches so many seconds' worth, from a host that is `distance` away.
+        async fn fetch(self: &Arc<Self>, relay: &Relay, seconds: f64, distance: Duration) {
+            let (link, chunks) = (self.clone(), (self.bytes_s * seconds) as usize / CHUNK.len());
+            let file = stream::iter(0..chunks).then(move |_| link.clone().carry()).boxed();
+            let link = self.clone();
+            let probe = move || sleep(distance + link.wait()).map(|()| true);
+            let file = relay.clone().pace(async { Ok(file) }, probe).await.unwrap();
+            assert_eq!(file.try_collect::<Vec<_>>().await.unwrap().len(), chunks);
+        }
+
+        fn median_wait(&self) -> Duration {
+            let mut waits = self.waits.lock();
+            waits.sort();
+            waits[waits.len() / 2]
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn files_use_most_of_a_link_and_keep_its_queue_short_at_any_distance() {
+        for distance in [NEAR, Duration::from_millis(150)] {
+            let (link, relay, began) = (Link::new(12.5e6), Relay::new(), Instant::now());
+            link.fetch(&relay, 20.0, distance).await;
+            let (took, wait) = (began.elapsed(), link.median_wait());
+            assert!(took.as_secs() < 40 && wait < LATE, "{distance:?}: {took:?}, {wait:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn latecomers_do_not_take_the_queue_for_distance() {
+        let (link, relay) = (&Link::new(12.5e6), &Relay::new());
+        join_all((0..60).map(|number| async move {
+            sleep(Duration::from_millis(250) * number).await;
+            link.fetch(relay, 0.5, NEAR).await;
+        }))
+        .await;
+        assert!(link.median_wait() < LATE * 2, "{:?}", link.median_wait());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_host_that_never_answers_slows_files_only_so_far_and_not_for_long() {
+        let (relay, began) = (Relay::new(), Instant::now());
+        let file = || stream::iter(0..10_000).map(|_| Ok(Bytes::from_static(&CHUNK)));
+        let trickle = file().then(|chunk| sleep(NEAR).map(|()| chunk)).boxed();
+        let slowed = relay.clone().pace(async { Ok(trickle) }, std::future::pending).await;
+        assert_eq!(slowed.unwrap().count().await, 10_000);
+        assert!((120..165).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+
+        sleep(Duration::from_secs(10)).await;
+        let began = Instant::now();
+        let free = relay.pace(async { Ok(file().boxed()) }, || async { true }).await;
+        assert_eq!(free.unwrap().count().await, 10_000);
+        assert!(began.elapsed() < NEAR * 10);
     }
 }

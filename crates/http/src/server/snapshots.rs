@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -112,18 +112,6 @@ impl ControllerSide {
             // A snapshot may be deleted while its file is being sent.
             async move { !fleet.snapshot(&id).await.is_err_and(|problem| problem.retryable) }
         };
-        let asked = Instant::now();
-        probe().await;
-        let round_trip = asked.elapsed();
-        let client = Client::new(&config)?;
-        let file = if std::env::var("X_H2").is_ok() {
-            client.snapshot_file(id).await?
-        } else {
-            client.snapshot_file_to_relay(id).await?
-        };
-        if std::env::var("X_NOPACE").is_ok() {
-            return Ok(file);
-        }
-        Ok(relay.pace(file, round_trip, probe).boxed())
+        relay.pace(Client::new(&config)?.snapshot_file_to_relay(id), probe).await
     }
 }
