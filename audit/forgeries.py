@@ -4,7 +4,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from audit.history import History
+from audit.drills.calm import BORN_PAUSED
+from audit.history import MIGRATION_LISTS, History
 from audit.record import Call, Copy, Event, Fault, Json, Rivalry
 from audit.rules import RULES, fleet, holds, moves, order, replies
 from audit.rules.tally import Rule, apply
@@ -89,6 +90,27 @@ def five_final_pauses(call: Call) -> list[Json]:
     return [{"what": "held", "kind": "migration", "holder": "m", "epoch": e} for e in range(5)]
 
 
+def disown_moves(event: Event) -> Event:
+    """Consistently, so that only the guests' histories contradict it."""
+
+    def disown(move: Json) -> Json:
+        aborted = {"outcome": "aborted", "reason": "forged", "activated": False}
+        return move | aborted if move["outcome"] == "committed" else move
+
+    if not (isinstance(event, Call) and event.ok):
+        return event
+    if event.verb in MIGRATION_LISTS:
+        return replace(event, reply={"migrations": list(map(disown, event.reply["migrations"]))})
+    return replace(event, reply=disown(event.reply)) if "outcome" in event.reply else event
+
+
+def stray_hold(epoch: int, born_paused: bool) -> Forgery:
+    def with_it(look: Call) -> list[Json]:
+        return [*look.reply["holds"], {"kind": "pause", "epoch": epoch, "request_id": None}]
+
+    return edit("look", lambda c: (c.reply["name"] == BORN_PAUSED) == born_paused, holds=with_it)
+
+
 def tick(call: Call) -> int:
     return int(call.sent * 1e6)
 
@@ -112,10 +134,13 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("no verdict", moves.end_by_deadline, no_faults_and_no_outcome),
     ("a fifth final pause", moves.final_pauses_are_few, edit("history", events=five_final_pauses)),
     ("an abort that moved", moves.outcome_is_true, edit("migration", outcome="aborted")),
+    ("an abort that arrived", moves.outcome_is_true, disown_moves),
     ("two running copies", moves.one_copy_executes, both_run),
     ("a second start", moves.one_copy_executes, edit("look", pid=tick)),
     ("a lost write", moves.checksums_agree, edit("checksum", memory="0")),
     ("a hold left behind", moves.stops_travel, edit("look", lambda c: c.reply["moves"], holds=[])),
+    ("a first hold that nobody took", moves.stops_travel, stray_hold(1, born_paused=False)),
+    ("a second hold at a paused birth", moves.stops_travel, stray_hold(2, born_paused=True)),
     (
         "a commit after a crash",
         moves.crashed_destination_aborts,

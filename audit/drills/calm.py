@@ -7,6 +7,8 @@ import time
 from audit.drills.drill import Drill, host_in
 from audit.lab import LINKS_BIT_S, is_fast
 
+BORN_PAUSED = "restored"
+
 
 def overlapping_holds(drill: Drill) -> None:
     guest = drill.create("host-0")
@@ -132,8 +134,9 @@ def snapshots(drill: Drill) -> None:
     taken = drill.call("snapshot", guest)
     drill.repeat(taken, "host-0")
     drill.is_running(guest)
-    restored = drill.call("restore", taken.reply["id"], name="restored", state="paused")
+    restored = drill.call("restore", taken.reply["id"], name=BORN_PAUSED, state="paused")
     copy = restored.reply["id"]
+    drill.expect("it starts paused", drill.must("look", copy)["state"] == "paused")
     drill.must("checksum", copy)
     drill.must("delete_snapshot", taken.reply["id"])
     again = drill.repeat(restored)
