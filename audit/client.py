@@ -116,6 +116,14 @@ class Client:
         self._recorder.add(call)
         return call
 
+    def open_file(self, via: str, snapshot: str) -> http.client.HTTPResponse:
+        """Begins a fetch, which is not recorded. The response owns its connection."""
+        address = urlsplit(self._lab.nodes[via].api).netloc
+        connection = http.client.HTTPSConnection(address, timeout=PATIENT_S, context=self._tls)
+        headers = {"Authorization": f"Bearer {self._lab.token}", "Connection": "close"}
+        connection.request("GET", f"/v1/snapshots/{snapshot}/file", headers=headers)
+        return connection.getresponse()
+
     def forget_connections(self) -> None:
         """Closes this thread's connections, whose other ends a fault may have killed."""
         while self._connections.idle:

@@ -10,7 +10,17 @@ from functools import partial
 from multiprocessing.process import BaseProcess
 
 from audit.client import Client
-from audit.drills import access, aftermath, calm, deletions, final_pauses, outages, overload
+from audit.drills import (
+    access,
+    aftermath,
+    calm,
+    deletions,
+    files,
+    final_pauses,
+    last_copy,
+    outages,
+    overload,
+)
 from audit.drills.drill import Drill
 from audit.faults import Faults
 from audit.lab import Lab
@@ -29,6 +39,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("aborts leave nothing", calm.aborts),
     ("late repeats do not act again", calm.late_repeats),
     ("snapshots restore", calm.snapshots),
+    ("a fetched file is whole, or fails", files.are_whole_or_fail),
     ("bad input changes nothing", calm.bad_input),
     ("names are reused, ids are not", calm.names_are_reused),
     ("deleted guests are not moved", deletions.refuse_migrations),
@@ -47,6 +58,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("slow final pauses are lifted", final_pauses.overruns_are_lifted),
     ("the destination stutters", final_pauses.destination_stutters),
     ("the destination crashes", outages.destination_crashes),
+    ("the last copy is saved, and named", last_copy.is_saved),
     ("the source loses power", outages.source_loses_power),
 ]
 # The watcher and the nemesis scan /proc, which would take seconds beside the clients' threads.
@@ -110,7 +122,7 @@ def weather(drill: Drill, stage: Stage, seconds: float) -> None:
 
     def deal() -> None:
         try:
-            nemesis.deal_faults(drill, stage.seed, stage.until)
+            nemesis.deal_faults(drill, stage)
         finally:
             restarted.put(drill.lab.pids())
 

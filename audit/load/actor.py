@@ -1,10 +1,12 @@
 """What every client of the storm shares: the guests, and how it routes and retries calls."""
 
 import itertools
+import multiprocessing
 import random
 import time
 from collections import deque
 from dataclasses import dataclass, field
+from multiprocessing.synchronize import Event
 
 from audit.client import ROUTES, Client
 from audit.lab import Lab
@@ -12,6 +14,8 @@ from audit.record import Call, Json
 
 # How long after the last fault a command may go on failing before the run is called hung.
 HEAL_S = 60.0
+# How much longer a storm may last while it has had no ambush.
+OVERTIME_S = 30.0
 
 
 @dataclass
@@ -35,6 +39,12 @@ class Stage:
     abandoned: deque[tuple[Guest, Call]] = field(default_factory=deque)
     creations: list[Call] = field(default_factory=list)
     interrupted: bool = False
+    ambushed: Event = field(default_factory=multiprocessing.get_context("fork").Event)
+
+    @property
+    def is_over(self) -> bool:
+        late = time.monotonic() - self.until
+        return late >= 0 and (late >= OVERTIME_S or self.ambushed.is_set())
 
 
 class Actor:
@@ -46,7 +56,7 @@ class Actor:
 
     @property
     def playing(self) -> bool:
-        return time.monotonic() < self.stage.until and not self.stage.interrupted
+        return not self.stage.is_over and not self.stage.interrupted
 
     def new_id(self) -> str:
         return f"{self.name}-{next(self._ids)}"

@@ -11,6 +11,7 @@ from contextlib import ExitStack
 from audit.drills.drill import EVENTUALLY_S, Drill
 from audit.faults import FREEZES, KILLS
 from audit.history import has_hold
+from audit.load.actor import Stage
 from audit.processes import GuestProcess, moving_guests
 
 STALKING_S = 0.5
@@ -18,11 +19,11 @@ HOST_KINDS = (*FREEZES, *KILLS)
 CONTROL_KINDS = ("kill", "empty_disk", "old_disk")
 
 
-def ambush(drill: Drill, rng: random.Random, until: float) -> None:
+def ambush(drill: Drill, rng: random.Random, stage: Stage) -> None:
     drill.promise = "ambushed guests recover"
     faults = drill.faults
     controllers = faults.lab.names("controller")
-    while copies := wait_for_final_pause(drill, until):
+    while copies := wait_for_final_pause(drill, stage):
         with ExitStack() as control, ExitStack() as first, ExitStack() as second:
             frozen = rng.choice((controllers, faults.lab.names("ledger") or controllers))
             control.enter_context(faults.during("freeze_daemon", *frozen))
@@ -37,7 +38,10 @@ def ambush(drill: Drill, rng: random.Random, until: float) -> None:
                 stack.close()
         drill.client.forget_connections()
         comes_out_of_it(drill, copies[0].guest)
+        stage.ambushed.set()
         time.sleep(rng.uniform(0.2, 1.5))
+    if not stage.ambushed.is_set():
+        drill.expect("the storm has an ambush", False)
 
 
 def comes_out_of_it(drill: Drill, guest: str) -> None:
@@ -64,8 +68,8 @@ def saved_copy_is_there(drill: Drill, guest: str) -> None:
                 drill.expect("the reason names the last copy's snapshot", named, (move, listed))
 
 
-def wait_for_final_pause(drill: Drill, until: float) -> list[GuestProcess]:
-    while time.monotonic() < until:
+def wait_for_final_pause(drill: Drill, stage: Stage) -> list[GuestProcess]:
+    while not stage.is_over:
         for copies in moving_guests(drill.lab.cluster)[:1]:
             hosts = [copy.host for copy in copies]
             patience = time.monotonic() + STALKING_S

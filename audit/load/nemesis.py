@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from audit.drills.drill import Drill
 from audit.faults import FREEZES, KILLS, Faults
+from audit.load.actor import Stage
 from audit.load.ambush import ambush
 from audit.processes import moving_guests
 
@@ -16,10 +17,10 @@ ETCD_REJOIN_S = 8.0
 Card = tuple[str, str, int]  # The kind, the role, and how many nodes at once.
 
 
-def deal_faults(drill: Drill, seed: int, until: float) -> None:
+def deal_faults(drill: Drill, stage: Stage) -> None:
     """Random faults for the first half of the time, and ambushes for the second."""
-    deal_at_random(drill.faults, seed, (time.monotonic() + until) / 2)
-    ambush(drill, random.Random(f"{seed} ambush"), until)
+    deal_at_random(drill.faults, stage.seed, (time.monotonic() + stage.until) / 2)
+    ambush(drill, random.Random(f"{stage.seed} ambush"), stage)
 
 
 def deal_at_random(faults: Faults, seed: int, until: float) -> None:

@@ -117,15 +117,22 @@ def deleted_is_not_moved(history: History, tally: Tally) -> None:
 
 
 def snapshots_restore(history: History, tally: Tally) -> None:
-    snapshots = {call.reply["id"]: call for call in history.served("snapshot")}
+    # One that a source saved by itself shows only in a list.
+    checksums = {
+        file["id"]: (call, file["checksum"])
+        for verb in ("guest_snapshots", "snapshot")
+        for call in history.served(verb)
+        for file in call.reply.get("snapshots", [call.reply])
+    }
     for _, restored in history.granted("restore"):
-        taken = snapshots[restored.subject]
+        taken, checksum = checksums[restored.subject]
         for call in history.by_subject[restored.reply["id"]]:
             if call.verb == "checksum" and call.ok:
-                same = call.reply["memory"] == taken.reply["checksum"]
+                same = call.reply["memory"] == checksum
                 tally.check(same, "the file holds other memory", taken, call)
+    snapshots = {call.reply["id"]: call for call in history.served("snapshot")}
     for call in history.calls:
-        if call.verb == "restore" and call.code == "not_found":
+        if call.verb == "restore" and call.code == "not_found" and call.subject in snapshots:
             taken = snapshots[call.subject]
             disk_lost = history.disk_lost(taken.reply["host"], taken.sent, call.done)
             forgot = history.ledger_forgot(taken.sent - RECOVERY_S, call.done)
