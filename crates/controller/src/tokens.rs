@@ -17,10 +17,12 @@ use crate::view::View;
 /// Together these keep the record under a transaction's limit of a MiB.
 const MAX_ISSUED: usize = 2048;
 const MAX_REVOKED: usize = 10_000;
+/// Without its record, a repeat of the request would make an expired token anew.
+const KEEP_EXPIRED_S: u64 = 12 * 3600;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct TokenBook {
-    /// A record goes when its token has expired, or is revoked and its room is needed.
+    /// A record goes long after its token has expired, or when that is dead and its room is needed.
     issued: BTreeMap<String, Token>,
     revoked: Arc<BTreeSet<String>>,
     /// Of `revoked`, and 0 while that is empty.
@@ -42,8 +44,9 @@ impl TokenBook {
             return Ok(());
         }
         let is_full = self.issued.len() >= MAX_ISSUED;
+        let kept_s = if is_full { 0 } else { KEEP_EXPIRED_S };
         self.issued.retain(|id, old| {
-            old.expires_at_s.is_none_or(|end| end >= now_s)
+            old.expires_at_s.is_none_or(|end| end >= now_s.saturating_sub(kept_s))
                 && !(is_full && self.revoked.contains(id))
         });
         if self.issued.len() >= MAX_ISSUED {
@@ -124,6 +127,18 @@ mod tests {
     fn token(number: usize, expires_at_s: Option<u64>) -> Token {
         let (name, scope) = (Some("n".repeat(63)), Some("admin".into()));
         Token { id: format!("{number:032x}"), name, scope, expires_at_s, revoked: false }
+    }
+
+    #[test]
+    fn a_repeat_does_not_renew_a_token_that_expired_in_the_last_12_hours() {
+        let mut book = TokenBook::default();
+        book.issue(&token(0, Some(10)), 0).unwrap();
+        let mut repeat_at = |now_s: u64| {
+            book.issue(&token(now_s as usize, None), now_s).unwrap();
+            book.issue(&token(0, Some(now_s + 10)), now_s).unwrap();
+            book.describe(&token(0, None).id).expires_at_s.unwrap()
+        };
+        assert_eq!([11, 43_210, 43_211].map(&mut repeat_at), [10, 10, 43_221]);
     }
 
     #[test]
