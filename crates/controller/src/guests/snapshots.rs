@@ -23,10 +23,11 @@ fn host_of(id: &str) -> Result<&str> {
 
 impl Controller {
     pub(crate) async fn show_snapshot(&self, id: &str) -> Result<Snapshot> {
-        let (host, peer) = (host_of(id)?, self.peer_named(host_of(id)?)?);
+        let host = host_of(id)?;
         // Asks again now and then, so that one lost message does not cost the whole budget.
         let deadline = Instant::now() + FILE_BUDGET;
         let wait = async {
+            let peer = self.peer_named(host)?;
             loop {
                 let again = Instant::now() + ASK_AGAIN_AFTER;
                 let found = self.host_client(&peer, ASK_AGAIN_AFTER).snapshot(id.into()).await;
@@ -35,25 +36,35 @@ impl Controller {
                 }
             }
         };
-        self.unless_silent(host, FILE_BUDGET, wait).await
+        self.ask_keeper(host, wait).await
     }
 
     pub(crate) async fn remove_snapshot(&self, id: &str) -> Result<()> {
-        let (host, peer) = (host_of(id)?, self.peer_named(host_of(id)?)?);
-        self.unless_silent(
-            host,
-            FILE_BUDGET,
-            self.host_client(&peer, FILE_BUDGET).delete_snapshot(id.into()),
-        )
-        .await
+        let host = host_of(id)?;
+        let delete = async {
+            self.host_client(&self.peer_named(host)?, FILE_BUDGET).delete_snapshot(id.into()).await
+        };
+        self.ask_keeper(host, delete).await
     }
 
-    /// By host, and then by id. Silent hosts are left out, unless the filter names one.
+    /// A silent host may come back, but asking a retired one again would be in vain for ever.
+    async fn ask_keeper<T>(&self, host: &str, call: impl Future<Output = Result<T>>) -> Result<T> {
+        self.unless_silent(host, FILE_BUDGET, call).await.map_err(|problem| {
+            if problem.retryable && self.store.view().host_is(host, |host| host.mark.retired) {
+                Problem::new(Code::NotFound, format!("{host} was retired, with its snapshots"))
+            } else {
+                problem
+            }
+        })
+    }
+
+    /// By host, and then by id. Retired hosts are left out, and silent ones unless the filter names one.
     pub(crate) async fn list_snapshots(&self, filter: Filter) -> Result<Page<Snapshot>> {
         let limit = crate::paging::limit_of(&filter)?;
         self.caught_up().await?;
         let after = filter.after.as_deref().map(|id| (snapshot_host(id).unwrap_or(id), id));
         let peers: Vec<_> = match &filter.host {
+            Some(host) if self.store.view().host_is(host, |host| host.mark.retired) => Vec::new(),
             Some(host) => vec![self.peer_named(host)?],
             None => {
                 let view = self.store.view();

@@ -134,6 +134,26 @@ async fn retiring_a_destination_that_died_before_commit_frees_its_reservation() 
 }
 
 #[tokio::test]
+async fn a_silent_hosts_snapshots_are_unreachable_and_a_retired_ones_are_gone() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let take = || lab.api.take_snapshot("g", Once { request_id: Some("backup".into()) });
+    let id = &take().await.unwrap().id;
+    lab.move_to("g", B).await;
+    let _dead = lab.fault(FaultKind::PowerOff, A).await;
+    refused(lab.api.snapshot(id).await, Code::Unreachable);
+
+    retire(&lab, A).await;
+    refused(lab.api.snapshot(id).await, Code::NotFound);
+    refused(lab.api.delete_snapshot(id).await, Code::NotFound);
+    let restore = Restore { name: "twin".into(), ..Restore::default() };
+    refused(lab.api.restore(id, restore).await, Code::NotFound);
+    refused(take().await, Code::TooLate);
+    let filter = Filter { host: Some(A.into()), ..Filter::default() };
+    assert_eq!(lab.api.snapshots(filter).await.unwrap().items, []);
+}
+
+#[tokio::test]
 async fn a_retired_host_stays_shut_out_even_if_the_ledger_forgets() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
