@@ -1,8 +1,8 @@
 //! Lets files pass through a controller only as fast as leaves its calls prompt.
 //!
 //! A file crosses the controller's link twice, and handoffs and pauses wait in the same queues. So
-//! while files flow, their hosts are asked a small question now and then. Each late answer slows
-//! all files, and they speed up again with time.
+//! while files flow, their hosts are asked a small question now and then. Late answers slow
+//! all files, unless they come from one host alone, and the files speed up again with time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,8 @@ const LATE: Duration = Duration::from_millis(25);
 const FARTHEST: Duration = Duration::from_secs(1);
 /// What a late answer leaves of the rate.
 const CUT: f64 = 0.7;
+/// For how long one host's prompt answer shows that another's delay is its own.
+const ALIBI: Duration = Duration::from_millis(500);
 const DOUBLES_EVERY: Duration = Duration::from_millis(500);
 /// For all files together. A host cuts off a reader that seems to have stalled.
 const LEAST_BYTES_S: f64 = 1e6;
@@ -37,29 +39,45 @@ struct State {
     paid_at: Instant,
     probed_at: Instant,
     bytes_since_probe: usize,
+    /// The latest, and the latest of another host.
+    verdicts: [Option<Verdict>; 2],
+}
+
+/// Where one file comes from.
+struct Source {
+    host: String,
+    quickest: Mutex<Duration>,
+}
+
+struct Verdict {
+    source: Arc<Source>,
+    at: Instant,
+    is_late: bool,
 }
 
 impl Relay {
     pub fn new() -> Self {
-        let now = Instant::now();
-        let state = State { cut: None, paid_at: now, probed_at: now, bytes_since_probe: 0 };
+        let (now, verdicts) = (Instant::now(), [None, None]);
+        let state =
+            State { cut: None, paid_at: now, probed_at: now, bytes_since_probe: 0, verdicts };
         Self(Arc::new(Mutex::new(state)))
     }
 
-    /// `probe` asks the file's host something, and says whether it answered.
+    /// `probe` asks the file's `host` something, and says whether it answered.
     pub async fn pace<F: Future<Output = bool> + Send + 'static>(
         self,
+        host: String,
         open: impl Future<Output = Result<Download>>,
         probe: impl Fn() -> F + Send + 'static,
     ) -> Result<Download> {
-        let quickest = Arc::new(Mutex::new(FARTHEST));
+        let source = Arc::new(Source { host, quickest: Mutex::new(FARTHEST) });
         // Before the file is in its way.
-        self.clone().judge(probe(), quickest.clone(), f64::INFINITY).await;
+        source.is_late(probe()).await;
         let chunks = open.await?.then(move |chunk| {
             let mut state = self.0.lock();
             let turn = state.pass(chunk.as_ref().map_or(0, Bytes::len));
             if let Some(bytes_s) = state.rate_if_probe_is_due() {
-                tokio::spawn(self.clone().judge(probe(), quickest.clone(), bytes_s));
+                tokio::spawn(self.clone().judge(probe(), source.clone(), bytes_s));
             }
             async move {
                 if turn > Instant::now() {
@@ -72,25 +90,30 @@ impl Relay {
     }
 
     /// Files were passing at `bytes_s` when the probe left.
-    async fn judge(
-        self,
-        probe: impl Future<Output = bool>,
-        quickest: Arc<Mutex<Duration>>,
-        bytes_s: f64,
-    ) {
-        let (asked, distance) = (Instant::now(), *quickest.lock());
-        match timeout(distance + LATE, probe).await {
-            Ok(true) => {
-                let mut quickest = quickest.lock();
-                *quickest = asked.elapsed().min(*quickest);
-            }
-            Ok(false) => {}
-            Err(_) => {
-                let mut state = self.0.lock();
-                let left = state.limit().min(bytes_s * CUT).max(LEAST_BYTES_S);
-                state.cut = Some((Instant::now(), left));
-            }
+    async fn judge(self, probe: impl Future<Output = bool>, source: Arc<Source>, bytes_s: f64) {
+        let Some(is_late) = source.is_late(probe).await else { return };
+        let (mut state, at) = (self.0.lock(), Instant::now());
+        let [latest, other] = &mut state.verdicts;
+        if let Some(earlier) = latest.take_if(|earlier| earlier.source.host != source.host) {
+            *other = Some(earlier);
         }
+        *latest = Some(Verdict { source, at, is_late });
+        if is_late && other.as_ref().is_none_or(|other| other.is_late || at - other.at > ALIBI) {
+            state.cut = Some((at, state.limit().min(bytes_s * CUT).max(LEAST_BYTES_S)));
+        }
+    }
+}
+
+impl Source {
+    /// None if the probe failed before that could be told.
+    async fn is_late(&self, probe: impl Future<Output = bool>) -> Option<bool> {
+        let (asked, distance) = (Instant::now(), *self.quickest.lock());
+        let Ok(has_answered) = timeout(distance + LATE, probe).await else { return Some(true) };
+        has_answered.then(|| {
+            let mut quickest = self.quickest.lock();
+            *quickest = asked.elapsed().min(*quickest);
+            false
+        })
     }
 }
 
@@ -124,7 +147,7 @@ mod tests {
 
     use super::*;
 
-    const CHUNK: [u8; 16 << 10] = [0; _];
+    static CHUNK: [u8; 16 << 10] = [0; 16 << 10];
     const QUEUE: Duration = Duration::from_millis(200);
     const NEAR: Duration = Duration::from_millis(1);
 
@@ -156,12 +179,19 @@ mod tests {
         }
 
         /// Fetches so many seconds' worth, from a host that is `distance` away.
-        async fn fetch(self: &Arc<Self>, relay: &Relay, seconds: f64, distance: Duration) {
+        async fn fetch(
+            self: &Arc<Self>,
+            relay: &Relay,
+            host: u32,
+            seconds: f64,
+            distance: Duration,
+        ) {
             let (link, chunks) = (self.clone(), (self.bytes_s * seconds) as usize / CHUNK.len());
             let file = stream::iter(0..chunks).then(move |_| link.clone().carry()).boxed();
             let link = self.clone();
             let probe = move || sleep(distance + link.wait()).map(|()| true);
-            let file = relay.clone().pace(async { Ok(file) }, probe).await.unwrap();
+            let file =
+                relay.clone().pace(host.to_string(), async { Ok(file) }, probe).await.unwrap();
             assert_eq!(file.try_collect::<Vec<_>>().await.unwrap().len(), chunks);
         }
 
@@ -176,7 +206,7 @@ mod tests {
     async fn files_use_most_of_a_link_and_keep_its_queue_short_at_any_distance() {
         for distance in [NEAR, Duration::from_millis(150)] {
             let (link, relay, began) = (Link::new(12.5e6), Relay::new(), Instant::now());
-            link.fetch(&relay, 20.0, distance).await;
+            link.fetch(&relay, 0, 20.0, distance).await;
             let (took, wait) = (began.elapsed(), link.median_wait());
             assert!(took.as_secs() < 40 && wait < LATE, "{distance:?}: {took:?}, {wait:?}");
         }
@@ -187,25 +217,29 @@ mod tests {
         let (link, relay) = (&Link::new(12.5e6), &Relay::new());
         join_all((0..60).map(|number| async move {
             sleep(Duration::from_millis(250) * number).await;
-            link.fetch(relay, 0.5, NEAR).await;
+            link.fetch(relay, number, 0.5, NEAR).await;
         }))
         .await;
         assert!(link.median_wait() < LATE * 2, "{:?}", link.median_wait());
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_host_that_never_answers_slows_files_only_so_far_and_not_for_long() {
-        let (relay, began) = (Relay::new(), Instant::now());
-        let file = || stream::iter(0..10_000).map(|_| Ok(Bytes::from_static(&CHUNK)));
-        let trickle = file().then(|chunk| sleep(NEAR).map(|()| chunk)).boxed();
-        let slowed = relay.clone().pace(async { Ok(trickle) }, std::future::pending).await;
-        assert_eq!(slowed.unwrap().count().await, 10_000);
-        assert!((120..165).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
-
-        sleep(Duration::from_secs(10)).await;
+    /// How long 164 MB take that come at 16 MB/s, from a host that answers at once or never.
+    async fn trickle(relay: &Relay, host: &str, answers: bool) -> Duration {
+        let file = stream::iter(0..10_000).then(|_| sleep(NEAR).map(|()| Ok(CHUNK[..].into())));
+        let probe = move || sleep(if answers { NEAR } else { FARTHEST * 9 }).map(|()| true);
+        let file = relay.clone().pace(host.into(), async { Ok(file.boxed()) }, probe).await;
         let began = Instant::now();
-        let free = relay.pace(async { Ok(file().boxed()) }, || async { true }).await;
-        assert_eq!(free.unwrap().count().await, 10_000);
-        assert!(began.elapsed() < NEAR * 10);
+        assert_eq!(file.unwrap().count().await, 10_000);
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sluggish_host_slows_files_only_so_far_and_not_beside_a_prompt_one() {
+        let relay = &Relay::new();
+        let alone = trickle(relay, "sluggish", false).await;
+        assert!((120..165).contains(&alone.as_secs()), "{alone:?}");
+        let (_, prompt) =
+            tokio::join!(trickle(relay, "sluggish", false), trickle(relay, "prompt", true));
+        assert!(prompt.as_secs() < 15, "{prompt:?}");
     }
 }

@@ -112,6 +112,6 @@ impl ControllerSide {
             // A snapshot may be deleted while its file is being sent.
             async move { !fleet.snapshot(&id).await.is_err_and(|problem| problem.retryable) }
         };
-        relay.pace(Client::new(&config)?.snapshot_file_to_relay(id), probe).await
+        relay.pace(host.name, Client::new(&config)?.snapshot_file_to_relay(id), probe).await
     }
 }
