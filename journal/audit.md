@@ -68,6 +68,25 @@ neither:
 - The repeat of a snapshot whose file was gone said `not_found`, as if of the guest, once the guest had
   moved. It takes no fault, and is now a drill.
 
+Three more came from repeating each request after what it names had gone, and none takes a fault in flight: a
+restore got `not_found` though its guest lived, an expired token was made anew, and a retired host's snapshots
+stayed `unreachable`. The first showed because the guest that it left behind set off a false alarm in a rule.
+
+## A drill that needed luck
+
+The drill for lifted final pauses let the destination run 1 ms in every 35, and wanted one retried pause in 30 moves.
+It failed in CI. The engine rightly takes no final pause unless a whole round fits one snatch:
+
+| Build | Moves with a retried pause |
+| --- | --- |
+| 0.2.0, release | 21 of 90, and 8 of 120 |
+| 0.2.1, release | 12 of 120 |
+| 0.2.1, debug, as in CI | 4 of 90, and 1 of 120 |
+
+The last pages need the guest's process and then the destination. So the new drill runs those two only in turns, and
+no final pause can pass unseen. My first version was weaker than the old drill in one way, which a check by mutation
+found: it waited for a lift however late that came. It now times the holds.
+
 ## Wrong guesses
 
 - That a process is frozen when `kill(SIGSTOP)` returns. A "frozen" daemon granted a pause 2 ms later.

@@ -53,7 +53,7 @@ In the swarm of 40,000 hosts the second runtime left the rate where it was (1,23
   thereby also stopped reaching the server.
 - **That pauses were what filled a survivor's slow link.** With its link cut to 55 Mb/s the drain still did not end. Captures
   with and without the run's own snapshot downloads, which pass through the controller, differed by 60 Mb/s. Without them it ended
-  at 1.27 times the floor, and at 3.04 on 30 Mb/s. Downloads are not throttled, so this limit stands. They may
+  at 1.27 times the floor, and at 3.04 on 30 Mb/s. Downloads were not throttled until [relay.md](relay.md). They may
   have had a part in the failure on real machines too.
 
 None of this has been run on real machines with faults since.
