@@ -2,7 +2,7 @@
 
 from audit.drills.drill import Drill
 from audit.drills.final_pauses import run_briefly, small_guest
-from audit.processes import Handle
+from audit.processes import Handle, handle_of
 from audit.record import Json
 
 
@@ -11,7 +11,9 @@ def is_saved(drill: Drill) -> None:
     controllers = drill.lab.names("controller")
     with drill.faults.during("freeze_daemon", "host-1"):
         sealed = move_until_sealed(drill, guest)
-        drill.expect("the source seals", sealed["phase"] == "switching_over", sealed)
+        # An abort shows as `switching_over` too, until the hosts have acted on it.
+        has_sealed = sealed["phase"] == "switching_over" and not sealed["outcome"]
+        drill.expect("the source seals", has_sealed, sealed)
         # The controllers die first, or they would write the abort that the source proposes.
         with drill.faults.during("kill", *controllers), drill.faults.during("power_off", "host-1"):
             pass
@@ -35,8 +37,9 @@ def is_saved(drill: Drill) -> None:
 def move_until_sealed(drill: Drill, guest: str) -> Json:
     """Runs the guest and the frozen destination in turns, so that its final pause is seen.
 
-    The destination's copy is frozen from then on, and cannot take over. It gets no turns: a signal
-    wakes parked vCPU threads, which would look like a second copy that executes.
+    The destination's copy is frozen from then on, and cannot take over. It gets a turn only while
+    last pages wait for it to store them: a signal wakes parked vCPU threads, and many in a row
+    would look like a second copy that executes.
     """
     source = Handle(drill.must("look", guest)["pid"])
     destination = drill.lab.nodes["host-1"].process
@@ -46,6 +49,11 @@ def move_until_sealed(drill: Drill, guest: str) -> Json:
             if seen["phase"] in until or seen["outcome"]:
                 return True
             run_briefly(destination)
+            if seen["phase"] == "final_pause" and seen["remaining_bytes"]:
+                for copy in drill.copies(guest):
+                    if copy.host == "host-1" and (handle := handle_of(copy)):
+                        run_briefly(handle)
+                run_briefly(destination)
             run_briefly(source)
             return False
 
