@@ -62,6 +62,27 @@ the incarnation; `a_vote_from_an_old_disk_ends_the_incarnation` does all three. 
 hole:** if so few writes were lost that new ones pass the old revision before any controller that saw it
 asks again, the loss goes unnoticed.
 
+## Disks of different ages
+
+One audit run in about twenty on etcd broke promises: repeated creates made new guests, and verdicts came late. Its drill
+had copied the three disks 0.4 s apart, and restored them all. On an idle lab, 1 of 16 such restores left the members at
+revisions 126, 126 and 78, and 3 left one member never serving. With writes between the copies it was 12 of 16, and with
+copies of one instant none of 14. The two older members had elected a leader, and Raft cannot take back what the third had applied.
+
+I had assumed that an old disk can only be behind. Beside two older ones it is ahead.
+
+| Option | |
+| --- | --- |
+| Tell operators to copy all disks at one instant | Nobody can, and it fixes nothing. |
+| etcd's own check for corruption at its start | It ends the member instead of mending it. Not tried. |
+| Controllers compare members, and shun the odd one | Covers a member that never stopped, but leaves it a voter that can lead and pass its store on. Not tried. |
+| Every rejoining member becomes a learner | The price was too high, as above. |
+| **A bare majority starts from its disks, and the rest join on trial** | Chosen. |
+
+Both of a bare majority must vote, so the newer of their disks wins. The third member sees their ports open, waits, and then
+runs where no controller can reach it until its hash matches. A member that never stopped has no trial. That hole stays, and
+the documents name it.
+
 ## Watches
 
 A watch covers the whole store, so revisions arrive without gaps, and a gap is reported as compaction

@@ -3,7 +3,7 @@
 
 use std::future::ready;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -56,6 +56,11 @@ impl Route {
         let (connector, from) =
             (identity::connector(identity)?, from.unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
         Ok(Self { url: url.to_owned(), address, name, connector, from })
+    }
+
+    /// To the same member, while it listens somewhere else.
+    pub fn at(self, address: SocketAddr) -> Self {
+        Self { address: address.to_string(), ..self }
     }
 
     pub async fn connect(&self) -> Result<Connection> {

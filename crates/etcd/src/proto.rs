@@ -117,6 +117,15 @@ messages! {
         is_learner: bool = [bool, tag = "10"],
     }
 
+    HashStore("Maintenance/HashKV" -> StoreHash) {
+        revision: u64 = [uint64, tag = "1"],
+    }
+    StoreHash {
+        header: Header = [message, required, tag = "1"],
+        hash: u32 = [uint32, tag = "2"],
+        compact_revision: u64 = [uint64, tag = "3"],
+    }
+
     MoveLeader("Maintenance/MoveLeader" -> ()) {
         target_id: u64 = [uint64, tag = "1"],
     }
@@ -142,6 +151,10 @@ messages! {
     PromoteMember("Cluster/MemberPromote" -> ()) {
         id: u64 = [uint64, tag = "1"],
     }
+}
+
+pub fn linearizable_read() -> Txn {
+    Txn::of(vec![Operation::get(b"stillpoint".into())])
 }
 
 impl Operation {

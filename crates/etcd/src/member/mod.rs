@@ -2,11 +2,13 @@
 //!
 //! Raft trusts a voter to remember what it has acknowledged, and nothing on a disk shows that it is
 //! an old copy. So if the others can do without this member, it has them begin a new term first,
-//! after which nothing rests on its memory. With an empty disk, or one from before it last rejoined,
-//! it comes back as a learner, which has no vote until it has caught up. If they cannot do without
-//! it, it starts from its disk. If it has none either, it waits for them.
+//! after which nothing rests on its memory. With an empty disk, one from before it last rejoined, or
+//! one whose store differs from theirs, it comes back as a learner, which has no vote until it has
+//! caught up. If they cannot do without it, it starts from its disk. If it has none, it waits for them.
 
+mod cold_start;
 mod rejoin;
+mod trial;
 
 use std::convert::Infallible;
 use std::fs;
@@ -17,7 +19,9 @@ use std::process::Command;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use stillpoint_net::pki::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, write_private};
+use tokio::process::Child;
 
 use self::rejoin::Others;
 use crate::TLS_FOLDER;
@@ -99,7 +103,7 @@ pub async fn prepare(args: &Args) -> Result<Command> {
         others.catch_up().await?;
         fs::remove_file(plan.learner_file())?;
     }
-    Ok(plan.command())
+    Ok(plan.command(args.listen))
 }
 
 struct Plan<'a> {
@@ -129,7 +133,16 @@ impl Plan<'_> {
         self.args.data_dir.join(LEARNER_FILE)
     }
 
-    fn command(&self) -> Command {
+    /// Runs etcd as a child that cannot outlive this process.
+    #[allow(unsafe_code)]
+    fn spawn(&self, listen: SocketAddr) -> Result<Child> {
+        let mut command = tokio::process::Command::from(self.command(listen));
+        // SAFETY: the closure makes one system call, and neither allocates nor locks.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        command.kill_on_drop(true).spawn().context("cannot run etcd")
+    }
+
+    fn command(&self, listen: SocketAddr) -> Command {
         let Self { args, me, .. } = self;
         let mut command = Command::new(&self.program);
         let members =
@@ -142,7 +155,7 @@ impl Plan<'_> {
         };
         command.arg("--data-dir").arg(self.disk()).args([
             format!("--name={}", me.name),
-            format!("--listen-client-urls=https://{}", args.listen),
+            format!("--listen-client-urls=https://{listen}"),
             format!("--listen-peer-urls=https://{}", args.peer_listen),
             format!("--advertise-client-urls={}", me.client_url),
             format!("--initial-advertise-peer-urls={}", me.peer_url),

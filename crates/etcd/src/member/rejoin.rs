@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use rustix::process::{Signal, set_parent_process_death_signal};
 use stillpoint_net::pki::write_private;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{FORMED_FILE, LEARNER_FILE, Plan, SEAT_FILE};
+use super::{FORMED_FILE, LEARNER_FILE, Plan, SEAT_FILE, cold_start, trial};
 use crate::connection::{Connection, Route};
 use crate::proto::*;
 
@@ -21,6 +20,8 @@ const READ_TIME: Duration = Duration::from_secs(1);
 const CHANGE_TIME: Duration = Duration::from_secs(5);
 /// How long members that are up get to elect a leader, before they count as needing this one.
 const ELECTION_TIME: Duration = Duration::from_secs(4);
+/// The same for members of which none serves yet, and which may have large stores to load.
+const LOADING_TIME: Duration = Duration::from_secs(20);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
 pub(super) struct Others<'a> {
@@ -34,6 +35,8 @@ enum Found {
     /// Enough members are up for a majority, and they have no leader yet.
     Electing,
     TooFew,
+    /// A member that has started without a majority serves nobody until it has had one.
+    Nobody,
 }
 
 impl<'a> Others<'a> {
@@ -60,9 +63,12 @@ impl<'a> Others<'a> {
         };
         let up: Vec<_> =
             join_all(self.routes.iter().map(ask)).await.into_iter().flatten().collect();
-        let is_majority = 2 * up.len() > self.plan.args.members.len();
-        let quorum = up.into_iter().find(|found| matches!(found, Found::Quorum(..)));
-        quorum.unwrap_or(if is_majority { Found::Electing } else { Found::TooFew })
+        let otherwise = match up.len() {
+            0 => Found::Nobody,
+            count if 2 * count > self.plan.args.members.len() => Found::Electing,
+            _ => Found::TooFew,
+        };
+        up.into_iter().find(|found| matches!(found, Found::Quorum(..))).unwrap_or(otherwise)
     }
 
     fn myself<'m>(&self, members: &'m [Member]) -> Option<&'m Member> {
@@ -74,6 +80,7 @@ impl<'a> Others<'a> {
         let formed_file = self.plan.args.identity.join(FORMED_FILE);
         let has_run = formed_file.exists() || self.plan.has_log();
         let (mut quorum_at, mut reporter) = (Instant::now(), Reporter::default());
+        let mut has_failed_trial = false;
         loop {
             match self.ask().await {
                 Found::Quorum(connection, members) => {
@@ -85,8 +92,9 @@ impl<'a> Others<'a> {
                     // Leaving the voters is the last resort: until it is promoted again, the loss
                     // of one more disk would end the cluster.
                     let is_voter = self.myself(&members).is_some_and(|me| !me.is_learner);
-                    let made_safe = if is_voter && self.plan.has_voters_disk() {
-                        self.begin_new_term().await
+                    let made_safe = if is_voter && self.plan.has_voters_disk() && !has_failed_trial
+                    {
+                        self.resume(&mut has_failed_trial).await
                     } else {
                         self.become_learner(&connection, &members).await
                     };
@@ -97,7 +105,14 @@ impl<'a> Others<'a> {
                     quorum_at = Instant::now();
                 }
                 Found::Electing if quorum_at.elapsed() < ELECTION_TIME => {}
-                _ if self.plan.has_log() || !has_run => return Ok(()),
+                _ if !has_run => return Ok(()),
+                found if self.plan.has_log() => {
+                    let patience =
+                        if matches!(found, Found::Nobody) { LOADING_TIME } else { ELECTION_TIME };
+                    if quorum_at.elapsed() >= patience || cold_start::has_room(self.plan).await {
+                        return Ok(());
+                    }
+                }
                 _ => reporter.waiting(format_args!(
                     "for a majority of the others, since this member has lost its disk; to begin \
                      an empty ledger instead, delete {} and the data folder on every member",
@@ -106,6 +121,16 @@ impl<'a> Others<'a> {
             }
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    async fn resume(&self, has_failed_trial: &mut bool) -> Result<()> {
+        self.begin_new_term().await?;
+        *has_failed_trial = !trial::agrees(self.plan, &self.routes).await?;
+        ensure!(
+            !*has_failed_trial,
+            "its store was not found to match the others', so it is replaced"
+        );
+        Ok(())
     }
 
     /// Has the others elect a leader, and commit in its term, while this member is down. Every entry
@@ -157,12 +182,8 @@ impl<'a> Others<'a> {
 
     /// Runs etcd as a child until it has been promoted, which the leader allows only once it has
     /// caught up.
-    #[allow(unsafe_code)]
     pub async fn catch_up(&self) -> Result<()> {
-        let mut command = tokio::process::Command::from(self.plan.command());
-        // SAFETY: the closure makes one system call, and neither allocates nor locks.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let mut learner = command.kill_on_drop(true).spawn().context("cannot run etcd")?;
+        let mut learner = self.plan.spawn(self.plan.args.listen)?;
         tokio::select! {
             status = learner.wait() => bail!("etcd ended while it was catching up: {}", status?),
             () = self.promote() => Ok(learner.kill().await?),
@@ -188,10 +209,6 @@ impl<'a> Others<'a> {
             }
         }
     }
-}
-
-fn linearizable_read() -> Txn {
-    Txn::of(vec![Operation::get(b"stillpoint".into())])
 }
 
 async fn change(connection: &Connection, request: impl Call) -> Result<()> {

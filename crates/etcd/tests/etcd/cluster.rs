@@ -6,6 +6,8 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use rustix::process::{Pid, Signal, kill_process};
 use stillpoint_etcd::{Etcd, EtcdConfig, Health, find_program, member, probe, provision};
 use stillpoint_ledger::{Ledger, LedgerSource};
@@ -80,6 +82,16 @@ impl Cluster {
             self.run(member).await;
         }
         self.leader().await;
+    }
+
+    /// As after a power cut.
+    pub async fn run_together(&mut self) {
+        let members = self.members.clone();
+        let prepare = async |member: usize| (member, member::prepare(&members[member]).await);
+        let mut starts = FuturesUnordered::from_iter(ALL.map(prepare));
+        while let Some((member, command)) = timeout(PATIENCE, starts.next()).await.unwrap() {
+            self.spawn(member, command.unwrap());
+        }
     }
 
     pub fn kill(&mut self, member: usize) {

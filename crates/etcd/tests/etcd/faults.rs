@@ -5,7 +5,7 @@ use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use stillpoint_etcd::{Etcd, FORMED_FILE, member};
+use stillpoint_etcd::{Etcd, EtcdConfig, FORMED_FILE, member};
 use stillpoint_ledger::{Ledger, LedgerError, Revision};
 use tokio::time::{sleep, timeout};
 
@@ -182,4 +182,78 @@ async fn a_vote_from_an_old_disk_ends_the_incarnation() {
     })
     .await;
     assert_ne!(open(&source).await.incarnation(), old.incarnation());
+}
+
+/// Copies each disk ten writes after the one before, kills every member, and puts the copies back.
+async fn restore_disks_of_three_ages(cluster: &mut Cluster, oldest_first: [usize; 3]) {
+    let ledger = cluster.open().await;
+    let disks = cluster.members.clone().map(|member| member.data_dir);
+    let backups = ALL.map(|member| cluster.scratch(&format!("backup-{member}")));
+    for member in oldest_first {
+        for number in 0..10 {
+            let write = || put(&format!("before-{member}-{number}"), "");
+            eventually(async || ledger.commit(write()).await.ok()).await;
+        }
+        // For it to apply them.
+        sleep(Duration::from_millis(300)).await;
+        cluster.signal(member, Signal::STOP);
+        copy_folder(&disks[member], &backups[member]);
+        cluster.signal(member, Signal::CONT);
+    }
+    ALL.into_iter().for_each(|member| cluster.kill(member));
+    ALL.into_iter().for_each(|member| copy_folder(&backups[member], &disks[member]));
+}
+
+async fn write_thirty(cluster: &Cluster) {
+    let ledger = cluster.open().await;
+    for number in 0..30 {
+        eventually(async || ledger.commit(put(&format!("after-{number}"), "")).await.ok()).await;
+    }
+}
+
+async fn assert_one_store(cluster: &Cluster) {
+    cluster.leader().await;
+    let mut stores = Vec::new();
+    for url in cluster.config().urls {
+        let config = EtcdConfig { urls: vec![url], ..cluster.config() };
+        let source = Etcd::connect(&config).unwrap();
+        let read = async || open(&source).await.range("").await.ok();
+        let (entries, _) = eventually(read).await;
+        stores.push(entries.into_iter().map(|entry| entry.key).collect::<Vec<_>>());
+    }
+    assert!(stores[0] == stores[1] && stores[1] == stores[2], "{stores:?}");
+}
+
+#[tokio::test]
+async fn a_newer_disk_that_joins_two_older_ones_is_replaced() {
+    let mut cluster = Cluster::start().await;
+    restore_disks_of_three_ages(&mut cluster, ALL).await;
+    cluster.run(0).await;
+    cluster.run(1).await;
+    write_thirty(&cluster).await;
+    cluster.run(2).await;
+    assert_one_store(&cluster).await;
+}
+
+#[tokio::test]
+async fn disks_of_three_ages_that_start_together_end_as_one_store() {
+    for oldest_first in [[0, 1, 2], [2, 1, 0]] {
+        let mut cluster = Cluster::start().await;
+        restore_disks_of_three_ages(&mut cluster, oldest_first).await;
+        cluster.run_together().await;
+        write_thirty(&cluster).await;
+        assert_one_store(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn a_disk_that_matches_is_kept() {
+    let mut cluster = Cluster::start().await;
+    write_thirty(&cluster).await;
+    let mark = cluster.members[0].data_dir.join("etcd/mark");
+    fs::write(&mark, "").unwrap();
+    cluster.kill(0);
+    write_thirty(&cluster).await;
+    cluster.run(0).await;
+    assert!(mark.exists());
 }
