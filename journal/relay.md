@@ -51,3 +51,6 @@ and gave 1.50 with the adaptive window and 1.63 with 256 KiB. That last would ca
 - **That a late answer means a full link.** An outside check stopped one host for 60 ms in every 80, and a healthy host's
   file got 8 MiB in 15 s, where 256 take 0.45 s. The controller's own link delays every host, so a cut now needs the
   latest other host to have been late too. A rate for each file would need 64 times the probes.
+- **That each host can be judged by its own best.** A host that is first asked behind a queue seems prompt, and excused the
+  others (374b837). The night's `ratio` rose to between 1.89 and 2.87 in five runs, all on busy machines, from between 1.47
+  and 2.19 in four. The other host must now beat the late one's limit.
