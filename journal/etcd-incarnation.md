@@ -64,7 +64,7 @@ asks again, the loss goes unnoticed.
 
 ## Disks of different ages
 
-One audit run in about twenty on etcd broke promises: repeated creates made new guests, and verdicts came late. Its drill
+One of six audit runs on etcd broke promises: repeated creates made new guests, and verdicts came late. Its drill
 had copied the three disks 0.4 s apart, and restored them all. On an idle lab, 1 of 16 such restores left the members at
 revisions 126, 126 and 78, and 3 left one member never serving. With writes between the copies it was 12 of 16, and with
 copies of one instant none of 14. The two older members had elected a leader, and Raft cannot take back what the third had applied.
@@ -77,11 +77,13 @@ I had assumed that an old disk can only be behind. Beside two older ones it is a
 | etcd's own check for corruption at its start | It ends the member instead of mending it. Not tried. |
 | Controllers compare members, and shun the odd one | Covers a member that never stopped, but leaves it a voter that can lead and pass its store on. Not tried. |
 | Every rejoining member becomes a learner | The price was too high, as above. |
-| **A bare majority starts from its disks, and the rest join on trial** | Chosen. |
+| A bare majority starts from its disks, and the rest run with a private client port until their hash matches (d9b3015) | Mended the audit's case. But the member on trial was a voter: with a higher term and a snapshot it overwrote the others in 4 of 4 runs, and under a later member id it crashed them in 4 of 4. It also lost a good disk when the others stalled. |
+| **The same, but the trial runs alone, on a copy of the disk** | Chosen. Each of those three then passed. |
 
 Both of a bare majority must vote, so the newer of their disks wins. The third member sees their ports open, waits, and then
-runs where no controller can reach it until its hash matches. A member that never stopped has no trial. That hole stays, and
-the documents name it.
+compares its id, term, index and hash with theirs, or the incarnation if they have compacted. A member that never stopped has
+no trial. That hole stays, and the documents name it. So does a cost: a frozen member's port is open too, so with one frozen and
+two restarted the ledger is away for 29 s instead of 9.
 
 ## Watches
 

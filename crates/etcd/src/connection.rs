@@ -117,7 +117,7 @@ impl Connection {
     }
 
     pub async fn health(&self) -> tonic::Result<Health> {
-        let StatusReply { header, leader, raft_term: term, is_learner } =
+        let StatusReply { header, leader, raft_term: term, is_learner, .. } =
             self.call(proto::Status {}).await?;
         Ok(Health {
             is_leader: leader == header.member_id,

@@ -28,6 +28,16 @@ impl Layout {
         Self { entries, incarnation, knock, answer, tick }
     }
 
+    /// Finds one key of whichever cluster has the store.
+    pub fn first_key() -> Range {
+        let (key, range_end) = (b"stillpoint/".into(), b"stillpoint0".into());
+        Range { key, range_end, limit: 1, revision: 0 }
+    }
+
+    pub fn of_key(key: &[u8]) -> Option<Self> {
+        str::from_utf8(key).ok()?.split('/').nth(1).map(Self::new)
+    }
+
     pub fn key(&self, key: &str) -> Vec<u8> {
         [&self.entries, key.as_bytes()].concat()
     }

@@ -113,6 +113,7 @@ messages! {
     StatusReply {
         header: Header = [message, required, tag = "1"],
         leader: u64 = [uint64, tag = "4"],
+        raft_index: u64 = [uint64, tag = "5"],
         raft_term: u64 = [uint64, tag = "6"],
         is_learner: bool = [bool, tag = "10"],
     }

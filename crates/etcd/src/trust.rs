@@ -44,6 +44,10 @@ impl Door {
         })
     }
 
+    pub fn is_knocked_on(&self) -> bool {
+        self.knocked_at > self.answered_at
+    }
+
     /// Begins a new incarnation, which also answers every knock. Returns false if another answer has
     /// come since this was read.
     pub async fn reincarnate(&self, connection: &Connection, layout: &Layout) -> Result<bool> {
@@ -96,7 +100,7 @@ pub(crate) async fn earn(
 /// Answers a waiting knock. `connection` must be trusted.
 pub(crate) async fn answer(connection: &Connection, layout: &Layout) -> Result<()> {
     let door = Door::read(connection, layout).await?;
-    if door.knocked_at > door.answered_at {
+    if door.is_knocked_on() {
         touch(connection, &layout.answer).await?;
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Lets only a bare majority of the members start from their disks when there is no leader.
 //!
 //! They all have to vote, so the newest of their disks wins. A further member could be outvoted by
-//! older copies, and would keep writes that the others never had. It waits, and joins on trial.
+//! older copies, and would keep writes that the others never had. It waits, and has its disk tried.
 
 use std::net::TcpListener;
 use std::time::Duration;

@@ -3,7 +3,7 @@
 //! Raft trusts a voter to remember what it has acknowledged, and nothing on a disk shows that it is
 //! an old copy. So if the others can do without this member, it has them begin a new term first,
 //! after which nothing rests on its memory. With an empty disk, one from before it last rejoined, or
-//! one whose store differs from theirs, it comes back as a learner, which has no vote until it has
+//! one that is ahead of theirs, it comes back as a learner, which has no vote until it has
 //! caught up. If they cannot do without it, it starts from its disk. If it has none, it waits for them.
 
 mod cold_start;
@@ -14,7 +14,7 @@ use std::convert::Infallible;
 use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf, absolute};
 use std::process::Command;
 use std::str::FromStr;
 
@@ -103,7 +103,7 @@ pub async fn prepare(args: &Args) -> Result<Command> {
         others.catch_up().await?;
         fs::remove_file(plan.learner_file())?;
     }
-    Ok(plan.command(args.listen))
+    plan.command(&plan.disk(), args.listen)
 }
 
 struct Plan<'a> {
@@ -133,18 +133,10 @@ impl Plan<'_> {
         self.args.data_dir.join(LEARNER_FILE)
     }
 
-    /// Runs etcd as a child that cannot outlive this process.
-    #[allow(unsafe_code)]
-    fn spawn(&self, listen: SocketAddr) -> Result<Child> {
-        let mut command = tokio::process::Command::from(self.command(listen));
-        // SAFETY: the closure makes one system call, and neither allocates nor locks.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        command.kill_on_drop(true).spawn().context("cannot run etcd")
-    }
-
-    fn command(&self, listen: SocketAddr) -> Command {
+    /// Its paths are absolute, so it can run in any folder.
+    fn command(&self, disk: &Path, listen: SocketAddr) -> Result<Command> {
         let Self { args, me, .. } = self;
-        let mut command = Command::new(&self.program);
+        let mut command = Command::new(absolute(&self.program)?);
         let members =
             args.members.iter().map(|member| format!("{}={}", member.name, member.peer_url));
         // A learner's file lists the members as they were when it was added. Both of these settings
@@ -153,7 +145,7 @@ impl Plan<'_> {
             Ok(members) => ("existing", members),
             Err(_) => ("new", members.collect::<Vec<_>>().join(",")),
         };
-        command.arg("--data-dir").arg(self.disk()).args([
+        command.arg("--data-dir").arg(absolute(disk)?).args([
             format!("--name={}", me.name),
             format!("--listen-client-urls=https://{listen}"),
             format!("--listen-peer-urls=https://{}", args.peer_listen),
@@ -162,7 +154,7 @@ impl Plan<'_> {
             format!("--initial-cluster={members}"),
             format!("--initial-cluster-state={state}"),
         ]);
-        let tls = args.identity.join(TLS_FOLDER);
+        let tls = absolute(args.identity.join(TLS_FOLDER))?;
         for side in ["", "peer-"] {
             command.arg(format!("--{side}client-cert-auth"));
             for (flag, file) in
@@ -182,6 +174,15 @@ impl Plan<'_> {
             "--logger=zap",
             "--log-level=warn",
         ]);
-        command
+        Ok(command)
     }
+}
+
+/// Runs etcd as a child that cannot outlive this process.
+#[allow(unsafe_code)]
+fn spawn(command: Command) -> Result<Child> {
+    let mut command = tokio::process::Command::from(command);
+    // SAFETY: the closure makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    command.kill_on_drop(true).spawn().context("cannot run etcd")
 }

@@ -9,7 +9,8 @@ use futures_util::future::join_all;
 use stillpoint_net::pki::write_private;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{FORMED_FILE, LEARNER_FILE, Plan, SEAT_FILE, cold_start, trial};
+use super::trial::Disk;
+use super::{FORMED_FILE, LEARNER_FILE, Plan, SEAT_FILE, cold_start, spawn};
 use crate::connection::{Connection, Route};
 use crate::proto::*;
 
@@ -80,7 +81,7 @@ impl<'a> Others<'a> {
         let formed_file = self.plan.args.identity.join(FORMED_FILE);
         let has_run = formed_file.exists() || self.plan.has_log();
         let (mut quorum_at, mut reporter) = (Instant::now(), Reporter::default());
-        let mut has_failed_trial = false;
+        let mut disk = None;
         loop {
             match self.ask().await {
                 Found::Quorum(connection, members) => {
@@ -91,12 +92,21 @@ impl<'a> Others<'a> {
                     }
                     // Leaving the voters is the last resort: until it is promoted again, the loss
                     // of one more disk would end the cluster.
-                    let is_voter = self.myself(&members).is_some_and(|me| !me.is_learner);
-                    let made_safe = if is_voter && self.plan.has_voters_disk() && !has_failed_trial
-                    {
-                        self.resume(&mut has_failed_trial).await
-                    } else {
-                        self.become_learner(&connection, &members).await
+                    let voter = self.myself(&members).filter(|me| !me.is_learner);
+                    let made_safe = match (voter.filter(|_| self.plan.has_voters_disk()), &disk) {
+                        (Some(_), None) => {
+                            disk = Some(Disk::examine(self.plan).await);
+                            quorum_at = Instant::now();
+                            continue;
+                        }
+                        (Some(me), Some(Ok(disk))) => {
+                            self.resume(disk, me, &connection, &members).await
+                        }
+                        (Some(_), Some(Err(error))) => {
+                            tracing::warn!("replacing this member's disk: {error:#}");
+                            self.become_learner(&connection, &members).await
+                        }
+                        (None, _) => self.become_learner(&connection, &members).await,
                     };
                     match made_safe {
                         Ok(()) => return Ok(()),
@@ -123,14 +133,19 @@ impl<'a> Others<'a> {
         }
     }
 
-    async fn resume(&self, has_failed_trial: &mut bool) -> Result<()> {
-        self.begin_new_term().await?;
-        *has_failed_trial = !trial::agrees(self.plan, &self.routes).await?;
-        ensure!(
-            !*has_failed_trial,
-            "its store was not found to match the others', so it is replaced"
-        );
-        Ok(())
+    async fn resume(
+        &self,
+        disk: &Disk,
+        me: &Member,
+        connection: &Connection,
+        members: &[Member],
+    ) -> Result<()> {
+        let is_behind = timeout(CHANGE_TIME, disk.is_behind(connection, me, members.len()));
+        if is_behind.await.context("no answer")?? {
+            return self.begin_new_term().await;
+        }
+        tracing::warn!("replacing this member's disk, which may have writes that the others lack");
+        self.become_learner(connection, members).await
     }
 
     /// Has the others elect a leader, and commit in its term, while this member is down. Every entry
@@ -183,7 +198,7 @@ impl<'a> Others<'a> {
     /// Runs etcd as a child until it has been promoted, which the leader allows only once it has
     /// caught up.
     pub async fn catch_up(&self) -> Result<()> {
-        let mut learner = self.plan.spawn(self.plan.args.listen)?;
+        let mut learner = spawn(self.plan.command(&self.plan.disk(), self.plan.args.listen)?)?;
         tokio::select! {
             status = learner.wait() => bail!("etcd ended while it was catching up: {}", status?),
             () = self.promote() => Ok(learner.kill().await?),

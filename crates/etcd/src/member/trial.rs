@@ -1,60 +1,122 @@
-//! Tries a disk out where no controller can reach it, and compares its store with the others'.
+//! Finds out whether a disk lies in the past of the other members' store.
 //!
-//! If the others were restored from older copies, this disk has writes that they never had. Raft
-//! cannot take back what was applied, so the member would serve another store under the same leader.
+//! If they were restored from older copies, it has writes that they never had. Raft cannot take back
+//! what was applied: the member would serve another store, or win an election and overwrite theirs.
+//! So etcd first runs on a copy of the disk, alone, where neither members nor controllers reach it.
 
 use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
-use anyhow::{Result, bail};
-use futures_util::future::select_ok;
+use anyhow::{Context, Result, bail, ensure};
+use stillpoint_handoff::Incarnation;
 use tokio::time::{sleep, timeout};
 
 use super::Plan;
-use crate::connection::Route;
-use crate::proto::{HashStore, linearizable_read};
+use crate::connection::{Connection, Route};
+use crate::layout::Layout;
+use crate::proto::*;
+use crate::trust::Door;
 
-/// A member that is ahead of its leader does not begin to serve.
-const TRIAL_TIME: Duration = Duration::from_secs(8);
+const LOADING_TIME: Duration = Duration::from_secs(60);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
+/// What etcd adds to the copy's log to run alone, beyond one entry for each member.
+const OWN_ENTRIES: u64 = 3;
 
-/// False also if that could not be told in time.
-pub(super) async fn agrees(plan: &Plan<'_>, others: &[Route]) -> Result<bool> {
-    let private = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
-    let me = &Route::new(&plan.me.client_url, &plan.args.identity, None)?.at(private);
-    let mut etcd = plan.spawn(private)?;
-    let compare_with = async |other| loop {
-        match compare(me, other).await {
-            Ok(is_same) => return anyhow::Ok(is_same),
-            Err(_) => sleep(ASK_AGAIN_AFTER).await,
-        }
-    };
-    let first = select_ok(others.iter().map(|other| Box::pin(compare_with(other))));
-    let is_same = tokio::select! {
-        _ = etcd.wait() => return Ok(false),
-        verdict = timeout(TRIAL_TIME, first) => matches!(verdict, Ok(Ok((true, _)))),
-    };
-    etcd.kill().await?;
-    Ok(is_same)
+/// What a member's disk held, but for the term and the entries that reading it has added.
+pub(super) struct Disk {
+    status: StatusReply,
+    store: StoreHash,
+    incarnation: Option<Incarnation>,
 }
 
-async fn compare(me: &Route, other: &Route) -> Result<bool> {
-    let me = me.connect().await?;
-    me.call(linearizable_read()).await?;
-    let mine = me.call(HashStore { revision: 0 }).await?;
-    let other = other.connect().await?;
-    let (revision, newest) =
-        (mine.header.revision, other.call(linearizable_read()).await?.header.revision);
-    if newest < revision {
-        return Ok(false);
+impl Disk {
+    pub async fn examine(plan: &Plan<'_>) -> Result<Self> {
+        let folder = plan.args.data_dir.join("trial");
+        _ = fs::remove_dir_all(&folder);
+        let disk = timeout(LOADING_TIME, Self::run_alone(plan, &folder)).await;
+        fs::remove_dir_all(&folder)?;
+        disk.context("etcd did not load it in time")?
     }
-    // An idle store may be compacted up to its newest revision, which only 0 can then name.
-    let is_idle = newest == revision;
-    let theirs = other.call(HashStore { revision: if is_idle { 0 } else { revision } }).await?;
-    if theirs.compact_revision != mine.compact_revision
-        || is_idle && theirs.header.revision != revision
-    {
-        bail!("the hashes cover different revisions");
+
+    async fn run_alone(plan: &Plan<'_>, folder: &Path) -> Result<Self> {
+        copy_folder(&plan.disk(), folder)?;
+        let private = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+        let mut command = plan.command(folder, private)?;
+        // Without these files it cannot call the others, and they cannot find a socket in its folder.
+        command.args(["trusted-ca", "cert", "key"].map(|flag| format!("--peer-{flag}-file=")));
+        command.args(["--listen-peer-urls=unix://peers:0", "--force-new-cluster"]);
+        command.args(["--heartbeat-interval=10", "--election-timeout=100"]).current_dir(folder);
+        let mut etcd = super::spawn(command)?;
+        let route = Route::new(&plan.me.client_url, &plan.args.identity, None)?.at(private);
+        let read = async {
+            loop {
+                match Self::read(&route).await {
+                    Ok(disk) => return disk,
+                    Err(_) => sleep(ASK_AGAIN_AFTER).await,
+                }
+            }
+        };
+        let disk = tokio::select! {
+            status = etcd.wait() => bail!("etcd cannot load it: {}", status?),
+            disk = read => disk,
+        };
+        etcd.kill().await?;
+        Ok(disk)
     }
-    Ok(theirs.hash == mine.hash)
+
+    async fn read(route: &Route) -> Result<Self> {
+        let connection = route.connect().await?;
+        let incarnation = door(&connection).await?.and_then(|door| door.incarnation);
+        let store = connection.call(HashStore { revision: 0 }).await?;
+        Ok(Self { status: connection.call(Status {}).await?, store, incarnation })
+    }
+
+    /// Whether it is the disk of `me`, and has nothing that the others lack. Fails if they cannot say yet.
+    pub async fn is_behind(&self, them: &Connection, me: &Member, members: usize) -> Result<bool> {
+        let newest = them.call(linearizable_read()).await?.header.revision;
+        let (mine, theirs) = (&self.status, them.call(Status {}).await?);
+        let revision = self.store.header.revision;
+        if mine.header.member_id != me.id
+            || mine.raft_term > theirs.raft_term + 1
+            || mine.raft_index > theirs.raft_index + members as u64 + OWN_ENTRIES
+            || revision > newest
+        {
+            return Ok(false);
+        }
+        if let Ok(store) = them.call(HashStore { revision }).await
+            && store.compact_revision == self.store.compact_revision
+        {
+            return Ok(store.hash == self.store.hash);
+        }
+        // They have compacted what could be compared. But after a restore, a controller's first
+        // write is a knock, which only a new incarnation answers.
+        let door = door(them).await?;
+        ensure!(!door.as_ref().is_some_and(Door::is_knocked_on), "a controller is connecting");
+        Ok(door.and_then(|door| door.incarnation) == self.incarnation)
+    }
+}
+
+/// None if no controller has used the store.
+async fn door(connection: &Connection) -> Result<Option<Door>> {
+    let first = connection.call(Txn::of(vec![Operation::range(Layout::first_key())])).await?;
+    let Some(layout) = first.found().next().flatten().and_then(|it| Layout::of_key(&it.key)) else {
+        return Ok(None);
+    };
+    Ok(Some(Door::read(connection, &layout).await?))
+}
+
+fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    fs::set_permissions(to, from.metadata()?.permissions())?;
+    fs::read_dir(from)?.try_for_each(|entry| {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if entry.file_type()?.is_dir() {
+            copy_folder(&from, &to)
+        } else {
+            fs::copy(from, to).map(drop)
+        }
+    })
 }

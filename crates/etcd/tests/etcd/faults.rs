@@ -247,13 +247,18 @@ async fn disks_of_three_ages_that_start_together_end_as_one_store() {
 }
 
 #[tokio::test]
-async fn a_disk_that_matches_is_kept() {
-    let mut cluster = Cluster::start().await;
-    write_thirty(&cluster).await;
-    let mark = cluster.members[0].data_dir.join("etcd/mark");
-    fs::write(&mark, "").unwrap();
-    cluster.kill(0);
-    write_thirty(&cluster).await;
-    cluster.run(0).await;
-    assert!(mark.exists());
+async fn a_disk_that_is_only_behind_is_kept_even_past_a_compaction() {
+    for history in [EtcdConfig::DEFAULT_HISTORY, Duration::from_millis(200)] {
+        let mut cluster = Cluster::start().await;
+        let source = Etcd::connect(&EtcdConfig { history, ..cluster.config() }).unwrap();
+        let _stays_connected = open(&source).await;
+        write_thirty(&cluster).await;
+        let mark = cluster.members[0].data_dir.join("etcd/mark");
+        fs::write(&mark, "").unwrap();
+        cluster.kill(0);
+        write_thirty(&cluster).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.run(0).await;
+        assert!(mark.exists(), "{history:?}");
+    }
 }
