@@ -1,7 +1,5 @@
 //! The calls on one guest.
 
-use std::time::Duration;
-
 use async_trait::async_trait;
 use stillpoint_api::{
     Code, Guest, GuestCall, GuestReply, GuestService, GuestState, Problem, Result,
@@ -10,13 +8,10 @@ use stillpoint_handoff::GuestId;
 use stillpoint_wire::{COMMAND_BUDGET, GuestFacts, SnapshotTaken};
 use tokio::time::{Instant, timeout};
 
-use super::time_to_fill;
+use super::{DOUBLE_CHECK, time_to_fill};
 use crate::Controller;
 use crate::hosts::repair::set_life;
 use crate::records::Life;
-
-/// How long a call waits for the ledger, to be sure that a guest does not exist.
-const DOUBLE_CHECK: Duration = Duration::from_millis(500);
 
 #[async_trait]
 impl GuestService for Controller {

@@ -1,5 +1,5 @@
-//! Finds a guest's host, and follows the guest if it moves. It reads only the view, so it works
-//! while the ledger is down.
+//! Finds a guest's host, and follows the guest if it moves. For a living guest it reads only the
+//! view, so it works while the ledger is down.
 
 use std::time::Duration;
 
@@ -8,8 +8,9 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{Answer, Request};
 use stillpoint_wire::{COMMAND_BUDGET, Deliver, Peer};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
+use super::DOUBLE_CHECK;
 use crate::Controller;
 use crate::catch_up::behind;
 use crate::key::Key;
@@ -84,6 +85,12 @@ impl Controller {
         }
     }
 
+    async fn double_check(&self, by: Instant) -> Result<()> {
+        let synced = timeout_at(by.min(Instant::now() + DOUBLE_CHECK), self.store.sync()).await;
+        synced
+            .map_err(|_| Problem::unsent("the ledger does not say whether it is lost or deleted"))?
+    }
+
     /// Makes `call` on the host that has the guest. It tries again only after an answer that shows
     /// that the call did nothing, and never answers `not_here`.
     pub(super) async fn follow<T, F: Future<Output = Result<T>>>(
@@ -97,8 +104,15 @@ impl Controller {
         // The network may serve a refused call a second time, so only a call that never left is unsent.
         let mut has_left = false;
         loop {
-            let (placed, heading) =
-                self.whereabouts(id, has_left).map_err(|problem| as_sent(problem, has_left))?;
+            let found = match self.whereabouts(id, has_left) {
+                // Another controller may have just acknowledged its deletion.
+                Err(problem) if problem.code == Code::Lost => {
+                    let synced = self.double_check(search_ends).await;
+                    synced.and_then(|()| self.whereabouts(id, has_left))
+                }
+                found => found,
+            };
+            let (placed, heading) = found.map_err(|problem| as_sent(problem, has_left))?;
             let host: String = hint.take().unwrap_or_else(|| placed.clone());
             let outcome = match self.peer_named(&host) {
                 Ok(peer) => {

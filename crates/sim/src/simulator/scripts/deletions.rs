@@ -3,6 +3,7 @@
 use stillpoint_runstate::Tenure;
 
 use super::*;
+use crate::simulator::ledger::LEDGER;
 
 impl Scene {
     async fn delete_through(&self, node: &str) -> Result<GuestReply> {
@@ -82,5 +83,19 @@ fn a_repeated_create_does_not_act_after_the_ledger_has_lost_its_disk() {
         scene.roll_back(Backup::default()).await;
         sleep(ms(200)).await;
         assert_eq!(scene.create_again().await.unwrap_err().code, Code::NotFound);
+    });
+}
+
+#[test]
+fn a_controller_that_lags_does_not_call_a_deleted_guest_lost() {
+    play_with_three_controllers(|scene| async move {
+        scene.fault(Kind::PowerOff, A, ms(100)).await;
+        sleep(ms(5000)).await;
+        assert!(scene.call("c1", GuestCall::History).await.unwrap_err().code == Code::Lost);
+        scene.cut(Some(LEDGER), Some("c1"), ms(2000)).await;
+        scene.delete_through("c0").await.unwrap();
+        assert!(scene.call("c1", GuestCall::History).await.unwrap_err().retryable);
+        sleep(ms(5000)).await;
+        scene.assert_stays_deleted().await;
     });
 }
