@@ -9,9 +9,9 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use stillpoint_handoff::Incarnation;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Plan;
 use crate::connection::{Connection, Route};
@@ -20,6 +20,7 @@ use crate::proto::*;
 use crate::trust::Door;
 
 const LOADING_TIME: Duration = Duration::from_secs(60);
+const ANSWER_TIME: Duration = Duration::from_secs(4);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
 /// What etcd adds to the copy's log to run alone, beyond one entry for each member.
 const OWN_ENTRIES: u64 = 3;
@@ -73,7 +74,7 @@ impl Disk {
         Ok(Self { status: connection.call(Status {}).await?, store, incarnation })
     }
 
-    /// Whether it is the disk of `me`, and has nothing that the others lack. Fails if they cannot say yet.
+    /// Whether it is the disk of `me`, and has nothing that the others lack. Fails if they do not answer.
     pub async fn is_behind(&self, them: &Connection, me: &Member, members: usize) -> Result<bool> {
         let newest = them.call(linearizable_read()).await?.header.revision;
         let (mine, theirs) = (&self.status, them.call(Status {}).await?);
@@ -85,16 +86,25 @@ impl Disk {
         {
             return Ok(false);
         }
+        // Hashes can be compared only until they compact.
         if let Ok(store) = them.call(HashStore { revision }).await
             && store.compact_revision == self.store.compact_revision
+            && store.hash != self.store.hash
         {
-            return Ok(store.hash == self.store.hash);
+            return Ok(false);
         }
-        // They have compacted what could be compared. But after a restore, a controller's first
+        // Nor do they show entries that wrote nothing. But after a restore, a controller's first
         // write is a knock, which only a new incarnation answers.
-        let door = door(them).await?;
-        ensure!(!door.as_ref().is_some_and(Door::is_knocked_on), "a controller is connecting");
-        Ok(door.and_then(|door| door.incarnation) == self.incarnation)
+        let patience = Instant::now() + ANSWER_TIME;
+        loop {
+            match door(them).await? {
+                Some(door) if door.is_knocked_on() && Instant::now() > patience => {
+                    return Ok(false);
+                }
+                Some(door) if door.is_knocked_on() => sleep(ASK_AGAIN_AFTER).await,
+                door => return Ok(door.and_then(|door| door.incarnation) == self.incarnation),
+            }
+        }
     }
 }
 
