@@ -37,7 +37,8 @@ which `curl` fetched files of 256 MiB without a break while one guest was paused
 About 75 files are asked for in such a night. A smaller night, of 360 hosts on 40 Mb/s, had not ended after 90 s with 2 MiB,
 and gave 1.50 with the adaptive window and 1.63 with 256 KiB. That last would cap a host 10 ms away at 200 Mb/s.
 
-[docs/fleet.md](../docs/fleet.md#an-overloaded-controller) has the final figures, and [docs/backup.md](../docs/backup.md) the cost.
+[docs/fleet.md](../docs/fleet.md#an-overloaded-controller) has the final figures. Without pacing, none of six nights had ended 120 s after
+the kill. The cost is a tenth to three tenths of an idle slow link, and on loopback 4.5 to 4.8 Gb/s for one fetch against 5.5.
 
 ## Wrong guesses
 
@@ -53,4 +54,5 @@ and gave 1.50 with the adaptive window and 1.63 with 256 KiB. That last would ca
   latest other host to have been late too. A rate for each file would need 64 times the probes.
 - **That each host can be judged by its own best.** A host that is first asked behind a queue seems prompt, and excused the
   others (374b837). The night's `ratio` rose to between 1.89 and 2.87 in five runs, all on busy machines, from between 1.47
-  and 2.19 in four. The other host must now beat the late one's limit.
+  and 2.19 in four. The other host must now beat the late one's limit. Alternating with no excuse at all, that gave 1.50 to
+  1.81 against 1.63 to 1.82.
