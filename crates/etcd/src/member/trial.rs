@@ -22,8 +22,6 @@ use crate::trust::Door;
 const LOADING_TIME: Duration = Duration::from_secs(60);
 const ANSWER_TIME: Duration = Duration::from_secs(4);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
-/// What etcd adds to the copy's log to run alone, beyond one entry for each member.
-const OWN_ENTRIES: u64 = 3;
 
 /// What a member's disk held, but for the term and the entries that reading it has added.
 pub(super) struct Disk {
@@ -79,9 +77,11 @@ impl Disk {
         let newest = them.call(linearizable_read()).await?.header.revision;
         let (mine, theirs) = (&self.status, them.call(Status {}).await?);
         let revision = self.store.header.revision;
+        // To run alone, etcd removed each of the others, began a term and published itself.
+        let own_entries = (members as u64 - 1) + 2;
         if mine.header.member_id != me.id
             || mine.raft_term > theirs.raft_term + 1
-            || mine.raft_index > theirs.raft_index + members as u64 + OWN_ENTRIES
+            || mine.raft_index > theirs.raft_index + own_entries
             || revision > newest
         {
             return Ok(false);

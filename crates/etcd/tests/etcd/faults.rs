@@ -247,6 +247,29 @@ async fn disks_of_three_ages_that_start_together_end_as_one_store() {
 }
 
 #[tokio::test]
+async fn a_disk_that_is_newer_only_by_elections_is_replaced() {
+    let mut cluster = Cluster::start().await;
+    let disks = cluster.members.clone().map(|member| member.data_dir);
+    let backups = [0, 1].map(|member| cluster.scratch(&format!("backup-{member}")));
+    ALL.into_iter().for_each(|member| cluster.kill(member));
+    (0..2).for_each(|member| copy_folder(&disks[member], &backups[member]));
+    cluster.run_all().await;
+    ALL.into_iter().for_each(|member| cluster.kill(member));
+    (0..2).for_each(|member| copy_folder(&backups[member], &disks[member]));
+    let mark = disks[2].join("etcd/mark");
+    fs::write(&mark, "").unwrap();
+    // The others' term and log overtake its own.
+    for _ in 0..3 {
+        (0..2).for_each(|member| cluster.kill(member));
+        cluster.run(0).await;
+        cluster.run(1).await;
+        write_thirty(&cluster).await;
+    }
+    cluster.run(2).await;
+    assert!(!mark.exists());
+}
+
+#[tokio::test]
 async fn a_disk_that_is_only_behind_is_kept_even_past_a_compaction() {
     for history in [EtcdConfig::DEFAULT_HISTORY, Duration::from_millis(200)] {
         let mut cluster = Cluster::start().await;
