@@ -82,7 +82,9 @@ I had assumed that an old disk can only be behind. Beside two older ones it is a
 
 Both of a bare majority must vote, so the newer of their disks wins. The third member sees their ports open, waits, and then
 compares its id, term, index, hash and incarnation with theirs. At first a matching hash was enough (291a43b), which spared the
-third disk after a power cut. But a disk that was newer only by elections passed, and diverged or hung in 6 of 6 runs. A member that never stopped has
+third disk after a power cut. But a disk that was newer only by elections passed, and diverged or hung in 6 of 6 runs.
+I had also allowed the trial six entries of its own where it adds four. With no controller up, a disk that was two or three ahead
+then passed and never served, in 4 of 5 tries; with four allowed it was replaced in 10 of 10. A member that never stopped has
 no trial. That hole stays, and the documents name it. So does a cost: a frozen member's port is open too, so with one frozen and
 two restarted the ledger is away for 29 s instead of 9.
 

@@ -60,3 +60,12 @@ time in the run. It now demands both faults within that attempt, and on its dest
 - *The narrower excuse will catch something at once.* It caught nothing. The new check of deadlines after
   a restart did fail, in 9 seeds, but each was a rule that the checker lacked: an old disk opens a decided
   migration again, and a rebuilt record has neither age nor deadline.
+
+## A view that lags
+
+I had taken `lost` for final, and so safe to answer from a controller's own view. But a lost guest can be deleted. In one
+audit run of six, a second controller said `lost` 41 ms after the first had acknowledged the deletion.
+
+A controller now reads the ledger before it says so, as it does before `not_found`. If the ledger is silent for 0.5 s, the
+answer is `unreachable`. Saying `lost` then would keep such calls working without a ledger, and would keep the wrong answer
+too; I did not build it. Calls on living guests pay nothing.
