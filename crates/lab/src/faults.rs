@@ -1,10 +1,9 @@
 //! Faults, and how each is undone.
 
-use std::path::Path;
-
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use stillpoint_host::Step;
+use stillpoint_os::copy_folder;
 use stillpoint_wire::Attempt;
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
@@ -213,18 +212,4 @@ impl Cluster {
 async fn kill(processes: impl IntoIterator<Item = Process>) -> Result<()> {
     let processes = Vec::from_iter(processes);
     spawn_blocking(move || Process::kill_all(&processes)).await?
-}
-
-fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    std::fs::create_dir_all(to)?;
-    for entry in from.read_dir()? {
-        let entry = entry?;
-        let target = to.join(entry.file_name());
-        if entry.file_type()?.is_dir() {
-            copy_folder(&entry.path(), &target)?;
-        } else {
-            std::fs::copy(entry.path(), target)?;
-        }
-    }
-    Ok(())
 }

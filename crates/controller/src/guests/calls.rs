@@ -6,7 +6,7 @@ use stillpoint_api::{
 };
 use stillpoint_handoff::GuestId;
 use stillpoint_wire::{COMMAND_BUDGET, GuestFacts, SnapshotTaken};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::{DOUBLE_CHECK, time_to_fill};
 use crate::Controller;
@@ -26,9 +26,8 @@ impl GuestService for Controller {
             || self.guest_named(&self.store.view(), guest).map(|found| found.facts.clone());
         // Before `not_found`: another controller may have just given the name to a new guest.
         let look_up_afresh = async || {
-            let unsure =
-                |_| Problem::unsent(format!("the ledger does not answer, so {guest:?} may exist"));
-            timeout(DOUBLE_CHECK, self.store.sync()).await.map_err(unsure)??;
+            let doubt = format!("the ledger does not answer, so {guest:?} may exist");
+            self.double_check(DOUBLE_CHECK, &doubt).await?;
             let facts = look_up()?;
             let has_time = deadline.saturating_duration_since(Instant::now()) >= DOUBLE_CHECK;
             has_time.then_some(facts).ok_or_else(|| Problem::unsent("the guest was found too late"))

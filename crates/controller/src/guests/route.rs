@@ -8,7 +8,7 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{Answer, Request};
 use stillpoint_wire::{COMMAND_BUDGET, Deliver, Peer};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::DOUBLE_CHECK;
 use crate::Controller;
@@ -85,10 +85,9 @@ impl Controller {
         }
     }
 
-    async fn double_check(&self, by: Instant) -> Result<()> {
-        let synced = timeout_at(by.min(Instant::now() + DOUBLE_CHECK), self.store.sync()).await;
-        synced
-            .map_err(|_| Problem::unsent("the ledger does not say whether it is lost or deleted"))?
+    /// Brings the view up to date `within` so long, or refuses with `doubt`.
+    pub(super) async fn double_check(&self, within: Duration, doubt: &str) -> Result<()> {
+        timeout(within, self.store.sync()).await.map_err(|_| Problem::unsent(doubt))?
     }
 
     /// Makes `call` on the host that has the guest. It tries again only after an answer that shows
@@ -107,7 +106,9 @@ impl Controller {
             let found = match self.whereabouts(id, has_left) {
                 // Another controller may have just acknowledged its deletion.
                 Err(problem) if problem.code == Code::Lost => {
-                    let synced = self.double_check(search_ends).await;
+                    let left = search_ends.saturating_duration_since(Instant::now());
+                    let doubt = "the ledger does not say whether it is lost or deleted";
+                    let synced = self.double_check(left.min(DOUBLE_CHECK), doubt).await;
                     synced.and_then(|()| self.whereabouts(id, has_left))
                 }
                 found => found,

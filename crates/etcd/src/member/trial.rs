@@ -4,13 +4,14 @@
 //! what was applied: the member would serve another store, or win an election and overwrite theirs.
 //! So etcd first runs on a copy of the disk, alone, where neither members nor controllers reach it.
 
+use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::time::Duration;
-use std::{fs, io};
 
 use anyhow::{Context, Result, bail};
 use stillpoint_handoff::Incarnation;
+use stillpoint_os::copy_folder;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Plan;
@@ -115,18 +116,4 @@ async fn door(connection: &Connection) -> Result<Option<Door>> {
         return Ok(None);
     };
     Ok(Some(Door::read(connection, &layout).await?))
-}
-
-fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
-    fs::create_dir(to)?;
-    fs::set_permissions(to, from.metadata()?.permissions())?;
-    fs::read_dir(from)?.try_for_each(|entry| {
-        let entry = entry?;
-        let (from, to) = (entry.path(), to.join(entry.file_name()));
-        if entry.file_type()?.is_dir() {
-            copy_folder(&from, &to)
-        } else {
-            fs::copy(from, to).map(drop)
-        }
-    })
 }
