@@ -149,7 +149,8 @@ impl Scribe {
             let keys = transactions.iter().flat_map(Transaction::keys).chain(&self.doubtful);
             *self.syncing.lock() = keys.cloned().collect();
             let outcomes = self.commit(transactions);
-            self.syncing.lock().clear();
+            // A write whose sync failed may be in the file, so nothing may pass it by.
+            *self.syncing.lock() = self.doubtful.clone();
             for (index, reply) in replies.into_iter().enumerate() {
                 let _ = reply.send(outcomes.as_ref().map(|all| all[index]).map_err(Clone::clone));
             }
