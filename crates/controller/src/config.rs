@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use stillpoint_api::Migration;
+use stillpoint_wire::SigningKey;
 
 /// Dates records for people to read. No deadline rests on it, so it may jump.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
@@ -14,6 +15,8 @@ pub type MigrationObserver = Arc<dyn Fn(&Migration) + Send + Sync>;
 pub struct ControllerConfig {
     /// Where hosts and other controllers reach this one, as `HOST:PORT`.
     pub address: String,
+    /// Signs what hosts carry for the controllers. Every controller has the same.
+    pub key: SigningKey,
     pub wall_clock: WallClock,
     pub limits: Limits,
     /// How long finished migrations and drains, and deleted guests, are remembered.
@@ -38,13 +41,16 @@ impl Default for Limits {
 }
 
 impl ControllerConfig {
+    pub const KEEP_FINISHED: Duration = Duration::from_secs(12 * 3600);
+
     /// The defaults, with the system's clock.
-    pub fn new(address: impl Into<String>) -> Self {
+    pub fn new(address: impl Into<String>, key: SigningKey) -> Self {
         Self {
             address: address.into(),
+            key,
             wall_clock: Arc::new(SystemTime::now),
             limits: Limits::default(),
-            keep_finished: Duration::from_secs(12 * 3600),
+            keep_finished: Self::KEEP_FINISHED,
             on_migration_end: None,
         }
     }

@@ -80,8 +80,9 @@ impl Controller {
 
     async fn beat(&self) -> Result<()> {
         let beat = self.store.transact(|edit| {
-            if edit.view.format.is_none() {
-                edit.put(Key::Format, &Format { version: FORMAT, trimmed: 0 });
+            let format = edit.view.format.clone().unwrap_or_default();
+            if format.version < FORMAT {
+                edit.put(Key::Format, &Format { version: FORMAT, ..format });
             }
             if !self.is_listed(edit.view) || edit.view.members.len() > 1 {
                 self.sign_in(edit);

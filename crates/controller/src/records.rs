@@ -12,8 +12,9 @@ use stillpoint_wire::{Attempt, GuestFacts, HostFacts};
 use crate::key::Seat;
 use crate::placement::Selector;
 
-/// The version of everything in this file.
-pub const FORMAT: u32 = 1;
+/// The version of everything in this file. A controller refuses a ledger with a higher one, and
+/// raises a lower one, whose records it must therefore still read.
+pub const FORMAT: u32 = 2;
 
 stillpoint_runstate::opaque_id! {
     /// Names a drain.

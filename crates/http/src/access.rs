@@ -16,6 +16,7 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem};
+use stillpoint_wire::SigningKey;
 use utoipa::ToSchema;
 
 /// In a controller's identity folder: the key that signs tokens.
@@ -118,6 +119,11 @@ impl Signer {
     /// What a host keeps as [`CHECKING_KEY_FILE`].
     pub fn checking_key(&self) -> &[u8] {
         &self.public
+    }
+
+    /// The same key, for what controllers sign besides tokens.
+    pub fn signing_key(&self) -> SigningKey {
+        SigningKey::from_pkcs8(&self.pkcs8).expect("the key was checked when it was loaded")
     }
 
     pub fn checker(&self) -> Checker {

@@ -8,6 +8,7 @@ mod entropy;
 mod messages;
 mod network;
 mod services;
+mod signed;
 mod task;
 mod traffic;
 
@@ -16,5 +17,6 @@ pub use entropy::Entropy;
 pub use messages::*;
 pub use network::{Endpoint, Identity, Network, Peer, Stream, UNPACED_WRITES, Unsent};
 pub use services::*;
+pub use signed::{Signed, SigningKey};
 pub use task::{Scope, spawn, spawn_in};
 pub use traffic::Traffic;

@@ -101,7 +101,7 @@ impl Memo {
     pub fn of(standing: &Standing) -> Self {
         Self::deserialize(&standing.memo)
             .ok()
-            .filter(|memo| memo.format == FORMAT)
+            .filter(|memo| memo.format <= FORMAT)
             .unwrap_or_default()
     }
 

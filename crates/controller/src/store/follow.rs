@@ -95,9 +95,9 @@ async fn load(source: &dyn LedgerSource) -> Result<(Arc<dyn Ledger>, View), Stri
     if let Some(entry) = entries.iter().find(|entry| Key::parse(&entry.key) == Some(Key::Format)) {
         let version =
             serde_json::from_slice::<Format>(&entry.value).map_or(0, |format| format.version);
-        if version != FORMAT {
+        if !(1..=FORMAT).contains(&version) {
             return Err(format!(
-                "its records have format {version}, and this version reads {FORMAT}"
+                "its records have format {version}, and this version reads up to {FORMAT}"
             ));
         }
     }

@@ -10,7 +10,7 @@ use stillpoint_controller::{Controller, ControllerConfig};
 use stillpoint_handoff::GuestId;
 use stillpoint_host::{Host, HostConfig};
 use stillpoint_transfer::{Link, Timer};
-use stillpoint_wire::{Entropy, HostFacts, Identity};
+use stillpoint_wire::{Entropy, HostFacts, Identity, SigningKey};
 
 use super::disk::Platter;
 use super::faults::{StepFaults, Storm};
@@ -211,7 +211,7 @@ impl Fleet {
         let config = ControllerConfig {
             wall_clock,
             keep_finished: KEEP_FINISHED,
-            ..ControllerConfig::new(&node.name)
+            ..ControllerConfig::new(&node.name, SigningKey::insecure(0))
         };
         let plug = self.wires.plug(&node.name, Identity::Controller, &life);
         let remote = (!self.profile.embedded).then(|| (self.wires.clone(), node.name.clone()));

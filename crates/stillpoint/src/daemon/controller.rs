@@ -40,7 +40,7 @@ pub struct Daemon {
     max_per_destination: u32,
     /// How long finished migrations and drains are remembered
     #[arg(long, value_name = "DURATION", env = "STILLPOINT_KEEP_FINISHED")]
-    #[arg(default_value_t = Span(ControllerConfig::new("").keep_finished))]
+    #[arg(default_value_t = Span(ControllerConfig::KEEP_FINISHED))]
     keep_finished: Span,
 }
 
@@ -61,7 +61,7 @@ impl Daemon {
             self.ledger(node.credentials.cluster_id())?
         };
         let start = Controller::start(
-            self.config(&node.address, metrics.clone()),
+            self.config(&node.address, &signer, metrics.clone()),
             node.network.clone(),
             ledger,
             Arc::new(Entropy::from_os()),
@@ -81,7 +81,7 @@ impl Daemon {
         node.serve(controller, Api::of_controller(side, metrics), &decisions).await
     }
 
-    fn config(&self, address: &str, metrics: Arc<Metrics>) -> ControllerConfig {
+    fn config(&self, address: &str, signer: &Signer, metrics: Arc<Metrics>) -> ControllerConfig {
         ControllerConfig {
             limits: Limits {
                 fleet: self.max_in_flight,
@@ -90,7 +90,7 @@ impl Daemon {
             },
             keep_finished: self.keep_finished.0,
             on_migration_end: Some(Arc::new(move |ended| metrics.count_migration(ended))),
-            ..ControllerConfig::new(address)
+            ..ControllerConfig::new(address, signer.signing_key())
         }
     }
 

@@ -19,7 +19,8 @@ use stillpoint_ledger::{
     self as ledger, Change, Entry, Ledger, LedgerSource, Memory, Revision, Transaction,
 };
 use stillpoint_wire::{
-    Endpoint, Entropy, GuestFacts, HostFacts, Identity, Network, Peer, Scope, Stream, spawn_in,
+    Endpoint, Entropy, GuestFacts, HostFacts, Identity, Network, Peer, Scope, SigningKey, Stream,
+    spawn_in,
 };
 use tokio::task::AbortHandle;
 use tokio::time::sleep_until;
@@ -173,7 +174,10 @@ impl Rig {
         let mut rig = Self { controllers: Vec::new(), hosts: Vec::new(), writes, lags };
         for (address, seed) in addresses.iter().zip(0..) {
             let (config, tasks) = (
-                ControllerConfig { limits, ..ControllerConfig::new(address) },
+                ControllerConfig {
+                    limits,
+                    ..ControllerConfig::new(address, SigningKey::insecure(0))
+                },
                 Arc::<Tasks>::default(),
             );
             let start = Controller::start(

@@ -90,7 +90,7 @@ async fn finished_records_are_trimmed() {
     let id = rig.drain(0..1, NewDrain::default()).await;
     assert_eq!(rig.outcome(&id).await.state, DrainState::Done);
     assert_eq!(rig.api().migrations(Filter::default()).await.unwrap().items.len(), 3);
-    sleep(ControllerConfig::new("").keep_finished + SECOND * 60).await;
+    sleep(ControllerConfig::KEEP_FINISHED + SECOND * 60).await;
     assert_eq!(rig.api().migrations(Filter::default()).await.unwrap().items, []);
     assert_eq!(rig.api().drain(&id).await.unwrap_err().code, Code::NotFound);
     assert!(rig.api().hosts(Filter::default()).await.unwrap().items[0].safe_to_reboot);
