@@ -22,6 +22,8 @@ pub struct Host {
     pub cordoned: bool,
     /// Cordoned, not silent, and found empty by its own report.
     pub safe_to_reboot: bool,
+    /// What keeps it from taking guests. It stays up, and can be drained.
+    pub problems: Vec<HostProblem>,
     pub memory_bytes: u64,
     pub used_bytes: u64,
     pub reserved_bytes: u64,
@@ -31,6 +33,20 @@ pub struct Host {
     pub labels: BTreeMap<String, String>,
     /// Its own HTTPS address.
     pub api: String,
+}
+
+/// A reason why a host takes no guests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostProblem {
+    /// `shutdown_due` or `second_machine`. Later versions may add others.
+    pub code: String,
+    pub detail: String,
+}
+
+impl HostProblem {
+    pub fn new(code: &str, detail: impl Into<String>) -> Self {
+        Self { code: code.to_owned(), detail: detail.into() }
+    }
 }
 
 /// What a host's daemon has counted since it started.

@@ -52,6 +52,15 @@ pub struct HostRecord {
     pub had_past: bool,
     /// The controller that hears this host, if the one that it hashes to does not.
     pub keeper: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rivals: Vec<Rival>,
+}
+
+/// Another machine that reports under a host's name, and is refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rival {
+    pub facts: HostFacts,
+    pub has_guests: bool,
 }
 
 /// What operators have said of a host.

@@ -50,12 +50,13 @@ impl Host {
     }
 
     fn heartbeat(&self, boot: u64, revoked: Revocations) -> Heartbeat {
+        let facts = self.facts();
         let registry = self.registry.lock();
         let owned =
             registry.reports().filter(|copy| matches!(copy.role, Role::Owner(_) | Role::Unknown));
         Heartbeat {
             boot,
-            facts: self.config.facts.clone(),
+            facts,
             digest: digest(owned.map(|copy| (copy.guest.id, copy.generation))),
             has_deleted: !registry.notes.deleted.is_empty(),
             standing_version: registry.notes.standing.version,
@@ -67,6 +68,7 @@ impl Host {
     pub(crate) fn take_inventory(&self, with_graves: bool) -> Inventory {
         let registry = self.registry.lock();
         Inventory {
+            machine_boot: self.config.facts.machine.boot,
             copies: registry.reports().collect(),
             deleted: registry.notes.deleted.iter().copied().collect(),
             graves: registry.notes.graves(with_graves).cloned().collect(),

@@ -13,6 +13,7 @@ mod disk;
 mod heartbeat;
 mod lifecycle;
 mod notes;
+mod platform;
 mod recent;
 mod registry;
 mod service;
@@ -31,6 +32,7 @@ use stillpoint_transfer::Link;
 use stillpoint_wire::{Courier, Entropy, HostFacts, Network, spawn};
 use tokio::sync::Notify;
 
+pub use crate::platform::Platform;
 use crate::registry::Registry;
 use crate::snapshots::SnapshotStore;
 pub use crate::uplink::Uplink;
@@ -42,6 +44,8 @@ pub struct HostConfig {
     pub controllers: Vec<String>,
     pub link: Arc<Link>,
     pub steps: Option<Arc<dyn StepHook>>,
+    /// None where no real machine limits the host.
+    pub platform: Option<Arc<dyn Platform>>,
 }
 
 pub struct Host {

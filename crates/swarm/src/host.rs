@@ -176,6 +176,7 @@ impl HostService for LightHost {
         let state = self.state.lock();
         let copies = state.copies.values().cloned().collect();
         Ok(Inventory {
+            machine_boot: 0,
             copies,
             deleted: Vec::new(),
             graves: Vec::new(),

@@ -107,6 +107,7 @@ impl WorkerArgs {
             memory_bytes: HOST_MEMORY,
             link_bytes_s: Some(LINK_BYTES_S),
             labels: [("rack".to_owned(), (number / 40).to_string())].into(),
+            ..HostFacts::default()
         };
         let host = LightHost::new(facts, network.clone(), controllers, self.copy_time.0, guests);
         network.serve(host.clone());

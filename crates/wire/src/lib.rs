@@ -5,6 +5,7 @@
 
 mod delivery;
 mod entropy;
+mod machine;
 mod messages;
 mod network;
 mod services;
@@ -14,6 +15,7 @@ mod traffic;
 
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver};
 pub use entropy::Entropy;
+pub use machine::MachineFacts;
 pub use messages::*;
 pub use network::{Endpoint, Identity, Network, Peer, Stream, UNPACED_WRITES, Unsent};
 pub use services::*;

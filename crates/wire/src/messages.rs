@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, OldestHold, Problem, Snapshot};
+use stillpoint_api::{Code, HostProblem, OldestHold, Problem, Snapshot};
 use stillpoint_handoff::{GuestId, Ticket};
+
+use crate::MachineFacts;
 
 /// Enough to rebuild an attempt's record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +57,7 @@ impl SnapshotTaken {
 }
 
 /// How a host describes itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostFacts {
     /// Where nodes reach it, as `HOST:PORT`.
     pub address: String,
@@ -64,6 +66,11 @@ pub struct HostFacts {
     pub memory_bytes: u64,
     pub link_bytes_s: Option<u64>,
     pub labels: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "MachineFacts::is_unknown")]
+    pub machine: MachineFacts,
+    /// Each change is a write to the ledger, so a problem's words stay the same while it lasts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub problems: Vec<HostProblem>,
 }
 
 /// Sent to one controller every [`Pulse::interval`], and at once when a guest dies or is deleted.
@@ -120,6 +127,8 @@ pub struct Standing {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
+    /// [`MachineFacts::boot`] of the machine that answered, for an address may change hands.
+    pub machine_boot: u64,
     pub copies: Vec<CopyReport>,
     /// Guests that were deleted here, until `forget_deleted`.
     pub deleted: Vec<GuestId>,

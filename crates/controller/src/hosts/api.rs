@@ -25,6 +25,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         state: host.state(),
         cordoned: host.is_cordoned(),
         safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
+        problems: facts.map(|facts| facts.problems.clone()).unwrap_or_default(),
         memory_bytes: host.memory_bytes(),
         used_bytes: host.used_bytes,
         reserved_bytes: host.reserved_bytes,

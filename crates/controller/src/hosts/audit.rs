@@ -134,6 +134,7 @@ impl Controller {
             silent: false,
             audited: view.incarnation,
             keeper,
+            rivals: old.map(|old| old.rivals.clone()).unwrap_or_default(),
         };
         if old.is_none_or(|old| old.record != record) {
             edit.put(Key::Host(name.to_owned()), &record);

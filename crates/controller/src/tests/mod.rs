@@ -38,10 +38,12 @@ impl Fleet {
                 memory_bytes: gibibytes * GIB,
                 link_bytes_s: Some(GIB),
                 labels: [("initial".to_owned(), name[..1].to_owned())].into(),
+                ..HostFacts::default()
             };
             let record = HostRecord {
                 facts,
                 boot: 1,
+                rivals: Vec::new(),
                 silent: false,
                 audited: NOW,
                 had_past: false,

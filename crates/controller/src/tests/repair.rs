@@ -7,6 +7,7 @@ use crate::hosts::repair::{Evidence, bury, overdue_creations, repair, set_life};
 
 fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
+        machine_boot: 0,
         copies,
         deleted: Vec::new(),
         graves: Vec::new(),

@@ -184,10 +184,12 @@ impl Fleet {
                 memory_bytes: *memory_bytes,
                 link_bytes_s,
                 labels: Default::default(),
+                ..HostFacts::default()
             },
             controllers: self.controllers.iter().map(|node| node.name.clone()).collect(),
             link: Link::new(link_bytes_s, Timer::Runtime),
             steps: Some(Arc::new(StepFaults(Arc::downgrade(&self)))),
+            platform: None,
         };
         let plug = self.wires.plug(name, Identity::Host(name.clone()), &life);
         let driver = Arc::new(Driver { computer: computer.clone(), life });

@@ -79,10 +79,12 @@ impl Daemon {
                 memory_bytes: self.memory.0,
                 link_bytes_s,
                 labels: self.label.into_iter().collect(),
+                ..HostFacts::default()
             },
             controllers: self.controller,
             link: Link::new(link_bytes_s, Timer::Precise),
             steps: self.steps.hook(),
+            platform: None,
         };
         let (network, entropy) = (node.network.clone(), Arc::new(Entropy::from_os()));
         let host =

@@ -203,6 +203,7 @@ impl Rig {
                 memory_bytes: memory << 30,
                 link_bytes_s: Some(100 << 30),
                 labels: [("parity".to_owned(), (number % 2).to_string())].into(),
+                ..HostFacts::default()
             };
             let guests = guests.iter().map(|size| {
                 let id = GuestId(ids.draw());

@@ -1,0 +1,32 @@
+//! How one machine is told from another.
+
+use serde::{Deserialize, Serialize};
+
+/// Digests of what marks a machine. No one of them is enough: a reboot changes the first, an image
+/// copies the next two, and disks and cards are replaced. Each is 0 if the machine has no such thing.
+///
+/// The default says nothing, as in a record from before hosts said which machine they are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MachineFacts {
+    /// This boot of the kernel, and the namespaces in which the daemon looks for guests. Two
+    /// daemons that agree in it see the same guests.
+    pub boot: u64,
+    /// `/etc/machine-id`.
+    pub system: u64,
+    /// Drawn when the data folder was first used.
+    pub folder: u64,
+    /// The addresses of its physical network cards.
+    pub cards: u64,
+    /// The host's certificate, which is new with every `join`.
+    pub certificate: u64,
+    /// The other names under which guests of this cluster ran here when the daemon started.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub other_names: Vec<String>,
+}
+
+impl MachineFacts {
+    pub fn is_unknown(&self) -> bool {
+        self.boot == 0
+    }
+}
