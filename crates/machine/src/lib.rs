@@ -8,6 +8,7 @@
 //! wait, but the guest may still act on it. Calls take effect in the order in which they were
 //! first polled.
 
+pub mod encoding;
 pub mod snapshot;
 
 use std::sync::Arc;
@@ -80,6 +81,7 @@ pub struct Status {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Saved {
     /// Opaque to the engine.
+    #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
     /// The running checksum of memory.
     pub checksum: u64,
@@ -88,6 +90,7 @@ pub struct Saved {
 /// Opaque state that can be sent while the guest runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedAhead {
+    #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
     /// The cursor from which to go on.
     pub next: u64,
