@@ -11,9 +11,17 @@
 //! - [`ledger`] says what may be written.
 //! - [`host`] says what a daemon does next with a copy, after a restart as at any other time.
 
+pub mod copy;
+mod decision;
 pub mod host;
 pub mod ledger;
+mod mark;
+mod marker;
+pub mod part;
 
+pub use decision::{Decision, Landing};
+pub use mark::{Mark, MarkCell, Word};
+pub use marker::Marker;
 use serde::{Deserialize, Serialize};
 pub use stillpoint_runstate::{AttemptId, Ticket};
 
@@ -41,6 +49,24 @@ pub enum Verdict {
 pub enum Side {
     Source,
     Destination,
+}
+
+impl Side {
+    pub const BOTH: [Self; 2] = [Self::Source, Self::Destination];
+
+    pub fn other(self) -> Self {
+        match self {
+            Self::Source => Self::Destination,
+            Self::Destination => Self::Source,
+        }
+    }
+
+    pub fn host(self, ticket: &Ticket) -> &str {
+        match self {
+            Self::Source => &ticket.from,
+            Self::Destination => &ticket.to,
+        }
+    }
 }
 
 /// What the ledger tells a host about an attempt.

@@ -1,0 +1,235 @@
+//! What the ledger records of an attempt. No host runs a copy on its word.
+//!
+//! A controller reads the record, applies one of these methods, and writes it back by
+//! compare-and-swap.
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::{Incarnation, Mark, Side, Verdict, Word};
+
+/// Where an attempt left its guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Landing {
+    Source,
+    Destination,
+    Saved,
+    Lost,
+    /// The guest has gone on or been deleted, and neither host remembers this attempt.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Decision {
+    /// The incarnation that recorded it. No other knows whether it was cleared.
+    recorder: Option<Incarnation>,
+    /// Whether the source may have stopped the guest. Format 1 has no clearance.
+    #[serde(default = "assume_cleared")]
+    cleared: bool,
+    /// Both hosts are to end it if they can.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    called_off: bool,
+    verdict: Option<Verdict>,
+    #[serde(deserialize_with = "read_word")]
+    source: Option<Word>,
+    #[serde(deserialize_with = "read_word")]
+    destination: Option<Word>,
+    /// Set if the guest went on at neither host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    closed: Option<Landing>,
+}
+
+impl Decision {
+    /// A new attempt, recorded before either host hears of it.
+    pub fn pending(incarnation: Incarnation) -> Self {
+        Self { recorder: Some(incarnation), ..Self::rebuilt() }
+    }
+
+    /// An attempt that a host knows and the ledger does not. Absent never means aborted.
+    pub fn rebuilt() -> Self {
+        Self {
+            recorder: None,
+            cleared: false,
+            called_off: false,
+            verdict: None,
+            source: None,
+            destination: None,
+            closed: None,
+        }
+    }
+
+    /// Lets the source stop the guest, if this returns true. From then on only the hosts can say
+    /// how the attempt ends.
+    pub fn clear(&mut self, current: Incarnation) -> bool {
+        let is_wanted = self.verdict.is_none() && !self.called_off && !self.is_orphan(current);
+        self.cleared |= is_wanted;
+        is_wanted
+    }
+
+    /// Aborts an attempt that cannot have been cleared. Of any other, asks the hosts to end it.
+    pub fn call_off(&mut self, current: Incarnation) {
+        if self.verdict.is_none() && !self.cleared && !self.is_orphan(current) {
+            self.verdict = Some(Verdict::Aborted);
+        }
+        self.called_off |= self.verdict.is_none();
+    }
+
+    /// Records a host's word, and the outcome if that settles it. The first outcome stands.
+    pub fn hear(&mut self, side: Side, word: Word) {
+        let was_recalled = self.mark(Side::Source) == Some(Mark::Recalled);
+        let known = match side {
+            Side::Source => &mut self.source,
+            Side::Destination => &mut self.destination,
+        };
+        *known = Some(word.merged_with(*known));
+        self.cleared |=
+            !matches!(word.mark, Mark::Open | Mark::Kept | Mark::Dropped | Mark::NoTrace);
+        let verdict = match self.landed() {
+            Some(Landing::Destination) => Verdict::Committed,
+            Some(Landing::Source) => Verdict::Aborted,
+            _ if self.never_ran_there() => Verdict::Aborted,
+            _ if self.mark(Side::Source) != Some(Mark::Saved) => return,
+            _ if was_recalled => Verdict::Aborted,
+            _ => Verdict::Committed,
+        };
+        self.verdict.get_or_insert(verdict);
+    }
+
+    /// The deadline has come, and one host's word must do. The guest may yet land elsewhere: on a
+    /// source whose destination had renounced, or on the destination of a source that dies stopped.
+    pub fn expire(&mut self) {
+        let verdict = match (self.mark(Side::Source), self.mark(Side::Destination)) {
+            (_, Some(Mark::Revived)) => Verdict::Committed,
+            (Some(Mark::Recalled), _) | (_, Some(Mark::Renounced)) => Verdict::Aborted,
+            (Some(Mark::Given), _) => Verdict::Committed,
+            _ if self.source.is_some_and(Word::died_stopped) => Verdict::Aborted,
+            _ => return,
+        };
+        self.verdict.get_or_insert(verdict);
+    }
+
+    /// Whether the guest went on at neither host, and the attempt waits for [`close`](Self::close).
+    pub fn is_stranded(&self) -> bool {
+        self.landed().is_none() && self.has_finished(Side::Source) && !self.is_in_transit()
+    }
+
+    /// Ends a stranded attempt. `is_lost` says that no host has the guest, and that it made no
+    /// later move.
+    pub fn close(&mut self, is_lost: bool) {
+        let is_saved = Side::BOTH.iter().any(|side| self.mark(*side) == Some(Mark::Saved));
+        if self.is_stranded() {
+            self.closed = Some(match (is_lost, is_saved) {
+                (true, true) => Landing::Saved,
+                (true, false) => Landing::Lost,
+                (false, _) => Landing::Unknown,
+            });
+        }
+    }
+
+    pub fn verdict(&self) -> Option<Verdict> {
+        self.verdict
+    }
+
+    /// It follows the hosts' marks, and never the outcome.
+    pub fn landed(&self) -> Option<Landing> {
+        match (self.mark(Side::Source), self.mark(Side::Destination)) {
+            (_, Some(Mark::Ran)) | (Some(Mark::Left), _) => Some(Landing::Destination),
+            (Some(Mark::Kept), _) => Some(Landing::Source),
+            _ => self.closed,
+        }
+    }
+
+    pub fn word(&self, side: Side) -> Option<Word> {
+        match side {
+            Side::Source => self.source,
+            Side::Destination => self.destination,
+        }
+    }
+
+    pub fn mark(&self, side: Side) -> Option<Mark> {
+        self.word(side).map(|word| word.mark)
+    }
+
+    pub fn is_cleared(&self) -> bool {
+        self.cleared
+    }
+
+    /// Whether the hosts are to be told to end it, and asked until they have.
+    pub fn is_over(&self) -> bool {
+        self.called_off || self.verdict.is_some()
+    }
+
+    /// Whether another incarnation recorded it, and may have cleared it unknown to this one.
+    pub fn is_orphan(&self, current: Incarnation) -> bool {
+        self.recorder != Some(current)
+    }
+
+    /// Whether it has no outcome, and may still get one.
+    pub fn is_undecided(&self) -> bool {
+        self.verdict.is_none() && !Side::BOTH.iter().all(|side| self.has_finished(*side))
+    }
+
+    /// Whether pages may still be moving.
+    pub fn is_in_flight(&self) -> bool {
+        let is_past_copying = |word: Word| word.finished || word.mark.is_in_doubt();
+        self.verdict.is_none()
+            && !self.source.is_some_and(is_past_copying)
+            && !self.destination.is_some_and(|word| word.mark.is_in_doubt())
+    }
+
+    /// Whether the guest may yet turn out to be on the destination.
+    pub fn is_in_transit(&self) -> bool {
+        let was_never_cleared = !self.cleared && self.verdict == Some(Verdict::Aborted);
+        self.landed().is_none()
+            && !was_never_cleared
+            && !self.never_ran_there()
+            && !Side::BOTH.iter().all(|side| self.has_finished(*side))
+    }
+
+    fn never_ran_there(&self) -> bool {
+        matches!(self.mark(Side::Destination), Some(Mark::Dropped | Mark::Saved))
+            || self.source.is_some_and(|word| word.died && word.mark == Mark::Open)
+    }
+
+    /// Whether this host has nothing left of the attempt, so its room can be freed.
+    pub fn has_finished(&self, side: Side) -> bool {
+        self.word(side).is_some_and(|word| word.finished)
+    }
+
+    /// Until then the record, and the hosts' marks, must be kept.
+    pub fn is_settled(&self) -> bool {
+        self.landed().is_some() && Side::BOTH.iter().all(|side| self.has_finished(*side))
+    }
+}
+
+fn assume_cleared() -> bool {
+    true
+}
+
+/// Also reads format 1, in which a host's word was a name.
+fn read_word<'a, D: Deserializer<'a>>(input: D) -> Result<Option<Word>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Stored {
+        Word(Word),
+        Named(Name),
+    }
+    #[derive(Deserialize)]
+    #[serde(rename_all = "snake_case")]
+    enum Name {
+        Kept,
+        Sealed,
+        TookOver,
+        ShutOut,
+        Nothing,
+    }
+    let finished = |mark| Word { mark, died: false, finished: true };
+    Ok(Option::deserialize(input)?.map(|stored| match stored {
+        Stored::Word(word) => word,
+        Stored::Named(Name::Kept) => finished(Mark::Kept),
+        Stored::Named(Name::Sealed) => Mark::Frozen.into(),
+        Stored::Named(Name::TookOver) => finished(Mark::Ran),
+        Stored::Named(Name::ShutOut) => finished(Mark::Dropped),
+        Stored::Named(Name::Nothing) => finished(Mark::NoTrace),
+    }))
+}

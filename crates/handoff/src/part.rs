@@ -1,0 +1,155 @@
+//! What a host daemon does next in an attempt.
+//!
+//! The rules read only the mark, the copy and the other host's word. A daemon that has just started
+//! therefore finishes an attempt as the one that began it would have.
+
+use std::time::Duration;
+
+use crate::{Mark, Side, Word};
+
+/// How long a verified destination waits to run. Its source may have been stopped for this long,
+/// and cannot resume before the destination renounces.
+pub const PATIENCE: Duration = Duration::from_millis(500);
+
+/// What the daemon knows of its copy. Read it before the mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Condition {
+    /// Its process takes part in the attempt, or may.
+    Engaged,
+    /// A destination's copy has the source's state, and is being checked.
+    Verifying,
+    Verified,
+    /// Its process has confirmed that it runs the guest, and has no more part in the attempt.
+    Free,
+    /// Its process lives, and has refused to go on.
+    Broken,
+    Gone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    /// Until there is news, or this time.
+    Wait(Option<Duration>),
+    /// Swap the mark that was read for this one.
+    Mark(Mark),
+    /// Tell the source's process to take the guest back.
+    Resume,
+    /// Tell the destination's process to run, but look again at this time.
+    Run(Option<Duration>),
+    /// Write the copy to a file, check that, and only then swap the mark for [`Mark::Saved`].
+    Save,
+    /// End the process.
+    End,
+    Done,
+}
+
+/// One host's part in one attempt. Times count from any fixed moment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Part {
+    side: Side,
+    peer: Option<Word>,
+    is_called_off: bool,
+    /// When it stops waiting for the other host.
+    limit: Option<Duration>,
+}
+
+impl Part {
+    pub fn new(side: Side) -> Self {
+        Self { side, peer: None, is_called_off: false, limit: None }
+    }
+
+    /// Takes in the other host's word.
+    pub fn hear(&mut self, word: Word) {
+        self.peer = Some(word.merged_with(self.peer));
+    }
+
+    pub fn peer(&self) -> Option<Word> {
+        self.peer
+    }
+
+    /// Ends the attempt if that is still this host's to do. Anybody may ask, at any time.
+    pub fn call_off(&mut self) {
+        self.is_called_off = true;
+    }
+
+    /// A source whose destination is not ready by then takes the guest back.
+    pub fn give_by(&mut self, limit: Duration) {
+        self.limit = Some(limit);
+    }
+
+    /// Whether only the other host's word can end this part, so that it must be asked for.
+    pub fn depends_on_peer(mark: Mark) -> bool {
+        matches!(mark, Mark::Given | Mark::Renounced)
+    }
+
+    pub fn next(&mut self, copy: Condition, mark: Mark, now: Duration) -> Action {
+        if mark == Mark::Ready {
+            self.limit.get_or_insert(now + PATIENCE);
+        }
+        let is_late = self.limit.is_some_and(|limit| limit <= now);
+        match (mark, copy, self.side) {
+            (Mark::Left | Mark::Dropped | Mark::Saved, Condition::Gone, _) => Action::Done,
+            (Mark::Left | Mark::Dropped | Mark::Saved, ..) => Action::End,
+            (Mark::Kept | Mark::Ran, Condition::Free | Condition::Broken | Condition::Gone, _) => {
+                Action::Done
+            }
+            (.., Side::Source) => self.as_source(copy, mark, is_late),
+            (.., Side::Destination) => self.as_destination(copy, mark, is_late),
+        }
+    }
+
+    fn as_source(&self, copy: Condition, mark: Mark, is_late: bool) -> Action {
+        let peer = self.peer.unwrap_or(Mark::Open.into());
+        let gives_up = self.is_called_off || !matches!(peer.mark, Mark::Open | Mark::Ready);
+        match mark {
+            // Its mark stays, and tells the destination whether the guest ran on.
+            _ if copy == Condition::Gone => Action::Done,
+            Mark::Open if gives_up => Action::Mark(Mark::Kept),
+            Mark::Open => Action::Wait(None),
+            Mark::Frozen if gives_up || is_late => Action::Mark(Mark::Recalled),
+            Mark::Frozen if peer.mark == Mark::Ready => Action::Mark(Mark::Given),
+            Mark::Frozen => Action::Wait(self.limit),
+            Mark::Given => match peer.mark {
+                Mark::Renounced | Mark::Dropped => Action::Mark(Mark::Recalled),
+                Mark::Ran if !peer.died => Action::Mark(Mark::Left),
+                // The guest may have run on there, so this copy must not.
+                Mark::Ran | Mark::Saved | Mark::NoTrace => Action::Save,
+                _ => Action::Wait(None),
+            },
+            Mark::Recalled if copy == Condition::Broken => Action::Save,
+            _ => Action::Resume,
+        }
+    }
+
+    fn as_destination(&self, copy: Condition, mark: Mark, is_late: bool) -> Action {
+        let peer = self.peer.unwrap_or(Mark::Open.into());
+        // A source whose process has died stopped still sends the state, until it has finished.
+        let gives_up = self.is_called_off
+            || peer.finished
+            || !matches!(peer.mark, Mark::Open | Mark::Frozen | Mark::Given);
+        match (mark, copy) {
+            (_, Condition::Gone) => Action::Mark(Mark::Dropped),
+            (Mark::Open, Condition::Verified) => Action::Mark(Mark::Ready),
+            (Mark::Open, Condition::Verifying) => Action::Wait(None),
+            (Mark::Open, _) if gives_up || copy == Condition::Broken => Action::Mark(Mark::Dropped),
+            (Mark::Open, _) => Action::Wait(None),
+            (Mark::Ready | Mark::Renounced, _) if peer.died_stopped() => {
+                Action::Mark(Mark::Revived)
+            }
+            (Mark::Ready, _) if is_late || copy == Condition::Broken => {
+                Action::Mark(Mark::Renounced)
+            }
+            (Mark::Ready, _) if peer.mark == Mark::Given => Action::Run(self.limit),
+            (Mark::Ready, _) if gives_up => Action::Mark(Mark::Renounced),
+            (Mark::Ready, _) => Action::Wait(self.limit),
+            (Mark::Renounced, _) => match peer.mark {
+                Mark::Kept if !peer.died => Action::Mark(Mark::Dropped),
+                // The guest may have run on there, so this copy must not.
+                Mark::Kept | Mark::Saved | Mark::NoTrace => Action::Save,
+                _ => Action::Wait(None),
+            },
+            (Mark::Revived, Condition::Broken) => Action::Save,
+            _ => Action::Run(None),
+        }
+    }
+}
