@@ -21,7 +21,7 @@ use crate::layout::Layout;
 use crate::proto::{Operation, Range, Txn, TxnReply};
 use crate::session::Session;
 use crate::trust::Door;
-use crate::{upkeep, watch};
+use crate::{roster, upkeep, watch};
 
 /// Reads that etcd gets at once. More only make it slow to answer anything.
 const MAX_READS: usize = 256;
@@ -175,5 +175,9 @@ impl Ledger for EtcdLedger {
 
     fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>> {
         watch::changes(self.guard.clone(), revision)
+    }
+
+    async fn members(&self) -> Result<Vec<Member>> {
+        roster::members(&self.guard.session).await
     }
 }

@@ -13,6 +13,7 @@ mod ledger;
 pub mod member;
 mod program;
 mod proto;
+mod roster;
 mod session;
 mod trust;
 mod upkeep;

@@ -64,6 +64,10 @@ impl Session {
         })
     }
 
+    pub fn seats(&self) -> Vec<Seat> {
+        self.seats.borrow().iter().flatten().cloned().collect()
+    }
+
     /// Gives a majority of the connections a moment to be trusted. While only one is, the loss of
     /// that member alone would end the incarnation.
     pub async fn spread_trust(&self) {

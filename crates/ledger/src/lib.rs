@@ -5,6 +5,7 @@
 //! A fleet's ledger is in `stillpoint-etcd`.
 
 mod embedded;
+mod member;
 mod memory;
 mod store;
 
@@ -14,6 +15,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use embedded::Embedded;
 use futures_util::stream::BoxStream;
+pub use member::{Member, keeps_majority};
 pub use memory::{Backup, Memory};
 use stillpoint_handoff::Incarnation;
 
@@ -143,6 +145,12 @@ pub trait Ledger: Send + Sync {
     /// Every change after `revision`, in order and without gaps. It rides out lost connections, and
     /// ends only after `Compacted` or `Reincarnated`.
     fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>>;
+
+    /// Asks every replica afresh, which takes a second if one is silent. Fails without a majority.
+    /// Empty for a ledger that lives in its controller.
+    async fn members(&self) -> Result<Vec<Member>> {
+        Ok(Vec::new())
+    }
 }
 
 /// Opens a ledger, at start and after [`LedgerError::Reincarnated`].

@@ -41,6 +41,24 @@ async fn controllers_share_an_incarnation_and_clusters_share_nothing() {
 }
 
 #[tokio::test]
+async fn members_are_listed_with_their_machines_and_health() {
+    let mut cluster = Cluster::start().await;
+    let ledger = cluster.open().await;
+    let serving = async || {
+        let mut members = ledger.members().await.ok()?;
+        members.retain(|member| member.is_serving);
+        Some(members.into_iter().map(|member| member.name).collect::<Vec<_>>())
+    };
+    eventually(async || serving().await.filter(|names| names == &["m0", "m1", "m2"])).await;
+    cluster.kill(1);
+    assert!(serving().await.is_none_or(|names| !names.contains(&"m1".into())));
+    eventually(async || serving().await.filter(|names| names == &["m0", "m2"])).await;
+    let dead = &ledger.members().await.unwrap()[1];
+    assert!(dead.is_voter);
+    assert_eq!(dead.addresses, [cluster.members[1].listen.ip().to_string()]);
+}
+
+#[tokio::test]
 async fn old_changes_are_compacted_and_entries_stay() {
     let cluster = Cluster::start().await;
     let config = EtcdConfig { history: Duration::from_secs(1), ..cluster.config() };

@@ -1,0 +1,48 @@
+//! The machines on which a replicated ledger lives.
+
+/// One replica, as this controller found it just now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub name: String,
+    /// The DNS names and IP addresses of its machine, without ports or brackets. A name is followed
+    /// by what it resolves to.
+    pub addresses: Vec<String>,
+    /// False while it catches up as a learner.
+    pub is_voter: bool,
+    /// It votes, holds the same store as the others, and has just served a linearizable read.
+    pub is_serving: bool,
+}
+
+/// Whether a majority of the voters would still serve if each member that `goes_down` did.
+/// True for a ledger without members.
+pub fn keeps_majority(members: &[Member], goes_down: impl Fn(&Member) -> bool) -> bool {
+    // A learner may be promoted at any moment, and then counts against the rest.
+    let left = members.iter().filter(|member| member.is_serving && !goes_down(member)).count();
+    members.is_empty() || 2 * left > members.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_can_be_spared_only_while_the_rest_are_a_majority() {
+        let member = |(number, is_serving): (usize, &bool)| Member {
+            name: number.to_string(),
+            addresses: Vec::new(),
+            is_voter: true,
+            is_serving: *is_serving,
+        };
+        let spares_first = |serving: &[bool]| {
+            let members: Vec<_> = serving.iter().enumerate().map(member).collect();
+            keeps_majority(&members, |member| member.name == "0")
+        };
+        assert!(spares_first(&[]));
+        assert!(spares_first(&[true, true, true]));
+        assert!(spares_first(&[false, true, true]));
+        assert!(spares_first(&[true, false, true, true, true]));
+        assert!(!spares_first(&[true]));
+        assert!(!spares_first(&[true, false, true]));
+        assert!(!spares_first(&[true, false, true, true]));
+    }
+}
