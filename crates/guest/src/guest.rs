@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use stillpoint_api::{MEMORY_BYTES, VCPUS};
 use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Result, Shape, Start};
 use stillpoint_priority::Role;
@@ -16,6 +16,7 @@ use stillpoint_runstate::{Authority, Command, Request, RunControl};
 use crate::control::Doorbell;
 use crate::memory::Memory;
 use crate::meter::Gauges;
+use crate::oom::Expendable;
 use crate::snapshot;
 use crate::threads;
 use crate::vcpu::{self, AtomicOption, Vcpu};
@@ -32,6 +33,8 @@ pub struct Guest {
     /// The clean pages that each vCPU may dirty in a second.
     pub dirty_limit: AtomicOption,
     pub intake: Intake,
+    /// Only until an incoming copy is verified, for it may then be the last.
+    pub expendable: Mutex<Option<Expendable>>,
     pub gauges: Arc<Gauges>,
     pub recorder: Option<Recorder>,
     /// Wakes the control thread.
@@ -70,6 +73,7 @@ impl Guest {
     pub fn new(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Self> {
         let shape = badge.shape.clone();
         check_shape(&shape)?;
+        let expendable = Expendable::new().map_err(cannot("set its oom_score_adj"))?;
         let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
         let mut steps = vec![0; shape.vcpus.into()];
         let (authority, program) = match origin {
@@ -97,6 +101,7 @@ impl Guest {
                 .map(|(index, steps)| Vcpu::new(index, shape.vcpus, steps))
                 .collect(),
             dirty_limit: AtomicOption::default(),
+            expendable: Mutex::new(program.get().is_none().then_some(expendable)),
             intake: Intake { open: program.get().is_none().into(), writers: RwLock::new(()) },
             control: RunControl::observed(authority, move |state, admission| {
                 observer.observe(state, admission);

@@ -16,6 +16,7 @@ mod guest;
 mod lane;
 mod memory;
 mod meter;
+mod oom;
 mod saved;
 mod snapshot;
 mod startup;

@@ -58,6 +58,7 @@ impl Host {
     }
 
     pub(crate) fn reserve(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
+        self.check_fit()?;
         let capacity = self.config.facts.memory_bytes;
         registry.check_room(&self.config.name, capacity, launch.guest.memory_bytes)?;
         registry.launching.push(launch.clone());

@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::ops::{Add, Mul};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use procfs::{Current, LoadAverage, Meminfo};
+use procfs::{Current, LoadAverage};
 use rustix::process::{Resource, getrlimit};
+use stillpoint_os::Cgroups;
 
 /// What some processes take from a machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,11 +73,11 @@ struct Room {
 
 impl Room {
     fn measure() -> Result<Self> {
-        let memory = Meminfo::current()?;
+        let cgroups = Cgroups::own()?;
         let threads = u64::from(LoadAverage::current()?.max);
         let below = |limit: u64| limit.saturating_sub(threads);
         let mut room = Self {
-            memory_bytes: (memory.mem_available.unwrap_or(memory.mem_free), "free memory"),
+            memory_bytes: cgroups.memory_left()?,
             threads: (below(procfs::sys::kernel::pid_max()? as u64), "kernel.pid_max"),
             open_files: (stillpoint_os::allow_all_open_files(), "ulimit -n"),
         };
@@ -86,26 +87,10 @@ impl Room {
         if let Some(limit) = getrlimit(Resource::Nproc).current {
             room.threads = room.threads.min((limit, "ulimit -u"));
         }
-        for group in own_cgroups() {
-            room.narrow_to_cgroup(&group);
+        if let Some(left) = cgroups.threads_left()? {
+            room.threads = room.threads.min((left, "the cgroup's pids.max"));
         }
         Ok(room)
-    }
-
-    fn narrow_to_cgroup(&mut self, group: &Path) {
-        let left = |limit: &str, used: &str, reclaimable: u64| {
-            let used = number(&group.join(used))?.saturating_sub(reclaimable);
-            Some(number(&group.join(limit))?.saturating_sub(used))
-        };
-        let memory = left("memory.max", "memory.current", file_cache(group, "")).or_else(|| {
-            left("memory.limit_in_bytes", "memory.usage_in_bytes", file_cache(group, "total_"))
-        });
-        if let Some(left) = memory {
-            self.memory_bytes = self.memory_bytes.min((left, "the cgroup's memory limit"));
-        }
-        if let Some(left) = left("pids.max", "pids.current", 0) {
-            self.threads = self.threads.min((left, "the cgroup's pids.max"));
-        }
     }
 
     fn shortfalls(&self, needs: Needs) -> Vec<String> {
@@ -124,29 +109,6 @@ impl Room {
     }
 }
 
-/// The folders of this process's cgroups and of their ancestors, in both versions of cgroups.
-fn own_cgroups() -> Vec<PathBuf> {
-    let groups = procfs::process::Process::myself().and_then(|me| me.cgroups());
-    let mut folders = Vec::new();
-    for group in groups.into_iter().flatten() {
-        let root = Path::new("/sys/fs/cgroup").join(group.controllers.join(","));
-        let own = Path::new(group.pathname.trim_start_matches('/'));
-        folders.extend(own.ancestors().map(|ancestor| root.join(ancestor)));
-    }
-    folders
-}
-
-/// A cgroup is charged for cached files, but gives them up under pressure.
-fn file_cache(group: &Path, prefix: &str) -> u64 {
-    let counters = fs::read_to_string(group.join("memory.stat")).unwrap_or_default();
-    counters
-        .lines()
-        .filter_map(|line| line.strip_prefix(prefix)?.split_once(' '))
-        .filter(|(name, _)| matches!(*name, "active_file" | "inactive_file"))
-        .filter_map(|(_, bytes)| bytes.parse::<u64>().ok())
-        .sum()
-}
-
 fn number(file: &Path) -> Option<u64> {
     fs::read_to_string(file).ok()?.trim().parse().ok()
 }
@@ -154,38 +116,6 @@ fn number(file: &Path) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn room_in_cgroup(files: &[(&str, &str)]) -> Room {
-        let group = tempfile::tempdir().unwrap();
-        for (name, text) in files {
-            fs::write(group.path().join(name), text).unwrap();
-        }
-        let plenty = (1 << 40, "plenty");
-        let mut room = Room { memory_bytes: plenty, threads: plenty, open_files: plenty };
-        room.narrow_to_cgroup(group.path());
-        room
-    }
-
-    #[test]
-    fn a_cgroup_leaves_its_limit_less_what_cannot_be_reclaimed() {
-        let second_version = room_in_cgroup(&[
-            ("memory.max", "1000\n"),
-            ("memory.current", "900\n"),
-            ("memory.stat", "anon 400\nactive_file 200\ninactive_file 300\n"),
-            ("pids.max", "50\n"),
-            ("pids.current", "20\n"),
-        ]);
-        assert_eq!((second_version.memory_bytes.0, second_version.threads.0), (600, 30));
-
-        let first_version = room_in_cgroup(&[
-            ("memory.limit_in_bytes", "1000\n"),
-            ("memory.usage_in_bytes", "900\n"),
-            ("memory.stat", "active_file 1\ntotal_active_file 200\n"),
-            ("pids.max", "max\n"),
-            ("pids.current", "20\n"),
-        ]);
-        assert_eq!((first_version.memory_bytes.0, first_version.threads.1), (300, "plenty"));
-    }
 
     #[test]
     fn every_shortfall_is_named() {

@@ -1,10 +1,14 @@
 //! What the daemons, the client and the lab all ask of the operating system.
 
+mod cgroup;
+
 use std::path::Path;
 use std::{fs, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+
+pub use crate::cgroup::Cgroups;
 
 /// Catches SIGINT and SIGTERM from this call on, and resolves at the first. SIGHUP is left as it
 /// is, for `nohup`.
@@ -26,6 +30,15 @@ pub fn allow_all_open_files() -> u64 {
     // If this is refused, the limit that is read next says so.
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// None only if the file is known not to exist. An error names it.
+pub fn read_if_present(file: &Path) -> io::Result<Option<String>> {
+    match fs::read(file) {
+        Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(io::Error::new(error.kind(), format!("{}: {error}", file.display()))),
+    }
 }
 
 /// Copies all that is in `from` into `to`, with its permissions.

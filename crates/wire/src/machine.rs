@@ -18,8 +18,6 @@ pub struct MachineFacts {
     pub folder: u64,
     /// The addresses of its physical network cards.
     pub cards: u64,
-    /// The host's certificate, which is new with every `join`.
-    pub certificate: u64,
     /// The other names under which guests of this cluster ran here when the daemon started.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub other_names: Vec<String>,

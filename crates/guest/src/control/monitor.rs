@@ -218,6 +218,7 @@ impl Monitor {
                     _ => return Err(Refusal::WrongAttempt.into()),
                 };
                 authority.arrive(state.authority)?;
+                guest.expendable.lock().take();
                 guest.program.get_or_init(|| program);
                 guest.vcpus.iter().zip(&state.vcpus).for_each(|(vcpu, saved)| vcpu.load(saved));
                 guest.gauges.load(state.gauges);

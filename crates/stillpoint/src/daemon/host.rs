@@ -9,12 +9,14 @@ use stillpoint_api::{Limit, Problem, Rate, Size};
 use stillpoint_host::{FileDisk, Host, HostConfig};
 use stillpoint_http::Api;
 use stillpoint_http::access::Checker;
+use stillpoint_os::Cgroups;
 use stillpoint_process::ProcessHypervisor;
 use stillpoint_transfer::{Link, Timer};
 use stillpoint_wire::{Entropy, HostFacts, Identity};
 
 use super::NodeFlags;
 use super::local::{Local, survey_holds};
+use super::machine::{RealMachine, claim_folder, most_of_the_memory};
 use crate::flags::{address, label};
 
 /// With the main thread and the log's, an idle daemon stays under 8 threads.
@@ -33,9 +35,9 @@ pub struct Daemon {
     #[arg(long, value_name = "HOST:PORT", env = "STILLPOINT_CONTROLLER", required = true)]
     #[arg(value_delimiter = ',', value_parser = address)]
     controller: Vec<String>,
-    /// The memory that it offers to guests
+    /// The memory that it offers to guests [default: 90% of the machine's, or of the cgroup's limit]
     #[arg(long, value_name = "SIZE", env = "STILLPOINT_MEMORY")]
-    memory: Size,
+    memory: Option<Size>,
     /// The most that migrations may send, and receive, such as 10Gbit
     #[arg(long, value_name = "RATE", env = "STILLPOINT_LINK", default_value = "unlimited")]
     link: Limit<Rate>,
@@ -46,17 +48,25 @@ pub struct Daemon {
     /// Where guests record when they executed, for a lab's checker
     #[arg(long, value_name = "DIR")]
     witness_dir: Option<PathBuf>,
+    /// Where to find the machine's /etc, /run, /sys and boot id, for tests that stand for several
+    #[arg(long, value_name = "DIR", default_value = "/", hide = true)]
+    machine_root: PathBuf,
     #[command(flatten)]
     steps: stillpoint_lab::StepArgs,
 }
 
 impl Daemon {
     pub fn run(self) -> Result<()> {
-        let workers = (self.memory.0 / MEMORY_PER_WORKER).clamp(1, MAX_WORKERS);
-        crate::runtime::on_at_most(workers as usize, self.serve())
+        let memory = match self.memory {
+            Some(memory) => memory,
+            None => (Cgroups::own().and_then(|cgroups| most_of_the_memory(&cgroups)))
+                .context("cannot find how much memory there is; give --memory")?,
+        };
+        let workers = (memory.0 / MEMORY_PER_WORKER).clamp(1, MAX_WORKERS);
+        crate::runtime::on_at_most(workers as usize, self.serve(memory))
     }
 
-    async fn serve(self) -> Result<()> {
+    async fn serve(self, memory: Size) -> Result<()> {
         let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
         if link_bytes_s == Some(0) {
             Err(Problem::invalid("--link must be more than 0, or \"unlimited\""))?;
@@ -71,22 +81,29 @@ impl Daemon {
         )?;
         let disk = FileDisk::open(&self.node.data_dir)
             .with_context(|| format!("cannot use the folder {}", self.node.data_dir.display()))?;
+        let (cluster, entropy) = (node.credentials.cluster_id(), Arc::new(Entropy::from_os()));
+        let folder =
+            claim_folder(&self.node.data_dir, &disk, &cluster, &self.name, &entropy).await?;
+        let platform = RealMachine { root: self.machine_root };
+        let machine = (platform.facts(&cluster, &self.name, folder))
+            .context("cannot tell which machine this is")?;
         let config = HostConfig {
             name: self.name,
             facts: HostFacts {
                 address: node.address.clone(),
                 api: node.url.clone(),
-                memory_bytes: self.memory.0,
+                memory_bytes: memory.0,
                 link_bytes_s,
                 labels: self.label.into_iter().collect(),
+                machine,
                 ..HostFacts::default()
             },
             controllers: self.controller,
             link: Link::new(link_bytes_s, Timer::Precise),
             steps: self.steps.hook(),
-            platform: None,
+            platform: Some(Arc::new(platform)),
         };
-        let (network, entropy) = (node.network.clone(), Arc::new(Entropy::from_os()));
+        let network = node.network.clone();
         let host =
             Host::start(config, network, Arc::new(hypervisor), Arc::new(disk), entropy).await?;
         tokio::spawn(survey_holds(host.clone()));

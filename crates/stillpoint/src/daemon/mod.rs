@@ -4,6 +4,7 @@ pub mod controller;
 pub mod etcd_member;
 pub mod host;
 mod local;
+pub mod machine;
 pub mod settings;
 
 use std::fs::DirBuilder;

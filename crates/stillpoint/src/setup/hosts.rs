@@ -90,7 +90,7 @@ impl Invite {
 pub struct Join {
     /// What `stillpoint invite` printed, or - to read it from stdin
     invitation: String,
-    /// The memory to offer to guests [default: 90% of this machine's]
+    /// The memory to offer to guests [default: 90% of what the daemon finds at each start]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
     /// The most that migrations may send, and receive, such as 10Gbit
@@ -126,14 +126,15 @@ impl Join {
         write_private(draft.identity(), CHECKING_KEY_FILE, joined.token_key)?;
 
         let address = joined.addresses.first().context("the invitation names no address")?;
-        let memory = self.memory.unwrap_or_else(most_of_the_memory);
         let mut settings = HOST.node_settings(address);
         settings.extend([
             ("name".to_owned(), joined.name.as_str().into()),
             ("controller".to_owned(), joined.controllers.into()),
-            ("memory".to_owned(), memory.to_string().into()),
             ("link".to_owned(), self.link.to_string().into()),
         ]);
+        // Only the daemon can choose a default, since its cgroup is not this command's.
+        settings.extend(self.memory.map(|size| ("memory".to_owned(), size.to_string().into())));
+        let memory = self.memory.map_or("90% of the memory".into(), |size| size.to_string());
         // A list, since a table would capture any key that an operator appends to the file.
         let labels: Vec<_> =
             self.label.iter().map(|(key, value)| format!("{key}={value}")).collect();
@@ -162,10 +163,4 @@ async fn replace(envelope: Envelope, dir: &Path) -> Result<Outcome> {
     new.save(&identity)?;
     let (name, restart) = (joined.name, HOST.how_to_restart(dir));
     Ok(Outcome { config, advice: format!("{name} has a new key. Next:\n  {restart}") })
-}
-
-/// In whole MiB. The rest is for the system and the daemon.
-fn most_of_the_memory() -> Size {
-    let machine = rustix::system::sysinfo();
-    Size((machine.totalram * u64::from(machine.mem_unit) / 10 * 9) & !((1 << 20) - 1))
 }

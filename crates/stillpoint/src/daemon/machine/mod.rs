@@ -1,0 +1,29 @@
+//! The real machine under a host daemon.
+
+mod folder;
+mod identity;
+mod shutdown;
+
+use std::path::PathBuf;
+
+use stillpoint_api::{HostProblem, Size};
+use stillpoint_host::Platform;
+use stillpoint_os::Cgroups;
+
+pub use self::folder::claim_folder;
+
+pub struct RealMachine {
+    /// `/`, except in tests.
+    pub root: PathBuf,
+}
+
+impl Platform for RealMachine {
+    fn problems(&self) -> Vec<HostProblem> {
+        [shutdown::problem(&self.root)].into_iter().flatten().collect()
+    }
+}
+
+/// What a host offers unless it is told, in whole MiB. The rest is for the system and the daemon.
+pub fn most_of_the_memory(cgroups: &Cgroups) -> std::io::Result<Size> {
+    Ok(Size((cgroups.memory_limit()? / 10 * 9) & !((1 << 20) - 1)))
+}
