@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{SealFlags, fcntl_get_seals, fstat};
 use rustix::io::retry_on_intr;
-use stillpoint_machine::{LANE_PAGES, MachineError, PageNumber, Result};
+use stillpoint_machine::{LANE_PAGES, MachineError, PageNumber, Result, encoding};
 use stillpoint_priority::Role;
 use stillpoint_process::frame::{Frame, Inbox};
 use stillpoint_process::protocol::{LANE_BYTES, LaneCall, LaneReply};
@@ -74,9 +74,10 @@ impl Lane {
         let mut inbox = Inbox::default();
         loop {
             self.guest.gauges.copying(|| {
-                let reply = match self.next_call(&mut inbox)? {
-                    LaneCall::Read(pages) => self.read(&pages),
-                    LaneCall::Write { pages, zeroed } => self.write(&pages, &zeroed),
+                let reply = match encoding::decode(self.next_call(&mut inbox)?) {
+                    Ok(LaneCall::Read(pages)) => self.read(&pages),
+                    Ok(LaneCall::Write { pages, zeroed }) => self.write(&pages, &zeroed),
+                    Err(cause) => Err(cause.into()),
                 };
                 Frame::new(&reply)?.send(&self.socket)
             })?;
@@ -84,11 +85,10 @@ impl Lane {
     }
 
     /// A thread that waited in `recvmsg` would also be woken when the daemon reads its reply.
-    fn next_call(&self, inbox: &mut Inbox) -> io::Result<LaneCall> {
-        if let Some(call) = inbox.take()? {
-            return Ok(call);
+    fn next_call<'a>(&self, inbox: &'a mut Inbox) -> io::Result<&'a [u8]> {
+        if !inbox.has_message()? {
+            retry_on_intr(|| poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], None))?;
         }
-        retry_on_intr(|| poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], None))?;
         inbox.next(&self.socket)
     }
 

@@ -13,7 +13,9 @@ use stillpoint_machine::{Origin, Result};
 use stillpoint_priority::Role;
 use stillpoint_process::Badge;
 use stillpoint_process::frame::{Frame, Inbox};
-use stillpoint_process::protocol::{Call, Hello, Numbered, Outcome, Reply, require_same_user};
+use stillpoint_process::protocol::{
+    Call, Hello, Numbered, Outcome, Reply, decode_call, require_same_user,
+};
 
 use crate::control::{self, Doorbell, Listener, ORPHAN_LIFE};
 use crate::guest::{Guest, cannot};
@@ -38,12 +40,20 @@ fn run(badge: &Badge) -> io::Result<()> {
     Role::Control.assume();
     let (socket, mut inbox) = (detach()?, Inbox::default());
     socket.set_read_timeout(Some(ORPHAN_LIFE))?;
-    let hello: Hello = inbox.next(&socket)?;
-    Frame::new(&Hello::OURS)?.send(&socket)?;
-    let (Hello::OURS, Numbered { number, body: Call::Launch { origin, witness_dir } }) =
-        (hello, inbox.next(&socket)?)
-    else {
+    let hello = Hello::parse(inbox.next(&socket)?)?;
+    Hello::OURS.frame().send(&socket)?;
+    if hello != Hello::OURS {
         return Err(io::ErrorKind::InvalidData.into());
+    }
+    let Numbered { number, body } = decode_call(inbox.next(&socket)?)?;
+    let answer = |result| {
+        let body = Outcome { result, wants_pings: false };
+        Frame::new(&Numbered { number, body })?.send(&socket)
+    };
+    let (origin, witness_dir) = match body {
+        Ok(Call::Launch { origin, witness_dir }) => (origin, witness_dir),
+        Ok(_) => return Err(io::ErrorKind::InvalidData.into()),
+        Err(refusal) => return answer(Err(refusal)),
     };
     let is_quick = match origin {
         Origin::Incoming(_) => true,
@@ -57,9 +67,7 @@ fn run(badge: &Badge) -> io::Result<()> {
         Ok((guest, listener))
     };
     let launched = if is_quick { launch() } else { unless_abandoned(&socket, launch) };
-    let result = launched.as_ref().map(|_| Reply::Done).map_err(Clone::clone);
-    Frame::new(&Numbered { number, body: Outcome { result, wants_pings: false } })?
-        .send(&socket)?;
+    answer(launched.as_ref().map(|_| Reply::Done).map_err(Clone::clone))?;
     let (guest, listener) = launched.map_err(io::Error::other)?;
     guest.fault_in_ahead();
     socket.set_nonblocking(true)?;

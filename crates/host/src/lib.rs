@@ -132,7 +132,7 @@ fn problem_of(error: MachineError) -> Problem {
         MachineError::Silent => Problem::unreachable(error),
         MachineError::Gone => Problem::new(Code::NotHere, error),
         MachineError::Invalid(_) => Problem::invalid(error),
-        MachineError::Mismatch { .. } | MachineError::Failed(_) => {
+        MachineError::Mismatch { .. } | MachineError::Failed(_) | MachineError::Unsupported(_) => {
             Problem::new(Code::Failed, error)
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use stillpoint_net::pki::fingerprint;
-use stillpoint_process::Badge;
+use stillpoint_process::{Badge, remove_runtime_folders};
 
 use crate::folder::{Folder, remove_folder, unpublish};
 use crate::processes::{self, Process};
@@ -75,6 +75,14 @@ impl Marks {
     fn clean_up(&self) -> Result<()> {
         let unpublished = unpublish(&self.data);
         self.sweep()?;
+        match &self.hosts {
+            None => remove_runtime_folders(&self.cluster_id, None)?,
+            Some(hosts) => {
+                for host in hosts {
+                    remove_runtime_folders(&self.cluster_id, Some(host))?;
+                }
+            }
+        }
         Ok(remove_folder(&self.scratch()).and(unpublished)?)
     }
 

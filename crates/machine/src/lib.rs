@@ -121,6 +121,20 @@ pub enum MachineError {
     Invalid(String),
     #[error("{0}")]
     Failed(String),
+    /// The process runs a release that lacks the named call, or part of one. Nothing was done.
+    #[error("the guest process runs another release, which does not know `{0}`")]
+    Unsupported(String),
+}
+
+impl From<encoding::DecodeError> for MachineError {
+    fn from(error: encoding::DecodeError) -> Self {
+        match error {
+            encoding::DecodeError::Unknown(name) => Self::Unsupported(name),
+            encoding::DecodeError::Malformed(cause) => {
+                Self::Invalid(format!("a call to the guest process is malformed: {cause}"))
+            }
+        }
+    }
 }
 
 pub type Result<T, E = MachineError> = std::result::Result<T, E>;
@@ -143,6 +157,13 @@ pub trait Machine: Send + Sync {
     fn shape(&self) -> &Shape;
 
     fn pid(&self) -> u32;
+
+    /// Whether the process was started by release 0.2, whose rules it keeps until it moves. It
+    /// stores no newer field, and a newer call fails as [`MachineError::Unsupported`]. Waits only
+    /// if the process has never answered.
+    async fn is_version_1(&self) -> Result<bool> {
+        Ok(false)
+    }
 
     /// Answers within `budget`. A command that reaches the guest later than that is not carried out.
     async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer>;

@@ -1,4 +1,4 @@
-//! Messages on a unix stream socket: a little-endian `u32` length, then that much postcard.
+//! Messages on a unix stream socket: a little-endian `u32` length, then that many bytes.
 //!
 //! Both ends use these buffers. They wait only if the socket does.
 
@@ -13,7 +13,7 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use stillpoint_machine::encoding;
 
 /// Enough for the dirty log of the largest guest, with every page dirty.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
@@ -23,7 +23,7 @@ const LENGTH_BYTES: usize = 4;
 /// A buffer has this size at rest, and grows only as bytes really arrive.
 const RESTING_BYTES: usize = 4096;
 
-fn malformed(cause: impl std::fmt::Display) -> io::Error {
+pub(crate) fn malformed(cause: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("malformed frame: {cause}"))
 }
 
@@ -36,7 +36,18 @@ pub struct Frame {
 
 impl Frame {
     pub fn new(message: &impl Serialize) -> io::Result<Self> {
-        let mut bytes = postcard::to_extend(message, vec![0; LENGTH_BYTES]).map_err(malformed)?;
+        Self::written_by(|bytes| encoding::append(bytes, message))
+    }
+
+    /// A message that is encoded already.
+    pub fn raw(body: &[u8]) -> io::Result<Self> {
+        Self::written_by(|bytes| bytes.extend_from_slice(body))
+    }
+
+    fn written_by(write: impl FnOnce(&mut Vec<u8>)) -> io::Result<Self> {
+        let mut bytes = Vec::with_capacity(256);
+        bytes.resize(LENGTH_BYTES, 0);
+        write(&mut bytes);
         let length = bytes.len() - LENGTH_BYTES;
         if length > MAX_FRAME_BYTES {
             return Err(malformed(format_args!("{length} bytes is too long")));
@@ -114,8 +125,8 @@ impl Inbox {
         }
     }
 
-    /// The next message, if all of it has arrived.
-    pub fn take<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+    /// The length of the next message, if all of it has arrived.
+    fn whole(&self) -> io::Result<Option<usize>> {
         let waiting = &self.buffer[self.start..self.end];
         let Some((length, rest)) = waiting.split_first_chunk::<LENGTH_BYTES>() else {
             return Ok(None);
@@ -124,21 +135,21 @@ impl Inbox {
         if length > MAX_FRAME_BYTES {
             return Err(malformed(format_args!("{length} bytes is too long")));
         }
-        let Some(body) = rest.get(..length) else { return Ok(None) };
-        self.start += LENGTH_BYTES + length;
-        match postcard::take_from_bytes(body).map_err(malformed)? {
-            (message, []) => Ok(Some(message)),
-            _ => Err(malformed("bytes are left over")),
-        }
+        Ok((length <= rest.len()).then_some(length))
+    }
+
+    pub fn has_message(&self) -> io::Result<bool> {
+        Ok(self.whole()?.is_some())
     }
 
     /// Reads until a message is whole. After `WouldBlock`, call it again.
-    pub fn next<T: DeserializeOwned>(&mut self, socket: impl AsFd) -> io::Result<T> {
+    pub fn next(&mut self, socket: impl AsFd) -> io::Result<&[u8]> {
         loop {
-            match self.take()? {
-                Some(message) => return Ok(message),
-                None => self.receive(&socket)?,
+            if let Some(length) = self.whole()? {
+                self.start += LENGTH_BYTES + length;
+                return Ok(&self.buffer[self.start - length..self.start]);
             }
+            self.receive(&socket)?;
         }
     }
 

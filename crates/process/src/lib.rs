@@ -8,7 +8,12 @@ mod badge;
 mod driver;
 pub mod frame;
 pub mod protocol;
+#[cfg(feature = "driver")]
+mod runtime_folder;
+pub mod v1;
 
 pub use badge::{Badge, SUBCOMMAND, find_guests};
 #[cfg(feature = "driver")]
 pub use driver::ProcessHypervisor;
+#[cfg(feature = "driver")]
+pub use runtime_folder::remove_runtime_folders;

@@ -11,17 +11,26 @@
 //! A process gets its first connection as its standard input, and later ones on the socket that
 //! its [`Badge`](crate::Badge) names. A lane has a socket of its own, on which each [`LaneCall`]
 //! is answered with a [`LaneReply`].
+//!
+//! All but the hello is in the tagged [`encoding`], so the version need not rise for a new field or
+//! call. A process refuses a call that it does not know, and serves the next. [`v1`](crate::v1) has
+//! the version before.
 
 use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use rustix::time::{ClockId, clock_gettime};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use stillpoint_machine::encoding;
 use stillpoint_machine::{
     Checksums, LANE_PAGES, MachineError, Origin, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status,
 };
 use stillpoint_runstate::{Answer, AttemptId, Epoch, Event, Order, Request};
+
+use crate::frame::{Frame, malformed};
 
 /// The size of the memory that the two ends of a lane share.
 pub const LANE_BYTES: usize = LANE_PAGES * PAGE_BYTES;
@@ -42,14 +51,25 @@ pub fn require_same_user(socket: impl AsFd) -> io::Result<u32> {
 }
 
 /// The first frame each way. Its form never changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
-    pub magic: [u8; 8],
-    pub version: u32,
+    pub version: u8,
 }
 
 impl Hello {
-    pub const OURS: Self = Self { magic: *b"STLPGEST", version: 1 };
+    pub const OURS: Self = Self { version: 2 };
+    const MAGIC: &[u8] = b"STLPGEST";
+
+    pub fn frame(self) -> Frame {
+        Frame::raw(&[Self::MAGIC, &[self.version]].concat()).expect("a hello is short")
+    }
+
+    pub fn parse(body: &[u8]) -> io::Result<Self> {
+        match body.strip_prefix(Self::MAGIC) {
+            Some(&[version]) => Ok(Self { version }),
+            _ => Err(malformed("it is not a hello")),
+        }
+    }
 }
 
 /// A reply has its call's number.
@@ -57,6 +77,18 @@ impl Hello {
 pub struct Numbered<T> {
     pub number: u64,
     pub body: T,
+}
+
+/// Reads a call, or why it must be refused. An error means that it has not even a number.
+pub fn decode_call(body: &[u8]) -> io::Result<Numbered<Result<Call, MachineError>>> {
+    match encoding::decode(body) {
+        Ok(Numbered { number, body }) => Ok(Numbered { number, body: Ok(body) }),
+        Err(cause) => {
+            let Numbered { number, body: IgnoredAny } =
+                encoding::decode(body).map_err(malformed)?;
+            Ok(Numbered { number, body: Err(cause.into()) })
+        }
+    }
 }
 
 /// Most are the methods of [`Machine`](stillpoint_machine::Machine). Deadlines are on
@@ -90,7 +122,7 @@ pub enum Call {
     SaveAhead {
         cursor: u64,
     },
-    LoadAhead(Vec<u8>),
+    LoadAhead(ByteBuf),
     Seal {
         attempt: AttemptId,
         hold: Epoch,
@@ -121,16 +153,14 @@ pub struct Outcome {
     pub wants_pings: bool,
 }
 
-/// The dirty ones among 64 pages.
+/// The first of 64 pages, and a bit for each that is dirty. A log has too many to name the two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DirtyWord {
-    pub first: PageNumber,
-    pub bits: u64,
-}
+pub struct DirtyWord(pub PageNumber, pub u64);
 
 impl DirtyWord {
     pub fn pages(self) -> impl Iterator<Item = PageNumber> {
-        set_bits(self.bits).map(move |bit| self.first | bit)
+        let Self(first, bits) = self;
+        set_bits(bits).map(move |bit| first | bit)
     }
 }
 

@@ -5,12 +5,13 @@ use std::os::unix::net::UnixStream;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use serde::de::DeserializeOwned;
+use stillpoint_machine::encoding::decode;
 use stillpoint_process::frame::{Frame, Inbox};
-use stillpoint_process::protocol::{Call, Hello, LaneCall, LaneReply, Numbered, Outcome};
+use stillpoint_process::protocol::{Hello, LaneCall, LaneReply, Numbered, Outcome, decode_call};
+use stillpoint_process::v1;
 
 /// The messages in `bytes`, sent `piece` at a time, and the error that ends them.
-fn parse<T: DeserializeOwned>(bytes: &[u8], piece: usize) -> (Vec<T>, ErrorKind) {
+fn parse(bytes: &[u8], piece: usize) -> (Vec<Vec<u8>>, ErrorKind) {
     let (mut near, far) = UnixStream::pair().unwrap();
     far.set_nonblocking(true).unwrap();
     let (mut inbox, mut messages) = (Inbox::default(), Vec::new());
@@ -18,14 +19,14 @@ fn parse<T: DeserializeOwned>(bytes: &[u8], piece: usize) -> (Vec<T>, ErrorKind)
         near.write_all(piece).unwrap();
         loop {
             match inbox.next(&far) {
-                Ok(message) => messages.push(message),
+                Ok(message) => messages.push(message.to_vec()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return (messages, error.kind()),
             }
         }
     }
     drop(near);
-    (messages, inbox.next::<T>(&far).err().unwrap().kind())
+    (messages, inbox.next(&far).err().unwrap().kind())
 }
 
 fn framed(body: &[u8]) -> Vec<u8> {
@@ -35,8 +36,8 @@ fn framed(body: &[u8]) -> Vec<u8> {
 proptest! {
     #[test]
     fn messages_survive_any_cutting(sent in vec(vec(any::<u8>(), 0..9000), 0..6), piece in 1..20_000usize) {
-        let bytes: Vec<u8> = sent.iter().flat_map(|m| framed(&postcard::to_stdvec(m).unwrap())).collect();
-        prop_assert_eq!(parse::<Vec<u8>>(&bytes, piece), (sent, ErrorKind::UnexpectedEof));
+        let bytes: Vec<u8> = sent.iter().flat_map(|m| framed(m)).collect();
+        prop_assert_eq!(parse(&bytes, piece), (sent, ErrorKind::UnexpectedEof));
     }
 }
 
@@ -44,20 +45,21 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
 
     #[test]
-    fn any_body_is_one_message_or_an_error(body in vec(prop_oneof![0..16u8, any::<u8>()], 0..60)) {
-        fn check<T: DeserializeOwned>(body: &[u8]) -> bool {
-            let (messages, end) = parse::<T>(&framed(body), 64);
-            matches!((messages.len(), end), (1, ErrorKind::UnexpectedEof) | (0, ErrorKind::InvalidData))
+    fn any_body_is_one_message_or_an_error(body in vec(prop_oneof![0..16u8, 0x80..0xb0u8, any::<u8>()], 0..60)) {
+        fn check<T, E>(body: &[u8], read: impl Fn(&[u8]) -> Result<T, E>) -> bool {
+            read(body).is_err() || read(&[body, &[0]].concat()).is_err()
         }
-        prop_assert!(check::<Hello>(&body) && check::<Numbered<Call>>(&body));
-        prop_assert!(check::<Numbered<Outcome>>(&body));
-        prop_assert!(check::<LaneCall>(&body) && check::<LaneReply>(&body));
+        prop_assert!(check(&body, Hello::parse) && check(&body, decode_call));
+        prop_assert!(check(&body, decode::<Numbered<Outcome>>));
+        prop_assert!(check(&body, decode::<LaneCall>) && check(&body, decode::<LaneReply>));
+        prop_assert!(check(&body, v1::decode::<v1::Outcome, Numbered<Outcome>>));
+        prop_assert!(check(&body, v1::decode::<v1::LaneReply, LaneReply>));
     }
 }
 
 #[test]
 fn an_absurd_length_is_refused_before_its_body() {
-    assert_eq!(parse::<Hello>(&[0xff; 4], 4), (vec![], ErrorKind::InvalidData));
+    assert_eq!(parse(&[0xff; 4], 4), (vec![], ErrorKind::InvalidData));
 }
 
 #[test]
@@ -69,7 +71,7 @@ fn descriptors_arrive_with_their_own_frame() {
     }
     let mut inbox = Inbox::default();
     for _ in 0..5 {
-        let count: usize = inbox.next(&far).unwrap();
+        let count: usize = decode(inbox.next(&far).unwrap()).unwrap();
         assert!((0..count).all(|_| inbox.take_descriptor().is_some()));
     }
     assert!(inbox.take_descriptor().is_none());

@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use crate::{Answer, AttemptId, Command, DeliveryId, Epoch, Refusal};
+use crate::{Answer, AttemptId, Command, DeliveryId, Epoch, Refusal, RunState};
 
 /// How many receipts a guest keeps. A command leaves one, and a withdrawal two.
 pub const RECEIPT_WINDOW: usize = 32_768;
 
 /// What a receipt is filed under.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Key([u8; 16]);
+pub(crate) struct Key(#[serde(with = "serde_bytes")] [u8; 16]);
 
 impl Key {
     fn of(namespace: u64, bytes: &[u8]) -> Self {
@@ -69,10 +69,65 @@ pub(crate) enum Receipt {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "PackedEntry", from = "PackedEntry")]
 struct Entry {
     key: Key,
     epoch: Epoch,
     receipt: Receipt,
+}
+
+/// A window's worth of field names would treble what a move carries, so the usual receipts travel
+/// without them. These forms never change: a receipt that has more to say goes whole.
+#[derive(Serialize, Deserialize)]
+struct PackedEntry(Key, Epoch, Packed);
+
+#[derive(Serialize, Deserialize)]
+enum Packed {
+    Whole(Receipt),
+    #[serde(rename = "h")]
+    Held(u32, Epoch, bool),
+    #[serde(rename = "a")]
+    Accepted(u32, Epoch),
+    #[serde(rename = "r")]
+    Released(u32, Epoch, RunState, u32),
+}
+
+impl From<Entry> for PackedEntry {
+    fn from(Entry { key, epoch: filed_at, receipt }: Entry) -> Self {
+        let packed = match receipt {
+            Receipt::Answered { fingerprint, outcome: Ok(ref answer) } => match *answer {
+                Answer::Held { epoch, was_executing } => {
+                    Packed::Held(fingerprint, epoch, was_executing)
+                }
+                Answer::Accepted { epoch } => Packed::Accepted(fingerprint, epoch),
+                Answer::Released { epoch, state, holds_left } => {
+                    Packed::Released(fingerprint, epoch, state, holds_left)
+                }
+                _ => Packed::Whole(receipt),
+            },
+            _ => Packed::Whole(receipt),
+        };
+        Self(key, filed_at, packed)
+    }
+}
+
+impl From<PackedEntry> for Entry {
+    fn from(PackedEntry(key, filed_at, packed): PackedEntry) -> Self {
+        let answered = |fingerprint, answer| Receipt::Answered { fingerprint, outcome: Ok(answer) };
+        let receipt = match packed {
+            Packed::Whole(receipt) => receipt,
+            Packed::Held(fingerprint, epoch, was_executing) => {
+                answered(fingerprint, Answer::Held { epoch, was_executing })
+            }
+            Packed::Accepted(fingerprint, epoch) => {
+                answered(fingerprint, Answer::Accepted { epoch })
+            }
+            Packed::Released(fingerprint, epoch, state, holds_left) => {
+                answered(fingerprint, Answer::Released { epoch, state, holds_left })
+            }
+        };
+        Self { key, epoch: filed_at, receipt }
+    }
 }
 
 /// A stretch of a guest's receipts, on its way to another host.

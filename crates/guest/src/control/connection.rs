@@ -9,7 +9,7 @@ use std::time::Instant;
 use rustix::event::{PollFd, PollFlags};
 use stillpoint_machine::{MachineError, Result};
 use stillpoint_process::frame::{Frame, Inbox};
-use stillpoint_process::protocol::{Call, Numbered, Outcome, Reply};
+use stillpoint_process::protocol::{Call, Numbered, Outcome, Reply, decode_call};
 
 use super::monitor::Monitor;
 use super::sums::Sums;
@@ -69,14 +69,17 @@ impl Connection {
                 frame.send(&self.socket)?;
                 self.outbox.pop_front();
             }
-            let Some(Numbered { number, body }) = self.inbox.take()? else { return Ok(()) };
+            if !self.inbox.has_message()? {
+                return Ok(());
+            }
+            let Numbered { number, body } = decode_call(self.inbox.next(&self.socket)?)?;
             let result = match body {
-                Call::Checksums => {
+                Ok(Call::Checksums) => {
                     self.sums.ask(number);
                     continue;
                 }
-                Call::OpenLane => self.open_lane(monitor),
-                call => monitor.perform(call),
+                Ok(Call::OpenLane) => self.open_lane(monitor),
+                call => call.and_then(|call| monitor.perform(call)),
             };
             self.reply(monitor, number, result)?;
         }

@@ -6,7 +6,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use stillpoint_handoff::GuestId;
-use stillpoint_machine::{Origin, Saved, Shape, Start};
+use stillpoint_machine::{Origin, Saved, Shape, Start, encoding};
 use stillpoint_process::Badge;
 use stillpoint_process::protocol::{Call, Reply};
 use stillpoint_runstate::{Answer, AttemptId, Command, Order, Request, Tenure, Ticket};
@@ -114,7 +114,7 @@ proptest! {
     #[test]
     fn damaged_receipts_never_complete_a_copy(damages in damages()) {
         let mut destination = monitor(Origin::Incoming(ticket()));
-        let loaded = destination.perform(Call::LoadAhead(damage(sealed().0, &damages)));
+        let loaded = destination.perform(Call::LoadAhead(damage(sealed().0, &damages).into()));
         prop_assert!(loaded.is_ok() || !damages.is_empty());
         prop_assert!(destination.perform(order(Order::Activate(ATTEMPT))).is_err());
     }
@@ -123,7 +123,7 @@ proptest! {
     fn damaged_calls_leave_the_guest_answering(chosen: Index, damages in damages()) {
         let (mut source, mut calls) = (source(), calls());
         let call = chosen.get_mut(&mut calls);
-        if let Ok(other) = postcard::from_bytes(&damage(postcard::to_stdvec(call)?, &damages)) {
+        if let Ok(other) = encoding::decode(&damage(encoding::encode(call), &damages)) {
             *call = other;
         }
         for call in calls {

@@ -6,7 +6,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 
 use stillpoint_process::Badge;
-use stillpoint_process::frame::{Frame, Inbox};
+use stillpoint_process::frame::Inbox;
 use stillpoint_process::protocol::{Hello, require_same_user};
 
 pub struct Listener {
@@ -38,10 +38,10 @@ impl Listener {
             self.caller = Some((socket, Inbox::default()));
         }
         let (socket, mut inbox) = self.caller.take()?;
-        match inbox.next::<Hello>(&socket) {
+        match inbox.next(&socket).and_then(Hello::parse) {
             Ok(hello) => {
                 // Another version is answered too, so that it can say why it is refused.
-                Frame::new(&Hello::OURS).and_then(|mut frame| frame.send(&socket)).ok()?;
+                Hello::OURS.frame().send(&socket).ok()?;
                 (hello == Hello::OURS).then_some((socket, inbox))
             }
             Err(error) => {

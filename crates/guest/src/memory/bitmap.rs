@@ -71,8 +71,8 @@ impl DirtyLog {
     pub fn take(&self) -> Vec<DirtyWord> {
         (0..self.summary.0.len() as u32)
             .flat_map(|at| set_bits(self.summary.take_word(at)).map(move |bit| at * 64 + bit))
-            .map(|index| DirtyWord { first: index * 64, bits: self.pages.take_word(index) })
-            .filter(|word| word.bits != 0)
+            .map(|index| DirtyWord(index * 64, self.pages.take_word(index)))
+            .filter(|DirtyWord(_, bits)| *bits != 0)
             .collect()
     }
 }

@@ -3,6 +3,7 @@
 mod commands;
 mod lifetime;
 mod migration;
+mod releases;
 mod rig;
 mod snapshots;
 mod workloads;

@@ -11,7 +11,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_machine::{
     Hypervisor, LANE_PAGES, Machine, Origin, PAGE_BYTES, PageNumber, Result, Saved, Shape, Start,
 };
-use stillpoint_process::{ProcessHypervisor, find_guests};
+use stillpoint_process::{ProcessHypervisor, find_guests, remove_runtime_folders};
 use stillpoint_runstate::{Answer, AttemptId, Command, Epoch, Order, Request, Ticket};
 use tempfile::TempDir;
 
@@ -31,6 +31,7 @@ impl Drop for Rig {
         for pid in find_guests(&self.cluster, None) {
             signal(pid, Signal::KILL);
         }
+        remove_runtime_folders(&self.cluster, None).unwrap();
     }
 }
 

@@ -8,7 +8,7 @@ use stillpoint_machine::{MachineError, Result};
 use stillpoint_runstate::{Answer, Authority, Command, Order};
 use tokio::sync::{Notify, oneshot};
 
-use crate::frame::Frame;
+use super::version::Version;
 use crate::protocol::{Call, Numbered, Reply};
 
 /// Past this many unsent calls, those that nobody waits for any more are dropped. The socket's
@@ -24,12 +24,15 @@ pub struct Calls {
 #[derive(Default)]
 struct Queues {
     last_number: u64,
-    unsent: VecDeque<(Frame, Caller)>,
+    unsent: VecDeque<(Unsent, Caller)>,
     /// How many unsent calls survived the last purge.
     survivors: usize,
     unanswered: HashMap<u64, Caller>,
     closed: Option<MachineError>,
+    version: Option<Version>,
 }
+
+type Unsent = (Numbered<Call>, Vec<OwnedFd>);
 
 struct Caller {
     number: u64,
@@ -89,22 +92,20 @@ impl Calls {
         }
         queues.last_number += 1;
         let (number, takes_engine_hold) = (queues.last_number, takes_engine_hold(&call));
-        let frame = Frame::new(&Numbered { number, body: call })
-            .map_err(|cause| MachineError::Invalid(cause.to_string()))?
-            .with_descriptors(descriptors);
+        let unsent = (Numbered { number, body: call }, descriptors);
         let (reply, receiver) = oneshot::channel();
-        queues.unsent.push_back((frame, Caller { number, reply, takes_engine_hold }));
+        queues.unsent.push_back((unsent, Caller { number, reply, takes_engine_hold }));
         self.queued.notify_one();
         Ok(receiver)
     }
 
-    pub async fn next_to_send(&self) -> Frame {
+    pub async fn next_to_send(&self) -> Unsent {
         loop {
             {
                 let mut queues = self.queues.lock();
-                if let Some((frame, caller)) = queues.unsent.pop_front() {
+                if let Some((unsent, caller)) = queues.unsent.pop_front() {
                     queues.unanswered.insert(caller.number, caller);
-                    return frame;
+                    return unsent;
                 }
             }
             self.queued.notified().await;
@@ -124,6 +125,22 @@ impl Calls {
     fn release_unclaimed(&self, unread: Result<Reply>) {
         if let Ok(Reply::Answer(Answer::Held { epoch, .. })) = unread {
             self.tell(Call::Order { order: Order::Release(epoch), deadline_ns: u64::MAX });
+        }
+    }
+
+    /// Known once the process has said hello.
+    pub fn version(&self) -> Option<Version> {
+        self.queues.lock().version
+    }
+
+    /// The process has taken a new connection, and will read no more from the last. So what it had
+    /// not answered either has acted or never will, and what nobody waits for must not act now.
+    pub fn connected(&self, version: Version) {
+        let mut queues = self.queues.lock();
+        queues.version = Some(version);
+        queues.unsent.retain(|(_, caller)| !caller.reply.is_closed());
+        for (_, caller) in queues.unanswered.drain() {
+            drop(caller.reply.send(Err(MachineError::Silent)));
         }
     }
 

@@ -3,20 +3,23 @@
 use std::convert::Infallible;
 use std::io;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use rustix::net::SocketAddrUnix;
-use stillpoint_machine::{ENGINE_SILENCE, MachineError};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use serde::Deserialize;
+use stillpoint_machine::{ENGINE_SILENCE, MachineError, encoding};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::calls::Calls;
+use super::failed;
 use super::process::Process;
 use super::socket::Socket;
-use super::{failed, unix_socket};
-use crate::Badge;
-use crate::frame::{Frame, Inbox};
+use super::version::Version;
+use crate::frame::Inbox;
 use crate::protocol::{Call, Hello, Numbered, Outcome, require_same_user};
+use crate::runtime_folder::RuntimeFolder;
+use crate::{Badge, v1};
 
 const PINGS_PER_SILENCE: u32 = 5;
 const DIAL_RETRY: Duration = Duration::from_millis(20);
@@ -31,45 +34,71 @@ pub async fn diagnose(process: &Process, cause: io::Error) -> MachineError {
     }
 }
 
-/// Runs until the process ends. `socket` is a new process's first connection.
+/// Runs until the process ends, and dials it again whenever the connection breaks. `first` is a new
+/// process's first connection.
 pub async fn serve(
     badge: Badge,
     process: Arc<Process>,
-    socket: Option<UnixStream>,
+    mut first: Option<UnixStream>,
     calls: Arc<Calls>,
+    lock: Weak<RuntimeFolder>,
 ) {
-    let connect = async {
-        match socket {
-            Some(socket) => Socket::new(socket),
-            None => Ok(dial(&badge, process.pid()).await),
+    let mut broken_by = None;
+    loop {
+        let connect = async {
+            match first.take() {
+                Some(socket) => greet_new(socket, &process).await,
+                None => dial(&badge, process.pid(), calls.version()).await,
+            }
+        };
+        let connected = tokio::select! {
+            biased;
+            connected = connect => connected,
+            () = process.gone() => Err(MachineError::Gone),
+        };
+        let mut connection = match connected {
+            Ok(connection) => connection,
+            Err(error) => break calls.close(error),
+        };
+        if let Some(cause) = broken_by {
+            let guest = &badge.shape.name;
+            tracing::warn!(guest, %cause, "the connection to a guest broke, and is made again");
         }
-    };
-    let socket = tokio::select! {
-        biased;
-        socket = connect => socket,
-        () = process.gone() => Err(io::ErrorKind::ConnectionRefused.into()),
-    };
-    // The process's end closes the socket, after the last replies, which may say why it ended.
-    let Err(cause) = async { talk(&socket?, &calls).await }.await;
-    calls.close(diagnose(&process, cause).await);
+        calls.connected(connection.version);
+        // The process's end closes the socket, after the last replies, which may say why it ended.
+        let Err(cause) = connection.talk(&calls).await;
+        if lock.strong_count() == 0 {
+            // The guest is the next daemon's.
+            break calls.close(diagnose(&process, cause).await);
+        }
+        broken_by = Some(cause);
+        drop(connection);
+        drop(timeout(DIAL_RETRY, process.gone()).await);
+    }
     process.gone().await;
     calls.close(MachineError::Gone);
 }
 
-async fn talk(socket: &Socket, calls: &Calls) -> io::Result<Infallible> {
-    socket.send(Frame::new(&Hello::OURS)?).await?;
-    tokio::select! {
-        biased;
-        error = read_replies(socket, calls) => error,
-        error = write_calls(socket, calls) => error,
+fn incompatible(theirs: Hello) -> MachineError {
+    let (theirs, ours) = (theirs.version, Hello::OURS.version);
+    let cause = format!("it speaks version {theirs}, and this build {ours}");
+    failed("talk to the guest process", cause)
+}
+
+async fn greet_new(socket: UnixStream, process: &Process) -> Result<Connection, MachineError> {
+    match async { Connection::greet(Socket::new(socket)?, Version::Current).await }.await {
+        Ok(greeted) => greeted.map_err(incompatible),
+        Err(cause) => Err(diagnose(process, cause).await),
     }
 }
 
 /// Tries for as long as the process lives, which may not be listening yet. A frozen one's socket
 /// still takes the connection.
-async fn dial(badge: &Badge, pid: u32) -> Socket {
+async fn dial(badge: &Badge, pid: u32, known: Option<Version>) -> Result<Connection, MachineError> {
     let connect = || {
-        let socket = unix_socket()?;
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let socket =
+            rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
         let address = SocketAddrUnix::new_abstract_name(badge.socket_name().as_bytes())?;
         rustix::net::connect(&socket, &address)?;
         if require_same_user(&socket)? != pid {
@@ -77,31 +106,77 @@ async fn dial(badge: &Badge, pid: u32) -> Socket {
         }
         Socket::new(socket)
     };
+    let mut version = known.unwrap_or(Version::Current);
     loop {
-        match connect() {
-            Ok(socket) => return socket,
+        match async { Connection::greet(connect()?, version).await }.await {
+            Ok(Ok(connection)) => return Ok(connection),
+            Ok(Err(theirs)) => version = Version::of(theirs).ok_or_else(|| incompatible(theirs))?,
             Err(_) => sleep(DIAL_RETRY).await,
         }
     }
 }
 
-async fn write_calls(socket: &Socket, calls: &Calls) -> io::Result<Infallible> {
-    loop {
-        socket.send(calls.next_to_send().await).await?;
+struct Connection {
+    socket: Socket,
+    inbox: Inbox,
+    version: Version,
+}
+
+/// What can be read of any release's [`Outcome`].
+#[derive(Deserialize)]
+struct Pings {
+    wants_pings: bool,
+}
+
+impl Connection {
+    /// A process that speaks another version says which, and hangs up.
+    async fn greet(socket: Socket, version: Version) -> io::Result<Result<Self, Hello>> {
+        let mut inbox = Inbox::default();
+        socket.send(version.hello().frame()).await?;
+        let theirs = Hello::parse(socket.receive(&mut inbox).await?)?;
+        Ok((theirs == version.hello()).then_some(Self { socket, inbox, version }).ok_or(theirs))
+    }
+
+    async fn talk(&mut self, calls: &Calls) -> io::Result<Infallible> {
+        let Self { socket, inbox, version } = self;
+        tokio::select! {
+            biased;
+            error = read_replies(socket, inbox, *version, calls) => error,
+            error = write_calls(socket, *version, calls) => error,
+        }
     }
 }
 
-async fn read_replies(socket: &Socket, calls: &Calls) -> io::Result<Infallible> {
-    let mut inbox = Inbox::default();
-    let hello: Hello = socket.receive(&mut inbox).await?;
-    if hello != Hello::OURS {
-        let (theirs, ours) = (hello.version, Hello::OURS.version);
-        return Err(io::Error::other(format!("it speaks version {theirs}, and this build {ours}")));
+async fn write_calls(socket: &Socket, version: Version, calls: &Calls) -> io::Result<Infallible> {
+    loop {
+        let (call, descriptors) = calls.next_to_send().await;
+        match version.frame::<v1::Call>(&call) {
+            Ok(frame) => socket.send(frame.with_descriptors(descriptors)).await?,
+            Err(error) => calls.answer(call.number, Err(error)),
+        }
     }
+}
+
+/// A reply that this build cannot read fails its own call, and no other.
+fn decode_reply(version: Version, body: &[u8]) -> io::Result<Numbered<Outcome>> {
+    version.decode::<v1::Outcome, _>(body).or_else(|cause| {
+        let Numbered { number, body: Pings { wants_pings } } =
+            encoding::decode(body).map_err(io::Error::other)?;
+        let result = Err(failed("understand the guest process", cause));
+        Ok(Numbered { number, body: Outcome { result, wants_pings } })
+    })
+}
+
+async fn read_replies(
+    socket: &Socket,
+    inbox: &mut Inbox,
+    version: Version,
+    calls: &Calls,
+) -> io::Result<Infallible> {
     // Each reply asks for at most one ping, so they cannot pile up before a frozen guest.
     let mut ping_at: Option<Instant> = None;
     loop {
-        let Numbered::<Outcome> { number, body } = tokio::select! {
+        let Numbered { number, body } = tokio::select! {
             biased;
             () = async { sleep_until(ping_at.expect("the guard checks it")).await },
                 if ping_at.is_some() =>
@@ -110,7 +185,7 @@ async fn read_replies(socket: &Socket, calls: &Calls) -> io::Result<Infallible> 
                 ping_at = None;
                 continue;
             }
-            reply = socket.receive(&mut inbox) => reply?,
+            reply = socket.receive(inbox) => decode_reply(version, reply?)?,
         };
         let next =
             || ping_at.unwrap_or_else(|| Instant::now() + ENGINE_SILENCE / PINGS_PER_SILENCE);

@@ -1,7 +1,7 @@
 //! The `Machine` interface, as calls to a guest process.
 
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -14,9 +14,11 @@ use tokio::task::JoinHandle;
 use super::calls::Calls;
 use super::lane::ProcessLane;
 use super::process::Process;
+use super::version::Version;
 use super::{connection, failed};
 use crate::Badge;
 use crate::protocol::{Call, DirtyWord, Reply, monotonic_ns};
+use crate::runtime_folder::RuntimeFolder;
 
 /// The guest's deadline comes a quarter of the budget early, but no more than this, so that its
 /// refusal has time to come back.
@@ -46,15 +48,27 @@ macro_rules! ask {
 }
 
 impl ProcessMachine {
-    pub fn start(badge: Badge, process: Arc<Process>, socket: Option<UnixStream>) -> Self {
+    pub fn start(
+        badge: Badge,
+        process: Arc<Process>,
+        socket: Option<UnixStream>,
+        lock: Weak<RuntimeFolder>,
+    ) -> Self {
         let (shape, calls) = (badge.shape.clone(), Arc::<Calls>::default());
         let connection =
-            tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone()));
+            tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
         Self { shape, process, calls, connection }
     }
 
     pub async fn perform(&self, call: Call) -> Result<()> {
         self.calls.call(call, Vec::new()).await.map(drop)
+    }
+
+    async fn version(&self) -> Result<Version> {
+        if self.calls.version().is_none() {
+            self.perform(Call::Ping).await?;
+        }
+        Ok(self.calls.version().expect("a process says hello before it answers"))
     }
 
     async fn within(&self, budget: Duration, call: impl FnOnce(u64) -> Call) -> Result<Answer> {
@@ -74,6 +88,10 @@ impl Machine for ProcessMachine {
 
     fn pid(&self) -> u32 {
         self.process.pid()
+    }
+
+    async fn is_version_1(&self) -> Result<bool> {
+        Ok(self.version().await? == Version::One)
     }
 
     async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer> {
@@ -111,8 +129,8 @@ impl Machine for ProcessMachine {
     }
 
     async fn open_lane(&self) -> Result<Box<dyn Lane>> {
-        let (lane, far_end) =
-            ProcessLane::new(self.process.clone()).map_err(|cause| failed("open a lane", cause))?;
+        let (lane, far_end) = ProcessLane::new(self.process.clone(), self.version().await?)
+            .map_err(|cause| failed("open a lane", cause))?;
         self.calls.call(Call::OpenLane, far_end).await?;
         Ok(Box::new(lane))
     }
@@ -122,7 +140,7 @@ impl Machine for ProcessMachine {
     }
 
     async fn load_ahead(&self, bytes: &[u8]) -> Result<()> {
-        self.perform(Call::LoadAhead(bytes.into())).await
+        self.perform(Call::LoadAhead(bytes.to_vec().into())).await
     }
 
     async fn seal(&self, attempt: AttemptId, hold: Epoch, cursor: u64) -> Result<Saved> {

@@ -6,29 +6,24 @@ mod lane;
 mod machine;
 mod process;
 mod socket;
+mod version;
 
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use rustix::io::Errno;
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use stillpoint_machine::{Hypervisor, Machine, MachineError, Origin, Result, Shape};
-use twox_hash::XxHash3_128;
 
 use self::machine::ProcessMachine;
 use self::process::Process;
 use crate::badge::scan;
 use crate::protocol::Call;
+use crate::runtime_folder::RuntimeFolder;
 use crate::{Badge, SUBCOMMAND};
-
-/// A daemon that has just been killed may need this long to let go of its name.
-const CLAIM_WAIT: Duration = Duration::from_secs(1);
 
 /// Runs one host's guests as processes that outlive it.
 pub struct ProcessHypervisor {
@@ -36,8 +31,7 @@ pub struct ProcessHypervisor {
     host: String,
     program: PathBuf,
     witness_dir: Option<PathBuf>,
-    /// A socket name that the kernel frees when this daemon dies, whatever became of its disk.
-    _claim: OwnedFd,
+    runtime_folder: Arc<RuntimeFolder>,
 }
 
 impl ProcessHypervisor {
@@ -51,12 +45,17 @@ impl ProcessHypervisor {
     ) -> io::Result<Self> {
         let (cluster, host) = (cluster_id.into(), host_name.into());
         Ok(Self {
-            _claim: claim(&cluster, &host)?,
+            runtime_folder: RuntimeFolder::lock(&cluster, &host)?.into(),
             program: program.into(),
             witness_dir: witness_dir.map(std::path::absolute).transpose()?,
             cluster,
             host,
         })
+    }
+
+    /// A private folder in memory. It outlives the daemon, and is empty after a reboot.
+    pub fn runtime_folder(&self) -> &Path {
+        self.runtime_folder.path()
     }
 
     async fn spawn(&self, badge: &Badge) -> io::Result<(Unfinished, UnixStream)> {
@@ -68,31 +67,6 @@ impl ProcessHypervisor {
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
         let spawn = move || Process::reaping(command.spawn()?).map(|p| Unfinished(Some(p)));
         Ok((tokio::task::spawn_blocking(spawn).await??, ours))
-    }
-}
-
-fn unix_socket() -> io::Result<OwnedFd> {
-    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-    Ok(rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?)
-}
-
-fn claim(cluster: &str, host: &str) -> io::Result<OwnedFd> {
-    let name = XxHash3_128::oneshot(format!("{cluster}\0{host}").as_bytes());
-    let address =
-        SocketAddrUnix::new_abstract_name(format!("stillpoint/host/{name:x}").as_bytes())?;
-    let (socket, deadline) = (unix_socket()?, Instant::now() + CLAIM_WAIT);
-    loop {
-        match rustix::net::bind(&socket, &address) {
-            Ok(()) => return Ok(socket),
-            Err(Errno::ADDRINUSE) if Instant::now() < deadline => {
-                std::thread::sleep(Duration::from_millis(10));
-            }
-            Err(Errno::ADDRINUSE) => {
-                let cause = format!("another daemon of host {host} is running on this machine");
-                return Err(io::Error::new(io::ErrorKind::AddrInUse, cause));
-            }
-            Err(other) => return Err(other.into()),
-        }
     }
 }
 
@@ -129,7 +103,8 @@ impl Hypervisor for ProcessHypervisor {
         let (mut unfinished, socket) =
             self.spawn(&badge).await.map_err(|cause| failed("start a guest process", cause))?;
         let process = unfinished.0.clone().expect("it is taken only below");
-        let machine = ProcessMachine::start(badge, process, Some(socket));
+        let lock = Arc::downgrade(&self.runtime_folder);
+        let machine = ProcessMachine::start(badge, process, Some(socket), lock);
         let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone() };
         if let Err(error) = machine.perform(launch).await {
             machine.destroy().await;
@@ -141,6 +116,7 @@ impl Hypervisor for ProcessHypervisor {
 
     async fn adopt(&self) -> Result<Vec<Arc<dyn Machine>>> {
         let (cluster, host) = (self.cluster.clone(), self.host.clone());
+        let lock = Arc::downgrade(&self.runtime_folder);
         let find = move || {
             let mut machines: Vec<Arc<dyn Machine>> = Vec::new();
             for pid in scan(&cluster, Some(&host))? {
@@ -148,7 +124,12 @@ impl Hypervisor for ProcessHypervisor {
                 // Read again now that the process is pinned, in case its pid was reused.
                 let badge = Badge::of_process(pid).filter(|b| b.belongs_to(&cluster, Some(&host)));
                 if let Some(badge) = badge {
-                    machines.push(Arc::new(ProcessMachine::start(badge, process, None)));
+                    machines.push(Arc::new(ProcessMachine::start(
+                        badge,
+                        process,
+                        None,
+                        lock.clone(),
+                    )));
                 }
             }
             io::Result::Ok(machines)

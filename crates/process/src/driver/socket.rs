@@ -6,7 +6,6 @@
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 
-use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -39,11 +38,8 @@ impl Socket {
     }
 
     /// Loses nothing if it is dropped.
-    pub async fn receive<T: DeserializeOwned>(&self, inbox: &mut Inbox) -> io::Result<T> {
-        loop {
-            if let Some(message) = inbox.take()? {
-                return Ok(message);
-            }
+    pub async fn receive<'a>(&self, inbox: &'a mut Inbox) -> io::Result<&'a [u8]> {
+        while !inbox.has_message()? {
             let mut ready = self.0.readable().await?;
             match inbox.receive(&self.0) {
                 Ok(()) if inbox.is_full() => {}
@@ -52,6 +48,7 @@ impl Socket {
                 _ => ready.clear_ready(),
             }
         }
+        inbox.next(&self.0)
     }
 }
 
@@ -68,15 +65,15 @@ mod tests {
         let messages = || (4080..4100).chain([0, 4 << 20, 1]).map(|size| vec![size as u8; size]);
         let send = async move {
             for message in messages() {
-                near.send(Frame::new(&message).unwrap()).await.unwrap();
+                near.send(Frame::raw(&message).unwrap()).await.unwrap();
             }
         };
         let receive = async {
             let mut inbox = Inbox::default();
             for message in messages() {
-                assert!(far.receive::<Vec<u8>>(&mut inbox).await.unwrap() == message);
+                assert!(far.receive(&mut inbox).await.unwrap() == message);
             }
-            far.receive::<Vec<u8>>(&mut inbox).await.unwrap_err().kind()
+            far.receive(&mut inbox).await.unwrap_err().kind()
         };
         assert_eq!(tokio::join!(send, receive).1, ErrorKind::UnexpectedEof);
     }
