@@ -11,15 +11,19 @@
 //!                              ◄───────  Runs or Refused, as the last word
 //! ```
 //!
-//! A frame is a 16-bit length and that many bytes of postcard. A source that has to wait within a
-//! cargo sends its next byte in place of a ping. The first six bytes and the form of `Refused` are the
-//! same in every version.
+//! A frame is a 16-bit length and that many bytes in the tagged [`encoding`]. A source that has to
+//! wait within a cargo sends its next byte in place of a ping.
+//!
+//! Only a cargo is followed by bytes, so a stream outlives a frame of a later release: the
+//! destination answers it with `Unknown`, and the source skips such a reply.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use stillpoint_copy::{Batch, Urgency};
+use stillpoint_machine::encoding::{self, DecodeError};
 use stillpoint_machine::{LANE_PAGES, PAGE_BYTES};
 use stillpoint_runstate::AttemptId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -27,8 +31,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::error::{Result, TransferError, within};
 
 const MAGIC: [u8; 4] = *b"SPPG";
-const VERSION: u16 = 2;
-const LONGEST_FRAME: usize = 2048;
+const VERSION: u16 = 3;
+const LONGEST_FRAME: usize = 8192;
 const LONGEST_REASON: usize = 1024;
 /// The most opaque state in one cargo.
 pub(crate) const LARGEST_STATE: usize = 64 << 20;
@@ -80,6 +84,8 @@ pub(crate) enum Reply {
     Runs,
     /// Like `Landed`, but held back, since other hosts send to the destination too.
     LandedInTurn,
+    /// Names a frame that the destination's release lacks.
+    Unknown(String),
 }
 
 impl Cargo {
@@ -146,7 +152,7 @@ async fn parse_greeting(stream: &mut (impl AsyncRead + Unpin)) -> Result<Greetin
         return Err(TransferError::Malformed("it does not start with a greeting".into()));
     }
     match stream.read_u16_le().await? {
-        VERSION => read(stream).await,
+        VERSION => read(stream).await?.map_err(|name| unreadable(DecodeError::Unknown(name))),
         other => Err(TransferError::Malformed(format!(
             "the source speaks version {other}, and the destination version {VERSION}"
         ))),
@@ -156,24 +162,42 @@ async fn parse_greeting(stream: &mut (impl AsyncRead + Unpin)) -> Result<Greetin
 pub(crate) fn append(out: &mut Vec<u8>, frame: &impl Serialize) {
     let start = out.len() + 2;
     out.resize(start, 0);
-    postcard::to_io(frame, &mut *out).expect("a frame can always be written to a vector");
+    encoding::append(out, frame);
     let length = out.len() - start;
     assert!(length <= LONGEST_FRAME, "a frame of {length} bytes");
     out[start - 2..start].copy_from_slice(&(length as u16).to_le_bytes());
 }
 
-/// If this is cancelled, the stream is of no further use for frames.
-pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {
+fn unreadable(cause: DecodeError) -> TransferError {
+    TransferError::Malformed(format!("a frame cannot be read: {cause}"))
+}
+
+/// Reads a frame, or the name of one whose kind this release lacks. If this is cancelled, the stream
+/// is of no further use for frames.
+pub(crate) async fn read<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<Result<T, String>> {
     let length = usize::from(stream.read_u16_le().await?);
-    let malformed = |what| TransferError::Malformed(format!("a frame of {length} bytes {what}"));
     if length > LONGEST_FRAME {
-        return Err(malformed(format!("is longer than {LONGEST_FRAME}")));
+        let cause = format!("a frame of {length} bytes is longer than {LONGEST_FRAME}");
+        return Err(TransferError::Malformed(cause));
     }
     let mut bytes = vec![0; length];
     stream.read_exact(&mut bytes).await?;
-    match postcard::take_from_bytes(&bytes) {
-        Ok((frame, [])) => Ok(frame),
-        Ok((_, rest)) => Err(malformed(format!("has {} to spare", rest.len()))),
-        Err(cause) => Err(malformed(format!("cannot be read: {cause}"))),
+    match encoding::decode(&bytes) {
+        Ok(frame) => Ok(Ok(frame)),
+        Err(DecodeError::Unknown(name))
+            if name.len() <= LONGEST_REASON && is_of_kind(&bytes, &name) =>
+        {
+            Ok(Err(name))
+        }
+        Err(cause) => Err(unreadable(cause)),
     }
+}
+
+/// Whether `name` is the frame's own variant, and not one within it.
+fn is_of_kind(frame: &[u8], name: &str) -> bool {
+    encoding::decode(frame).is_ok_and(|kind: String| kind == name)
+        || encoding::decode(frame)
+            .is_ok_and(|kinds: BTreeMap<String, IgnoredAny>| kinds.contains_key(name))
 }

@@ -23,8 +23,10 @@ use crate::{Greeting, PING_EVERY, SILENCE};
 const ABANDONED: Duration = SILENCE.saturating_mul(2);
 /// A little under the pings' period, so that each ping is answered.
 const ANSWER_EVERY: Duration = PING_EVERY.saturating_sub(Duration::from_millis(50));
-/// About the length of a frame that has no list of pages.
+/// About the length of a ping.
 const FRAME_BYTES: usize = 8;
+/// About the length of a cargo's frame, without its lists.
+const CARGO_FRAME_BYTES: usize = 64;
 /// Waiting for more would save few wake-ups, and leave the cache.
 const WAKE_FOR_BYTES: usize = 512 << 10;
 
@@ -132,7 +134,7 @@ impl Receiver<'_> {
             },
         );
         let listed = if let Cargo::Pages(batch) = cargo { batch.len() } else { 0 };
-        Ok(FRAME_BYTES + 5 * listed + 3 * blocks.len() + self.due)
+        Ok(CARGO_FRAME_BYTES + 5 * listed + 3 * blocks.len() + self.due)
     }
 
     async fn state(&mut self, length: usize, blocks: &[u16]) -> Result<Vec<u8>> {
@@ -213,6 +215,13 @@ impl Receiver<'_> {
         loop {
             let frame = within(ABANDONED, frame::read(&mut self.stream)).await?;
             self.answer_if_due().await?;
+            let frame = match frame {
+                Ok(frame) => frame,
+                Err(name) => {
+                    self.reply(&Reply::Unknown(name)).await?;
+                    continue;
+                }
+            };
             match frame {
                 Frame::Ping => self.inbound.link.note_small_received(self.packets, FRAME_BYTES),
                 Frame::Cargo { cargo, urgency, blocks } => return Ok((cargo, urgency, blocks)),

@@ -23,7 +23,7 @@ use crate::packing::Packer;
 use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The length of `Landed` or `Alive`.
-const REPLY_BYTES: usize = 3;
+const REPLY_BYTES: usize = 9;
 /// Fits the burst beside another stream's paced pieces, so it need not wait for their turn to end.
 const SLIPS_THROUGH_BYTES: usize = 1400;
 /// A paced stream that takes no batch for this long has stalled, and leaves the link to the next.
@@ -116,10 +116,14 @@ async fn listen(
     loop {
         let reply = within(SILENCE, frame::read(&mut reader)).await?;
         shared.link.note_small_received(packets, REPLY_BYTES);
+        let Ok(reply) = reply else { continue };
         let unexpected = || TransferError::Malformed(format!("the reply {reply:?} is out of turn"));
         match &reply {
             Reply::Runs => return Ok(()),
             Reply::Refused(reason) => return Err(TransferError::Refused(reason.clone())),
+            Reply::Unknown(name) => {
+                return Err(TransferError::Refused(format!("its release does not know `{name}`")));
+            }
             Reply::Welcome if !is_welcome => {
                 is_welcome = true;
                 shared.state.lock().welcomed += 1;

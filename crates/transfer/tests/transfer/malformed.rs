@@ -8,6 +8,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use serde_json::{Value, json};
+use stillpoint_machine::encoding::encode;
 use stillpoint_transfer::testing::Fate;
 use stillpoint_transfer::{TransferError, read_greeting};
 use stillpoint_wire::{Network, Peer, Stream};
@@ -18,15 +20,19 @@ use crate::rig::{RATE, Rig, Setup, ms, on_a_simulated_clock};
 
 const PAGES: u32 = 4;
 /// Where a greeting has the 32 digits of its attempt.
-const ATTEMPT: std::ops::Range<usize> = 9..41;
+const ATTEMPT: std::ops::Range<usize> = 19..51;
 
 fn frame(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u16).to_le_bytes(), body].concat()
 }
 
+fn cargo(cargo: Value, blocks: &[u16]) -> Vec<u8> {
+    frame(&encode(&json!({"Cargo": {"cargo": cargo, "urgency": "Bulk", "blocks": blocks}})))
+}
+
 /// Announces pages that are not zero, and their bytes.
 fn pages(numbers: &[u8]) -> Vec<u8> {
-    let cargo = frame(&[&[1, 0, numbers.len() as u8], numbers, &[0, 1, 0]].concat());
+    let cargo = cargo(json!({"Pages": {"filled": numbers, "zeroed": []}}), &[]);
     [cargo, vec![0xab; 4096 * numbers.len()]].concat()
 }
 
@@ -76,18 +82,22 @@ async fn a_malformed_stream_is_told_why_and_changes_nothing() {
         (greeting_with(ATTEMPT.start, b'f'), "in attempt f"),
         (then(&[0xff, 0xff]), "is longer than"),
         (then(&frame(&[77])), "cannot be read"),
-        (then(&frame(&[0, 0])), "has 1 to spare"),
+        (then(&frame(&[encode(&"Ping"), vec![0]].concat())), "has 1 bytes to spare"),
         (then(&pages(&[0, 4])), "page 4 is outside a guest of 4 pages"),
         (
-            then(&frame(&[&[1, 0, 0, 0x81, 2][..], &[0; 257], &[1, 0]].concat())),
+            then(&cargo(json!({"Pages": {"filled": [], "zeroed": vec![0; 257]}}), &[])),
             "a batch has 257 pages",
         ),
         (
-            then(&frame(&[1, 1, 0xff, 0xff, 0xff, 0x7f, 1, 0])),
+            then(&cargo(json!({"Ahead": {"bytes": 0xfff_ffff}}), &[])),
             "bytes of saved state, and the most is",
         ),
-        (then(&frame(&[1, 1, 5, 1, 2, 1, 1])), "more blocks than fit"),
-        (then(&[frame(&[1, 1, 5, 1, 1, 2]), vec![0x10, 7]].concat()), "does not unpack"),
+        (then(&cargo(json!({"Ahead": {"bytes": 5}}), &[1, 1])), "more blocks than fit"),
+        (
+            then(&[cargo(json!({"Ahead": {"bytes": 5}}), &[2]), vec![0x10, 7]].concat()),
+            "does not unpack",
+        ),
+        (then(&cargo(json!({"Disk": {"bytes": 5}}), &[])), "`Disk` is unknown"),
     ];
     for (bytes, cause) in cases {
         let answer = answer(&rig, &bytes).await;
@@ -97,6 +107,27 @@ async fn a_malformed_stream_is_told_why_and_changes_nothing() {
     assert_eq!(rig.destination.pages_stored(), 0);
     answer(&rig, &greeting).await;
     rig.migrate().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frame_of_a_later_release_is_refused_by_name_and_the_stream_goes_on() {
+    let rig = Setup::new(PAGES, None).rig();
+    let mut stream = sound_stream(&rig).await;
+    let ahead = json!({"Ahead": {"digest": [1, 2], "bytes": 0}});
+    stream.insert(1, cargo(ahead, &[]));
+    stream.insert(1, frame(&encode(&json!({"Padding": {"bytes": 9}}))));
+    let answer = answer(&rig, &stream.concat()).await;
+    assert!(answer.contains("Unknown") && answer.contains("Padding"), "{answer:?}");
+    assert_eq!(rig.inbound.saved().await.unwrap().checksum, rig.destination.checksum());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_of_a_later_release_is_skipped() {
+    let rig = Setup::new(PAGES, None).rig();
+    let replies = [json!({"Window": 7}), json!({"Refused": "the last word"})];
+    let parrot = Parrot(replies.iter().flat_map(|reply| frame(&encode(reply))).collect());
+    let cause = rig.outbound_over(Arc::new(parrot)).converge(async {}).await.unwrap_err();
+    assert!(cause.to_string().contains("the last word"), "{cause}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -129,11 +160,13 @@ impl Network for Parrot {
     }
 }
 
+const REPLIES: [&str; 6] = ["Refused", "Welcome", "Alive", "Landed", "Runs", "LandedInTurn"];
+
 proptest! {
     /// Edits go near the starts of writes, which is where the frames are.
     #[test]
     fn the_destination_survives_any_edit_of_a_sound_stream(
-        edits in prop::collection::vec((any::<Index>(), 0usize..60, 0u8..5, any::<u8>()), 1..5),
+        edits in prop::collection::vec((any::<Index>(), 0usize..120, 0u8..5, any::<u8>()), 1..5),
     ) {
         on_a_simulated_clock(async {
             let rig = Setup::new(PAGES, None).rig();
@@ -162,7 +195,7 @@ proptest! {
     fn the_source_survives_any_replies(
         replies in prop::collection::vec(
             prop_oneof![
-                4 => (0u8..6).prop_map(|kind| frame(&[kind])),
+                4 => prop::sample::select(&REPLIES[..]).prop_map(|kind| frame(&encode(&kind))),
                 1 => prop::collection::vec(any::<u8>(), 0..8).prop_map(|body| frame(&body)),
                 1 => prop::collection::vec(any::<u8>(), 0..8),
             ],
