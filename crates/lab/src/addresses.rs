@@ -4,7 +4,7 @@
 //! gives each node one of the others. The ports lie outside the range from which the kernel numbers
 //! outgoing connections, so a dead node's ports stay free for its restart.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ const CLAIM_PORT: u16 = 11399;
 const TRIES: usize = 200;
 
 const FIRST_PORT: u16 = CLAIM_PORT + 1;
-const PORTS_EACH: u16 = 4;
+const PORTS_EACH: u16 = 2;
 
 // Even if all nodes share one address, their ports stay below those of outgoing connections.
 const _: () = assert!(FIRST_PORT as usize + MAX_NODES * PORTS_EACH as usize <= 32768);
@@ -31,18 +31,6 @@ pub enum Port {
     /// For clients; for an etcd member, those are the controllers.
     Api,
     Peer,
-    ApiProxy,
-    PeerProxy,
-}
-
-impl Port {
-    /// Where a proxy listens in front of this port.
-    pub fn proxy(self) -> Self {
-        match self {
-            Self::Api | Self::ApiProxy => Self::ApiProxy,
-            Self::Peer | Self::PeerProxy => Self::PeerProxy,
-        }
-    }
 }
 
 /// Where one node listens.
@@ -60,8 +48,8 @@ impl Address {
     }
 
     /// A machine's own name often resolves to loopback there, so a name listens on every address.
-    pub fn ip(&self) -> IpAddr {
-        self.machine.parse().unwrap_or(Ipv4Addr::UNSPECIFIED).into()
+    pub fn ip(&self) -> Ipv4Addr {
+        self.machine.parse().unwrap_or(Ipv4Addr::UNSPECIFIED)
     }
 
     /// Where to listen.
@@ -98,6 +86,11 @@ impl Block {
             .find(|&port| (port..port + PORTS_EACH).all(is_free))
             .context("no loopback ports are free")?;
         Ok(Self { base, first_port, _claim: claim })
+    }
+
+    /// The one that no node has.
+    pub fn first_address(&self) -> Ipv4Addr {
+        Ipv4Addr::from_bits(self.base)
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = Address> + use<> {

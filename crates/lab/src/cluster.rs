@@ -8,17 +8,18 @@ use anyhow::{Context, Result};
 use stillpoint_api::Problem;
 use stillpoint_http::{Client, ClientConfig};
 
-use crate::addresses::{Address, Block, Port};
+use crate::addresses::{Address, Block};
 use crate::config::FIRST_HOST_SLOT;
+use crate::cores::Berths;
 use crate::daemon::Daemon;
-use crate::diallers::Diallers;
 use crate::faults::Afflictions;
 use crate::folder::Folder;
 use crate::layout::{Layout, host_name};
+use crate::network::Place;
 use crate::plan::Plan;
-use crate::proxy::Proxy;
 use crate::reaper::Reaper;
 use crate::traps::Traps;
+use crate::wiring::Wiring;
 use crate::{LabConfig, LabFile, Node, Process, Role, processes};
 
 /// A cluster of real processes. Dropping it ends them all, guests included.
@@ -26,7 +27,7 @@ pub struct Cluster {
     /// First, so that the processes are gone before their addresses and folder are given up.
     reaper: Reaper,
     pub(crate) members: Vec<Member>,
-    pub(crate) proxy: Option<Proxy>,
+    pub(crate) wiring: Option<Wiring>,
     pub(crate) traps: Option<Traps>,
     pub(crate) folder: Folder,
     pub(crate) cluster_id: String,
@@ -62,14 +63,30 @@ impl Cluster {
         let program = config.program.canonicalize();
         let program =
             program.with_context(|| format!("cannot find {}", config.program.display()))?;
-        let traps = if config.steps { Some(Traps::listen(&program).await?) } else { None };
+        let mut traps = if config.steps { Some(Traps::listen(&program).await?) } else { None };
         let folder = Folder::take(&config.dir).await?;
         let (plan, hosts, block) = find_addresses(config, &folder)?;
+        let servers = || plan.controllers.iter().chain(&plan.ledger);
+        let berths = Berths::on_this_machine(config, servers().any(|seat| config.has(seat)));
+        let mut wiring = None;
+        if let (Some(network), Some(block)) = (&config.network, &block) {
+            let racks = config.host_numbers().map(|it| Place::Host { rack: config.rack_of(it) });
+            let core = servers().map(|seat| (&seat.address, Place::Core));
+            let nodes: Vec<_> = hosts.iter().zip(racks).chain(core).collect();
+            let (clients, traps) = (block.first_address(), traps.as_mut());
+            wiring = Some(Wiring::start(network, &program, &nodes, clients, traps, &berths).await?);
+        }
         let step_socket = traps.as_ref().map(|traps| traps.socket.as_str());
-        let layout =
-            Layout { config, program: &program, folder: &folder, plan: &plan, step_socket };
+        let layout = Layout {
+            config,
+            program: &program,
+            folder: &folder,
+            plan: &plan,
+            step_socket,
+            berths: &berths,
+            wiring: wiring.as_ref(),
+        };
         let daemons = Vec::from_iter(layout.daemons(hosts.into_iter())?.into_iter().map(Arc::new));
-        let proxy = config.proxied.then(|| proxy_for(&daemons)).transpose()?;
         let planned = plan.client_config()?;
         std::fs::copy(&planned.ca, folder.ca())?;
         let access = ClientConfig { ca: folder.ca(), ..planned };
@@ -87,7 +104,7 @@ impl Cluster {
             client: Client::new(&access)?,
             config: config.clone(),
             access,
-            proxy,
+            wiring,
             traps,
             folder,
             cluster_id,
@@ -179,22 +196,4 @@ fn find_addresses(
     let [controllers, ledger, hosts] = [config.controllers, config.ledger.members(), config.hosts]
         .map(|count| addresses.by_ref().take(count).collect());
     Ok((Plan::create(&folder.identities(), controllers, ledger)?, hosts, Some(block)))
-}
-
-fn proxy_for(daemons: &[Arc<Daemon>]) -> Result<Proxy> {
-    let proxy = Proxy::new()?;
-    let members = daemons.iter().filter(|daemon| daemon.node.role == Role::Ledger);
-    let diallers = Arc::new(Diallers(members.cloned().collect()));
-    for Daemon { node, address, .. } in daemons.iter().map(Arc::as_ref) {
-        let forward = |port: Port, diallers| {
-            proxy.forward(address.socket(port.proxy()), address.socket(port), diallers)
-        };
-        if node.role == Role::Ledger {
-            forward(Port::Api, None)?;
-            forward(Port::Peer, Some(diallers.clone()))?;
-        } else {
-            forward(Port::Peer, None)?;
-        }
-    }
-    Ok(proxy)
 }

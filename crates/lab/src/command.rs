@@ -21,6 +21,8 @@ pub enum Command {
     Plan(NewPlan),
     #[command(hide = true)]
     Reap(Marks),
+    #[command(hide = true)]
+    Gateway,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -99,6 +101,7 @@ impl Command {
             Self::Up(up) => up.run().await,
             Self::Plan(plan) => plan.run(),
             Self::Reap(marks) => marks.reap_at_end_of_input().await,
+            Self::Gateway => crate::network::serve_gateway().await,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! What kind of cluster a lab starts.
 
 use std::ffi::OsString;
+use std::num::NonZero;
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -8,9 +9,9 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Limit, Problem, Rate, Size};
 
-use crate::Needs;
 use crate::addresses::MAX_NODES;
-use crate::plan::Plan;
+use crate::plan::{Plan, Seat};
+use crate::{Needs, Network};
 
 pub const ETCD_MEMBERS: usize = 3;
 const MAX_CONTROLLERS: usize = 16;
@@ -74,8 +75,12 @@ pub struct LabConfig {
     pub host_memory: Size,
     pub ledger: LedgerKind,
     pub controllers: usize,
-    /// Puts a proxy in front of each node. Faults of the network need it, and it costs speed.
-    pub proxied: bool,
+    /// Host `i` has the label `rack=r<i mod racks>`.
+    pub racks: Option<NonZero<usize>>,
+    /// Puts each node in a network namespace. Faults of the network need it, and it costs speed.
+    pub network: Option<Network>,
+    /// Lets the lab answer the daemons' syncs, for [`FailSyncs`](crate::FaultKind::FailSyncs).
+    pub fallible_syncs: bool,
     /// Makes hosts report each step of a handoff, for traps. Needs the `failpoints` feature.
     pub steps: bool,
     /// Makes guests record when they execute, in the lab's witness folder.
@@ -100,7 +105,9 @@ impl LabConfig {
             host_memory: Self::DEFAULT_HOST_MEMORY,
             ledger: LedgerKind::Embedded,
             controllers: 1,
-            proxied: false,
+            racks: None,
+            network: None,
+            fallible_syncs: false,
             steps: false,
             witness: false,
             guests: Needs::default(),
@@ -121,13 +128,24 @@ impl LabConfig {
         first..first + self.hosts
     }
 
+    /// Whether that controller or etcd member belongs on this machine.
+    pub(crate) fn has(&self, seat: &Seat) -> bool {
+        self.share.as_ref().is_none_or(|share| share.machine == seat.address.machine)
+    }
+
+    /// Without racks, all hosts share one.
+    pub(crate) fn rack_of(&self, host_number: usize) -> usize {
+        self.racks.map_or(0, |racks| host_number % racks)
+    }
+
     fn check_values(&self) -> Result<(), Problem> {
         let hosts = self.hosts;
         self.ledger.check_controllers(self.controllers)?;
+        self.network.iter().try_for_each(|network| network.check(self.racks.is_some()))?;
         let cause = if hosts > MAX_HOSTS {
             format!("a lab has at most {MAX_HOSTS} hosts on one machine, not {hosts}")
-        } else if self.proxied && self.share.is_some() {
-            "only a lab on one machine can have proxies".into()
+        } else if self.network.is_some() && self.share.is_some() {
+            "only a lab on one machine can have a network of its own".into()
         } else if self.link == Limit(Some(Rate(0))) {
             "a link's rate must be above zero".into()
         } else if self.host_memory == Size(0) {
@@ -139,8 +157,8 @@ impl LabConfig {
     }
 
     fn daemon_needs(&self) -> Needs {
-        // A proxy holds both ends of every connection.
-        let open_files = if self.proxied { 16 } else { 4 };
+        // The gateway holds both ends of each client's connection.
+        let open_files = if self.network.is_some() { 16 } else { 4 };
         let host = Needs { memory_bytes: 8 << 20, threads: 6, open_files };
         let threads = 2 * crate::cores::count() as u64 + 8;
         let server = Needs { memory_bytes: 64 << 20, threads, open_files: 64 };

@@ -8,6 +8,8 @@ use std::num::NonZero;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use stillpoint_api::{Limit, Rate};
 
+use crate::{LabConfig, Network};
+
 const WEIGHT_PER_NICENESS: f64 = 1.25;
 /// Leaves room below a host for its vCPUs.
 const MAX_HOST_NICENESS: i32 = 9;
@@ -19,6 +21,9 @@ const FEWEST_TO_DIVIDE: usize = 8;
 const CORES_PER_SERVER_CORE: usize = 5;
 /// A host with a faster link may need more than one core to fill it.
 const ONE_CORE_FILLS: Rate = Rate(125_000_000);
+const HOSTS_PER_SWITCH_CORE: usize = 8;
+/// The switch takes at most one core of so many.
+const CORES_PER_SWITCH_CORE: usize = 4;
 
 /// Where a node's daemon runs, and with it the guests that it starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,15 +39,29 @@ pub struct Berths {
     host_niceness: i32,
     for_hosts: Vec<usize>,
     for_servers: Vec<usize>,
+    /// Those of the switch, and all others. Empty if the switch has none of its own.
+    for_switch: Vec<usize>,
+    beside_switch: Vec<usize>,
 }
 
 impl Berths {
-    pub fn on_this_machine(hosts: usize, link: Limit<Rate>, has_servers: bool) -> Self {
+    pub fn on_this_machine(config: &LabConfig, has_servers: bool) -> Self {
         let allowed = sched_getaffinity(None).unwrap_or_default();
         let allowed: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect();
         // Under a cgroup's quota, the lab is owed no core in particular.
-        let owned = if allowed.len() == count() { allowed } else { Vec::new() };
-        Self::new(count(), owned, hosts, link, has_servers)
+        let mut owned = if allowed.len() == count() { allowed } else { Vec::new() };
+        let wanted = match config.network.as_ref().is_some_and(Network::is_timed) {
+            true => config.hosts.div_ceil(HOSTS_PER_SWITCH_CORE),
+            false => 0,
+        };
+        // At random, so that labs which run side by side seldom share them.
+        let for_switch = (0..wanted.min(owned.len() / CORES_PER_SWITCH_CORE))
+            .map(|_| owned.remove(rand::random_range(..owned.len())))
+            .collect::<Vec<_>>();
+        let beside_switch = if for_switch.is_empty() { Vec::new() } else { owned.clone() };
+        let cores = count() - for_switch.len();
+        let berths = Self::new(cores, owned, config.hosts, config.link, has_servers);
+        Self { for_switch, beside_switch, ..berths }
     }
 
     fn new(
@@ -63,17 +82,29 @@ impl Berths {
             host_niceness: (crowding.log(WEIGHT_PER_NICENESS) as i32).clamp(0, MAX_HOST_NICENESS),
             for_servers: owned.split_off(owned.len() - servers),
             for_hosts: owned,
+            for_switch: Vec::new(),
+            beside_switch: Vec::new(),
         }
     }
 
     /// Neighbours get different cores, since a drain usually takes a range of hosts.
     pub fn of_host(&self, index: usize) -> Berth {
         let core = self.for_hosts.iter().copied().cycle().nth(index);
-        Berth { niceness: self.host_niceness, cores: core.into_iter().collect() }
+        self.berth(self.host_niceness, core.into_iter().collect())
     }
 
     pub fn of_server(&self) -> Berth {
-        Berth { niceness: 0, cores: self.for_servers.clone() }
+        self.berth(0, self.for_servers.clone())
+    }
+
+    /// One for each of its threads.
+    pub fn of_switch(&self) -> Vec<Berth> {
+        let own = self.for_switch.iter().map(|core| Berth { niceness: 0, cores: vec![*core] });
+        if self.for_switch.is_empty() { vec![Berth::default()] } else { own.collect() }
+    }
+
+    fn berth(&self, niceness: i32, cores: Vec<usize>) -> Berth {
+        Berth { niceness, cores: if cores.is_empty() { self.beside_switch.clone() } else { cores } }
     }
 }
 

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,7 +14,8 @@ use tokio::runtime::Handle;
 
 use crate::addresses::Address;
 use crate::cores::Berth;
-use crate::{Node, Process};
+use crate::syncs::Syncs;
+use crate::{Node, Process, Role};
 
 /// How much of a log explains a failed start.
 const LOG_LINES: usize = 10;
@@ -23,6 +25,10 @@ pub struct Daemon {
     pub node: Node,
     pub address: Address,
     pub log: PathBuf,
+    /// A host's.
+    pub rack: Option<usize>,
+    /// If the lab answers them.
+    pub syncs: Option<Arc<Syncs>>,
     berth: Berth,
     lives: Mutex<Lives>,
 }
@@ -35,7 +41,11 @@ struct Lives {
 
 impl Daemon {
     pub fn new(node: Node, address: Address, log: PathBuf, berth: Berth) -> Self {
-        Self { node, address, log, berth, lives: Mutex::default() }
+        Self { node, address, log, rack: None, syncs: None, berth, lives: Mutex::default() }
+    }
+
+    pub fn syncs(&self) -> Result<&Syncs> {
+        self.syncs.as_deref().context("this lab was started without `fallible_syncs`")
     }
 
     pub fn start(&self, env: &[(&str, OsString)]) -> Result<()> {
@@ -49,8 +59,8 @@ impl Daemon {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log);
-        let mut child = spawn_at(&self.berth, &mut command)
-            .with_context(|| format!("cannot start {}", self.node.name))?;
+        let mut child =
+            self.spawn(&mut command).with_context(|| format!("cannot start {}", self.node.name))?;
         self.lives.lock().latest = child.id().and_then(Process::find);
         // Whoever kills it expects its pid to disappear.
         tokio::spawn(async move { child.wait().await });
@@ -62,22 +72,24 @@ impl Daemon {
         latest.filter(|process| !process.is_gone())
     }
 
-    /// The daemon and its children. While an etcd member catches up, etcd is its child.
-    pub fn family(&self) -> Vec<Process> {
-        self.process().into_iter().flat_map(|own| [own].into_iter().chain(own.children())).collect()
-    }
-
-    /// Hands the process over to be killed, and keeps its CPU time.
-    pub fn take_process(&self) -> Option<Process> {
+    /// Hands the daemon and an etcd member's etcd over to be killed, and keeps their CPU time.
+    pub fn take_processes(&self) -> Vec<Process> {
         let mut lives = self.lives.lock();
-        let process = lives.latest.take()?;
-        lives.earlier_cpu_time += process.cpu_time();
-        Some(process)
+        let processes = self.family(lives.latest.take());
+        lives.earlier_cpu_time += processes.iter().map(|it| it.cpu_time()).sum::<Duration>();
+        processes
     }
 
     pub fn cpu_time(&self) -> Duration {
         let lives = self.lives.lock();
-        lives.earlier_cpu_time + lives.latest.map_or(Duration::ZERO, Process::cpu_time)
+        lives.earlier_cpu_time
+            + self.family(lives.latest).into_iter().map(Process::cpu_time).sum::<Duration>()
+    }
+
+    /// A host's children are its guests, which are not part of it.
+    fn family(&self, daemon: Option<Process>) -> Vec<Process> {
+        let etcd = daemon.filter(|_| self.node.role == Role::Ledger).map(Process::children);
+        daemon.into_iter().chain(etcd.into_iter().flatten()).collect()
     }
 
     pub fn describe(&self) -> Node {
@@ -90,17 +102,19 @@ impl Daemon {
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(LOG_LINES)..].join("\n")
     }
-}
 
-/// A process inherits the berth of the thread that starts it, and a thread cannot leave its own.
-fn spawn_at(berth: &Berth, command: &mut Command) -> std::io::Result<Child> {
-    let runtime = Handle::current();
-    std::thread::scope(|scope| {
-        let starter = std::thread::Builder::new().spawn_scoped(scope, || {
-            let _entered = runtime.enter();
-            berth.take();
-            command.spawn()
-        })?;
-        starter.join().expect("starting a process does not panic")
-    })
+    /// A process inherits the berth and the filters of the thread that starts it, and a thread
+    /// cannot leave its own.
+    fn spawn(&self, command: &mut Command) -> std::io::Result<Child> {
+        let runtime = Handle::current();
+        std::thread::scope(|scope| {
+            let starter = std::thread::Builder::new().spawn_scoped(scope, || {
+                let _entered = runtime.enter();
+                self.berth.take();
+                self.syncs.iter().try_for_each(Syncs::intercept)?;
+                command.spawn()
+            })?;
+            starter.join().expect("starting a process does not panic")
+        })
+    }
 }

@@ -1,17 +1,20 @@
 //! Faults, and how each is undone.
 
-use anyhow::{Context, Result};
+use std::net::Ipv4Addr;
+
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use stillpoint_host::Step;
 use stillpoint_os::copy_folder;
+use stillpoint_process::Badge;
 use stillpoint_wire::Attempt;
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
 use crate::daemon::Daemon;
 use crate::folder::remove_folder;
-use crate::proxy::{Condition, Proxy};
-use crate::{Cluster, Cut, Process, Role, Trap, processes};
+use crate::network::Way;
+use crate::{Cluster, Process, Role, Trap, processes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -19,29 +22,67 @@ use crate::{Cluster, Cut, Process, Role, Trap, processes};
 pub enum FaultKind {
     /// Kills the daemon. Its guests live on.
     Kill,
-    /// Kills the daemon and its guests. Behind a proxy, the node also falls silent.
+    /// Kills the daemon and its guests. On a network, the node also falls silent.
     PowerOff,
     /// Kills the daemon and empties its disk.
     Wipe,
+    /// A loss of power, after which the disk is empty.
+    Reimage,
     /// Stops the daemon and its guests.
     Freeze,
-    /// Silently holds all that it sends to other nodes, and they to it. Clients still reach it.
+    /// Kills a guest's process, and not its daemon.
+    KillGuest,
+    /// Stops a guest's process, and not its daemon.
+    FreezeGuest,
+    /// Its writes land, and its syncs fail. Undoing it restarts the daemon.
+    FailSyncs,
+    /// Drops all packets between it and other nodes. Clients still reach it.
     Partition,
-    /// Resets its connections to other nodes, and new ones until undone.
+    /// Resets its connections to other nodes, and refuses new ones until undone.
     LinkReset,
-    /// A one-way partition: holds what it sends.
+    /// A one-way partition: drops what it sends.
     Mute,
-    /// A one-way partition: holds what is sent to it.
+    /// A one-way partition: drops what is sent to it.
     Deafen,
+    /// Drops all packets between it and one peer.
+    CutPath,
+    /// Drops all packets between a host's rack and the other nodes.
+    CutRack,
 }
 
 impl FaultKind {
-    pub fn needs_proxy(self) -> bool {
-        matches!(self, Self::Partition | Self::LinkReset | Self::Mute | Self::Deafen)
+    pub fn needs_network(self) -> bool {
+        use FaultKind::*;
+        matches!(self, Partition | LinkReset | Mute | Deafen | CutPath | CutRack)
     }
 
-    fn kills(self) -> bool {
-        matches!(self, Self::Kill | Self::PowerOff | Self::Wipe)
+    pub fn needs_host(self) -> bool {
+        matches!(self, Self::KillGuest | Self::FreezeGuest | Self::CutRack)
+    }
+
+    /// Whether the whole machine dies.
+    pub fn cuts_power(self) -> bool {
+        matches!(self, Self::PowerOff | Self::Reimage)
+    }
+
+    pub fn kills_daemon(self) -> bool {
+        self.cuts_power() || matches!(self, Self::Kill | Self::Wipe)
+    }
+}
+
+/// Where a fault lands.
+#[derive(Clone, Copy, Debug)]
+pub struct Aim<'a> {
+    pub node: &'a str,
+    /// The name or id of the one guest whose process is hit. Without it, all of the host's are.
+    pub guest: Option<&'a str>,
+    /// The other end of a path.
+    pub peer: Option<&'a str>,
+}
+
+impl<'a> Aim<'a> {
+    pub fn node(node: &'a str) -> Self {
+        Self { node, guest: None, peer: None }
     }
 }
 
@@ -50,6 +91,8 @@ impl FaultKind {
 pub struct Fault {
     pub kind: FaultKind,
     pub node: String,
+    ways: Vec<Way>,
+    frozen: Vec<Process>,
 }
 
 /// A copy of a node's data folder.
@@ -62,6 +105,7 @@ pub struct OldDisk {
 #[derive(Default)]
 pub(crate) struct Afflictions {
     kinds: Vec<FaultKind>,
+    /// Once for each fault that has stopped it.
     frozen: Vec<Process>,
     needs_restart: bool,
 }
@@ -71,63 +115,92 @@ impl Afflictions {
         self.kinds.is_empty()
     }
 
-    fn has(&self, kinds: &[FaultKind]) -> bool {
-        self.kinds.iter().any(|kind| kinds.contains(kind))
-    }
-
-    fn condition(&self) -> Condition {
-        use FaultKind::*;
-        Condition {
-            mute: self.has(&[Partition, PowerOff, Mute]),
-            deaf: self.has(&[Partition, PowerOff, Deafen]),
-            resetting: self.has(&[LinkReset]),
-        }
+    fn keep_it_down(&self) -> bool {
+        self.kinds.iter().any(|kind| kind.kills_daemon() || *kind == FaultKind::Freeze)
     }
 }
 
 impl Cluster {
     /// Returns once the fault has taken hold.
     pub async fn inject(&self, kind: FaultKind, node: &str) -> Result<Fault> {
-        if kind.needs_proxy() {
-            self.proxy()?;
-        }
-        let member = self.member(node)?;
+        self.inject_at(kind, Aim::node(node)).await
+    }
+
+    pub async fn inject_at(&self, kind: FaultKind, aim: Aim<'_>) -> Result<Fault> {
+        self.begin(kind, aim, self.ways_hit(kind, aim)?).await
+    }
+
+    /// Drops all packets from any of the first nodes to any of the second, and none that go back.
+    pub async fn cut(&self, from: &[&str], to: &[&str]) -> Result<Fault> {
+        let ips =
+            |nodes: &[&str]| nodes.iter().map(|it| self.ip_of(it)).collect::<Result<Vec<_>>>();
+        let aim = Aim::node(from.first().context("a cut needs a sender")?);
+        self.begin(FaultKind::CutPath, aim, ways(&ips(from)?, &ips(to)?)).await
+    }
+
+    async fn begin(&self, kind: FaultKind, aim: Aim<'_>, ways: Vec<Way>) -> Result<Fault> {
+        let member = self.member(aim.node)?;
         let daemon = &member.daemon;
-        let mut afflictions = member.afflictions.lock().await;
-        afflictions.kinds.push(kind);
-        afflictions.needs_restart |= kind.kills();
-        self.set_condition(daemon, afflictions.condition());
-        match kind {
-            FaultKind::Kill | FaultKind::Wipe => kill(daemon.take_process()).await?,
-            FaultKind::PowerOff => {
-                // Frozen first, so that neither the daemon nor its guests see the others die.
-                let guests = self.freeze(daemon).await?;
-                kill(daemon.take_process().into_iter().chain(guests)).await?;
-            }
-            FaultKind::Freeze => afflictions.frozen.extend(self.freeze(daemon).await?),
-            FaultKind::Partition | FaultKind::LinkReset | FaultKind::Mute | FaultKind::Deafen => {}
+        let is_host = daemon.node.role == Role::Host;
+        ensure!(is_host || !kind.needs_host(), "{kind:?} needs a host, and {} is none", aim.node);
+        if kind.needs_network() {
+            self.wiring()?;
         }
-        if kind == FaultKind::Wipe {
+        let mut afflictions = member.afflictions.lock().await;
+        let mut fault = Fault { kind, node: aim.node.into(), ways, frozen: Vec::new() };
+        self.count_on_network(&fault, 1);
+        match kind {
+            FaultKind::Kill | FaultKind::Wipe => kill(daemon.take_processes()).await?,
+            FaultKind::PowerOff | FaultKind::Reimage => self.power_off(daemon).await?,
+            FaultKind::Freeze => fault.frozen = self.freeze(daemon).await?,
+            FaultKind::KillGuest => kill(self.copies(aim).await?).await?,
+            FaultKind::FreezeGuest => {
+                let copies = self.copies(aim).await?;
+                fault.frozen = copies.clone();
+                spawn_blocking(move || Process::freeze_all(&copies)).await??;
+            }
+            FaultKind::FailSyncs => daemon.syncs()?.set_failing(true),
+            FaultKind::LinkReset => {
+                let wiring = self.wiring()?;
+                let own = daemon.address.ip();
+                let is_hit = |from, to| from == own && to != wiring.clients;
+                let resets = wiring.switch.connections().reset(is_hit);
+                wiring.switch.deliver_now(resets);
+            }
+            FaultKind::Partition | FaultKind::Mute | FaultKind::Deafen => {}
+            FaultKind::CutPath | FaultKind::CutRack => {}
+        }
+        afflictions.kinds.push(kind);
+        afflictions.frozen.extend(&fault.frozen);
+        afflictions.needs_restart |= kind.kills_daemon() || kind == FaultKind::FailSyncs;
+        if matches!(kind, FaultKind::Wipe | FaultKind::Reimage) {
             remove_folder(&daemon.node.data_dir)?;
         }
-        Ok(Fault { kind, node: node.into() })
+        Ok(fault)
     }
 
     /// Restarts, thaws or heals, unless another fault on the node prevents that. It does not wait
     /// for the node to answer; [`ready`](Self::ready) does.
     pub async fn undo(&self, fault: Fault) -> Result<()> {
         let member = self.member(&fault.node)?;
+        let daemon = &member.daemon;
         let mut afflictions = member.afflictions.lock().await;
-        let index = afflictions.kinds.iter().position(|kind| *kind == fault.kind);
-        afflictions.kinds.remove(index.context("that fault is not in force")?);
-        self.set_condition(&member.daemon, afflictions.condition());
-        if afflictions.has(&[FaultKind::Freeze]) {
-            return Ok(());
+        remove_one(&mut afflictions.kinds, fault.kind).context("that fault is not in force")?;
+        self.count_on_network(&fault, -1);
+        if fault.kind == FaultKind::FailSyncs {
+            kill(daemon.take_processes()).await?;
+            daemon.syncs()?.set_failing(afflictions.kinds.contains(&FaultKind::FailSyncs));
+            afflictions.needs_restart = true;
         }
-        afflictions.frozen.drain(..).rev().for_each(Process::thaw);
-        if afflictions.needs_restart && !afflictions.kinds.iter().any(|kind| kind.kills()) {
+        for process in fault.frozen.into_iter().rev() {
+            remove_one(&mut afflictions.frozen, process);
+            if !afflictions.frozen.contains(&process) {
+                process.thaw();
+            }
+        }
+        if afflictions.needs_restart && !afflictions.keep_it_down() {
             afflictions.needs_restart = false;
-            member.daemon.start(&self.config.env)?;
+            daemon.start(&self.config.env)?;
             self.publish()?;
         }
         Ok(())
@@ -151,25 +224,6 @@ impl Cluster {
         Ok(fault)
     }
 
-    /// Lets exactly `bytes` more pass from one node to another, TLS included, and then ends every
-    /// connection between the two, once.
-    pub fn cut_link_after(&self, from: &str, to: &str, bytes: u64) -> Result<Cut> {
-        Ok(self.proxy()?.cut_after((self.ip_of(from)?, self.ip_of(to)?), bytes))
-    }
-
-    /// All that has passed the proxy from one node to another.
-    pub fn bytes_passed(&self, from: &str, to: &str) -> Result<u64> {
-        Ok(self.proxy()?.bytes_passed((self.ip_of(from)?, self.ip_of(to)?)))
-    }
-
-    /// The controller that a host has last called, as the proxy saw it.
-    pub fn controller_of(&self, host: &str) -> Result<String> {
-        let (proxy, host) = (self.proxy()?, self.ip_of(host)?);
-        let controllers = self.daemons(Role::Controller);
-        let last = controllers.max_by_key(|it| proxy.last_call((host, it.address.ip())));
-        Ok(last.context("there is no controller")?.node.name.clone())
-    }
-
     /// Catches the next `wanted` attempt that reaches `step`.
     pub fn trap(
         &self,
@@ -177,6 +231,59 @@ impl Cluster {
         wanted: impl Fn(&Attempt) -> bool + Send + 'static,
     ) -> Result<Trap> {
         Ok(self.traps.as_ref().context("this lab was started without `steps`")?.arm(step, wanted))
+    }
+
+    /// The hosts that share a rack with this one, itself included.
+    pub fn rack_mates(&self, host: &str) -> Result<Vec<String>> {
+        let rack = self.member(host)?.daemon.rack;
+        let mates = self.daemons(Role::Host).filter(|other| other.rack == rack);
+        Ok(mates.map(|mate| mate.node.name.clone()).collect())
+    }
+
+    fn ways_hit(&self, kind: FaultKind, aim: Aim) -> Result<Vec<Way>> {
+        let inside = match kind {
+            FaultKind::CutRack => self.rack_mates(aim.node)?,
+            _ => vec![aim.node.into()],
+        };
+        let inside = inside.iter().map(|node| self.ip_of(node)).collect::<Result<Vec<_>>>()?;
+        let all = self.members.iter().map(|member| member.daemon.address.ip());
+        let mut outside: Vec<_> = match kind {
+            FaultKind::CutPath => vec![self.ip_of(aim.peer.context("a path needs a peer")?)?],
+            _ => all.filter(|node| !inside.contains(node)).collect(),
+        };
+        outside.extend(self.wiring.as_ref().filter(|_| kind.cuts_power()).map(|it| it.clients));
+        Ok(match kind {
+            FaultKind::Mute => ways(&inside, &outside),
+            FaultKind::Deafen => ways(&outside, &inside),
+            _ if kind.needs_network() || kind.cuts_power() => {
+                [ways(&inside, &outside), ways(&outside, &inside)].concat()
+            }
+            _ => Vec::new(),
+        })
+    }
+
+    fn count_on_network(&self, fault: &Fault, change: i32) {
+        let Some(wiring) = &self.wiring else { return };
+        let mut connections = wiring.switch.connections();
+        for way in &fault.ways {
+            let path = connections.path(*way);
+            let faults = match fault.kind {
+                FaultKind::LinkReset => &mut path.refused_by,
+                _ => &mut path.dropped_by,
+            };
+            *faults = faults.saturating_add_signed(change);
+        }
+    }
+
+    async fn power_off(&self, daemon: &Daemon) -> Result<()> {
+        // Frozen first, so that neither the daemon nor its guests see the others die.
+        let guests = self.freeze(daemon).await?;
+        kill(daemon.take_processes().into_iter().chain(guests)).await?;
+        if let Some(wiring) = &self.wiring {
+            // Its kernel lives on, and must not finish sending what a real one would have lost.
+            let _untold = wiring.switch.connections().reset(|from, _| from == daemon.address.ip());
+        }
+        Ok(())
     }
 
     /// Returns all that it stopped, the daemon first.
@@ -194,19 +301,24 @@ impl Cluster {
         freezing.await?
     }
 
-    fn set_condition(&self, daemon: &Daemon, condition: Condition) {
-        if let Some(proxy) = &self.proxy {
-            proxy.set(daemon.address.ip(), condition);
+    async fn copies(&self, aim: Aim<'_>) -> Result<Vec<Process>> {
+        let (cluster_id, host) = (self.cluster_id.clone(), aim.node.to_owned());
+        let mut copies =
+            spawn_blocking(move || processes::guests(&cluster_id, Some(&host))).await?;
+        if let Some(guest) = aim.guest {
+            let is_it = |Badge { shape, .. }| shape.name == guest || shape.id.to_string() == guest;
+            copies.retain(|copy| Badge::of_process(copy.pid()).is_some_and(is_it));
         }
+        Ok(copies)
     }
+}
 
-    fn proxy(&self) -> Result<&Proxy> {
-        self.proxy.as_ref().context("faults of the network need a lab that was started `proxied`")
-    }
+fn ways(from: &[Ipv4Addr], to: &[Ipv4Addr]) -> Vec<Way> {
+    from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))).collect()
+}
 
-    fn ip_of(&self, node: &str) -> Result<std::net::IpAddr> {
-        Ok(self.member(node)?.daemon.address.ip())
-    }
+fn remove_one<T: PartialEq>(list: &mut Vec<T>, item: T) -> Option<T> {
+    Some(list.remove(list.iter().position(|other| *other == item)?))
 }
 
 async fn kill(processes: impl IntoIterator<Item = Process>) -> Result<()> {

@@ -9,6 +9,7 @@ use crate::cores::{Berth, Berths};
 use crate::daemon::Daemon;
 use crate::folder::Folder;
 use crate::plan::{Plan, Seat};
+use crate::wiring::Wiring;
 use crate::{LabConfig, Node, Role};
 
 pub struct Layout<'a> {
@@ -17,6 +18,8 @@ pub struct Layout<'a> {
     pub folder: &'a Folder,
     pub plan: &'a Plan,
     pub step_socket: Option<&'a str>,
+    pub berths: &'a Berths,
+    pub wiring: Option<&'a Wiring>,
 }
 
 pub fn host_name(number: impl std::fmt::Display) -> String {
@@ -26,18 +29,15 @@ pub fn host_name(number: impl std::fmt::Display) -> String {
 impl Layout<'_> {
     /// Enrols a host at each address, and adds the plan's nodes that belong on this machine.
     pub fn daemons(&self, hosts: impl Iterator<Item = Address>) -> Result<Vec<Daemon>> {
-        let share = self.config.share.as_ref();
-        let is_here = |seat: &&Seat| share.is_none_or(|it| it.machine == seat.address.machine);
-        let enroller = self.plan.enroller()?;
-        let has_servers =
-            self.plan.controllers.iter().chain(&self.plan.ledger).any(|s| is_here(&s));
-        let berths = Berths::on_this_machine(self.config.hosts, self.config.link, has_servers);
+        let is_here = |seat: &&Seat| self.config.has(seat);
+        let (enroller, berths) = (self.plan.enroller()?, self.berths);
         let mut daemons = Vec::new();
         for (index, (number, address)) in self.config.host_numbers().zip(hosts).enumerate() {
             let name = host_name(number);
             let identity = self.folder.identities().join(&name);
             enroller.enrol_host(&name, &address, &identity)?;
-            daemons.push(self.host(&Seat { name, address }, &identity, berths.of_host(index))?);
+            let (rack, berth) = (self.config.rack_of(number), berths.of_host(index));
+            daemons.push(self.host(&Seat { name, address }, rack, &identity, berth)?);
         }
         for seat in self.plan.controllers.iter().filter(is_here) {
             daemons.push(self.controller(seat, berths.of_server())?);
@@ -48,7 +48,7 @@ impl Layout<'_> {
         Ok(daemons)
     }
 
-    fn host(&self, seat: &Seat, identity: &Path, berth: Berth) -> Result<Daemon> {
+    fn host(&self, seat: &Seat, rack: usize, identity: &Path, berth: Berth) -> Result<Daemon> {
         let mut flags = self.network_flags(&seat.address);
         flags.extend([
             ("--name", seat.name.clone()),
@@ -56,20 +56,21 @@ impl Layout<'_> {
             ("--link", self.config.link.to_string()),
         ]);
         for controller in &self.plan.controllers {
-            flags.push(("--controller", self.advertised(&controller.address, Port::Peer)));
+            flags.push(("--controller", controller.address.name(Port::Peer)));
         }
         if self.config.witness {
             flags.push(("--witness-dir", text(&self.folder.witness())?));
         }
         flags.extend(self.step_socket.map(|socket| (crate::hook::FLAG, socket.into())));
-        self.daemon(Role::Host, seat, identity, flags, berth)
+        flags.extend(self.config.racks.map(|_| ("--label", format!("rack=r{rack}"))));
+        let mut host = self.daemon(Role::Host, seat, identity, flags, berth)?;
+        host.rack = Some(rack);
+        Ok(host)
     }
 
     fn controller(&self, seat: &Seat, berth: Berth) -> Result<Daemon> {
         let mut flags = self.network_flags(&seat.address);
-        let url =
-            |member: &Seat| format!("https://{}", self.advertised(&member.address, Port::Api));
-        let members: Vec<_> = self.plan.ledger.iter().map(url).collect();
+        let members: Vec<_> = self.plan.ledger.iter().map(|it| it.address.url()).collect();
         if !members.is_empty() {
             flags.push(("--ledger", members.join(",")));
         }
@@ -84,7 +85,7 @@ impl Layout<'_> {
             ("--peer-listen", seat.address.socket(Port::Peer).to_string()),
         ];
         for Seat { name, address } in &self.plan.ledger {
-            let [client, peer] = [Port::Api, Port::Peer].map(|port| self.advertised(address, port));
+            let [client, peer] = [Port::Api, Port::Peer].map(|port| address.name(port));
             flags.push(("--member", format!("{name}={client},{peer}")));
         }
         self.daemon(Role::Ledger, seat, &self.plan.identity(&seat.name), flags, berth)
@@ -93,14 +94,9 @@ impl Layout<'_> {
     fn network_flags(&self, address: &Address) -> Vec<(&'static str, String)> {
         vec![
             ("--listen", address.socket(Port::Peer).to_string()),
-            ("--advertise", self.advertised(address, Port::Peer)),
+            ("--advertise", address.name(Port::Peer)),
             ("--api-listen", address.socket(Port::Api).to_string()),
         ]
-    }
-
-    /// Where other nodes dial.
-    fn advertised(&self, address: &Address, port: Port) -> String {
-        address.name(if self.config.proxied { port.proxy() } else { port })
     }
 
     fn daemon(
@@ -119,9 +115,12 @@ impl Layout<'_> {
         let data_dir = self.folder.data(name);
         let folders = [("--identity", text(identity)?), ("--data-dir", text(&data_dir)?)];
         let flags = folders.into_iter().chain(flags).flat_map(|(flag, value)| [flag.into(), value]);
-        let argv = [text(self.program)?, verb.into()].into_iter().chain(flags).collect();
+        let enter = self.wiring.iter().flat_map(|wiring| &wiring.entrances[&address.ip()]).cloned();
+        let argv = enter.chain([text(self.program)?, verb.into()]).chain(flags).collect();
         let node = Node { name: name.clone(), role, pid: None, api: address.url(), data_dir, argv };
-        Ok(Daemon::new(node, address.clone(), self.folder.log(name), berth))
+        let mut daemon = Daemon::new(node, address.clone(), self.folder.log(name), berth);
+        daemon.syncs = self.config.fallible_syncs.then(Default::default);
+        Ok(daemon)
     }
 }
 

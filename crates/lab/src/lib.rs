@@ -1,7 +1,7 @@
 //! A whole Stillpoint cluster on one machine, each node its own process, and faults to inject.
 //!
-//! Faults come from outside the process and need no root: signals, and a proxy in front of each
-//! node. Only a [`Trap`], which holds a host at a step of the handoff, needs the `failpoints`
+//! Faults come from outside the process and need no root: signals, and a switch between the
+//! nodes. Only a [`Trap`], which holds a host at a step of the handoff, needs the `failpoints`
 //! feature. However a lab ends, its processes end with it.
 
 mod addresses;
@@ -11,29 +11,30 @@ mod command;
 mod config;
 mod cores;
 mod daemon;
-mod diallers;
 mod faults;
 mod folder;
 mod hook;
 mod layout;
 mod leftovers;
+mod network;
 mod node;
 mod plan;
 mod processes;
-mod proxy;
 mod readiness;
 mod reaper;
+mod syncs;
 mod traps;
+mod wiring;
 
 pub use capacity::Needs;
 pub use cluster::Cluster;
 pub use command::Command;
 pub use config::{LabConfig, LedgerKind, Share};
-pub use faults::{Fault, FaultKind, OldDisk};
+pub use faults::{Aim, Fault, FaultKind, OldDisk};
 pub use hook::StepArgs;
 pub use layout::host_name;
+pub use network::{Cut, Network, SwitchStats};
 pub use node::{LabFile, Node, Role};
 pub use processes::Process;
-pub use proxy::Cut;
 pub use stillpoint_host::Step;
 pub use traps::{Reached, Trap};

@@ -1,5 +1,7 @@
 //! Holds a host at a step of a handoff, so that a fault lands exactly there.
 
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,17 +48,26 @@ pub struct Traps {
     /// The name of the abstract socket to which hosts report.
     pub socket: String,
     armed: Arc<Mutex<Vec<Armed>>>,
-    _server: AbortOnDropHandle<()>,
+    servers: Vec<AbortOnDropHandle<()>>,
 }
 
 impl Traps {
     pub async fn listen(program: &Path) -> Result<Self> {
         require_failpoints(program).await?;
         let socket = format!("stillpoint/steps/{:x}", rand::random::<u128>());
-        let listener = UnixListener::bind(format!("\0{socket}"))?;
-        let armed = Arc::<Mutex<Vec<Armed>>>::default();
-        let server = tokio::spawn(serve(listener, armed.clone()));
-        Ok(Self { socket, armed, _server: AbortOnDropHandle::new(server) })
+        let listener =
+            net::UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(&socket)?)?;
+        let mut traps = Self { socket, armed: Arc::default(), servers: Vec::new() };
+        traps.serve(listener)?;
+        Ok(traps)
+    }
+
+    /// Each network namespace needs a listener of its own.
+    pub fn serve(&mut self, listener: net::UnixListener) -> Result<()> {
+        listener.set_nonblocking(true)?;
+        let server = serve(UnixListener::from_std(listener)?, self.armed.clone());
+        self.servers.push(AbortOnDropHandle::new(tokio::spawn(server)));
+        Ok(())
     }
 
     pub fn arm(&self, step: Step, wanted: impl Fn(&Attempt) -> bool + Send + 'static) -> Trap {

@@ -41,7 +41,10 @@ impl Stage {
             host_memory: fleet.host_memory,
             ledger: self.ledger,
             controllers: self.controllers,
-            proxied: scenario.faults().any(|fault| fault.kind.needs_proxy()),
+            network: scenario
+                .faults()
+                .any(|fault| fault.kind.needs_network())
+                .then(Default::default),
             steps: scenario.faults().any(|fault| fault.when.is_some()),
             witness: true,
             guests: scenario.needs(members),

@@ -106,7 +106,7 @@ impl TableArgs {
         let config = LabConfig {
             ledger: self.ledger,
             controllers: self.controllers,
-            proxied: true,
+            network: Some(Default::default()),
             steps: true,
             witness: true,
             guests: Needs::guest(2, 8 << 20) * 4,

@@ -11,7 +11,8 @@ const CONTROLLERS: [&str; 3] = [CONTROLLER, "controller-1", "controller-2"];
 
 async fn start() -> Lab {
     Lab::with(|config| {
-        (config.ledger, config.controllers, config.proxied) = (LedgerKind::Etcd, 3, true);
+        (config.ledger, config.controllers, config.network) =
+            (LedgerKind::Etcd, 3, Some(Network::default()));
     })
     .await
 }

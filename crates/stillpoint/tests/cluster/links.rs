@@ -6,7 +6,10 @@ const PAGE: u64 = 4096;
 
 /// Cuts the link after each of some counts of bytes, given how many a whole move takes.
 async fn survives_cuts(state: GuestState, cuts: impl Fn(u64) -> Vec<u64>) {
-    let lab = Lab::with(|config| (config.proxied, config.link) = (true, unit("1Gbit"))).await;
+    let lab = Lab::with(|config| {
+        (config.network, config.link) = (Some(Network::default()), unit("1Gbit"))
+    })
+    .await;
     // A guest that writes nothing takes the same bytes each time, so the cuts land where meant.
     let mut guest = NewGuest { state: Some(state), ..full("g", "32MiB") };
     guest.workload.working_set = 0.0;
@@ -45,7 +48,10 @@ async fn a_link_is_cut_at_the_last_page() {
 
 #[tokio::test]
 async fn a_writing_guest_loses_nothing_to_a_link_that_keeps_breaking() {
-    let lab = Lab::with(|config| (config.proxied, config.link) = (true, unit("200Mbit"))).await;
+    let lab = Lab::with(|config| {
+        (config.network, config.link) = (Some(Network::default()), unit("200Mbit"))
+    })
+    .await;
     let mut guest = full("g", "32MiB");
     guest.workload.reboot_every = unit("50ms");
     lab.create(guest).await;
@@ -64,7 +70,7 @@ async fn a_writing_guest_loses_nothing_to_a_link_that_keeps_breaking() {
 
 #[tokio::test]
 async fn a_link_that_is_cut_in_the_final_pause_loses_nothing() {
-    let lab = Lab::proxied().await;
+    let lab = Lab::networked().await;
     for (number, step) in [Step::FinalPause, Step::Sealed].into_iter().enumerate() {
         let guest = &lab.create(small(&format!("guest-{number}"))).await.name;
         let (id, reached) = lab.hold_at(step, unhurried(guest, B)).await;
@@ -109,7 +115,7 @@ async fn a_hot_guest_and_a_quiet_one_both_arrive_over_one_slow_link() {
 
 #[tokio::test]
 async fn pages_of_zeros_do_not_cross_the_link() {
-    let lab = Lab::proxied().await;
+    let lab = Lab::networked().await;
     let mut guest = NewGuest { state: Some(GuestState::Paused), ..full("g", "64MiB") };
     guest.workload.fill = 0.1;
     let memory = lab.create(guest).await.memory_bytes;

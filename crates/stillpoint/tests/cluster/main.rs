@@ -17,6 +17,7 @@ mod holds;
 mod labs;
 mod links;
 mod moves;
+mod network;
 mod power;
 mod restarts;
 mod scenarios;

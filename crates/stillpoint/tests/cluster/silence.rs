@@ -20,7 +20,7 @@ async fn retire(lab: &Lab, host: &str) {
 #[tokio::test]
 async fn a_partitioned_hosts_guests_keep_running_and_start_nowhere_else() {
     for kind in [FaultKind::Partition, FaultKind::Mute, FaultKind::Deafen] {
-        let lab = Lab::proxied().await;
+        let lab = Lab::networked().await;
         lab.create(small("g")).await;
         let partition = lab.fault(kind, A).await;
         let (outcome, took) = timed(lab.api.pause("g", forever())).await;
@@ -39,7 +39,7 @@ async fn a_partitioned_hosts_guests_keep_running_and_start_nowhere_else() {
 
 #[tokio::test]
 async fn a_commit_that_arrives_after_the_abort_is_refused() {
-    let lab = Lab::proxied().await;
+    let lab = Lab::networked().await;
     lab.create(small("g")).await;
     let migration = NewMigration { max_blackout: Some(unit("1s")), ..moving("g", B) };
     let (id, reached) = lab.hold_at(Step::Verified, migration).await;
@@ -55,7 +55,9 @@ async fn a_commit_that_arrives_after_the_abort_is_refused() {
 
 #[tokio::test]
 async fn a_sealed_source_that_hears_nothing_never_resumes() {
-    let lab = Lab::with(|config| (config.proxied, config.witness) = (true, true)).await;
+    let lab =
+        Lab::with(|config| (config.network, config.witness) = (Some(Network::default()), true))
+            .await;
     lab.create(small("g")).await;
     lab.assert_runs("g").await;
     let migration = NewMigration { max_blackout: Some(unit("1s")), ..moving("g", B) };

@@ -13,7 +13,7 @@ pub use guests::*;
 pub use migrations::*;
 pub use stillpoint_api::*;
 pub use stillpoint_http::*;
-pub use stillpoint_lab::{Cluster, Fault, FaultKind, LabConfig, Process, Step};
+pub use stillpoint_lab::{Aim, Cluster, Fault, FaultKind, LabConfig, Network, Process, Step};
 use tempfile::TempDir;
 pub use tokio::time::sleep;
 
@@ -54,8 +54,8 @@ impl Lab {
         Self::with(|_| {}).await
     }
 
-    pub async fn proxied() -> Self {
-        Self::with(|config| config.proxied = true).await
+    pub async fn networked() -> Self {
+        Self::with(|config| config.network = Some(Network::default())).await
     }
 
     pub async fn with(adjust: impl FnOnce(&mut LabConfig)) -> Self {

@@ -1,0 +1,77 @@
+//! Makes a daemon's syncs fail while its writes land, as on a dying disk.
+//!
+//! A seccomp filter passes each `fsync` and `fdatasync` to the lab. Unlike a preloaded library that
+//! also works for etcd, which is written in Go. It needs no root, and Linux 5.5.
+
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W};
+use rustix::event::{PollFd, PollFlags, poll};
+
+/// One node's, over all lives of its daemon.
+#[derive(Default)]
+pub struct Syncs {
+    failing: AtomicBool,
+}
+
+#[allow(unsafe_code)]
+impl Syncs {
+    pub fn set_failing(&self, failing: bool) {
+        self.failing.store(failing, Ordering::SeqCst);
+    }
+
+    /// For this thread and the processes that it starts. It cannot be undone.
+    pub fn intercept(self: &Arc<Self>) -> io::Result<()> {
+        // Started first, since it ends only when no thread has the filter any more.
+        let (syncs, (sender, listener)) = (self.clone(), std::sync::mpsc::channel());
+        std::thread::Builder::new().spawn(move || listener.recv().map(|it| syncs.answer(&it)))?;
+        let step = |code: u32, jt, jf, k| libc::sock_filter { code: code as u16, jt, jf, k };
+        let mut steps = [
+            step(BPF_LD | BPF_W | BPF_ABS, 0, 0, 0),
+            step(BPF_JMP | BPF_JEQ | BPF_K, 1, 0, libc::SYS_fsync as u32),
+            step(BPF_JMP | BPF_JEQ | BPF_K, 0, 1, libc::SYS_fdatasync as u32),
+            step(BPF_RET | BPF_K, 0, 0, libc::SECCOMP_RET_USER_NOTIF),
+            step(BPF_RET | BPF_K, 0, 0, libc::SECCOMP_RET_ALLOW),
+        ];
+        let filter = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        rustix::thread::set_no_new_privs(true)?;
+        let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
+        // SAFETY: the kernel copies `filter` and its steps, and returns a new descriptor or -1.
+        let listener = unsafe {
+            match libc::syscall(libc::SYS_seccomp, mode, flags, &raw const filter) {
+                -1 => return Err(io::Error::last_os_error()),
+                listener => OwnedFd::from_raw_fd(listener as i32),
+            }
+        };
+        sender.send(listener).map_err(io::Error::other)
+    }
+
+    fn answer(&self, listener: &OwnedFd) {
+        loop {
+            let mut waiting = [PollFd::new(listener, PollFlags::IN)];
+            if poll(&mut waiting, None).is_err() {
+                continue;
+            }
+            if waiting[0].revents().contains(PollFlags::HUP) {
+                return;
+            }
+            let (error, flags) = match self.failing.load(Ordering::SeqCst) {
+                true => (-libc::EIO, 0),
+                false => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+            };
+            // SAFETY: both are plain integers, of the types that these two calls name. Either fails
+            // only if the caller has died or got a signal, and then nobody waits for an answer.
+            unsafe {
+                let (fd, mut call) =
+                    (listener.as_raw_fd(), std::mem::zeroed::<libc::seccomp_notif>());
+                if libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) == 0 {
+                    let mut reply = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
+                    libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut reply);
+                }
+            }
+        }
+    }
+}
