@@ -12,7 +12,10 @@ use crate::Span;
 pub struct NewDrain {
     pub hosts: Vec<String>,
     /// Also drains every host that has all of these labels.
+    #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
     pub labels: BTreeMap<String, String>,
+    /// Shown with its cordons. At most 200 bytes.
+    pub reason: Option<String>,
     /// For each migration.
     pub deadline: Option<Span>,
     pub max_blackout: Option<Span>,
@@ -49,6 +52,8 @@ pub struct Drain {
     pub dry_run: bool,
     pub hosts: Vec<DrainedHost>,
     pub blockers: Vec<Blocker>,
+    /// Guests of its hosts that were lost while it ran. None of them counts as moved.
+    pub lost: Vec<LostGuest>,
     /// Attempts that are recorded and not yet decided.
     pub in_flight: u32,
     /// The guests that it has moved so far, and their memory.
@@ -66,10 +71,22 @@ pub struct Drain {
 pub struct DrainedHost {
     pub name: String,
     pub guests_left: u32,
-    /// Whether it has been found empty, or retired. This stays true through its reboot and return.
+    /// Whether it has been called safe, or retired. This stays true through its reboot and return.
     #[serde(default)]
     pub emptied: bool,
+    pub retired: bool,
+    /// Whether this drain's cordon is still on it.
+    pub cordoned: bool,
+    /// Never true once this drain's cordon is ended.
     pub safe_to_reboot: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LostGuest {
+    pub guest: String,
+    pub guest_id: String,
+    /// Where it was last placed.
+    pub host: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -19,8 +19,10 @@ pub enum HostState {
 pub struct Host {
     pub name: String,
     pub state: HostState,
+    /// Whether it has a cordon.
     pub cordoned: bool,
-    /// Cordoned, not silent, and found empty by its own report.
+    pub cordons: Vec<Cordon>,
+    /// It has no guest, and gets none until every cordon is ended. The ledger can do without it.
     pub safe_to_reboot: bool,
     /// What keeps it from taking guests. It stays up, and can be drained.
     pub problems: Vec<HostProblem>,
@@ -33,6 +35,46 @@ pub struct Host {
     pub labels: BTreeMap<String, String>,
     /// Its own HTTPS address.
     pub api: String,
+}
+
+/// Keeps new guests off a host until it is ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Cordon {
+    pub id: String,
+    /// The name of the token that took it. Null for one from before 0.3.0, which is everybody's.
+    pub owner: Option<String>,
+    pub reason: Option<String>,
+    /// The drain that took it.
+    pub drain: Option<String>,
+    /// In seconds since 1970.
+    pub since: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewCordon {
+    /// At most 200 bytes.
+    pub reason: Option<String>,
+    pub request_id: Option<String>,
+}
+
+/// A host, and the id of the cordon that the call took.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Cordoned {
+    pub cordon: String,
+    #[serde(flatten)]
+    pub host: Host,
+}
+
+/// Which cordons to end. With neither `id` nor `drain`, they are the caller's own.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Uncordon {
+    pub id: Option<String>,
+    pub drain: Option<String>,
+    /// Ends the named cordon whoever owns it, or all of them if none is named.
+    pub force: bool,
+    pub request_id: Option<String>,
 }
 
 /// A reason why a host takes no guests.

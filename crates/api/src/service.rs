@@ -114,18 +114,15 @@ pub trait FleetService: GuestService {
     async fn cancel_migration(&self, id: &str) -> Result<Migration>;
     async fn migrations(&self, filter: Filter) -> Result<Page<Migration>>;
 
-    async fn start_drain(&self, drain: NewDrain) -> Result<Drain>;
+    /// `caller` is the name of the token, which owns the drain's cordons.
+    async fn start_drain(&self, drain: NewDrain, caller: &str) -> Result<Drain>;
     async fn drain(&self, id: &str) -> Result<Drain>;
     async fn cancel_drain(&self, id: &str) -> Result<Drain>;
     async fn drains(&self, filter: Filter) -> Result<Page<Drain>>;
 
     async fn hosts(&self, filter: Filter) -> Result<Page<Host>>;
-    async fn set_cordon(
-        &self,
-        host: &str,
-        cordoned: bool,
-        request_id: Option<String>,
-    ) -> Result<Host>;
+    async fn cordon(&self, host: &str, new: NewCordon, caller: &str) -> Result<Cordoned>;
+    async fn uncordon(&self, host: &str, which: Uncordon, caller: &str) -> Result<Host>;
     async fn retire(&self, host: &str) -> Result<Host>;
     async fn host_stats(&self, host: &str) -> Result<HostStats>;
 

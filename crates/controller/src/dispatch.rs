@@ -99,7 +99,7 @@ impl Controller {
 
     fn attend_host(&self, view: &View, name: &str, health_changed: bool) {
         let Some(host) = view.hosts.get(name) else { return };
-        let is_emptying = host.mark.retired || host.mark.cordoned && host.is_vacant();
+        let is_emptying = host.mark.retired || host.mark.is_cordoned() && host.is_vacant();
         let has_plans = host.drain().is_some() || !host.status.blockers.is_empty();
         if (health_changed || is_emptying || has_plans) && self.keeps_host(view, name) {
             if health_changed || is_emptying {
@@ -109,7 +109,7 @@ impl Controller {
                 self.planner.note_source(name);
             }
         }
-        if health_changed || host.outbound == 0 {
+        if health_changed || host.outbound == 0 || !host.lost.is_empty() {
             host.drains.keys().for_each(|id| self.attend_drain(view, *id));
         }
     }

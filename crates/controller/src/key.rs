@@ -23,6 +23,8 @@ pub enum Key {
     Attempt(AttemptId),
     Drain(DrainId),
     Turns(DrainId),
+    /// Of an uncordon, by its request.
+    Receipt(u64),
     Seat(Seat),
     /// Has no value. Whatever adds load to the host rewrites it, so two decisions that each counted
     /// the host's room or attempts cannot both be made.
@@ -73,6 +75,7 @@ impl Key {
             "attempt" => Self::Attempt(rest.parse().ok()?),
             "drain" => Self::Drain(rest.parse().ok()?),
             "turns" => Self::Turns(rest.parse().ok()?),
+            "receipt" => Self::Receipt(rest.parse().ok()?),
             "seat" => {
                 let (pool, number) = rest.split_once('/')?;
                 let pool =
@@ -99,6 +102,7 @@ impl fmt::Display for Key {
             Self::Attempt(id) => write!(f, "attempt/{id}"),
             Self::Drain(id) => write!(f, "drain/{id}"),
             Self::Turns(id) => write!(f, "turns/{id}"),
+            Self::Receipt(request) => write!(f, "receipt/{request}"),
             Self::Seat(Seat { pool: Pool::Fleet, number }) => write!(f, "seat/fleet/{number}"),
             Self::Seat(Seat { pool: Pool::Drain(id), number }) => write!(f, "seat/{id}/{number}"),
             Self::HostGuard(name) => write!(f, "host-guard/{name}"),

@@ -1,6 +1,6 @@
 //! The ledger's values, which are stored as JSON.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -9,8 +9,9 @@ use stillpoint_handoff::ledger::Decision;
 use stillpoint_handoff::{GuestId, Incarnation, Side, Ticket};
 use stillpoint_wire::{Attempt, GuestFacts, HostFacts};
 
+pub use crate::drains::record::{DrainRecord, Ending, Turns};
+pub use crate::hosts::mark::Mark;
 use crate::key::Seat;
-use crate::placement::Selector;
 
 /// The version of everything in this file. A controller refuses a ledger with a higher one, and
 /// raises a lower one, whose records it must therefore still read.
@@ -63,22 +64,6 @@ pub struct Rival {
     pub has_guests: bool,
 }
 
-/// What operators have said of a host.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Mark {
-    pub stamp: Stamp,
-    pub cordoned: bool,
-    pub retired: bool,
-    /// The last uncordon, which took the host out of every earlier drain.
-    pub lifted: Stamp,
-    /// The last mark under which the host was found empty before that uncordon.
-    pub emptied: Stamp,
-    /// Hashes of the last few request ids.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub requests: Vec<u64>,
-}
-
 /// How a host's emptying stands.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -87,6 +72,10 @@ pub struct Status {
     pub blockers: BTreeMap<GuestId, String>,
     /// Nothing can be started now, so another host may have this one's turn.
     pub stalled: bool,
+    /// Why it is not safe to reboot although the ledger knows of nothing on it, after the name of
+    /// the guest concerned, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<(String, String)>,
 }
 
 /// An inventory that showed nothing, from a host that knew of its cordon.
@@ -170,35 +159,12 @@ impl AttemptRecord {
         self.terms.as_ref()?.drain
     }
 
+    /// Whether a drain counts it as a move.
+    pub fn has_moved(&self) -> bool {
+        self.decision.verdict() == Some(stillpoint_handoff::Verdict::Committed)
+    }
+
     pub fn is_undecided(&self) -> bool {
         self.decision.verdict().is_none()
     }
 }
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct DrainRecord {
-    /// When it was ordered.
-    pub stamp: Stamp,
-    /// When this record last changed.
-    pub version: Stamp,
-    pub ended: Option<Ending>,
-    pub hosts: Vec<String>,
-    pub deadline: Option<Duration>,
-    pub max_blackout: Option<Duration>,
-    pub max_in_flight: Option<u32>,
-    pub per_host: Option<u32>,
-    pub per_destination: Option<u32>,
-    pub max_hosts_at_once: Option<u32>,
-    pub prefer: Selector,
-    pub avoid: Selector,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Ending {
-    Done,
-    Cancelled,
-}
-
-/// The hosts that a drain with `max_hosts_at_once` may be emptying now.
-pub type Turns = BTreeSet<String>;

@@ -67,8 +67,8 @@ impl FleetService for Controller {
         self.admitted(self.list_migrations(filter)).await
     }
 
-    async fn start_drain(&self, drain: NewDrain) -> Result<Drain> {
-        self.admitted(self.order_drain(drain)).await
+    async fn start_drain(&self, drain: NewDrain, caller: &str) -> Result<Drain> {
+        self.admitted(self.order_drain(drain, caller)).await
     }
 
     async fn drain(&self, id: &str) -> Result<Drain> {
@@ -87,13 +87,12 @@ impl FleetService for Controller {
         self.admitted(self.list_hosts(filter)).await
     }
 
-    async fn set_cordon(
-        &self,
-        host: &str,
-        cordoned: bool,
-        request_id: Option<String>,
-    ) -> Result<Host> {
-        self.admitted(self.cordon(host, cordoned, request_id.as_deref())).await
+    async fn cordon(&self, host: &str, new: NewCordon, caller: &str) -> Result<Cordoned> {
+        self.admitted(self.take_cordon(host, new, caller)).await
+    }
+
+    async fn uncordon(&self, host: &str, which: Uncordon, caller: &str) -> Result<Host> {
+        self.admitted(self.end_cordons(host, which, caller)).await
     }
 
     async fn retire(&self, host: &str) -> Result<Host> {

@@ -13,9 +13,8 @@ use crate::store::Edit;
 /// Hashed to pick the controller that trims.
 pub const SUBJECT: &str = "trim";
 
-/// Beyond these, the oldest go early.
+/// Beyond this many migrations and deleted guests, the oldest go early.
 const MAX_FINISHED: usize = 100_000;
-const MAX_ENDED_DRAINS: usize = 256;
 
 /// Longer than any report is in transit, so that none can bring a deleted guest back.
 const KEEP_AT_LEAST: Duration = Duration::from_secs(60);
@@ -52,19 +51,25 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         |seen: Instant, is_surplus: bool| seen + if is_surplus { KEEP_AT_LEAST } else { keep };
     let mut next = None;
 
-    let mut ended: Vec<_> = view.drains.iter().filter(|(_, drain)| drain.ended.is_some()).collect();
-    ended.sort_by_key(|(_, drain)| drain.version);
     let mut trimmed = view.format.as_ref().map_or(0, |format| format.trimmed);
-    for (index, (id, drain)) in ended.iter().enumerate() {
-        let due = due(drain.written, ended.len() - index > MAX_ENDED_DRAINS);
+    for (id, drain) in view.ended_drains() {
+        let due = drain.written + keep;
         if due > now || edit.is_full() {
             next = Some(due);
             break;
         }
         trimmed = trimmed.max(drain.version);
         edit.put(Key::Format, &Format { version: FORMAT, trimmed });
-        edit.delete(Key::Drain(**id));
-        edit.delete(Key::Turns(**id));
+        edit.delete(Key::Drain(id));
+        edit.delete(Key::Turns(id));
+    }
+
+    for (seen, request) in view.receipts.by_age() {
+        if seen + keep > now || edit.is_full() {
+            next = Some(next.map_or(seen + keep, |next| next.min(seen + keep)));
+            break;
+        }
+        edit.delete(Key::Receipt(request));
     }
 
     for (index, ((_, key), seen)) in view.finished.iter().enumerate() {

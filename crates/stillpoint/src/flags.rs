@@ -1,10 +1,25 @@
 //! Parsers for the values of flags.
 
+use std::collections::BTreeMap;
+
+use stillpoint_api::Problem;
+
 pub fn label(text: &str) -> Result<(String, String), &'static str> {
     match text.split_once('=') {
         Some((key, value)) if !key.is_empty() => Ok((key.into(), value.into())),
         _ => Err("write it as KEY=VALUE"),
     }
+}
+
+/// A key has one value, so a second would silently replace the first.
+pub fn distinct_labels(labels: Vec<(String, String)>) -> Result<BTreeMap<String, String>, Problem> {
+    let mut map = BTreeMap::new();
+    for (key, value) in labels {
+        if map.insert(key.clone(), value).is_some() {
+            return Err(Problem::invalid(format!("the label {key:?} is given twice")));
+        }
+    }
+    Ok(map)
 }
 
 pub fn address(text: &str) -> Result<String, &'static str> {

@@ -8,9 +8,11 @@ use tokio::time::{Instant, sleep};
 
 use super::forecast::Rehearsal;
 use super::report::{describe, ending};
-use super::tend::cordon;
+use super::tend::{cordon, update};
+use super::{losses, overlap};
 use crate::Controller;
 use crate::attempts::check_times;
+use crate::hosts::cordons::{check_reason, check_room};
 use crate::key::Key;
 use crate::paging::{split_cursor, wanted_state};
 use crate::placement::Selector;
@@ -22,18 +24,63 @@ use crate::view::View;
 const MAX_ORDER_BYTES: usize = 900 << 10;
 const MAX_RUNNING: usize = 4096;
 
+/// Drains that run or are remembered, and the hosts that they list. None is forgotten early, since
+/// its repeat would then act again.
+const MAX_REMEMBERED: usize = 65_536;
+const MAX_REMEMBERED_HOSTS: usize = 2_000_000;
+
 /// How long a cancel waits for the drain's attempts to be aborted.
 const CANCELLING: Duration = Duration::from_secs(1);
 
 const STATES: [&str; 4] = ["running", "done", "blocked", "cancelled"];
 
+/// What the request says of how guests are moved.
+fn terms(new: &NewDrain) -> DrainRecord {
+    DrainRecord {
+        reason: new.reason.clone(),
+        deadline: new.deadline.map(|span| span.0),
+        max_blackout: new.max_blackout.map(|span| span.0),
+        max_in_flight: new.max_in_flight,
+        per_host: new.per_host,
+        per_destination: new.per_destination,
+        max_hosts_at_once: new.max_hosts_at_once,
+        prefer: Selector::new(&new.prefer),
+        avoid: Selector::new(&new.avoid),
+        ..DrainRecord::default()
+    }
+}
+
+/// Labels are not compared, since the hosts that have them change.
+fn is_repeat(first: &DrainRecord, new: &NewDrain) -> bool {
+    let listed: BTreeSet<_> = first.hosts.iter().collect();
+    let limits = |it: &DrainRecord| {
+        let counts = [it.max_in_flight, it.per_host, it.per_destination, it.max_hosts_at_once];
+        (counts, it.deadline, it.max_blackout, it.prefer.clone(), it.avoid.clone())
+    };
+    new.hosts.iter().all(|name| listed.contains(name)) && limits(first) == limits(&terms(new))
+}
+
+fn check_count(view: &View, order: &DrainRecord) -> Result<()> {
+    let excess = if view.running_drains().count() >= MAX_RUNNING {
+        format!("{MAX_RUNNING} drains are running; one drain can take many hosts")
+    } else if view.drains.len() >= MAX_REMEMBERED {
+        format!("{MAX_REMEMBERED} drains are remembered; one drain can take many hosts")
+    } else if view.drained_hosts + order.hosts.len() > MAX_REMEMBERED_HOSTS {
+        format!("the drains that are remembered may list {MAX_REMEMBERED_HOSTS} hosts in all")
+    } else {
+        return Ok(());
+    };
+    Err(Problem::new(Code::Overloaded, excess))
+}
+
 impl Controller {
-    pub(crate) async fn order_drain(&self, new: NewDrain) -> Result<Drain> {
+    pub(crate) async fn order_drain(&self, new: NewDrain, caller: &str) -> Result<Drain> {
         self.check_numbers(&new)?;
+        check_reason(new.reason.as_deref())?;
         self.caught_up().await?;
         let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
         if new.dry_run {
-            let order = self.draft(&self.store.view(), &new)?;
+            let order = self.draft(&self.store.view(), &new, caller)?;
             let rehearsal = Rehearsal::new(&self.store.view(), DrainId(fresh.value), &order);
             let homeless = rehearsal.homeless();
             return Ok(rehearsal.finish(&self.store.view(), &order, &homeless));
@@ -41,24 +88,19 @@ impl Controller {
         let recorded = self.transact_for_client(|edit| {
             let view = edit.view;
             if let Some((id, first)) = view.drains.range(fresh.siblings(DrainId)).next() {
-                let listed: BTreeSet<_> = first.hosts.iter().collect();
-                let same = new.hosts.iter().all(|name| listed.contains(name));
-                return if same { Ok((*id, first.record.clone())) } else { Err(reused()) };
+                let is_repeat = is_repeat(first, &new);
+                return if is_repeat { Ok((*id, first.hosts.clone())) } else { Err(reused()) };
             }
-            if view.running_drains().count() >= MAX_RUNNING {
-                let detail =
-                    format!("{MAX_RUNNING} drains are running; one drain can take many hosts");
-                return Err(Problem::new(Code::Overloaded, detail));
-            }
-            let (id, order) = (DrainId(fresh.value), self.draft(view, &new)?);
+            let (id, order) = (DrainId(fresh.value), self.draft(view, &new, caller)?);
+            check_count(view, &order)?;
             fresh.guard(edit);
+            overlap::guard(edit, &order);
             edit.put(Key::Drain(id), &order);
-            cordon(edit, &order);
-            Ok((id, order))
+            Ok((id, order.hosts))
         });
-        let (id, order) = recorded.await?;
-        self.store.transact_in_batches(|edit| cordon(edit, &order)).await?;
-        self.publish(&order.hosts, true).await;
+        let (id, hosts) = recorded.await?;
+        self.store.transact_in_batches(|edit| cordon(edit, id, self.wall_ms())).await?;
+        self.publish(&hosts, true).await;
         self.report_drain(&id.to_string())
     }
 
@@ -87,10 +129,15 @@ impl Controller {
     }
 
     /// Turns the request into an order, with its labels resolved to hosts.
-    fn draft(&self, view: &View, new: &NewDrain) -> Result<DrainRecord> {
-        let (prefer, avoid) = (Selector::new(&new.prefer), Selector::new(&new.avoid));
-        for name in new.hosts.iter().chain(&prefer.names).chain(&avoid.names) {
+    fn draft(&self, view: &View, new: &NewDrain, caller: &str) -> Result<DrainRecord> {
+        let terms = terms(new);
+        for name in new.hosts.iter().chain(&terms.prefer.names).chain(&terms.avoid.names) {
             self.host_named(view, name)?;
+        }
+        for selector in [&terms.prefer, &terms.avoid] {
+            if let Some(label) = selector.unused_label(view.hosts.values()) {
+                return Err(self.absent(view, "host with the label", &label));
+            }
         }
         let mut hosts = new.hosts.clone();
         if !new.labels.is_empty() {
@@ -108,27 +155,20 @@ impl Controller {
         }
         let mut seen = BTreeSet::new();
         hosts.retain(|name| seen.insert(name.clone()));
-        let terms = hosts.iter().chain(&new.prefer).chain(&new.avoid);
-        if terms.map(|term| term.len() + 8).sum::<usize>() > MAX_ORDER_BYTES {
+        hosts.iter().try_for_each(|name| check_room(view, &view.hosts[name]))?;
+        let lost_before = losses::lost_before(view, &hosts);
+        let words = hosts.iter().chain(&new.prefer).chain(&new.avoid);
+        if words.map(|word| word.len() + 8).sum::<usize>() + lost_before.len() * 40
+            > MAX_ORDER_BYTES
+        {
             return Err(Problem::invalid(
                 "the drain's lists are longer than 900 KiB; split it, or use labels",
             ));
         }
         let stamp = view.next_stamp(self.wall_ms());
-        Ok(DrainRecord {
-            stamp,
-            version: stamp,
-            ended: None,
-            hosts,
-            deadline: new.deadline.map(|span| span.0),
-            max_blackout: new.max_blackout.map(|span| span.0),
-            max_in_flight: new.max_in_flight,
-            per_host: new.per_host,
-            per_destination: new.per_destination,
-            max_hosts_at_once: new.max_hosts_at_once,
-            prefer,
-            avoid,
-        })
+        let (owner, lost_before) = (Some(caller.to_owned()), Some(lost_before));
+        let order = DrainRecord { stamp, version: stamp, owner, hosts, lost_before, ..terms };
+        Ok(DrainRecord { follows: overlap::must_follow(view, &order)?, ..order })
     }
 
     fn drain_named<'a>(&self, view: &'a View, id: &str) -> Result<(DrainId, &'a DrainRecord)> {
@@ -150,15 +190,13 @@ impl Controller {
 
     pub(crate) async fn call_off_drain(&self, id: &str) -> Result<Drain> {
         self.caught_up().await?;
-        let (drain, order) =
-            self.drain_named(&self.store.view(), id).map(|(id, order)| (id, order.clone()))?;
-        self.store.transact_in_batches(|edit| cordon(edit, &order)).await?;
+        let (drain, _) = self.drain_named(&self.store.view(), id)?;
+        self.store.transact_in_batches(|edit| cordon(edit, drain, self.wall_ms())).await?;
         let ended = self.store.transact(|edit| {
             let (id, order) = self.drain_named(edit.view, id)?;
             if order.ended.is_none() {
-                let ended = Some(ending(edit.view, order).unwrap_or(Ending::Cancelled));
-                let version = edit.view.next_stamp(self.wall_ms());
-                edit.put(Key::Drain(id), &DrainRecord { ended, version, ..order.clone() });
+                let ended = ending(edit.view, id, order).unwrap_or(Ending::Cancelled);
+                update(edit, id, order, Some(ended), self.wall_ms());
             }
             Ok(())
         });

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::outlook::Outlook;
 use super::setbacks::Setbacks;
+use super::stuck;
 use crate::Limits;
 use crate::attempts::is_movable;
 use crate::placement::{Place, Wish, has_to_itself};
@@ -86,7 +87,12 @@ impl<'a> Chooser<'a> {
                 retry_at = Some(retry_at.map_or(due, |other| other.min(due)));
                 continue;
             }
-            if is_resting || !is_movable(view, guest) {
+            if !is_movable(view, guest) {
+                let stuck = view.open_attempts(id).find_map(|it| stuck::blocker(it, self.now));
+                blockers.extend(stuck.map(|reason| (id, reason)));
+                continue;
+            }
+            if is_resting {
                 continue;
             }
             match self.place(drain, source, guest) {

@@ -57,6 +57,8 @@ impl Rehearsal {
             name: host.name.clone(),
             guests_left: host.guests.len() as u32,
             emptied: false,
+            retired: host.mark.retired,
+            cordoned: false,
             safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
         };
         let drain = Drain {
@@ -65,6 +67,7 @@ impl Rehearsal {
             dry_run: true,
             hosts: sources.iter().map(describe).collect(),
             blockers,
+            lost: Vec::new(),
             in_flight: 0,
             moved_guests: 0,
             moved_bytes: 0,

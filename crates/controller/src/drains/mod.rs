@@ -4,11 +4,15 @@
 mod api;
 pub(crate) mod choice;
 mod forecast;
+pub(crate) mod losses;
 pub(crate) mod outlook;
+pub(crate) mod overlap;
 mod planner;
 mod rations;
+pub(crate) mod record;
 pub(crate) mod report;
 pub(crate) mod setbacks;
+mod stuck;
 pub(crate) mod tend;
 
 pub use planner::Mailbox;

@@ -350,7 +350,8 @@ impl Planner {
                 return Next::LookAt(due);
             }
         }
-        let status = Status { emptied: old.emptied, blockers, stalled };
+        let status =
+            Status { emptied: old.emptied, blockers, stalled, obstacle: old.obstacle.clone() };
         if status != *old {
             edit.put(Key::Status(name.to_owned()), &status);
         }

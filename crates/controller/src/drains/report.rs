@@ -2,36 +2,49 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost, HostState};
+use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost, HostState, LostGuest};
 use stillpoint_handoff::{Ruling, Side};
+use tokio::time::Instant;
 
 use super::forecast::time_left;
+use super::losses::losses;
+use super::stuck;
 use crate::records::{DrainId, DrainRecord, Ending};
 use crate::view::{HostEntry, View};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Emptying,
-    /// It was found empty, or retired. It may have been rebooted and refilled since.
+    /// It was called safe, or retired. It may have been rebooted and refilled since.
     Finished,
-    /// It was uncordoned first.
+    /// The drain's cordon was ended first.
     Released,
 }
 
-fn stage(host: &HostEntry, order: &DrainRecord) -> Stage {
-    if host.emptied() >= order.stamp || host.mark.retired {
+fn stage(host: &HostEntry, id: DrainId, order: &DrainRecord) -> Stage {
+    let (mark, is_format_1) = (&host.mark, order.owner.is_none());
+    let ended = mark.ended_cordon_of(id);
+    let found_safe = mark.cordon_of(id, order).or(ended).is_some_and(|cordon| cordon.found_safe)
+        || is_format_1 && ended.is_none() && host.emptied() >= order.stamp;
+    // A retired host's guests are lost a moment later, and the drain must still be there to say so.
+    let is_retired = mark.retired && host.guests.is_empty();
+    if found_safe || is_retired || order.ended == Some(Ending::Done) {
         Stage::Finished
-    } else if host.mark.lifted > order.stamp {
-        Stage::Released
-    } else {
+    } else if is_cordoned_by(host, id, order) {
         Stage::Emptying
+    } else {
+        Stage::Released
     }
 }
 
+fn is_cordoned_by(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
+    host.is_drained_by(id) || host.mark.cordon_of(id, order).is_some()
+}
+
 /// How the drain has ended, whether or not its record says so yet.
-pub fn ending(view: &View, order: &DrainRecord) -> Option<Ending> {
+pub fn ending(view: &View, id: DrainId, order: &DrainRecord) -> Option<Ending> {
     order.ended.or_else(|| {
-        let mut stages = order.hosts.iter().map(|name| stage(&view.hosts[name], order));
+        let mut stages = order.hosts.iter().map(|name| stage(&view.hosts[name], id, order));
         stages.try_fold(Ending::Done, |so_far, stage| match stage {
             Stage::Emptying => None,
             Stage::Released => Some(Ending::Cancelled),
@@ -48,8 +61,17 @@ pub fn describe(
     is_behind: bool,
     wall_ms: u64,
 ) -> Drain {
-    let ending = ending(view, order);
-    let (moved_guests, moved_bytes) = view.moved.get(&id).copied().unwrap_or_default();
+    let ending = ending(view, id, order);
+    let (mut moved_guests, mut moved_bytes) = view.moved.get(&id).copied().unwrap_or_default();
+    let mut lost = Vec::new();
+    for loss in losses(view, id, order) {
+        let last_move = loss.attempt.and_then(|attempt| view.attempts.get(&attempt));
+        if let Some(counted) = last_move.filter(|it| it.drain() == Some(id) && it.has_moved()) {
+            moved_guests = moved_guests.saturating_sub(1);
+            moved_bytes = moved_bytes.saturating_sub(counted.attempt.guest.memory_bytes);
+        }
+        lost.push(LostGuest { guest: loss.name, guest_id: loss.id.to_string(), host: loss.host });
+    }
     let until = if order.ended.is_some() { order.version } else { wall_ms };
     let mut drain = Drain {
         id: id.to_string(),
@@ -57,6 +79,7 @@ pub fn describe(
         dry_run: false,
         hosts: Vec::with_capacity(order.hosts.len()),
         blockers: Vec::new(),
+        lost,
         in_flight: view.in_flight.get(&id).map_or(0, |attempts| attempts.len() as u32),
         moved_guests,
         moved_bytes,
@@ -66,20 +89,33 @@ pub fn describe(
     };
     let (mut can_advance, mut sources) = (is_behind, Vec::new());
     for host in order.hosts.iter().map(|name| &view.hosts[name]) {
-        let stage = stage(host, order);
-        let is_history = stage == Stage::Finished && host.mark.lifted > order.stamp;
+        let (stage, cordoned) = (stage(host, id, order), is_cordoned_by(host, id, order));
+        let is_history = stage == Stage::Finished && !cordoned;
+        // Under another's cordon alone, the host could get guests at any moment.
+        let is_held = host.mark.cordon_of(id, order).is_some_and(|cordon| cordon.found_safe);
         drain.hosts.push(DrainedHost {
             name: host.name.clone(),
             guests_left: if is_history { 0 } else { host.guests.len() as u32 },
             emptied: stage == Stage::Finished,
-            safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
+            retired: host.mark.retired,
+            cordoned,
+            safe_to_reboot: is_held && host.is_safe_to_reboot(view.incarnation),
         });
         if stage != Stage::Finished {
             drain.remaining_bytes += host.used_bytes;
         }
         if stage == Stage::Emptying && ending.is_none() && !is_behind {
+            let before = drain.blockers.len();
             can_advance |= !add_blockers(view, host, &mut drain.blockers);
+            if let Some(mover) = host.drain().filter(|mover| *mover != id) {
+                let note = format!(" (the drain {mover} sets the limits on this host)");
+                let of_guests =
+                    drain.blockers[before..].iter_mut().filter(|it| !it.guest.is_empty());
+                of_guests.for_each(|blocker| blocker.reason += &note);
+            }
             sources.push(host);
+        } else if let Some((guest, reason)) = host.status.obstacle.clone().filter(|_| is_held) {
+            drain.blockers.push(Blocker { guest, host: host.name.clone(), reason });
         }
     }
     drain.state = match ending {
@@ -107,12 +143,16 @@ pub(super) fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blo
     };
     let is_silent = |name: &str| view.host_is(name, |host| host.state() == HostState::Silent);
     let retire_it = |name: &str| format!("{name} is silent; if it is dead for good, retire it");
-    if !host.is_up() {
+    if is_silent(name) {
         host.guests.iter().for_each(|(_, id)| block(&view.guests[id].facts.name, retire_it(name)));
         if host.guests.is_empty() {
             block("", retire_it(name));
         }
         return true;
+    }
+
+    if let Some((guest, reason)) = host.status.obstacle.as_ref().filter(|_| host.is_vacant()) {
+        block(guest, reason.clone());
     }
 
     let mut stuck = std::collections::BTreeSet::new();
@@ -132,6 +172,10 @@ pub(super) fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blo
                 &record.attempt.guest.name,
                 format!("a stopped copy waits for word of its move: {}", retire_it(other)),
             );
+        } else if let Some(reason) = stuck::blocker(record, Instant::now())
+            && stuck.insert(record.attempt.guest.id)
+        {
+            block(&record.attempt.guest.name, reason);
         }
     }
     for (id, reason) in &host.status.blockers {

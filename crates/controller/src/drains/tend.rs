@@ -1,14 +1,17 @@
-//! The chore that looks after a drain as a whole: its cordons, its hosts' turns and its end.
+//! The chore that looks after a drain as a whole: its cordons, its hosts' turns, its losses and
+//! its end.
 
 use std::time::Duration;
 
 use tokio::time::sleep;
 
+use super::losses;
 use super::report::ending;
 use crate::Controller;
 use crate::chores::Alarm;
+use crate::hosts::mark;
 use crate::key::Key;
-use crate::records::{DrainId, DrainRecord, Mark, Turns};
+use crate::records::{DrainId, DrainRecord, Ending, Turns};
 use crate::store::Edit;
 use crate::view::HostEntry;
 
@@ -24,16 +27,7 @@ impl Controller {
             let order = edit.view.drains.get(&id).filter(|order| order.ended.is_none());
             let Some(order) = order else { return };
             hosts = order.hosts.len() as u32;
-            cordon(edit, order);
-            if let Some(ending) = ending(edit.view, order).filter(|_| !edit.is_full()) {
-                let version = edit.view.next_stamp(self.wall_ms());
-                edit.put(
-                    Key::Drain(id),
-                    &DrainRecord { ended: Some(ending), version, ..order.record.clone() },
-                );
-            } else {
-                give_turns(edit, id, order);
-            }
+            tend(edit, id, order, self.wall_ms());
         });
         if outcome.await.is_err() {
             sleep(RETRY_AFTER).await;
@@ -43,14 +37,45 @@ impl Controller {
     }
 }
 
+pub fn tend(edit: &mut Edit, id: DrainId, order: &DrainRecord, wall_ms: u64) {
+    cordon(edit, id, wall_ms);
+    if edit.is_full() {
+        return;
+    }
+    let ended = ending(edit.view, id, order);
+    if ended.is_none() {
+        give_turns(edit, id, order);
+    }
+    if !edit.is_full() {
+        update(edit, id, order, ended, wall_ms);
+    }
+}
+
+/// Records a running drain's losses, and its end.
+pub fn update(
+    edit: &mut Edit,
+    id: DrainId,
+    order: &DrainRecord,
+    ended: Option<Ending>,
+    wall_ms: u64,
+) {
+    let lost = losses::to_record(edit.view, id, order);
+    if ended.is_some() || lost.len() > order.lost.len() {
+        let version = edit.view.next_stamp(wall_ms);
+        edit.put(Key::Drain(id), &DrainRecord { ended, version, lost, ..order.clone() });
+    }
+}
+
 /// Writes the drain's cordons into its hosts' marks, where they outlast it.
-pub fn cordon(edit: &mut Edit, order: &DrainRecord) {
+pub fn cordon(edit: &mut Edit, id: DrainId, wall_ms: u64) {
     let view = edit.view;
-    // A ledger that has just forgotten the drain may not know its hosts either.
-    for host in order.hosts.iter().filter_map(|name| view.hosts.get(name)) {
-        if host.mark.stamp < order.stamp && !edit.is_full() {
-            let mark = Mark { stamp: order.stamp, cordoned: true, ..host.mark.clone() };
-            edit.put(Key::Mark(host.name.clone()), &mark);
+    let Some(order) = view.drains.get(&id) else { return };
+    for host in order.hosts.iter().map(|name| &view.hosts[name]) {
+        if host.is_drained_by(id) && host.mark.cordon_of(id, order).is_none() {
+            if edit.is_full() {
+                return;
+            }
+            mark::amend(edit, host, wall_ms, |_| {});
         }
     }
 }

@@ -5,16 +5,12 @@ use std::time::Duration;
 
 use stillpoint_api::{Filter, Host, HostStats, Page, Problem, Result, word};
 
+use super::{cordons, mark};
 use crate::Controller;
-use crate::key::{Key, hash};
 use crate::paging::wanted_state;
-use crate::records::Mark;
 use crate::view::{HostEntry, View};
 
 const CALL_BUDGET: Duration = Duration::from_millis(1500);
-
-/// How many cordons and uncordons of one host can be told from their repeats.
-const REMEMBERED_REQUESTS: usize = 8;
 
 const STATES: [&str; 5] = ["up", "silent", "retired", "cordoned", "safe_to_reboot"];
 
@@ -24,6 +20,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         name: host.name.clone(),
         state: host.state(),
         cordoned: host.is_cordoned(),
+        cordons: cordons::describe(view, host),
         safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
         problems: facts.map(|facts| facts.problems.clone()).unwrap_or_default(),
         memory_bytes: host.memory_bytes(),
@@ -41,7 +38,7 @@ impl Controller {
         view.hosts.get(name).ok_or_else(|| self.absent(view, "host", name))
     }
 
-    fn show_host(&self, name: &str) -> Result<Host> {
+    pub(super) fn show_host(&self, name: &str) -> Result<Host> {
         let view = self.store.view();
         Ok(describe(&view, self.host_named(&view, name)?))
     }
@@ -78,42 +75,6 @@ impl Controller {
         page().await
     }
 
-    pub(crate) async fn cordon(
-        &self,
-        name: &str,
-        cordoned: bool,
-        request_id: Option<&str>,
-    ) -> Result<Host> {
-        self.caught_up().await?;
-        let request = request_id.map(|id| hash(id) ^ u64::from(cordoned));
-        let write = self.transact_for_client(|edit| {
-            let host = self.host_named(edit.view, name)?;
-            let mut mark = host.mark.clone();
-            if request.is_some_and(|request| mark.requests.contains(&request)) {
-                return Ok(());
-            }
-            if mark.retired {
-                return Err(Problem::invalid(format!("{name} has been retired for good")));
-            }
-            (mark.stamp, mark.cordoned) = (edit.view.next_stamp(self.wall_ms()), cordoned);
-            if !cordoned {
-                (mark.lifted, mark.emptied) = (mark.stamp, host.emptied());
-            }
-            mark.requests.extend(request);
-            mark.requests.drain(..mark.requests.len().saturating_sub(REMEMBERED_REQUESTS));
-            edit.put(Key::Mark(name.to_owned()), &mark);
-            Ok(())
-        });
-        write.await?;
-        tracing::info!(host = name, "{}", if cordoned { "cordoned" } else { "uncordoned" });
-        // A forgotten uncordon is the safe mistake, and a night has thousands, so the archivists
-        // learn of those with their next heartbeat.
-        self.publish(&[name.to_owned()], cordoned).await;
-        // A repeat gets the first answer's `cordoned`, and the rest must not contradict it.
-        let host = self.show_host(name)?;
-        Ok(Host { cordoned, safe_to_reboot: cordoned && host.safe_to_reboot, ..host })
-    }
-
     pub(crate) async fn retire_host(&self, name: &str) -> Result<Host> {
         self.caught_up().await?;
         let peer = {
@@ -127,13 +88,9 @@ impl Controller {
             return Err(Problem::invalid(format!("{name} is alive; drain it and stop it first")));
         }
         let write = self.store.transact(|edit| {
-            let old = &self.host_named(edit.view, name)?.mark;
-            if !old.retired {
-                let stamp = edit.view.next_stamp(self.wall_ms());
-                edit.put(
-                    Key::Mark(name.to_owned()),
-                    &Mark { stamp, cordoned: true, retired: true, ..old.clone() },
-                );
+            let host = self.host_named(edit.view, name)?;
+            if !host.mark.retired {
+                mark::amend(edit, host, self.wall_ms(), |mark| mark.retired = true);
             }
             Ok(())
         });

@@ -8,10 +8,11 @@ use stillpoint_wire::{HostFacts, Identity, Inventory, Peer, spawn};
 use tokio::time::{Instant, timeout};
 
 use super::repair::{self, Evidence};
+use super::safety;
 use super::standing::{self, Memo};
 use crate::Controller;
 use crate::key::Key;
-use crate::records::{Emptied, HostRecord, Status};
+use crate::records::HostRecord;
 use crate::store::Edit;
 
 const CALL_BUDGET: Duration = Duration::from_millis(1500);
@@ -103,7 +104,7 @@ impl Controller {
             }
             match &unfiled {
                 Some((facts, boot)) => self.file(edit, evidence, facts, *boot),
-                None => note_if_empty(edit, evidence),
+                None => safety::judge(edit, evidence, memo.stamp_of(name), self.wall_ms()),
             }
         });
         repairs.await?;
@@ -172,29 +173,5 @@ impl Controller {
             spawn(async move { drop(controller.audit(&name).await) })
         });
         let _ = timeout(TELLING, join_all(audits)).await;
-    }
-}
-
-fn note_if_empty(edit: &mut Edit, evidence: &Evidence) {
-    let (view, name, inventory) = (edit.view, evidence.host, evidence.inventory);
-    let Some(host) = view.hosts.get(name) else { return };
-    let keys = [Key::Host(name.into()), Key::Mark(name.into()), Key::HostGuard(name.into())];
-    let is_empty =
-        inventory.copies.is_empty() && inventory.unfinished_snapshots == 0 && host.is_vacant();
-    let is_shut = inventory.standing.cordoned && host.mark.cordoned && host.is_usable();
-    let is_fresh = keys.iter().all(|key| view.revision_of(key) <= evidence.revision);
-    let emptied = host.boot().map(|boot| Emptied {
-        mark: host.mark.stamp,
-        boot,
-        incarnation: view.incarnation,
-    });
-    if is_empty
-        && is_shut
-        && is_fresh
-        && host.status.emptied != emptied
-        && !edit.has_written(&keys[1])
-    {
-        keys.into_iter().for_each(|key| edit.require(key));
-        edit.put(Key::Status(name.into()), &Status { emptied, ..Status::default() });
     }
 }

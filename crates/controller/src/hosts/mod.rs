@@ -5,8 +5,11 @@
 
 mod api;
 mod audit;
+pub(crate) mod cordons;
+pub(crate) mod mark;
 mod presence;
 pub(crate) mod repair;
+pub(crate) mod safety;
 pub(crate) mod standing;
 mod tend;
 

@@ -47,8 +47,8 @@ fn contents<'a>(view: &'a View, name: &'a str) -> Contents<'a> {
         let mut lifted = 0;
         for (_, other) in view.marked.iter().rev().filter(|(_, other)| other != name) {
             let mark = &view.hosts[other].mark;
-            lifted += usize::from(!mark.cordoned);
-            if mark.cordoned || lifted <= LIFTED_MARKS {
+            lifted += usize::from(!mark.is_cordoned());
+            if mark.is_cordoned() || lifted <= LIFTED_MARKS {
                 marks.push((other, mark));
             }
         }
@@ -74,7 +74,7 @@ pub fn is_current(view: &View, name: &str, version: u64) -> bool {
 
 /// What must replace the standing that the host has, if anything.
 pub fn successor(view: &View, name: &str, old: &Standing) -> Option<Standing> {
-    let cordoned = view.host_is(name, |host| host.mark.cordoned);
+    let cordoned = view.host_is(name, |host| host.mark.is_cordoned());
     if is_current(view, name, old.version) && old.cordoned == cordoned {
         return None;
     }
@@ -103,6 +103,10 @@ impl Memo {
             .ok()
             .filter(|memo| memo.format <= FORMAT)
             .unwrap_or_default()
+    }
+
+    pub fn stamp_of(&self, host: &str) -> Option<Stamp> {
+        self.marks.get(host).map(|mark| mark.stamp)
     }
 
     /// Writes back what the ledger has forgotten about `host`, or about `everything`.

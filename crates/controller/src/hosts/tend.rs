@@ -6,7 +6,7 @@ use stillpoint_api::Result;
 use tokio::time::Instant;
 
 use super::audit::AuditError;
-use super::{heartbeat_interval, repair, standing};
+use super::{heartbeat_interval, repair, safety, standing};
 use crate::Controller;
 use crate::chores::Alarm;
 use crate::key::Key;
@@ -66,10 +66,7 @@ impl Controller {
         }
         let host = kept.filter(|host| host.is_up())?;
         let due = self.due(&view, host);
-        let is_proven_empty =
-            host.is_safe_to_reboot(view.incarnation) && host.emptied() >= host.mark.stamp;
-        let may_be_empty =
-            host.audited && host.mark.cordoned && host.is_vacant() && !is_proven_empty;
+        let may_be_empty = safety::is_in_question(&view, host);
         let is_untold = told.is_some_and(|version| {
             host.mark.stamp > 0 && !standing::is_current(&view, name, version)
         });

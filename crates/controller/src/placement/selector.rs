@@ -29,6 +29,23 @@ impl Selector {
         self.names.is_empty() && self.labels.is_empty()
     }
 
+    /// Whether it has every term of `other`.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.names.is_superset(&other.names) && self.labels.is_superset(&other.labels)
+    }
+
+    /// A label that none of these hosts has, as `KEY=VALUE`.
+    pub fn unused_label<'a>(&self, hosts: impl Iterator<Item = &'a HostEntry>) -> Option<String> {
+        let mut unused: BTreeSet<_> = self.labels.iter().map(|(key, value)| (key, value)).collect();
+        for record in hosts.filter_map(|host| host.record.as_ref()) {
+            if unused.is_empty() {
+                break;
+            }
+            record.facts.labels.iter().for_each(|label| _ = unused.remove(&label));
+        }
+        unused.first().map(|(key, value)| format!("{key}={value}"))
+    }
+
     pub fn matches(&self, host: &HostEntry) -> bool {
         self.names.contains(&host.name)
             || self.labels.iter().any(|(key, value)| host.has_label(key, value))

@@ -10,6 +10,9 @@ use super::Waiters;
 use crate::key::Key;
 use crate::view::View;
 
+/// One more record of the largest size then still fits a transaction.
+const BATCH_BYTES: usize = 64 << 10;
+
 /// Every key that it writes or requires must still be as `view` has it.
 pub struct Edit<'a> {
     pub view: &'a View,
@@ -67,7 +70,8 @@ impl<'a> Edit<'a> {
 
     /// Whether a batch must stop here. There is still room for the largest single step.
     pub fn is_full(&self) -> bool {
-        self.closed || self.conditions.len() + 12 > MAX_OPERATIONS
+        let bytes: usize = self.writes.values().flatten().map(Bytes::len).sum();
+        self.closed || self.conditions.len() + 12 > MAX_OPERATIONS || bytes > BATCH_BYTES
     }
 
     /// Lets the ledger lose this edit when its incarnation ends, and so answer sooner.

@@ -9,6 +9,8 @@ use crate::drains::outlook::Outlook;
 use crate::drains::report::describe;
 use crate::drains::setbacks::Setbacks;
 use crate::drains::tend::give_turns;
+use crate::hosts::repair::Evidence;
+use crate::hosts::safety;
 
 impl Fleet {
     /// Records what the source would send next, or gives its blockers.
@@ -45,15 +47,25 @@ impl Fleet {
         std::iter::from_fn(|| self.step(source, &Setbacks::default()).ok()).collect()
     }
 
-    fn report(&self, id: DrainId) -> Drain {
+    pub fn report(&self, id: DrainId) -> Drain {
         describe(&self.view, id, &self.view.drains[&id], false, 0)
     }
 
-    fn find_empty(&mut self, name: &str) {
-        let emptied = Some(Emptied { mark: self.host(name).mark.stamp, boot: 1, incarnation: NOW });
-        self.edit(|edit| {
-            edit.put(Key::Status(name.into()), &Status { emptied, ..Status::default() })
-        });
+    pub fn find_empty(&mut self, name: &str) {
+        self.judge(name, Some(self.host(name).mark.stamp));
+    }
+
+    /// With an empty inventory, from a host that was `told` this mark.
+    pub fn judge(&mut self, name: &str, told: Option<Stamp>) {
+        let evidence = Evidence {
+            host: name,
+            inventory: &super::repair::holding(Vec::new()),
+            incarnation: NOW,
+            revision: self.view.revision,
+            asked: Instant::now(),
+            barred: &[],
+        };
+        self.edit(|edit| safety::judge(edit, &evidence, told, 0));
     }
 }
 

@@ -14,6 +14,7 @@ use stillpoint_wire::{Attempt, GuestFacts, HostFacts};
 use tokio::time::Instant;
 
 use crate::attempts::{Move, amend, record};
+use crate::hosts::cordons::{self, Request};
 use crate::key::{Key, Pool};
 use crate::records::*;
 use crate::store::Edit;
@@ -141,18 +142,16 @@ impl Fleet {
         self.last_id += 1;
         let (id, stamp) = (DrainId(self.last_id), self.view.next_stamp(0));
         let hosts = hosts.iter().map(|name| name.to_string()).collect();
-        let order = DrainRecord { stamp, version: stamp, hosts, ..terms };
-        self.edit(|edit| {
-            edit.put(Key::Drain(id), &order);
-            crate::drains::tend::cordon(edit, &order);
-        });
+        let order =
+            DrainRecord { stamp, version: stamp, hosts, owner: Some("ops".into()), ..terms };
+        self.edit(|edit| edit.put(Key::Drain(id), &order));
+        self.edit(|edit| crate::drains::tend::cordon(edit, id, 0));
         id
     }
 
     fn uncordon(&mut self, name: &str) {
-        let stamp = self.view.next_stamp(0);
-        let mark =
-            Mark { stamp, lifted: stamp, emptied: self.host(name).emptied(), ..Mark::default() };
-        self.edit(|edit| edit.put(Key::Mark(name.into()), &mark));
+        let request = Request { caller: "ops", hash: self.view.revision, wall_ms: 0 };
+        let which = stillpoint_api::Uncordon::default();
+        self.edit(|edit| cordons::end(edit, &edit.view.hosts[name], &which, request)).unwrap();
     }
 }

@@ -5,7 +5,7 @@ use stillpoint_wire::{CopyReport, Inventory, Role, Standing, digest};
 use super::*;
 use crate::hosts::repair::{Evidence, bury, overdue_creations, repair, set_life};
 
-fn holding(copies: Vec<CopyReport>) -> Inventory {
+pub fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
         machine_boot: 0,
         copies,

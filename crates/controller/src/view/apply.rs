@@ -9,6 +9,7 @@ use stillpoint_ledger::Revision;
 use stillpoint_wire::digest;
 use tokio::time::Instant;
 
+use super::host::Listing;
 use super::{HostEntry, Shelf, Stored, View};
 use crate::key::{Key, Seat, hash};
 use crate::records::*;
@@ -146,6 +147,10 @@ impl View {
                     self.turns.insert(*id, new);
                 }
             }
+            Key::Receipt(request) => {
+                self.receipts.set(*request, write.decode()?, write.now);
+                events.push(Event::Finished);
+            }
             Key::Seat(seat) => self.seats.set(*seat, write.value.is_some()),
             Key::HostGuard(_) | Key::NameGuard(_) => {}
         }
@@ -183,6 +188,7 @@ impl View {
         toggle(&mut self.names, (guest.facts.name.clone(), id), add);
         if guest.life == Life::Lost {
             shift(&mut self.tally.lost_guests, 1, add);
+            self.losses.count_guest(id, add);
         }
         self.change_host(&guest.host, |host| {
             match guest.life {
@@ -237,8 +243,9 @@ impl View {
     ) {
         let (id, guest) = (record.ticket().attempt, &record.attempt.guest);
         toggle(&mut self.chronicle, (record.recorded_ms, id), add);
+        self.losses.count_attempt(record, add);
         let committed = record.decision.verdict() == Some(Verdict::Committed);
-        if let Some(drain) = record.drain().filter(|_| committed) {
+        if let Some(drain) = record.drain().filter(|_| record.has_moved()) {
             let (guests, bytes) = self.moved.entry(drain).or_default();
             shift(guests, 1, add);
             shift(bytes, guest.memory_bytes, add);
@@ -306,6 +313,11 @@ impl View {
         events: &mut Vec<Event>,
     ) -> serde_json::Result<()> {
         let old = write.replace(&mut self.drains, id)?;
+        for (drain, add) in [(old.as_ref(), false), (self.drains.get(&id), true)] {
+            let Some(drain) = drain else { continue };
+            toggle(&mut self.drains_by_end, (drain.ended.is_some(), drain.version, id), add);
+            shift(&mut self.drained_hosts, drain.hosts.len(), add);
+        }
         for name in old.iter().filter(|old| old.ended.is_none()).flat_map(|old| &old.hosts) {
             self.change_host(name, |host| host.drains.remove(&id));
         }
@@ -313,7 +325,7 @@ impl View {
         self.latest_stamp = self.latest_stamp.max(new.version);
         for name in &new.hosts {
             self.change_host(name, |host| {
-                host.drains.extend(new.ended.is_none().then_some((id, new.stamp)))
+                host.drains.extend(new.ended.is_none().then_some((id, Listing::of(&new))))
             });
         }
         events.push(Event::Drain(id));
@@ -374,7 +386,7 @@ impl Filing {
     }
 }
 
-fn toggle<T: Ord>(set: &mut std::collections::BTreeSet<T>, item: T, add: bool) {
+pub(super) fn toggle<T: Ord>(set: &mut std::collections::BTreeSet<T>, item: T, add: bool) {
     if add {
         set.insert(item);
     } else {

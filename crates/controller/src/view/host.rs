@@ -7,7 +7,7 @@ use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
 use stillpoint_wire::{Identity, Peer};
 
 use super::Stored;
-use crate::records::{DrainId, HostRecord, Mark, Stamp, Status};
+use crate::records::{DrainId, DrainRecord, HostRecord, Mark, Stamp, Status};
 
 /// It exists as soon as any record names the host, so it may lack a record of its own.
 #[derive(Debug, Default)]
@@ -34,8 +34,22 @@ pub struct HostEntry {
     pub outbound: u32,
     /// Whether the last guest to leave it was stopped for only a small part of what was allowed.
     pub hands_over_quickly: bool,
-    /// The running drains that list it, and when each was ordered.
-    pub drains: BTreeMap<DrainId, Stamp>,
+    /// The running drains that list it.
+    pub drains: BTreeMap<DrainId, Listing>,
+}
+
+/// What a host needs of a drain's record.
+#[derive(Clone, Copy, Debug)]
+pub struct Listing {
+    stamp: Stamp,
+    follows: bool,
+    has_owner: bool,
+}
+
+impl Listing {
+    pub fn of(order: &DrainRecord) -> Self {
+        Self { stamp: order.stamp, follows: order.follows, has_owner: order.owner.is_some() }
+    }
 }
 
 impl HostEntry {
@@ -84,15 +98,27 @@ impl HostEntry {
         self.memory_bytes().saturating_sub(self.used_bytes + self.reserved_bytes)
     }
 
-    /// The drain that is emptying it: the newest, unless an uncordon came later.
+    /// The running drains whose cordons on it have not been ended.
+    pub fn open_drains(&self) -> impl Iterator<Item = (DrainId, Listing)> {
+        self.drains.iter().map(|(id, listing)| (*id, *listing)).filter(|(id, listing)| {
+            (listing.has_owner || listing.stamp > self.mark.lifted)
+                && self.mark.ended_cordon_of(*id).is_none()
+        })
+    }
+
+    pub fn is_drained_by(&self, drain: DrainId) -> bool {
+        self.open_drains().any(|(id, _)| id == drain)
+    }
+
+    /// The drain that moves its guests: the newest that does not follow, or else the oldest.
     pub fn drain(&self) -> Option<DrainId> {
-        let (id, stamp) = self.drains.iter().max_by_key(|(_, stamp)| **stamp)?;
-        (*stamp > self.mark.lifted).then_some(*id)
+        let rank = |it: &Listing| if it.follows { -i128::from(it.stamp) } else { it.stamp.into() };
+        self.open_drains().max_by_key(|(_, listing)| rank(listing)).map(|(id, _)| id)
     }
 
     /// A drain cordons its hosts from the moment that it is recorded, before their marks say so.
     pub fn is_cordoned(&self) -> bool {
-        self.mark.cordoned || self.drain().is_some()
+        !self.mark.cordons.is_empty() || self.drain().is_some()
     }
 
     pub fn takes_guests(&self) -> bool {
@@ -104,19 +130,18 @@ impl HostEntry {
         self.guests.is_empty() && self.attempts.is_empty()
     }
 
-    /// The latest mark under which it was found empty.
+    /// The latest mark under which it was found empty, for the drains of format 1.
     pub fn emptied(&self) -> Stamp {
         self.status.emptied.map_or(0, |emptied| emptied.mark).max(self.mark.emptied)
     }
 
     /// A host that knows of its cordon can gain nothing, so its report stays true until it restarts
-    /// or the cordon is lifted. A ledger that restarted may have forgotten either.
+    /// or the cordons that it knew are ended. A ledger that restarted may have forgotten either.
     pub fn is_safe_to_reboot(&self, incarnation: Incarnation) -> bool {
         let still_true = self.status.emptied.is_some_and(|emptied| {
-            emptied.mark > self.mark.lifted
-                && Some(emptied.boot) == self.boot()
-                && emptied.incarnation == incarnation
+            Some(emptied.boot) == self.boot() && emptied.incarnation == incarnation
         });
-        still_true && self.mark.cordoned && self.is_usable() && self.is_vacant()
+        let is_held = self.mark.cordons.iter().any(|cordon| cordon.found_safe);
+        still_true && is_held && self.is_usable() && self.is_vacant()
     }
 }

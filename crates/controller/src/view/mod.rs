@@ -4,6 +4,8 @@
 
 mod apply;
 mod host;
+mod losses;
+mod receipts;
 mod seats;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +13,7 @@ use std::ops::Deref;
 
 pub use apply::Event;
 pub use host::HostEntry;
+pub use receipts::Receipt;
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
 use stillpoint_ledger::Revision;
 use tokio::time::Instant;
@@ -70,6 +73,7 @@ pub struct View {
     pub drains: BTreeMap<DrainId, Stored<DrainRecord>>,
     pub turns: BTreeMap<DrainId, Turns>,
     pub seats: seats::Seats,
+    pub receipts: receipts::Receipts,
     /// Of every key but those of guests and attempts.
     revisions: BTreeMap<Key, Revision>,
 
@@ -77,6 +81,11 @@ pub struct View {
     pub names: BTreeSet<(String, GuestId)>,
     /// The attempts that are not settled, by guest.
     pub open: BTreeSet<(GuestId, AttemptId)>,
+    /// Every drain by its version, those that run before those that have ended.
+    drains_by_end: BTreeSet<(bool, Stamp, DrainId)>,
+    /// The hosts that all drains list, counted once for each.
+    pub drained_hosts: usize,
+    pub losses: losses::Losses,
     /// The undecided attempts, by drain.
     pub in_flight: BTreeMap<DrainId, BTreeSet<AttemptId>>,
     /// The guests and bytes that each drain's remembered attempts have moved.
@@ -141,8 +150,13 @@ impl View {
     }
 
     pub fn running_drains(&self) -> impl Iterator<Item = (DrainId, &DrainRecord)> {
-        let running = self.drains.iter().filter(|(_, drain)| drain.ended.is_none());
-        running.map(|(id, drain)| (*id, &drain.record))
+        let running = self.drains_by_end.range(..(true, 0, DrainId(0)));
+        running.map(|(.., id)| (*id, &self.drains[id].record))
+    }
+
+    /// In the order in which they ended.
+    pub fn ended_drains(&self) -> impl Iterator<Item = (DrainId, &Stored<DrainRecord>)> {
+        self.drains_by_end.range((true, 0, DrainId(0))..).map(|(.., id)| (*id, &self.drains[id]))
     }
 
     /// The live controllers, in the order in which they take on `subject`. When one dies, only its

@@ -17,8 +17,9 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{
-    Census, Checksums, Drain, Event, Filter, Guest, GuestSummary, Host, HostStats, Migration,
-    NewDrain, NewGuest, NewMigration, Page, Problem, Result, Snapshot, Token,
+    Census, Checksums, Cordoned, Drain, Event, Filter, Guest, GuestSummary, Host, HostStats,
+    Migration, NewCordon, NewDrain, NewGuest, NewMigration, Page, Problem, Result, Snapshot, Token,
+    Uncordon,
 };
 use stillpoint_handoff::GuestId;
 
@@ -325,12 +326,23 @@ impl Client {
         self.list::<HostList, _>("hosts", &filter).await
     }
 
-    pub async fn cordon(&self, host: &str) -> Result<Host> {
-        self.post_once(path("hosts", host, "/cordon")).await
+    pub async fn cordon(&self, host: &str) -> Result<Cordoned> {
+        self.cordon_with(host, NewCordon::default()).await
     }
 
+    pub async fn cordon_with(&self, host: &str, mut new: NewCordon) -> Result<Cordoned> {
+        stamp(&mut new.request_id);
+        self.post(Pace::Ordinary, path("hosts", host, "/cordon"), &new).await
+    }
+
+    /// Ends the caller's own cordons.
     pub async fn uncordon(&self, host: &str) -> Result<Host> {
-        self.post_once(path("hosts", host, "/uncordon")).await
+        self.uncordon_with(host, Uncordon::default()).await
+    }
+
+    pub async fn uncordon_with(&self, host: &str, mut which: Uncordon) -> Result<Host> {
+        stamp(&mut which.request_id);
+        self.post(Pace::Ordinary, path("hosts", host, "/uncordon"), &which).await
     }
 
     pub async fn retire(&self, host: &str) -> Result<Host> {

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use stillpoint_api::{
-    Census, Drain, Filter, Guest, Host, HostStats, Migration, NewDrain, NewGuest, NewMigration,
-    Problem,
+    Census, Cordoned, Drain, Filter, Guest, Host, HostStats, Migration, NewCordon, NewDrain,
+    NewGuest, NewMigration, Problem, Uncordon,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -14,7 +14,10 @@ use utoipa_axum::routes;
 use super::bulk::Bulky;
 use super::exchange::{Body, Name, Narrowed, Reply, request_id};
 use super::{Api, Shared};
+use crate::access::Claims;
 use crate::*;
+
+type Bearer = Extension<Arc<Claims>>;
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -101,9 +104,13 @@ async fn cancel_migration(
 /// Cordons the hosts and moves their guests away.
 #[utoipa::path(post, path = "/v1/drains", request_body = NewDrain,
     responses((status = OK, body = Drain)))]
-async fn start_drain(State(api): Shared, Body(mut drain): Body<NewDrain>) -> Reply<Drain> {
+async fn start_drain(
+    State(api): Shared,
+    by: Bearer,
+    Body(mut drain): Body<NewDrain>,
+) -> Reply<Drain> {
     drain.request_id = Some(request_id(drain.request_id)?);
-    Ok(Json(api.fleet()?.start_drain(drain).await?))
+    Ok(Json(api.fleet()?.start_drain(drain, &by.name).await?))
 }
 
 /// List drains
@@ -136,17 +143,33 @@ async fn list_hosts(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
 }
 
 /// Keep new guests off a host
-#[utoipa::path(post, path = "/v1/hosts/{host}/cordon", request_body = Option<Once>,
-    responses((status = OK, body = Host)))]
-async fn cordon(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Host> {
-    Ok(Json(api.fleet()?.set_cordon(&host, true, Some(request_id(once.request_id)?)).await?))
+///
+/// Each call takes a cordon of its own.
+#[utoipa::path(post, path = "/v1/hosts/{host}/cordon", request_body = Option<NewCordon>,
+    responses((status = OK, body = Cordoned)))]
+async fn cordon(
+    State(api): Shared,
+    by: Bearer,
+    Name(host): Name,
+    Body(mut new): Body<NewCordon>,
+) -> Reply<Cordoned> {
+    new.request_id = Some(request_id(new.request_id)?);
+    Ok(Json(api.fleet()?.cordon(&host, new, &by.name).await?))
 }
 
-/// Lift a cordon
-#[utoipa::path(post, path = "/v1/hosts/{host}/uncordon", request_body = Option<Once>,
+/// End a cordon
+///
+/// The host takes guests again when it has none left.
+#[utoipa::path(post, path = "/v1/hosts/{host}/uncordon", request_body = Option<Uncordon>,
     responses((status = OK, body = Host)))]
-async fn uncordon(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Host> {
-    Ok(Json(api.fleet()?.set_cordon(&host, false, Some(request_id(once.request_id)?)).await?))
+async fn uncordon(
+    State(api): Shared,
+    by: Bearer,
+    Name(host): Name,
+    Body(mut which): Body<Uncordon>,
+) -> Reply<Host> {
+    which.request_id = Some(request_id(which.request_id)?);
+    Ok(Json(api.fleet()?.uncordon(&host, which, &by.name).await?))
 }
 
 /// Declare a host dead for good

@@ -17,6 +17,9 @@ use super::costs::Cost;
 use super::fleet::{Fleet, GUEST_BYTES, Node};
 use super::stage::note;
 
+/// The name of its token.
+pub const OWNER: &str = "operator";
+
 pub struct Operator {
     pub fleet: Arc<Fleet>,
     pub clients: Mutex<Vec<Arc<Client>>>,
@@ -237,7 +240,7 @@ impl Operator {
         let what = format!("drain {hosts:?}");
         let send = || {
             let drain = drain.clone();
-            self.ask(&what, |api| async move { api.start_drain(drain).await })
+            self.ask(&what, |api| async move { api.start_drain(drain, OWNER).await })
         };
         let id = self.repeat(send, |drain| &drain.id).await?.id;
         self.cordoned.lock().extend(hosts);
@@ -252,10 +255,11 @@ impl Operator {
     }
 
     async fn uncordon(&self) -> Result<()> {
-        let (host, request) = (self.mortal_host(), Some(self.name("uncordon")));
+        let (host, request_id) = (self.mortal_host(), Some(self.name("uncordon")));
+        let which = Uncordon { force: true, request_id, ..Uncordon::default() };
         self.uncordoned.lock().insert(host.clone());
         let what = format!("uncordon {host}");
-        self.ask(&what, |api| async move { api.set_cordon(&host, false, request).await }).await?;
+        self.ask(&what, |api| async move { api.uncordon(&host, which, OWNER).await }).await?;
         Ok(())
     }
 

@@ -1,21 +1,45 @@
 //! The verbs of `host` that call a cluster. Without a verb, `host` is the daemon.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use anyhow::Result;
 use clap::Subcommand;
-use stillpoint_api::{Host, Limit, Rate};
+use stillpoint_api::{Code, Cordon, Filter, Host, Limit, NewCordon, Problem, Rate, Uncordon};
 use stillpoint_http::{Certification, HostList};
 
-use super::{Narrowing, Session};
+use super::{Narrowing, Repeatable, Session, or_dash};
 use crate::terminal::{Table, Tame, bytes, note, word};
 
 #[derive(Subcommand)]
 pub enum Command {
     /// List the cluster's hosts
     List(Narrowing),
-    /// Keep new guests off a host
-    Cordon { host: String },
-    /// Let a host take guests again
-    Uncordon { host: String },
+    /// Keep new guests off a host, until this cordon is ended
+    Cordon {
+        host: String,
+        /// Why, for those who see the cordon
+        #[arg(long, value_name = "TEXT")]
+        reason: Option<String>,
+        #[command(flatten)]
+        repeatable: Repeatable,
+    },
+    /// List the cordons of one host, or of all
+    Cordons { host: Option<String> },
+    /// End your cordons of a host. It takes guests again when it has none left
+    Uncordon {
+        host: String,
+        /// End only this cordon
+        #[arg(long, conflicts_with = "drain")]
+        id: Option<String>,
+        /// End only this drain's cordon
+        #[arg(long, value_name = "ID")]
+        drain: Option<String>,
+        /// End it whoever owns it. Without --id or --drain, end every cordon of the host
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        repeatable: Repeatable,
+    },
     /// Declare a dead host dead for good. Its guests are lost, and it can never come back
     Retire { host: String },
     /// Shut out whoever has a host's key. Its guests run on, out of reach until `join --replace`
@@ -32,8 +56,28 @@ impl Command {
                 session.show_list::<HostList, _>(page, headings, add_row);
                 return Ok(());
             }
-            Self::Cordon { host } => (client.cordon(&host).await?, "is cordoned"),
-            Self::Uncordon { host } => (client.uncordon(&host).await?, "takes guests again"),
+            Self::Cordon { host, reason, repeatable: Repeatable { request_id } } => {
+                let taken = client.cordon_with(&host, NewCordon { reason, request_id }).await?;
+                session.show(&taken, |it| format!("{} is cordoned", Tame(&it.host.name)));
+                note(format!(
+                    "To end it: stillpoint host uncordon {} --id {}",
+                    Tame(host),
+                    taken.cordon
+                ));
+                return Ok(());
+            }
+            Self::Cordons { host } => return list_cordons(session, host).await,
+            Self::Uncordon { host, id, drain, force, repeatable: Repeatable { request_id } } => {
+                let which = Uncordon { id, drain, force, request_id };
+                let host = client.uncordon_with(&host, which).await?;
+                if host.cordoned {
+                    let mut table = Table::default();
+                    add_cordons(table.row(&CORDON_HEADINGS.each_ref().map(|it| it as _)), &host);
+                    note(table);
+                }
+                let now = if host.cordoned { "has other cordons" } else { "takes guests again" };
+                (host, now)
+            }
             Self::Retire { host } => (client.retire(&host).await?, "is retired"),
             Self::Revoke { host } => {
                 let Certification { generation, .. } = client.certification(&host).await?;
@@ -47,6 +91,33 @@ impl Command {
         };
         session.show(&host, |host| format!("{} {now}", Tame(&host.name)));
         Ok(())
+    }
+}
+
+const CORDON_HEADINGS: [&str; 6] = ["HOST", "CORDON", "OWNER", "SINCE", "DRAIN", "REASON"];
+
+async fn list_cordons(session: &Session, host: Option<String>) -> Result<()> {
+    let state = host.is_none().then(|| "cordoned".into());
+    let page =
+        session.client.hosts(Filter { host: host.clone(), state, ..Filter::default() }).await?;
+    if let Some(host) = host.filter(|_| page.items.is_empty()) {
+        return Err(Problem::new(Code::NotFound, format!("no host {host:?} is listed")).into());
+    }
+    session.show_list::<HostList, _>(page, &CORDON_HEADINGS.join(" "), add_cordons);
+    Ok(())
+}
+
+fn add_cordons(table: &mut Table, host: &Host) {
+    for Cordon { id, owner, reason, drain, since } in &host.cordons {
+        let since = UNIX_EPOCH + Duration::from_secs(*since as u64);
+        table.row(&[
+            &host.name,
+            id,
+            &or_dash(owner.as_ref()),
+            &humantime::format_rfc3339_seconds(since),
+            &or_dash(drain.as_ref()),
+            &or_dash(reason.as_ref()),
+        ]);
     }
 }
 
@@ -65,6 +136,6 @@ fn add_row(table: &mut Table, host: &Host) {
         &bytes(host.reserved_bytes),
         &bytes(host.memory_bytes),
         &Limit(host.link_bytes_s.map(Rate)),
-        &super::or_dash((!labels.is_empty()).then(|| labels.join(","))),
+        &or_dash((!labels.is_empty()).then(|| labels.join(","))),
     ]);
 }

@@ -59,8 +59,8 @@ async fn a_drain_prints_each_host_as_it_becomes_safe() {
     let drains = lab.cli("drain list --json --state done --host host-0").await.json();
     let id = drains["drains"][0]["id"].as_str().unwrap();
     let watched = lab.cli(&format!("drain watch {id}")).await;
-    assert!(watched.stderr.contains("host-0 is done, but not safe"), "{}", watched.stderr);
-    assert!(!watched.done().contains("host-0"));
+    watched.assert_fails(1, "host-0 is not safe to reboot");
+    assert_eq!(watched.stdout, "host-1 is safe to reboot\n");
 }
 
 #[tokio::test]

@@ -83,13 +83,13 @@ async fn a_patch_night_by_label_fills_the_preferred_hosts_and_never_the_avoided(
         ..NewDrain::default()
     };
     let rehearsal =
-        rig.api().start_drain(NewDrain { dry_run: true, ..night.clone() }).await.unwrap();
+        rig.api().start_drain(NewDrain { dry_run: true, ..night.clone() }, "ops").await.unwrap();
     assert_eq!((rehearsal.hosts.len(), rehearsal.blockers.len()), (4, 2));
     assert!(
         rig.api().hosts(Filter::default()).await.unwrap().items.iter().all(|host| !host.cordoned)
     );
 
-    let drain = rig.outcome(&rig.api().start_drain(night).await.unwrap().id).await;
+    let drain = rig.outcome(&rig.api().start_drain(night, "ops").await.unwrap().id).await;
     assert_eq!((drain.state, drain.blockers.len()), (DrainState::Blocked, 2));
     let mut sent = rig.sent();
     sent.sort_by(|a, b| a.began_s.total_cmp(&b.began_s));

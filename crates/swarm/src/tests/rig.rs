@@ -229,7 +229,7 @@ impl Rig {
 
     pub async fn drain(&self, hosts: std::ops::Range<u32>, terms: NewDrain) -> String {
         self.api()
-            .start_drain(NewDrain { hosts: hosts.map(host_name).collect(), ..terms })
+            .start_drain(NewDrain { hosts: hosts.map(host_name).collect(), ..terms }, "ops")
             .await
             .unwrap()
             .id

@@ -47,13 +47,13 @@ async fn a_request_that_reaches_every_controller_at_once_acts_once() {
     let calls = rig.controllers.iter().map(async |(api, _)| {
         (
             api.migrate(migration.clone()).await.unwrap().id,
-            api.start_drain(drain.clone()).await.unwrap().id,
+            api.start_drain(drain.clone(), "ops").await.unwrap().id,
         )
     });
     let answers = futures_util::future::join_all(calls).await;
     assert!(answers.iter().all(|answer| *answer == answers[0]), "{answers:?}");
     let other = NewDrain { hosts: vec!["host-1".into()], ..drain };
-    assert_eq!(rig.api().start_drain(other).await.unwrap_err().code, Code::Invalid);
+    assert_eq!(rig.api().start_drain(other, "ops").await.unwrap_err().code, Code::Invalid);
 }
 
 #[tokio::test(start_paused = true)]

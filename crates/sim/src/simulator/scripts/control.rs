@@ -5,6 +5,7 @@ use stillpoint_ledger::{LedgerSource, Transaction};
 use super::*;
 use crate::simulator::faults::count_during;
 use crate::simulator::ledger::LEDGER;
+use crate::simulator::operator::OWNER;
 
 impl Scene {
     async fn fill_ledger(&self, time: Duration) {
@@ -24,7 +25,11 @@ impl Scene {
     async fn drain(&self) {
         let drain =
             NewDrain { hosts: vec![A.into()], max_in_flight: Some(1), ..NewDrain::default() };
-        drop(self.operator.ask("drain", |api| async move { api.start_drain(drain).await }).await);
+        drop(
+            self.operator
+                .ask("drain", |api| async move { api.start_drain(drain, OWNER).await })
+                .await,
+        );
     }
 }
 
@@ -85,8 +90,9 @@ fn a_drain_goes_on_after_a_move_that_the_ledger_could_not_write() {
 fn hosts_that_an_empty_ledger_knows_only_from_a_move_are_not_listed_without_their_cordons() {
     play(|scene| async move {
         let (_, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
-        let cordon =
-            |api: Arc<dyn FleetService>| async move { api.set_cordon(A, true, None).await };
+        let cordon = |api: Arc<dyn FleetService>| async move {
+            api.cordon(A, Default::default(), OWNER).await
+        };
         scene.operator.ask("cordon", cordon).await.unwrap();
         scene.roll_back(Backup::default()).await;
         drop(reached);

@@ -4,6 +4,7 @@ use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_wire::{Attempt, GuestFacts, HostClient, Identity, Peer, Plan};
 
 use super::*;
+use crate::simulator::operator::OWNER;
 
 fn peer(host: &str) -> Peer {
     Peer { identity: Identity::Host(host.into()), address: host.into() }
@@ -138,8 +139,12 @@ fn a_create_that_arrives_after_it_was_given_up_makes_no_guest() {
 fn a_create_that_was_refused_does_not_act_when_it_comes_again() {
     play(|scene| async move {
         let cordon = async |on| {
-            let call =
-                |api: Arc<dyn FleetService>| async move { api.set_cordon(B, on, None).await };
+            let call = |api: Arc<dyn FleetService>| async move {
+                match on {
+                    true => api.cordon(B, Default::default(), OWNER).await.map(drop),
+                    false => api.uncordon(B, Default::default(), OWNER).await.map(drop),
+                }
+            };
             scene.operator.ask("cordon", call).await.unwrap();
         };
         for is_cordoned in [true, false] {

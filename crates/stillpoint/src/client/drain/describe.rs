@@ -1,6 +1,6 @@
 //! Drains, in words.
 
-use stillpoint_api::{Drain, DrainState};
+use stillpoint_api::{Drain, DrainState, LostGuest};
 
 use crate::client::or_dash;
 use crate::terminal::{Table, bytes, seconds, word};
@@ -14,11 +14,13 @@ pub fn headline(drain: &Drain, stale_s: f64) -> String {
         format!("{} moved, {guests} to go ({})", drain.moved_guests, bytes(drain.remaining_bytes)),
         format!("{} in flight", drain.in_flight),
     ];
+    parts.extend((!drain.lost.is_empty()).then(|| format!("{} lost", drain.lost.len())));
     let time_left_s = drain.time_left_s.map(|left| left - stale_s);
     let time_left_s = time_left_s.filter(|left| *left >= 0.0 && drain.state == DrainState::Running);
     parts.extend(time_left_s.map(|left| format!("{} left", seconds(left))));
     parts.extend(drain.blockers.first().map(|first| {
-        format!("{} blocked ({}: {})", drain.blockers.len(), first.guest, first.reason)
+        let what = if first.guest.is_empty() { &first.host } else { &first.guest };
+        format!("{} blocked ({what}: {})", drain.blockers.len(), first.reason)
     }));
     parts.join(", ")
 }
@@ -28,6 +30,15 @@ pub fn blockers(drain: &Drain) -> Table {
     table.row(&[&"GUEST", &"HOST", &"BLOCKED BECAUSE"]);
     for blocker in &drain.blockers {
         table.row(&[&blocker.guest, &blocker.host, &blocker.reason]);
+    }
+    table
+}
+
+pub fn losses<'a>(lost: impl Iterator<Item = &'a LostGuest>) -> Table {
+    let mut table = Table::default();
+    table.row(&[&"LOST GUEST", &"ID", &"LAST HOST"]);
+    for loss in lost {
+        table.row(&[&loss.guest, &loss.guest_id, &loss.host]);
     }
     table
 }
@@ -52,14 +63,15 @@ pub fn describe(drain: &Drain) -> String {
             &host.name,
             &host.guests_left,
             &match (host.safe_to_reboot, host.emptied) {
+                _ if host.retired => "retired",
                 (true, _) => "yes",
                 (false, true) => "no longer",
                 (false, false) => "no",
             },
         ]);
     }
-    match drain.blockers.len() {
-        0 => format!("{facts}\n\n{hosts}"),
-        _ => format!("{facts}\n\n{hosts}\n\n{}", blockers(drain)),
-    }
+    let mut tables = vec![facts, hosts];
+    tables.extend((!drain.blockers.is_empty()).then(|| blockers(drain)));
+    tables.extend((!drain.lost.is_empty()).then(|| losses(drain.lost.iter())));
+    tables.iter().map(Table::to_string).collect::<Vec<_>>().join("\n\n")
 }

@@ -16,7 +16,7 @@ use super::migration::Limits;
 use super::waiting::start;
 use super::{Narrowing, Repeatable, Session};
 use crate::exit::Unfinished;
-use crate::flags::label;
+use crate::flags::{distinct_labels, label};
 use crate::terminal::word;
 
 #[derive(Args)]
@@ -55,6 +55,9 @@ struct Start {
     /// Also every host that has this label. If repeated, all of them
     #[arg(long, value_name = "KEY=VALUE", value_parser = label)]
     label: Vec<(String, String)>,
+    /// Why, for those who see its cordons
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
     /// Empty at most this many hosts at a time
     #[arg(long, value_name = "N")]
     max_hosts_at_once: Option<u32>,
@@ -112,7 +115,8 @@ impl Start {
         let listed = self.hosts_file.as_deref().map(hosts_in).transpose()?;
         let new = NewDrain {
             hosts: [self.hosts, listed.unwrap_or_default()].concat(),
-            labels: self.label.into_iter().collect(),
+            labels: distinct_labels(self.label)?,
+            reason: self.reason,
             max_hosts_at_once: self.max_hosts_at_once,
             prefer: self.prefer,
             avoid: self.avoid,

@@ -1,14 +1,14 @@
 //! Waits for a drain, and announces its hosts.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::ControlFlow;
 use std::time::Instant;
 
 use anyhow::Result;
 use clap::Args;
-use stillpoint_api::{Drain, DrainState, Limit, Span};
+use stillpoint_api::{Drain, DrainState, DrainedHost, Limit, LostGuest, Span};
 
-use super::describe::{blockers, headline};
+use super::describe::{blockers, headline, losses};
 use crate::client::Session;
 use crate::client::waiting::{follow, how_to_go_on};
 use crate::exit::Unfinished;
@@ -21,22 +21,80 @@ pub struct Patience {
     wait_blocked: Limit<Span>,
 }
 
+/// What this run has told its user. The exit code speaks of that, and not of the drain's past.
+#[derive(Default)]
+struct Told {
+    /// Safe to reboot, or retired.
+    hosts: HashSet<String>,
+    lost: BTreeMap<String, LostGuest>,
+}
+
+impl Told {
+    fn tell(&mut self, drain: &Drain, json: bool, bar: &Progress) {
+        for loss in &drain.lost {
+            if self.lost.insert(loss.guest_id.clone(), loss.clone()).is_none() {
+                bar.above(|| terminal::note(format!("{} is lost", Tame(&loss.guest))));
+            }
+        }
+        for host in drain.hosts.iter().filter(|host| host.safe_to_reboot || host.retired) {
+            if self.hosts.insert(host.name.clone()) {
+                let name = Tame(&host.name);
+                bar.above(|| match (host.retired, json) {
+                    (true, _) => terminal::note(format!("{name} is retired")),
+                    (false, true) => terminal::note(format!("{name} is safe to reboot")),
+                    (false, false) => terminal::print(format!("{name} is safe to reboot")),
+                });
+            }
+        }
+    }
+
+    fn missing<'a>(&self, drain: &'a Drain) -> impl Iterator<Item = &'a DrainedHost> {
+        drain.hosts.iter().filter(|host| !self.hosts.contains(&host.name))
+    }
+
+    /// Why the command must not exit with 0.
+    fn failures(&self, drain: &Drain) -> Vec<String> {
+        let mut failures = Vec::new();
+        match drain.state {
+            DrainState::Done => {
+                failures.extend(self.missing(drain).map(|host| match host.cordoned {
+                    true => format!("{} was emptied, but is not safe to reboot now", host.name),
+                    false => format!("{} is not safe to reboot: its cordon was ended", host.name),
+                }));
+                if !failures.is_empty() && !drain.blockers.is_empty() {
+                    failures.push(blockers(drain).to_string());
+                }
+            }
+            DrainState::Cancelled => failures
+                .push("the drain was cancelled; its cordons stay until they are ended".into()),
+            DrainState::Running | DrainState::Blocked => failures.push(format!(
+                "the drain is blocked\n{}\n{}",
+                blockers(drain),
+                how_to_go_on("drain", &drain.id)
+            )),
+        }
+        if !self.lost.is_empty() {
+            failures.push(format!("guests were lost in the drain\n{}", losses(self.lost.values())));
+        }
+        failures
+    }
+}
+
 /// Without `--json`, stdout gets one line for each host, the moment that it is safe, and no other.
 pub async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patience) -> Result<()> {
     let mut bar = Progress::new();
-    let (mut announced, mut blocked_since) = (HashSet::new(), None);
+    let (mut all_told, mut blocked_since) = (Told::default(), None);
     let mut estimate = (None, Instant::now());
-    let told = &mut announced;
+    let told = &mut all_told;
     let look = move |drain: &Drain| {
-        for host in drain.hosts.iter().filter(|host| host.safe_to_reboot) {
-            if !session.json && told.insert(host.name.clone()) {
-                bar.above(|| terminal::print(format!("{} is safe to reboot", Tame(&host.name))));
-            }
-        }
+        told.tell(drain, session.json, &bar);
+        // A host that was emptied is safe again once its daemon, or the ledger, is back.
+        let may_return = told.missing(drain).any(|host| host.cordoned);
         match drain.state {
-            DrainState::Done | DrainState::Cancelled => return ControlFlow::Break(()),
             DrainState::Running => blocked_since = None,
-            DrainState::Blocked => {
+            DrainState::Cancelled => return ControlFlow::Break(()),
+            DrainState::Done if !may_return => return ControlFlow::Break(()),
+            DrainState::Blocked | DrainState::Done => {
                 let blocked_for = blocked_since.get_or_insert_with(Instant::now).elapsed();
                 if wait_blocked.0.is_some_and(|Span(patience)| blocked_for >= patience) {
                     return ControlFlow::Break(());
@@ -54,24 +112,11 @@ pub async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patie
     if session.json {
         terminal::print_json(&drain);
     }
-    let failure = match drain.state {
-        DrainState::Done => {
-            let untold = drain.hosts.iter().filter(|host| !announced.contains(&host.name));
-            for host in untold.filter(|host| !host.safe_to_reboot) {
-                let name = Tame(&host.name);
-                terminal::note(format!(
-                    "{name} is done, but not safe to reboot now; see `host list`"
-                ));
-            }
-            let (time, size) = (seconds(drain.elapsed_s), bytes(drain.moved_bytes));
-            terminal::note(format!(
-                "drained in {time}; guests moved: {} ({size})",
-                drain.moved_guests
-            ));
-            return Ok(());
-        }
-        DrainState::Cancelled => "the drain was cancelled; its hosts stay cordoned".into(),
-        _ => format!("the drain is blocked\n{}\n{}", blockers(&drain), how_to_go_on("drain", id)),
-    };
-    Err(Unfinished(failure).into())
+    let failures = all_told.failures(&drain);
+    if !failures.is_empty() {
+        return Err(Unfinished(failures.join("\n")).into());
+    }
+    let (time, size) = (seconds(drain.elapsed_s), bytes(drain.moved_bytes));
+    terminal::note(format!("drained in {time}; guests moved: {} ({size})", drain.moved_guests));
+    Ok(())
 }

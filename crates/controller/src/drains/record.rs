@@ -1,0 +1,57 @@
+//! A drain, as the ledger has it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_handoff::{AttemptId, GuestId};
+
+use crate::placement::Selector;
+use crate::records::Stamp;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DrainRecord {
+    /// When it was ordered.
+    pub stamp: Stamp,
+    /// When this record last changed.
+    pub version: Stamp,
+    pub ended: Option<Ending>,
+    /// A token's name. Format 1 recorded none.
+    pub owner: Option<String>,
+    pub reason: Option<String>,
+    pub hosts: Vec<String>,
+    pub deadline: Option<Duration>,
+    pub max_blackout: Option<Duration>,
+    pub max_in_flight: Option<u32>,
+    pub per_host: Option<u32>,
+    pub per_destination: Option<u32>,
+    pub max_hosts_at_once: Option<u32>,
+    pub prefer: Selector,
+    pub avoid: Selector,
+    /// Whether it leaves a host's moves to the earlier drains of that host.
+    pub follows: bool,
+    /// Its hosts' guests that were lost before it began. Format 1 did not record them.
+    pub lost_before: Option<BTreeSet<GuestId>>,
+    /// Kept here, since a lost guest may soon be recovered or deleted.
+    pub lost: Vec<Loss>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    Done,
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    pub id: GuestId,
+    pub name: String,
+    pub host: String,
+    /// Its last move.
+    pub attempt: Option<AttemptId>,
+}
+
+/// The hosts that a drain with `max_hosts_at_once` may be emptying now.
+pub type Turns = BTreeSet<String>;

@@ -1,0 +1,157 @@
+//! What operators have said of a host: its cordons, and whether it is retired.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::key::Key;
+use crate::records::{DrainId, DrainRecord, Stamp};
+use crate::store::Edit;
+use crate::view::{HostEntry, View};
+
+/// Ended cordons that are kept although their drains are not known to run. A ledger that forgets
+/// may get such a drain back as running, and must not cordon the host for it again.
+const SPARE_ENDED: usize = 16;
+
+stillpoint_runstate::opaque_id! {
+    /// Names a cordon among those of its host. A drain's has the drain's id.
+    CordonId
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, remote = "Self")]
+pub struct Mark {
+    /// Rises with every write.
+    pub stamp: Stamp,
+    pub retired: bool,
+    /// Oldest first.
+    pub cordons: Vec<Cordon>,
+    /// Drains' cordons that were ended, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub ended: Vec<Cordon>,
+    /// The ledger's members that were on the machine when it was called safe to reboot.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub ledger_members: BTreeSet<String>,
+    /// Hashes of the last few request ids, for a ledger that has lost its receipts.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub requests: Vec<u64>,
+    /// In format 1, all drains shared a host's one cordon. This is when that was last ended.
+    pub lifted: Stamp,
+    /// The last mark under which the host was found empty before that.
+    pub emptied: Stamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cordon {
+    pub id: CordonId,
+    /// A token's name. Format 1 recorded none.
+    pub owner: Option<String>,
+    pub reason: Option<String>,
+    pub drain: Option<DrainId>,
+    pub since: Stamp,
+    /// Whether the host has been called safe to reboot under it.
+    pub found_safe: bool,
+}
+
+impl Serialize for Mark {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Mark {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct EitherFormat {
+            #[serde(default)]
+            cordoned: bool,
+            #[serde(flatten, with = "Mark")]
+            mark: Mark,
+        }
+        let EitherFormat { cordoned, mut mark } = EitherFormat::deserialize(deserializer)?;
+        mark.cordons.extend(cordoned.then(|| Cordon::new(CordonId(mark.stamp.into()), mark.stamp)));
+        Ok(mark)
+    }
+}
+
+impl Cordon {
+    pub fn new(id: CordonId, since: Stamp) -> Self {
+        Self { id, owner: None, reason: None, drain: None, since, found_safe: false }
+    }
+
+    fn of_drain(id: DrainId, order: &DrainRecord) -> Self {
+        let (owner, reason) = (order.owner.clone(), order.reason.clone());
+        Self { owner, reason, drain: Some(id), ..Self::new(CordonId(id.0), order.stamp) }
+    }
+
+    /// Whether it is the one cordon of format 1.
+    fn is_shared(&self) -> bool {
+        self.owner.is_none() && self.drain.is_none()
+    }
+}
+
+impl Mark {
+    /// Whether the host itself must refuse guests.
+    pub fn is_cordoned(&self) -> bool {
+        self.retired || !self.cordons.is_empty()
+    }
+
+    /// Whether `cordon` keeps guests off the host for this drain.
+    pub fn serves(&self, cordon: &Cordon, id: DrainId, order: &DrainRecord) -> bool {
+        let shares = order.owner.is_none() && (self.lifted..=cordon.since).contains(&order.stamp);
+        cordon.drain == Some(id) || cordon.is_shared() && shares
+    }
+
+    /// The drain's cordon, if it is written here and has not been ended.
+    pub fn cordon_of(&self, id: DrainId, order: &DrainRecord) -> Option<&Cordon> {
+        self.cordons.iter().find(|cordon| self.serves(cordon, id, order))
+    }
+
+    pub fn ended_cordon_of(&self, id: DrainId) -> Option<&Cordon> {
+        self.ended.iter().find(|cordon| cordon.drain == Some(id))
+    }
+
+    /// `emptied` is [`HostEntry::emptied`].
+    pub fn end(&mut self, ids: &[CordonId], emptied: Stamp) {
+        for cordon in self.cordons.extract_if(.., |cordon| ids.contains(&cordon.id)) {
+            if cordon.is_shared() {
+                (self.lifted, self.emptied) = (self.stamp, emptied);
+            } else if cordon.drain.is_some() {
+                self.ended.push(Cordon { reason: None, ..cordon });
+            }
+        }
+        if !self.cordons.iter().any(|cordon| cordon.found_safe) {
+            self.ledger_members.clear();
+        }
+    }
+}
+
+/// A drain has too many hosts for one transaction, so it cordons them from the moment that it is
+/// recorded, before their marks say so.
+pub fn unwritten_cordons<'a>(view: &'a View, host: &'a HostEntry) -> impl Iterator<Item = Cordon> {
+    let orders = host.open_drains().map(|(id, _)| (id, &view.drains[&id].record));
+    let unwritten = orders.filter(|(id, order)| host.mark.cordon_of(*id, order).is_none());
+    unwritten.map(|(id, order)| Cordon::of_drain(id, order))
+}
+
+pub fn cordons<'a>(view: &'a View, host: &'a HostEntry) -> impl Iterator<Item = Cordon> {
+    host.mark.cordons.iter().cloned().chain(unwritten_cordons(view, host))
+}
+
+/// The only way to write a mark. `change` gets it with its new stamp, and with all its cordons.
+pub fn amend<T>(
+    edit: &mut Edit,
+    host: &HostEntry,
+    wall_ms: u64,
+    change: impl FnOnce(&mut Mark) -> T,
+) -> T {
+    let mut mark = Mark { stamp: edit.view.next_stamp(wall_ms), ..host.mark.clone() };
+    mark.cordons.extend(unwritten_cordons(edit.view, host));
+    let result = change(&mut mark);
+    let old: Vec<Cordon> =
+        mark.ended.drain(..mark.ended.len().saturating_sub(SPARE_ENDED)).collect();
+    let runs = |cordon: &Cordon| cordon.drain.is_some_and(|id| host.drains.contains_key(&id));
+    mark.ended.splice(..0, old.into_iter().filter(runs));
+    edit.put(Key::Mark(host.name.clone()), &mark);
+    result
+}
