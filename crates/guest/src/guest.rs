@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 use stillpoint_api::{MEMORY_BYTES, VCPUS};
+use stillpoint_machine::checksum::Formula;
 use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Result, Shape, Start};
 use stillpoint_priority::Role;
 use stillpoint_process::Badge;
@@ -79,13 +80,20 @@ impl Guest {
         let (authority, program) = match origin {
             Origin::New { workload, start } => {
                 let program = Program::new(Recipe::new(workload, shape.id), shape.pages())?;
+                memory.adopt_formula(Formula::NEWEST);
                 program.fill(&memory);
                 (first_authority(&shape, start)?, program.into())
             }
             Origin::Snapshot { path, start } => {
-                let saved = snapshot::restore(&path, &shape, &memory)?;
+                let (saved, _) = snapshot::restore(&path, &shape, &memory)?;
                 steps = saved.steps;
                 (first_authority(&shape, start)?, Program::new(saved.recipe, shape.pages())?.into())
+            }
+            Origin::Rescue { path, generation } => {
+                let (saved, header) = snapshot::restore(&path, &shape, &memory)?;
+                steps = saved.steps;
+                let authority = snapshot::recover(header, &shape, generation)?;
+                (authority, Program::new(saved.recipe, shape.pages())?.into())
             }
             Origin::Incoming(ticket) => (Authority::incoming(ticket), OnceLock::new()),
         };

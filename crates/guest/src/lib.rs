@@ -26,7 +26,6 @@ mod witness;
 mod workload;
 
 pub use clock::boot_id;
-pub use memory::checksum::checksum_of_page;
 pub use meter::{Meter, PROGRESS_WINDOW};
 pub use startup::main;
 pub use stillpoint_process::protocol::monotonic_ns;

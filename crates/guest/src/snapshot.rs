@@ -1,16 +1,17 @@
-//! Fills a new guest from a snapshot file.
+//! Fills a guest from a snapshot file.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 
 use parking_lot::Mutex;
-use stillpoint_machine::snapshot::Reader;
+use stillpoint_machine::checksum::words_of;
+use stillpoint_machine::snapshot::{Header, Reader};
 use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Result, Shape};
+use stillpoint_runstate::Authority;
 
 use crate::guest::cannot;
 use crate::memory::Memory;
-use crate::memory::checksum::words_of;
-use crate::saved::{SavedVcpus, decode};
+use crate::saved::{Ahead, SavedVcpus, decode};
 use crate::threads;
 
 const READ_BYTES: usize = 64 << 10;
@@ -25,7 +26,7 @@ fn unreadable(cause: io::Error) -> MachineError {
     }
 }
 
-pub fn restore(path: &str, shape: &Shape, memory: &Memory) -> Result<SavedVcpus> {
+pub fn restore(path: &str, shape: &Shape, memory: &Memory) -> Result<(SavedVcpus, Header)> {
     let file = BufReader::with_capacity(READ_BYTES, File::open(path).map_err(unreadable)?);
     let reader = Reader::open(file).map_err(unreadable)?;
     let header = reader.header().clone();
@@ -37,17 +38,25 @@ pub fn restore(path: &str, shape: &Shape, memory: &Memory) -> Result<SavedVcpus>
     }
     let saved: SavedVcpus = decode(&header.saved.bytes)?;
     place_pages(reader, memory).map_err(unreadable)?;
-    if memory.running_checksum() != header.saved.checksum || saved.steps.len() != usize::from(vcpus)
-    {
+    if !memory.adopt_formula_of(header.saved.checksum) || saved.steps.len() != usize::from(vcpus) {
         let cause = "the snapshot is damaged: its contents do not match its header";
         return Err(MachineError::Invalid(cause.into()));
     }
-    Ok(saved)
+    Ok((saved, header))
+}
+
+/// The authority with which the guest in a rescue's file goes on.
+pub fn recover(header: Header, shape: &Shape, generation: u64) -> Result<Authority> {
+    let Some(rescue) = header.rescue.filter(|_| header.shape == *shape) else {
+        return Err(MachineError::Invalid("the snapshot is not this guest's last copy".into()));
+    };
+    let Ahead { receipts, .. } = decode(&rescue.ahead.bytes)?;
+    Ok(Authority::recovered(rescue.state, receipts, rescue.history, generation)?)
 }
 
 /// Threads take turns to read a batch, so the file is read in order, and store their batches together.
 fn place_pages(reader: Reader<impl Read + Send>, memory: &Memory) -> io::Result<()> {
-    let source = Mutex::new(Source::Reading(reader));
+    let source = Mutex::new(Source::Reading(reader.into()));
     threads::share(memory.pages(), THREADS, || {
         let (mut writer, mut batch) = (memory.writer(), vec![[0; PAGE_BYTES]; BATCH_PAGES]);
         loop {
@@ -68,7 +77,7 @@ fn place_pages(reader: Reader<impl Read + Send>, memory: &Memory) -> io::Result<
 }
 
 enum Source<R> {
-    Reading(Reader<R>),
+    Reading(Box<Reader<R>>),
     Ended(io::Result<()>),
 }
 

@@ -58,7 +58,7 @@ fn run(badge: &Badge) -> io::Result<()> {
     let is_quick = match origin {
         Origin::Incoming(_) => true,
         Origin::New { .. } => badge.shape.pages() <= threads::PAGES_PER_THREAD,
-        Origin::Snapshot { .. } => false,
+        Origin::Snapshot { .. } | Origin::Rescue { .. } => false,
     };
     let launch = || {
         let listener = Listener::bind(badge).map_err(cannot("listen for its next daemon"))?;

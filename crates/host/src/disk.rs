@@ -20,6 +20,17 @@ pub trait Disk: Send + Sync {
     /// Names and sizes.
     async fn list(&self) -> io::Result<Vec<(String, u64)>>;
 
+    async fn size(&self, name: &str) -> io::Result<u64> {
+        let found = self.list().await?.into_iter().find(|(other, _)| other == name);
+        found.map(|(_, bytes)| bytes).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    /// Makes a file durable and forgets its cached pages, so that the next read asks the device.
+    async fn write_through(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Returns once the removal is durable.
     async fn remove(&self, name: &str) -> io::Result<()>;
 
     /// Where an operator finds the file.
@@ -61,6 +72,10 @@ impl FileDisk {
 
 fn make_private(folder: &Path) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    fs::File::open(folder)?.sync_all()
 }
 
 async fn blocking<T: Send + 'static>(
@@ -107,13 +122,33 @@ impl Disk for FileDisk {
                 let entry = entry?;
                 Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
             };
-            fs::read_dir(folder)?.map(describe).collect()
+            // A file may be renamed or removed meanwhile.
+            let stays = |entry: &io::Result<_>| {
+                !entry.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+            };
+            fs::read_dir(folder)?.map(describe).filter(stays).collect()
+        })
+        .await
+    }
+
+    async fn size(&self, name: &str) -> io::Result<u64> {
+        Ok(tokio::fs::metadata(self.folder.join(name)).await?.len())
+    }
+
+    async fn write_through(&self, name: &str) -> io::Result<()> {
+        let (folder, path) = (self.folder.clone(), self.folder.join(name));
+        blocking(move || {
+            let file = fs::File::open(path)?;
+            file.sync_all()?;
+            sync_folder(&folder)?;
+            Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
         })
         .await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        tokio::fs::remove_file(self.folder.join(name)).await
+        let (folder, path) = (self.folder.clone(), self.folder.join(name));
+        blocking(move || fs::remove_file(path).and_then(|()| sync_folder(&folder))).await
     }
 
     fn path(&self, name: &str) -> String {
@@ -166,7 +201,7 @@ impl NewFile for Writer {
         blocking(move || {
             draft.file.sync_all()?;
             fs::rename(&draft.partial, draft.folder.join(&draft.name))?;
-            fs::File::open(&draft.folder)?.sync_all()
+            sync_folder(&draft.folder)
         })
         .await
     }

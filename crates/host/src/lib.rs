@@ -77,7 +77,7 @@ impl Host {
     ) -> Result<Arc<Self>> {
         stillpoint_api::check_name("host", &config.name)?;
         let notes = notes::load(&*disk).await?;
-        let snapshots = SnapshotStore::open(disk.clone()).await;
+        let snapshots = SnapshotStore::new(disk.clone());
         let adopted = hypervisor.adopt().await.map_err(problem_of)?;
         let host = Arc::new_cyclic(|this| Self {
             this: this.clone(),

@@ -127,7 +127,7 @@ impl HostService for Host {
     }
 
     async fn snapshots(&self, _: Context) -> Result<Vec<Snapshot>> {
-        Ok(self.snapshots.list())
+        self.snapshots.list().await
     }
 
     async fn snapshot(&self, _: Context, id: String) -> Result<Snapshot> {

@@ -8,6 +8,7 @@
 //! wait, but the guest may still act on it. Calls take effect in the order in which they were
 //! first polled.
 
+pub mod checksum;
 pub mod encoding;
 pub mod snapshot;
 
@@ -59,6 +60,8 @@ pub enum Origin {
     /// A new guest with the memory and vCPUs of a [`snapshot`] file on this host. It must have the
     /// snapshot's vCPU count and memory size.
     Snapshot { path: String, start: Start },
+    /// The same guest, with its run state, from a [`snapshot`] file that has a rescue.
+    Rescue { path: String, generation: u64 },
 }
 
 /// A new guest's first run state. It is stopped before its first step.
@@ -211,6 +214,11 @@ pub trait Machine: Send + Sync {
 
     /// The vCPU state of a held or sealed guest, for a snapshot.
     async fn save_vcpus(&self) -> Result<Saved>;
+
+    /// Adds a page, as a lane gave it, to what [`Saved::checksum`] is compared with.
+    fn page_summer(&self) -> fn(&mut checksum::Sums, PageNumber, &[u8; PAGE_BYTES]) {
+        checksum::Sums::add_page
+    }
 
     /// Ends the process, even a frozen one, and returns when it is gone.
     async fn destroy(&self);

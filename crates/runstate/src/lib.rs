@@ -36,7 +36,7 @@ mod id;
 mod receipts;
 mod state;
 
-pub use authority::{Authority, MAX_HOLDS, Parcel};
+pub use authority::{Authority, MAX_HOLDS, Parcel, moves_of, recovered_generation};
 pub use command::{Answer, Command, Order, Refusal, Request};
 pub use control::RunControl;
 pub use gate::{Admission, Gate, Pass};

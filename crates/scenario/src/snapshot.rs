@@ -5,20 +5,22 @@ use std::io::{self, BufReader, Read};
 
 use futures_util::TryStreamExt;
 use stillpoint_api::{Snapshot, checksum_text};
-use stillpoint_guest::{checksum_of_page, monotonic_ns};
+use stillpoint_guest::monotonic_ns;
 use stillpoint_history::{During, Event, Sum};
 use stillpoint_machine::PAGE_BYTES;
+use stillpoint_machine::checksum::{Formula, Sums};
 use stillpoint_machine::snapshot::Reader;
 
 use crate::Recorder;
 
 fn recompute(file: impl Read) -> io::Result<u64> {
     let mut reader = Reader::open(BufReader::with_capacity(1 << 20, file))?;
-    let (mut page, mut sum) = ([0; PAGE_BYTES], 0u64);
+    let (mut page, mut sums) = ([0; PAGE_BYTES], Sums::default());
     while let Some(number) = reader.next_page(&mut page)? {
-        sum = sum.wrapping_add(checksum_of_page(number, &page));
+        sums.add_page(number, &page);
     }
-    Ok(sum)
+    let formula = sums.formula_of(reader.header().saved.checksum).unwrap_or(Formula::NEWEST);
+    Ok(sums.0[formula as usize])
 }
 
 /// A local file is read in place, so that checking it does not load the engine.

@@ -12,7 +12,7 @@ use super::RebootTimer;
 use crate::footprint::drop_startup_pages;
 use crate::guest::Guest;
 use crate::meter::Counts;
-use crate::saved::{SavedGuest, SavedVcpus, damaged, decode, encode};
+use crate::saved::{Ahead, SavedGuest, SavedVcpus, damaged, decode, encode};
 use crate::vcpu::Vcpu;
 use crate::workload::{Program, Recipe};
 use crate::{Meter, monotonic_ns};
@@ -133,11 +133,14 @@ impl Monitor {
             Call::LimitDirtying(limit) => self.limit_dirtying(limit).map(|()| Reply::Done)?,
             Call::SaveAhead { cursor } => {
                 let receipts = control.with(|authority| authority.receipts_since(cursor));
-                Reply::SavedAhead(SavedAhead { bytes: encode(&receipts), next: receipts.end() })
+                let (next, formula) = (receipts.end(), guest.memory.formula());
+                Reply::SavedAhead(SavedAhead { bytes: encode(&Ahead { receipts, formula }), next })
             }
             Call::LoadAhead(bytes) => {
-                let receipts = decode(&bytes)?;
-                control.with(|a| a.absorb_receipts(receipts)).map(|()| Reply::Done)?
+                let Ahead { receipts, formula } = decode(&bytes)?;
+                control.with(|a| a.absorb_receipts(receipts))?;
+                guest.memory.adopt_formula(formula);
+                Reply::Done
             }
             Call::Seal { attempt, hold, cursor } => Reply::Saved(self.seal(attempt, hold, cursor)?),
             Call::Arrive(saved) => Reply::Arrived(self.arrive(&saved)?),
@@ -206,9 +209,12 @@ impl Monitor {
             return Err(damaged("it has another number of vCPUs"));
         }
         let program = Program::new(state.recipe, guest.shape.pages())?;
-        let verify = || match guest.memory.running_checksum() {
-            found if found == saved.checksum => Ok(found),
-            found => Err(MachineError::Mismatch { expected: saved.checksum, found }),
+        let verify = || {
+            let (expected, memory) = (saved.checksum, &guest.memory);
+            match memory.adopt_formula_of(expected) {
+                true => Ok(expected),
+                false => Err(MachineError::Mismatch { expected, found: memory.running_checksum() }),
+            }
         };
         guest.intake.close_after(|| {
             guest.control.with(|authority| {

@@ -2,7 +2,7 @@
 
 mod backing;
 mod bitmap;
-pub mod checksum;
+mod checksum;
 pub mod words;
 
 use std::io;
@@ -11,11 +11,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stillpoint_machine::PageNumber;
+use stillpoint_machine::checksum::Formula;
+pub use stillpoint_machine::checksum::PAGE_WORDS;
 
 use self::backing::Backing;
 use self::bitmap::{Bitmap, DirtyLog};
-pub use self::checksum::PAGE_WORDS;
-use self::checksum::checksum_of_words;
+use self::checksum::{Change, RunningChecksum};
 use self::words::{Words, load_words, store_words};
 use crate::threads::for_each_chunk;
 
@@ -25,7 +26,7 @@ pub const SWEEP_THREADS: usize = 16;
 pub struct Memory {
     words: Words,
     pages: PageNumber,
-    checksum: AtomicU64,
+    checksum: RunningChecksum,
     /// A writer owns a page while it replaces words, or two could both take out the same old hash.
     claimed: Bitmap,
     /// The others are known to be zero, so their first writer need not read them.
@@ -41,7 +42,7 @@ impl Memory {
         Ok(Self {
             words,
             pages,
-            checksum: AtomicU64::new(0),
+            checksum: RunningChecksum::default(),
             claimed: Bitmap::new(pages)?,
             ever_written: Bitmap::new(pages)?,
             backing: Backing::new(pages)?,
@@ -63,7 +64,7 @@ impl Memory {
     }
 
     pub fn writer(&self) -> Writer<'_> {
-        Writer { memory: self, change: 0, scratch: [0; PAGE_WORDS] }
+        Writer { memory: self, change: Change::default(), scratch: [0; PAGE_WORDS] }
     }
 
     /// Frees the pages of a copy that has ended. The checksum is not kept.
@@ -73,17 +74,32 @@ impl Memory {
 
     /// Exact when no writer is alive.
     pub fn running_checksum(&self) -> u64 {
-        self.checksum.load(Relaxed)
+        self.checksum.by(self.formula())
+    }
+
+    pub fn formula(&self) -> Formula {
+        self.checksum.formula()
+    }
+
+    /// Memory is summed by every formula until it is told its own, which it then keeps.
+    pub fn adopt_formula(&self, formula: Formula) {
+        self.checksum.settle_on(formula);
+    }
+
+    /// Whether memory sums to `checksum`, by its own formula or else by one that it then adopts.
+    pub fn adopt_formula_of(&self, checksum: u64) -> bool {
+        let found = self.checksum.formulas().rfind(|it| self.checksum.by(*it) == checksum);
+        found.inspect(|formula| self.adopt_formula(*formula)).is_some()
     }
 
     /// Reads every page, and trusts nothing that the writers kept.
     pub fn recompute_checksum(&self) -> u64 {
-        let total = AtomicU64::new(0);
+        let (total, formula) = (AtomicU64::new(0), self.formula());
         for_each_chunk(self.pages, SWEEP_THREADS, |chunk| {
             let mut words = [0; PAGE_WORDS];
             let sums = chunk.map(|page| {
                 load_words(self.page(page), &mut words);
-                checksum_of_words(page, 0, &words)
+                formula.of_words(page, 0, &words)
             });
             total.fetch_add(sums.fold(0, u64::wrapping_add), Relaxed);
         });
@@ -94,7 +110,7 @@ impl Memory {
 /// Changes memory, and adds its changes to the checksum when it is dropped.
 pub struct Writer<'a> {
     memory: &'a Memory,
-    change: u64,
+    change: Change,
     scratch: [u64; PAGE_WORDS],
 }
 
@@ -134,21 +150,21 @@ impl Writer<'_> {
         let (target, scratch) = (&memory.page(page)[words.clone()], &mut self.scratch[words]);
         if memory.ever_written.get(page) {
             load_words(target, scratch);
-            self.change = self.change.wrapping_sub(checksum_of_words(page, offset, scratch));
+            self.change.count(&memory.checksum, u64::wrapping_sub, page, offset, scratch);
         } else {
             memory.ever_written.set(page);
             scratch.fill(0);
         }
         edit(scratch);
         store_words(scratch, target);
-        self.change = self.change.wrapping_add(checksum_of_words(page, offset, scratch));
+        self.change.count(&memory.checksum, u64::wrapping_add, page, offset, scratch);
         memory.claimed.clear(page);
     }
 }
 
 impl Drop for Writer<'_> {
     fn drop(&mut self) {
-        self.memory.checksum.fetch_add(self.change, Relaxed);
+        self.memory.checksum.apply(&self.change);
     }
 }
 

@@ -5,6 +5,7 @@ mod v1;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use stillpoint_machine::checksum::Formula;
 use stillpoint_machine::encoding::{self, DecodeError};
 use stillpoint_machine::{MachineError, Result};
 use stillpoint_runstate::{Parcel, ReceiptBatch};
@@ -24,6 +25,24 @@ pub struct SavedGuest {
     pub vcpus: Vec<SavedVcpu>,
     pub reboot_timer: RebootTimer,
     pub gauges: SavedGauges,
+}
+
+/// What goes ahead of the pages.
+#[derive(Serialize, Deserialize)]
+pub struct Ahead {
+    pub receipts: ReceiptBatch,
+    #[serde(default = "first_formula")]
+    pub formula: Formula,
+}
+
+fn first_formula() -> Formula {
+    Formula::First
+}
+
+/// Version 1 sent the receipts alone.
+#[derive(Serialize, Deserialize)]
+pub struct AheadV1 {
+    receipts: stillpoint_process::v1::ReceiptBatch,
 }
 
 /// What a snapshot file keeps. Those outlive builds, so it holds as little as it can.
@@ -46,8 +65,8 @@ impl Stored for SavedVcpus {
     type V1 = v1::SavedVcpus;
 }
 
-impl Stored for ReceiptBatch {
-    type V1 = stillpoint_process::v1::ReceiptBatch;
+impl Stored for Ahead {
+    type V1 = AheadV1;
 }
 
 pub fn encode(state: &impl Serialize) -> Vec<u8> {

@@ -2,7 +2,7 @@
 
 use stillpoint_api::Content;
 
-use crate::memory::checksum::mix;
+use stillpoint_machine::checksum::mix;
 
 /// Mixed content is made of 16-byte strings.
 pub const STRING_WORDS: usize = 2;

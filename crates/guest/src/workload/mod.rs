@@ -19,9 +19,9 @@ use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Result};
 
 use self::permutation::Permutation;
 use crate::clock::nanos;
-use crate::memory::checksum::mix;
 use crate::memory::{Memory, PAGE_WORDS, SWEEP_THREADS, Writer};
 use crate::threads::for_each_chunk;
+use stillpoint_machine::checksum::mix;
 
 const MOST_RESET_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
 

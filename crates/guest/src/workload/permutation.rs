@@ -1,6 +1,6 @@
 //! A seeded shuffle of a guest's pages that is computed, so that no table is built or sent.
 
-use crate::memory::checksum::mix;
+use stillpoint_machine::checksum::mix;
 
 const ROUNDS: u64 = 4;
 

@@ -1,7 +1,7 @@
 //! New guests from snapshot files.
 
 use serde_json::json;
-use stillpoint_machine::snapshot::{END, Header, encode_page};
+use stillpoint_machine::snapshot::{Encoder, Header, encode_page};
 use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Start};
 
 use crate::rig::*;
@@ -15,13 +15,18 @@ async fn a_snapshot_is_restored_whole_or_refused() {
     until_every_vcpu_steps(&guest).await;
     let epoch = pause(&guest).await;
     let saved = guest.save_vcpus().await.unwrap();
-    let mut file = Header { shape: guest.shape().clone(), epoch, saved: saved.clone() }.encode();
+    let (request_id, rescue) = (None, None);
+    let header =
+        Header { shape: guest.shape().clone(), epoch, saved: saved.clone(), request_id, rescue };
+    let (mut encoder, mut file) = Encoder::new(&header);
+    let start = file.len();
     for (number, page) in (0..).zip(read_pages(&guest).await) {
         if page != [0; PAGE_BYTES] {
             encode_page(&mut file, number, &page);
         }
     }
-    file.extend(END);
+    encoder.add(&file[start..]);
+    file.extend(encoder.finish());
 
     let folder = tempfile::tempdir().unwrap();
     let restore = async |bytes: &[u8], vcpus| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use serde_json::json;
-use stillpoint_guest::checksum_of_page;
+use stillpoint_machine::checksum::Formula;
 use stillpoint_machine::{PAGE_BYTES, Start};
 use stillpoint_runstate::Command;
 
@@ -26,7 +26,7 @@ async fn fill_and_seed_decide_the_content_and_no_two_pages_are_alike() {
         let pages = read_pages(&guest).await;
         let filled: Vec<_> = pages.iter().filter(|page| **page != [0; PAGE_BYTES]).collect();
         assert_eq!((filled.len(), filled.iter().collect::<HashSet<_>>().len()), (960, 960));
-        let terms = (0..).zip(&pages).map(|(number, page)| checksum_of_page(number, page));
+        let terms = (0..).zip(&pages).map(|(number, page)| Formula::NEWEST.of_page(number, page));
         sums.push(terms.fold(0, u64::wrapping_add));
         assert_eq!(sums.last(), Some(&assert_checksums_agree(&guest).await));
     }

@@ -6,6 +6,7 @@ mod commands;
 mod connections;
 mod constraints;
 mod exchange;
+mod files;
 mod fleet;
 mod guests;
 mod health;
@@ -74,6 +75,7 @@ pub struct Api {
     door: admission::Door,
     lanes: Lanes,
     bulk: Bulk,
+    files: files::Files,
     relay: Relay,
 }
 
@@ -95,7 +97,17 @@ impl Api {
         side: Side,
     ) -> Self {
         let (door, lanes) = (admission::Door::new(), Lanes::new());
-        Self { guests, side, checker, metrics, door, lanes, bulk: Bulk::new(), relay: Relay::new() }
+        Self {
+            guests,
+            side,
+            checker,
+            metrics,
+            door,
+            lanes,
+            bulk: Bulk::new(),
+            files: Default::default(),
+            relay: Relay::new(),
+        }
     }
 
     /// Serves HTTP/1.1 and HTTP/2 until it is dropped.

@@ -2,17 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use futures_util::{StreamExt, TryStreamExt};
-use stillpoint_api::{Code, Filter, Guest, Problem, Result, Snapshot};
-use tokio_util::io::ReaderStream;
+use stillpoint_api::{Filter, Guest, Result, Snapshot};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::bulk::{Bulky, CHUNK_BYTES};
+use super::bulk::Bulky;
 use super::exchange::{Body, Name, Narrowed, Reply, request_id};
 use super::relay::Relay;
 use super::{Api, ControllerSide, Shared, Side};
@@ -21,8 +19,6 @@ use crate::*;
 
 /// The buffers between a file, or a host, and a client.
 const BYTES_IN_TRANSIT: usize = 8 << 20;
-/// Allows for a host whose clock is ahead.
-const FETCH_WITHIN: Duration = Duration::from_secs(300);
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -56,6 +52,9 @@ async fn delete_snapshot(State(api): Shared, Name(id): Name) -> Reply<Deleted> {
 }
 
 /// Fetch a snapshot's file
+///
+/// The host checks the file as it sends it. A damaged one breaks off before its end, and the next
+/// call is refused with the cause.
 #[utoipa::path(get, path = "/v1/snapshots/{id}/file",
     responses((status = OK, content_type = "application/octet-stream")))]
 async fn fetch_snapshot(State(api): Shared, Name(id): Name) -> Bulky {
@@ -65,12 +64,7 @@ async fn fetch_snapshot(State(api): Shared, Name(id): Name) -> Bulky {
             let file = controller.fetch(&snapshot.host, &id, api.relay.clone()).await?;
             file.map_err(io::Error::other).boxed()
         }
-        Side::Host(_) => {
-            let file = tokio::fs::File::open(&snapshot.path).await.map_err(|cause| {
-                Problem::new(Code::Failed, format!("cannot read {}: {cause}", snapshot.path))
-            })?;
-            ReaderStream::with_capacity(file, CHUNK_BYTES).boxed()
-        }
+        Side::Host(_) => api.files.read(&snapshot).await?.boxed(),
     };
     api.bulk.send("application/octet-stream", snapshot.file_bytes, BYTES_IN_TRANSIT, chunks)
 }
@@ -100,10 +94,11 @@ impl Api {
 
 impl ControllerSide {
     /// Asks the snapshot's host, which is shown a token for this file alone rather than the caller's.
+    /// It opens nothing that the host lacks, so it need not expire, and no clock can refuse it.
     async fn fetch(&self, host: &str, id: &str, relay: Relay) -> Result<Download> {
         let host = self.host_named(host).await?;
         let only = Some(format!("/v1/snapshots/{id}/file"));
-        let claims = Claims { only, ..Claims::new("controller", Scope::Holds, Some(FETCH_WITHIN)) };
+        let claims = Claims { only, ..Claims::new("controller", Scope::Holds, None) };
         let token = self.signer.sign(&claims);
         let config = ClientConfig { api: vec![host.api], ca: self.ca.clone(), token };
         let (fleet, snapshot) = (self.fleet.clone(), id.to_owned());

@@ -88,7 +88,7 @@ impl Drop for Unfinished {
 #[async_trait]
 impl Hypervisor for ProcessHypervisor {
     async fn launch(&self, shape: &Shape, mut origin: Origin) -> Result<Arc<dyn Machine>> {
-        if let Origin::Snapshot { path, .. } = &mut origin {
+        if let Origin::Snapshot { path, .. } | Origin::Rescue { path, .. } = &mut origin {
             // A guest does not share the daemon's working directory.
             let absolute =
                 std::path::absolute(&path).map_err(|e| failed("find the snapshot", e))?;

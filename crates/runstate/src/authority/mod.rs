@@ -2,10 +2,12 @@
 
 mod callers;
 mod engine;
+mod recovery;
 
 use std::time::Duration;
 
 pub use engine::Parcel;
+pub use recovery::{moves_of, recovered_generation};
 
 use crate::history::History;
 use crate::receipts::{Key, RECEIPT_WINDOW, Receipt, Receipts};

@@ -1,16 +1,17 @@
 //! `snapshot`.
 
-use std::fs::File;
-use std::io::Write;
+mod output;
+
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Subcommand;
-use futures_util::TryStreamExt;
+use futures_util::StreamExt;
 use stillpoint_api::{GuestState, Snapshot, variant};
 use stillpoint_http::{Client, Deleted, Restore, SnapshotList};
-use tempfile::NamedTempFile;
+use stillpoint_machine::snapshot::Verifier;
 
+use self::output::{Output, is_stdout};
 use super::guest::describe::created;
 use super::waiting::{start, unless_interrupted};
 use super::{Narrowing, Repeatable, Session};
@@ -25,7 +26,7 @@ pub enum Command {
     /// Copy a snapshot's file to this machine
     Fetch {
         id: String,
-        /// Where to put it. It appears only when it is whole and on disk
+        /// Where to put it, or `-` for standard output. A file appears only when it is verified and on disk
         #[arg(long, short, value_name = "FILE")]
         output: PathBuf,
     },
@@ -64,9 +65,13 @@ impl Command {
                 let snapshot = client.snapshot(&id).await?;
                 unless_interrupted(fetch(client, &snapshot, &output), "Nothing goes on.")
                     .await
-                    .with_context(|| format!("{} was not written", output.display()))?;
-                let size = bytes(snapshot.file_bytes);
-                session.show(&snapshot, |_| format!("wrote {size} to {}", output.display()));
+                    .with_context(|| {
+                        format!("the snapshot was not fetched to {}", output.display())
+                    })?;
+                if !is_stdout(&output) {
+                    let size = bytes(snapshot.file_bytes);
+                    session.show(&snapshot, |_| format!("wrote {size} to {}", output.display()));
+                }
             }
             Self::Restore { id, name, state, repeatable: Repeatable { request_id } } => {
                 let restore = Restore { name, state, request_id };
@@ -82,20 +87,26 @@ impl Command {
     }
 }
 
-async fn fetch(client: &Client, snapshot: &Snapshot, output: &Path) -> Result<()> {
-    let folder = std::path::absolute(output)?.with_file_name("");
-    let mut file = NamedTempFile::with_prefix_in(".stillpoint-", &folder)?;
+async fn fetch(client: &Client, snapshot: &Snapshot, path: &Path) -> Result<()> {
+    let (mut output, mut verifier) = (Output::open(path).await?, Verifier::default());
     let mut chunks = client.snapshot_file(&snapshot.id).await?;
     let (mut bar, mut left) = (Progress::new(), snapshot.file_bytes);
-    while let Some(chunk) = chunks.try_next().await? {
-        file.write_all(&chunk)?;
+    while let Some(chunk) = chunks.next().await {
+        let chunk = match chunk {
+            Ok(chunk) => chunk,
+            // A host breaks off a file that it finds damaged, and says so when it is asked again.
+            Err(broken) => {
+                let cause = client.snapshot_file(&snapshot.id).await.err();
+                return Err(cause.unwrap_or(broken).into());
+            }
+        };
+        verifier.add(&chunk)?;
+        output.write(&chunk).await?;
         left = left.saturating_sub(chunk.len() as u64);
         bar.show(snapshot.file_bytes - left, left, &format!("{} to fetch", bytes(left)));
     }
-    ensure!(left == 0, "the last {left} bytes did not arrive");
-    file.as_file().sync_all()?;
-    file.persist(output)?;
-    Ok(File::open(folder)?.sync_all()?)
+    verifier.finish()?;
+    Ok(output.finish().await?)
 }
 
 pub fn describe(snapshot: &Snapshot) -> Table {

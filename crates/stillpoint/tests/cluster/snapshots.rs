@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
 
-use stillpoint_guest::checksum_of_page;
+use stillpoint_machine::checksum::Formula;
 use stillpoint_machine::snapshot::Reader;
 
 use crate::harness::*;
@@ -14,7 +14,7 @@ pub fn assert_whole(snapshot: &Snapshot) {
     let mut file = Reader::open(BufReader::new(File::open(&snapshot.path).unwrap())).unwrap();
     let (mut page, mut sum) = ([0; 4096], 0u64);
     while let Some(number) = file.next_page(&mut page).unwrap() {
-        sum = sum.wrapping_add(checksum_of_page(number, &page));
+        sum = sum.wrapping_add(Formula::NEWEST.of_page(number, &page));
     }
     assert_eq!(
         (file.header().epoch, checksum_text(sum)),

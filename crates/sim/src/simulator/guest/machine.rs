@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use super::lane::PageLane;
 use super::process::{Copy, Process, invalid};
+use super::vcpus::{Memory, term};
 use crate::simulator::dice::pass;
 use crate::simulator::scheduler::Life;
 use crate::simulator::stage::Stage;
@@ -230,6 +231,13 @@ impl Machine for Handle {
 
     async fn save_vcpus(&self) -> Result<Saved> {
         self.ask(|copy| Ok(copy.save(None))).await
+    }
+
+    fn page_summer(&self) -> fn(&mut checksum::Sums, PageNumber, &[u8; PAGE_BYTES]) {
+        |checksum::Sums(sums), page, bytes| {
+            let term = Memory::read(page, bytes).map_or(1, |word| term(page, word));
+            *sums = sums.map(|sum| sum.wrapping_add(term));
+        }
     }
 
     async fn destroy(&self) {

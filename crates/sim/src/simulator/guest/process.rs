@@ -59,7 +59,9 @@ impl Process {
         let mut memory = Memory::new(shape.pages());
         let (authority, vcpus) = match origin {
             Origin::Incoming(ticket) => (Authority::incoming(ticket), Vcpus::default()),
-            Origin::Snapshot { .. } => return Err(invalid("simulated guests are not restored")),
+            Origin::Snapshot { .. } | Origin::Rescue { .. } => {
+                return Err(invalid("simulated guests are not restored"));
+            }
             Origin::New { workload, start } => {
                 let workload = serde_json::from_str(&workload).map_err(invalid)?;
                 let mut authority = Authority::owner();

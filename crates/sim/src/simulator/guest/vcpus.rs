@@ -16,7 +16,7 @@ pub struct Memory {
     pub checksum: u64,
 }
 
-fn term(page: PageNumber, word: u64) -> u64 {
+pub fn term(page: PageNumber, word: u64) -> u64 {
     word.wrapping_mul(2 * u64::from(page) + 1).rotate_left(page)
 }
 

@@ -1,0 +1,93 @@
+//! Saves the last whole copy of a guest, so that its process can be ended.
+
+use std::io;
+
+use stillpoint_api::{Code, Problem, Result, Snapshot, snapshot_id};
+use stillpoint_machine::snapshot::{Rescue, Verifier};
+use stillpoint_machine::{Machine, MachineError};
+use stillpoint_runstate::{AttemptId, Refusal, Tenure, Ticket};
+use tracing::warn;
+
+use super::draft::unless_stalled;
+use super::{FileName, SnapshotStore};
+use crate::{Host, problem_of};
+
+const READ_BYTES: usize = 1 << 20;
+
+/// Asks only what every build's guest process can answer, sealed or arrived.
+async fn read_state(machine: &dyn Machine, ticket: &Ticket) -> Result<Rescue, MachineError> {
+    let state = machine.status().await?.state;
+    if !matches!(&state.tenure, Tenure::Sealed(its) | Tenure::Arrived(its) if its == ticket) {
+        return Err(Refusal::WrongAttempt.into());
+    }
+    let (history, ahead) = (machine.history().await?, machine.save_ahead(0).await?);
+    Ok(Rescue { ticket: ticket.clone(), state, history, ahead })
+}
+
+impl SnapshotStore {
+    async fn rescues_of(&self, attempt: AttemptId) -> Result<impl Iterator<Item = FileName>> {
+        Ok(self.files().await?.into_iter().filter(move |file| file.attempt == Some(attempt)))
+    }
+
+    /// Reads the whole file back from the disk itself.
+    async fn verify(&self, name: &str) -> io::Result<()> {
+        self.disk.write_through(name).await?;
+        let (mut verifier, mut offset) = (Verifier::default(), 0);
+        loop {
+            let bytes = self.disk.read(name, offset, READ_BYTES).await?;
+            verifier.add(&bytes)?;
+            offset += bytes.len() as u64;
+            if bytes.len() < READ_BYTES {
+                return verifier.finish();
+            }
+        }
+    }
+}
+
+impl Host {
+    /// Saves a sealed source or an arrived destination. Returns once the file is durable, and has
+    /// been read back and verified. A repeat verifies the same file again.
+    pub async fn rescue(&self, machine: &dyn Machine, ticket: &Ticket) -> Result<Snapshot> {
+        let store = &self.snapshots;
+        let _alone = store.rescuing.lock().await;
+        let rescue = unless_stalled(read_state(machine, ticket)).await.map_err(problem_of)?;
+        let epoch = rescue.state.epoch;
+        let id = snapshot_id(&self.config.name, &machine.shape().id.to_string(), epoch);
+        let file = FileName { id, attempt: Some(ticket.attempt) };
+        for earlier in store.rescues_of(ticket.attempt).await? {
+            if earlier == file
+                && store.verify(&file.text()).await.is_ok()
+                && let Some((snapshot, _)) = store.open(&file).await?
+            {
+                return Ok(snapshot);
+            }
+            store.remove(&earlier).await?;
+        }
+
+        let mut draft = store.reserve()?.begin(file.id.clone());
+        draft.rescue = Some(rescue);
+        draft.capture(machine, epoch).await.map_err(|error| error.into_problem(problem_of))?;
+        let snapshot = draft.finish().await?;
+        if let Err(error) = store.verify(&file.text()).await {
+            store.remove(&file).await?;
+            let detail = format!("{} did not read back as it was written: {error}", snapshot.path);
+            return Err(Problem::new(Code::Failed, detail));
+        }
+        warn!(guest = snapshot.guest, snapshot = snapshot.id, "saved the last copy of a guest");
+        Ok(snapshot)
+    }
+
+    /// The id of the snapshot that has this attempt's copy. None only if the folder was read.
+    pub async fn rescue_of(&self, attempt: AttemptId) -> Result<Option<String>> {
+        Ok(self.snapshots.rescues_of(attempt).await?.next().map(|file| file.id))
+    }
+
+    /// For a copy that goes on by itself after all.
+    pub async fn discard_rescue(&self, attempt: AttemptId) -> Result<()> {
+        let _alone = self.snapshots.rescuing.lock().await;
+        for file in self.snapshots.rescues_of(attempt).await? {
+            self.snapshots.remove(&file).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,53 @@
+//! Brings a lost guest back from its saved copy.
+//!
+//! Another copy may have run on after this one was stopped, and nobody knows how far. So each
+//! recovery skips more generations and epochs than any copy can have used.
+
+use super::Authority;
+use crate::history::History;
+use crate::{Change, Event, ReceiptBatch, Refusal, State, Tenure};
+
+/// A generation counts moves in its low bits, and recoveries above them.
+const MOVE_BITS: u32 = 32;
+
+/// How many times a guest of this generation has moved.
+pub fn moves_of(generation: u64) -> u64 {
+    generation & ((1 << MOVE_BITS) - 1)
+}
+
+/// The generation in which a copy of generation `saved` is recovered, if `highest` is the highest
+/// that the guest, or an earlier recovery, is known to have had.
+pub fn recovered_generation(saved: u64, highest: u64) -> u64 {
+    ((saved.max(highest) >> MOVE_BITS) + 1) << MOVE_BITS | moves_of(saved)
+}
+
+impl Authority {
+    /// The owner that a sealed or arrived copy becomes.
+    pub fn recovered(
+        saved: State,
+        receipts: ReceiptBatch,
+        history: Vec<Event>,
+        generation: u64,
+    ) -> Result<Self, Refusal> {
+        let recoveries = (generation >> MOVE_BITS).saturating_sub(saved.generation >> MOVE_BITS);
+        let host = match &saved.tenure {
+            Tenure::Sealed(ticket) | Tenure::Arrived(ticket) if recoveries > 0 => {
+                ticket.from.clone()
+            }
+            _ => return Err(Refusal::WrongAttempt),
+        };
+        let mut authority = Self::owner();
+        authority.receipts.absorb(receipts)?;
+        authority.history = History(history.into());
+        authority.state = State {
+            epoch: saved.epoch + (recoveries << MOVE_BITS),
+            tenure: Tenure::Owner,
+            generation,
+            arrived_by: None,
+            ..saved
+        };
+        authority.state.holds.retain(|hold| !hold.kind.is_engines());
+        authority.record(Change::MovedFrom(host));
+        Ok(authority)
+    }
+}
