@@ -4,6 +4,7 @@
 //! throws all but one away. Clearing is the dearest part of receiving, so threads take turns.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use stillpoint_machine::PageNumber;
 
 use super::bitmap::Bitmap;
-use super::{Memory, SWEEP_THREADS};
+use super::{Memory, PAGE_WORDS, SWEEP_THREADS};
 use crate::threads::{CHUNK_PAGES, for_each_chunk};
 
 const TURNS: usize = 64;
@@ -42,7 +43,7 @@ impl Memory {
         let (backing, chunk) = (&self.backing, page / CHUNK_PAGES);
         if !backing.touched.get(chunk) {
             let _turn = backing.turn(chunk).lock();
-            self.touch(page);
+            self.touch(page..page + 1);
             backing.touched.set(chunk);
         }
     }
@@ -61,13 +62,22 @@ impl Memory {
                 resume_at.fetch_max(pages.start + HEAD_START, Relaxed);
                 return;
             }
-            pages.for_each(|page| self.touch(page));
+            self.touch(pages);
             backing.touched.set(chunk);
         });
     }
 
     /// Counts as a write to the kernel, but changes nothing and cannot disturb a writer.
-    fn touch(&self, page: PageNumber) {
-        let _ = self.page(page)[0].compare_exchange(0, 0, Relaxed, Relaxed);
+    fn touch(&self, pages: Range<PageNumber>) {
+        if cfg!(target_arch = "x86_64") {
+            for page in pages {
+                let _ = self.page(page)[0].compare_exchange(0, 0, Relaxed, Relaxed);
+            }
+        } else {
+            // On arm64 an atomic faults as a read first, and older kernels then split the huge page.
+            // If this fails, the write that follows faults the page in.
+            let words = pages.start as usize * PAGE_WORDS..pages.end as usize * PAGE_WORDS;
+            let _ = self.words.populate(words);
+        }
     }
 }

@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,6 +28,11 @@ impl Words {
         let _ = unsafe { self.0.unchecked_advise(UncheckedAdvice::DontNeed) };
     }
 
+    /// Gets these words from the kernel as a write would, and changes none. It needs Linux 5.14.
+    pub fn populate(&self, words: Range<usize>) -> io::Result<()> {
+        self.0.advise_range(Advice::PopulateWrite, words.start * 8, words.len() * 8)
+    }
+
     pub fn prefer_huge_pages(&self) {
         // A kernel without them is only slower.
         let _ = self.0.advise(Advice::HugePage);
@@ -51,47 +56,62 @@ pub fn is_zero(words: &[AtomicU64]) -> bool {
 pub fn load_words(from: &[AtomicU64], to: &mut [u64]) {
     assert_eq!(from.len(), to.len());
     // SAFETY: both have that length, `from` is atomic, and `to` is ours alone.
-    unsafe { copy(from.as_ptr().cast(), to.as_mut_ptr(), to.len()) }
+    if !unsafe { copy_at_once(from.as_ptr().cast(), to.as_mut_ptr(), to.len()) } {
+        from.iter().zip(to).for_each(|(from, to)| *to = from.load(Relaxed));
+    }
 }
 
 pub fn store_words(from: &[u64], to: &[AtomicU64]) {
     assert_eq!(from.len(), to.len());
     // SAFETY: both have that length, `from` is only read, and `to` is atomic.
-    unsafe { copy(from.as_ptr(), to.as_ptr().cast_mut().cast(), to.len()) }
+    if !unsafe { copy_at_once(from.as_ptr(), to.as_ptr().cast_mut().cast(), to.len()) } {
+        from.iter().zip(to).for_each(|(from, to)| to.store(*from, Relaxed));
+    }
 }
 
 pub fn copy_words(from: &[AtomicU64], to: &[AtomicU64]) {
     assert_eq!(from.len(), to.len());
     // SAFETY: both have that length and are atomic.
-    unsafe { copy(from.as_ptr().cast(), to.as_ptr().cast_mut().cast(), to.len()) }
+    if !unsafe { copy_at_once(from.as_ptr().cast(), to.as_ptr().cast_mut().cast(), to.len()) } {
+        from.iter().zip(to).for_each(|(from, to)| to.store(from.load(Relaxed), Relaxed));
+    }
 }
 
-/// Copies as relaxed atomic accesses would, so unlike `memcpy` it may race with them.
+/// The compiler does not vectorise atomics. This copies as relaxed atomic accesses would, so unlike
+/// `memcpy` it may race with them. It declines a short run, for which it costs more than it saves.
 ///
 /// # Safety
 ///
 /// `count` aligned words must be readable at `from` and writable at `to`, and any other thread must
 /// reach them only atomically.
-unsafe fn copy(from: *const u64, to: *mut u64, count: usize) {
-    // The compiler does not vectorise atomics. For a short run, this costs more than it saves.
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+unsafe fn copy_at_once(from: *const u64, to: *mut u64, count: usize) -> bool {
     #[cfg(target_arch = "x86_64")]
     if count >= 128 {
         // SAFETY: it touches the caller's words alone, and tears none of them.
-        return unsafe {
+        unsafe {
             std::arch::asm!(
                 "rep movsq",
                 inout("rsi") from => _,
                 inout("rdi") to => _,
                 inout("rcx") count => _,
                 options(nostack, preserves_flags),
-            )
-        };
-    }
-    for index in 0..count {
-        // SAFETY: the caller's words; and a relaxed load is allowed even of read-only memory.
-        unsafe {
-            let word = AtomicU64::from_ptr(from.add(index).cast_mut()).load(Relaxed);
-            AtomicU64::from_ptr(to.add(index)).store(word, Relaxed);
+            );
         }
+        return true;
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn populating_keeps_what_was_written() {
+        let words = Words::zeroed(1 << 16).unwrap();
+        words[600].store(7, Relaxed);
+        words.populate(512..1 << 16).unwrap();
+        assert_eq!(words.iter().map(|word| word.load(Relaxed)).sum::<u64>(), 7);
     }
 }
