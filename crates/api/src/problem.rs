@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::Value;
 use stillpoint_runstate::Refusal;
 use utoipa::ToSchema;
 
@@ -29,6 +30,7 @@ pub enum Code {
     Invalid,
     Unauthorized,
     Forbidden,
+    #[serde(other)]
     Failed,
 }
 
@@ -65,6 +67,7 @@ impl Code {
 /// Why a call was refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{detail}")]
+#[serde(remote = "Self")]
 pub struct Problem {
     pub code: Code,
     /// Names the cause.
@@ -80,6 +83,28 @@ pub struct Problem {
     /// With `unreachable`: the call certainly reached nobody, so there is nothing to withdraw.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsent: bool,
+    /// A later release's code, which this one treats as `failed`, and passes on as it came.
+    #[serde(skip)]
+    pub later_code: Option<Box<str>>,
+}
+
+impl Serialize for Problem {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Some(code) = &self.later_code else { return Self::serialize(self, serializer) };
+        let mut json = Self::serialize(self, serde_json::value::Serializer)
+            .map_err(serde::ser::Error::custom)?;
+        json["code"] = Value::from(&**code);
+        json.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Problem {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let json = Value::deserialize(deserializer)?;
+        let problem = Self::deserialize(&json).map_err(serde::de::Error::custom)?;
+        let later = |code: &&str| problem.code == Code::Failed && *code != "failed";
+        Ok(Self { later_code: json["code"].as_str().filter(later).map(Into::into), ..problem })
+    }
 }
 
 impl Problem {
@@ -91,6 +116,7 @@ impl Problem {
             moved_to: None,
             epoch: None,
             unsent: false,
+            later_code: None,
         }
     }
 

@@ -18,7 +18,9 @@ use crate::{Host, problem_of};
 
 impl Host {
     /// Starts a new guest, or waits for the one that an earlier call with this id started.
-    pub(crate) async fn create_guest(&self, id: GuestId, guest: NewGuest) -> Result<()> {
+    pub(crate) async fn create_guest(&self, id: GuestId, mut guest: NewGuest) -> Result<()> {
+        // The controller has refused misspelt keys, so these are a later release's.
+        guest.unknown.clear();
         guest.check()?;
         let start = match guest.state {
             Some(GuestState::Paused) => Start::Paused,

@@ -6,8 +6,9 @@ use std::io;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// Covers everything that nodes send each other: frames, calls and page streams.
-pub const PROTOCOL_VERSION: u16 = 2;
+/// Covers everything that nodes send each other: frames, calls and page streams. An added field or
+/// call leaves it as it is, since a node skips the one and refuses the other by name.
+pub const PROTOCOL_VERSION: u16 = 3;
 
 const MAGIC: [u8; 4] = *b"STLP";
 

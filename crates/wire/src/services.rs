@@ -1,10 +1,15 @@
 //! The calls that hosts and controllers serve. All but `prepare` and `send` are safe to repeat.
+//!
+//! Adjacent releases work together. A node skips the fields and arguments that it does not know, and
+//! refuses such a call by name. So a new field has a default, a new argument is an `Option`, nothing
+//! is renamed, and the caller of a new call copes with its refusal.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     Checksums, Event, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot,
@@ -70,10 +75,18 @@ macro_rules! service {
                 $(Ok($call::$method { $($argument),* }) => {
                     encode(&service.$method(context, $($argument),*).await)
                 })*
-                Err(cause) => refusal(Problem::invalid(format!("malformed call: {cause}"))),
+                Err(cause) => refuse_unread(request, &[$(stringify!($method)),*], cause),
             }
         }
     };
+}
+
+fn refuse_unread(request: &[u8], known: &[&str], cause: serde_json::Error) -> Bytes {
+    let names = decode::<BTreeMap<String, IgnoredAny>>(request).unwrap_or_default();
+    refusal(Problem::invalid(match names.keys().find(|name| !known.contains(&name.as_str())) {
+        Some(name) => format!("release {} has no call {name:?}", env!("CARGO_PKG_VERSION")),
+        None => format!("malformed call: {cause}"),
+    }))
 }
 
 /// The reply that refuses any call.
