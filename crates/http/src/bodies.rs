@@ -260,6 +260,8 @@ pub struct Join {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Joined {
     pub name: String,
+    /// Sixteen hex digits, which outlive the authority's certificate.
+    pub cluster_id: String,
     pub addresses: Vec<String>,
     /// In PEM.
     pub certificate: String,

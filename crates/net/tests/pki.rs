@@ -4,7 +4,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use stillpoint_net::pki::{Authority, CA_FILE, CA_KEY_FILE, Credentials, KEY_FILE};
+use stillpoint_net::pki::{
+    Authority, CA_FILE, CA_KEY_FILE, CLUSTER_ID_FILE, Credentials, KEY_FILE, cluster_id_in,
+};
 use stillpoint_wire::Identity;
 
 fn host(name: &str) -> Identity {
@@ -69,4 +71,15 @@ fn a_file_from_another_cluster_is_named() {
         let error = Credentials::load(ours.path()).err().or(Authority::load(ours.path()).err());
         assert!(error.unwrap().to_string().contains(complaint), "{file}");
     }
+}
+
+#[test]
+fn a_folder_without_a_stored_id_keeps_the_one_that_it_had() {
+    let dir = tempfile::tempdir().unwrap();
+    let released = "../stillpoint/tests/released/0.1.0/ca.pem";
+    fs::copy(Path::new(env!("CARGO_MANIFEST_DIR")).join(released), dir.path().join(CA_FILE))
+        .unwrap();
+    assert_eq!(cluster_id_in(dir.path()).unwrap(), "8a5631034a27b6ee");
+    fs::write(dir.path().join(CLUSTER_ID_FILE), "../etc").unwrap();
+    assert!(cluster_id_in(dir.path()).unwrap_err().to_string().contains(CLUSTER_ID_FILE));
 }

@@ -32,6 +32,14 @@ pub fn allow_all_open_files() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// A user as error messages put it.
+pub fn describe_user(uid: u32) -> String {
+    match uzers::get_user_by_uid(uid) {
+        Some(user) => format!("user {} (uid {uid})", user.name().display()),
+        None => format!("the user with uid {uid}"),
+    }
+}
+
 /// None only if the file is known not to exist. An error names it.
 pub fn read_if_present(file: &Path) -> io::Result<Option<String>> {
     match fs::read(file) {

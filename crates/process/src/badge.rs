@@ -1,8 +1,9 @@
 //! A guest's command line, by which it is found again without a disk and without its help.
 
-use std::os::unix::fs::MetadataExt;
-use std::{fs, io};
+use std::io;
+use std::os::fd::OwnedFd;
 
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use stillpoint_machine::Shape;
 
 /// The first argument of a guest process.
@@ -52,13 +53,21 @@ impl Badge {
         format!("stillpoint/guest/{:x}", self.socket)
     }
 
-    /// The badge of a process of this user, if it is a guest.
+    /// Connects to that socket, which cuts off nobody. It never waits.
+    pub(crate) fn connect(&self) -> io::Result<OwnedFd> {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let socket =
+            rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        let address = SocketAddrUnix::new_abstract_name(self.socket_name().as_bytes())?;
+        rustix::net::connect(&socket, &address)?;
+        Ok(socket)
+    }
+
+    /// The badge of a process of this user, if it is a guest and can be read. For labs and tests: a
+    /// daemon must not take a failed read for absence.
     pub fn of_process(pid: u32) -> Option<Self> {
-        let command_line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
-        let words: Vec<&str> = command_line.split_terminator('\0').collect();
-        let [_program, SUBCOMMAND, args @ ..] = words.as_slice() else { return None };
-        let owner = fs::metadata(format!("/proc/{pid}")).ok()?.uid();
-        Self::from_args(args).filter(|_| owner == rustix::process::geteuid().as_raw())
+        let guest = crate::scan::inspect(pid).ok()??;
+        guest.is_own().then_some(guest.badge)
     }
 
     pub(crate) fn belongs_to(&self, cluster: &str, host: Option<&str>) -> bool {
@@ -67,18 +76,5 @@ impl Badge {
 }
 
 pub(crate) fn scan(cluster: &str, host: Option<&str>) -> io::Result<Vec<u32>> {
-    let mut pids = Vec::new();
-    for entry in fs::read_dir("/proc")? {
-        let pid = entry?.file_name().to_str().and_then(|name| name.parse().ok());
-        pids.extend(pid.filter(|pid| {
-            Badge::of_process(*pid).is_some_and(|badge| badge.belongs_to(cluster, host))
-        }));
-    }
-    Ok(pids)
-}
-
-/// The pids of a cluster's guest processes on this machine, or of one host's. Frozen ones count.
-/// Empty if `/proc` cannot be read.
-pub fn find_guests(cluster: &str, host: Option<&str>) -> Vec<u32> {
-    scan(cluster, host).unwrap_or_default()
+    Ok(crate::own_guests(cluster, host)?.iter().map(|guest| guest.pid).collect())
 }

@@ -10,10 +10,12 @@ pub mod frame;
 pub mod protocol;
 #[cfg(feature = "driver")]
 mod runtime_folder;
+mod scan;
 pub mod v1;
 
-pub use badge::{Badge, SUBCOMMAND, find_guests};
+pub use badge::{Badge, SUBCOMMAND};
 #[cfg(feature = "driver")]
 pub use driver::ProcessHypervisor;
 #[cfg(feature = "driver")]
 pub use runtime_folder::remove_runtime_folders;
+pub use scan::{Found, find_guests, guests_of_other_users, own_guests};

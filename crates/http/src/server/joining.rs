@@ -109,6 +109,7 @@ async fn join(
     tracing::info!(host = name, token = claims.id, "gave a host its certificate");
     Ok(Json(Joined {
         name,
+        cluster_id: registrar.authority.cluster_id().into(),
         addresses,
         certificate,
         token_key: api.controller()?.signer.checking_key().to_vec(),

@@ -14,6 +14,7 @@ use super::key::PublicKey;
 use super::*;
 
 pub struct Authority {
+    cluster_id: String,
     certificate_pem: String,
     issuer: Issuer<'static, KeyPair>,
 }
@@ -23,14 +24,20 @@ impl Authority {
         let NewKey(key) = NewKey::generate()?;
         let params = authority_params(&key);
         let certificate = params.self_signed(&key).map_err(invalid("cannot sign the authority"))?;
-        Ok(Self { certificate_pem: certificate.pem(), issuer: Issuer::new(params, key) })
+        let certificate_pem = certificate.pem();
+        Ok(Self {
+            cluster_id: cluster_id::first(&certificate_pem)?,
+            certificate_pem,
+            issuer: Issuer::new(params, key),
+        })
     }
 
-    /// Reads [`CA_FILE`] and [`CA_KEY_FILE`].
+    /// Reads [`CA_FILE`], [`CA_KEY_FILE`] and [`CLUSTER_ID_FILE`].
     pub fn load(dir: &Path) -> Result<Self> {
         let key = KeyPair::from_pem(&read(dir, CA_KEY_FILE)?)
             .map_err(invalid(dir.join(CA_KEY_FILE).display()))?;
         let authority = Self {
+            cluster_id: cluster_id_in(dir)?,
             certificate_pem: read(dir, CA_FILE)?,
             issuer: Issuer::new(authority_params(&key), key),
         };
@@ -40,8 +47,13 @@ impl Authority {
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
+        store_cluster_id(dir, &self.cluster_id)?;
         write_private(dir, CA_KEY_FILE, self.issuer.key().serialize_pem())?;
         write_private(dir, CA_FILE, &self.certificate_pem)
+    }
+
+    pub fn cluster_id(&self) -> &str {
+        &self.cluster_id
     }
 
     pub fn ca_pem(&self) -> &str {
@@ -53,7 +65,8 @@ impl Authority {
     pub fn issue(&self, identity: &Identity, extra_names: &[String]) -> Result<Credentials> {
         let key = NewKey::generate()?;
         let certificate = self.certify(&identity.clone().into(), extra_names, &key.public_pem())?;
-        key.into_credentials(self.certificate_pem.clone(), certificate)
+        key.into_credentials(self.certificate_pem.clone(), certificate)?
+            .in_cluster(&self.cluster_id)
     }
 
     /// The certificate, in PEM, for a [`NewKey`] that stays with its node.

@@ -33,7 +33,7 @@ pub struct Credentials {
     certificate_pem: String,
     key_pem: String,
     identity: Identity,
-    ca_fingerprint: String,
+    cluster_id: String,
     roots: Arc<RootCertStore>,
     verifier: Arc<dyn ClientCertVerifier>,
     signer: Arc<SingleCertAndKey>,
@@ -48,7 +48,7 @@ impl Credentials {
             .map_err(invalid(CERTIFICATE_FILE))?;
         let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).map_err(invalid(KEY_FILE))?;
 
-        let ca_fingerprint = fingerprint(&ca);
+        let cluster_id = cluster_id::first(&ca_pem)?;
         let mut roots = RootCertStore::empty();
         roots.add(ca).map_err(invalid(CA_FILE))?;
         let roots = Arc::new(roots);
@@ -71,7 +71,7 @@ impl Credentials {
             certificate_pem,
             key_pem,
             identity,
-            ca_fingerprint,
+            cluster_id,
             roots,
             verifier,
             signer,
@@ -79,13 +79,20 @@ impl Credentials {
         })
     }
 
-    /// Reads [`CA_FILE`], [`CERTIFICATE_FILE`] and [`KEY_FILE`].
+    /// For a cluster whose authority may have had another certificate before.
+    pub fn in_cluster(self, id: &str) -> Result<Self> {
+        Ok(Self { cluster_id: cluster_id::check(id)?, ..self })
+    }
+
+    /// Reads [`CA_FILE`], [`CERTIFICATE_FILE`], [`KEY_FILE`] and [`CLUSTER_ID_FILE`].
     pub fn load(dir: &Path) -> Result<Self> {
         Self::from_pem(read(dir, CA_FILE)?, read(dir, CERTIFICATE_FILE)?, read(dir, KEY_FILE)?)
-            .map_err(invalid(dir.display()))
+            .map_err(invalid(dir.display()))?
+            .in_cluster(&cluster_id_in(dir)?)
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
+        store_cluster_id(dir, &self.cluster_id)?;
         write_private(dir, CA_FILE, &self.ca_pem)?;
         write_private(dir, KEY_FILE, &self.key_pem)?;
         write_private(dir, CERTIFICATE_FILE, &self.certificate_pem)
@@ -106,7 +113,7 @@ impl Credentials {
 
     /// Sixteen hex digits that all nodes of one cluster share.
     pub fn cluster_id(&self) -> String {
-        self.ca_fingerprint[..16].to_owned()
+        self.cluster_id.clone()
     }
 
     /// For the HTTPS API, whose clients bring a token instead of a certificate. ALPN is left unset.

@@ -1,6 +1,7 @@
 //! A cluster's certificate authority, and the credentials with which a node proves its [`Identity`].
 
 mod authority;
+mod cluster_id;
 mod credentials;
 mod files;
 mod key;
@@ -10,6 +11,7 @@ use std::io;
 use std::path::PathBuf;
 
 pub use authority::{Authority, check_address};
+pub use cluster_id::{CLUSTER_ID_FILE, cluster_id_in, store_cluster_id};
 pub use credentials::Credentials;
 pub use files::write_private;
 pub use key::NewKey;

@@ -6,7 +6,6 @@ use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use serde::Deserialize;
 use stillpoint_machine::{ENGINE_SILENCE, MachineError, encoding};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -96,11 +95,7 @@ async fn greet_new(socket: UnixStream, process: &Process) -> Result<Connection, 
 /// still takes the connection.
 async fn dial(badge: &Badge, pid: u32, known: Option<Version>) -> Result<Connection, MachineError> {
     let connect = || {
-        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-        let socket =
-            rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
-        let address = SocketAddrUnix::new_abstract_name(badge.socket_name().as_bytes())?;
-        rustix::net::connect(&socket, &address)?;
+        let socket = badge.connect()?;
         if require_same_user(&socket)? != pid {
             return Err(io::Error::other("another process has the guest's socket"));
         }

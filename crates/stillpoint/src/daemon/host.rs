@@ -17,6 +17,7 @@ use stillpoint_wire::{Entropy, HostFacts, Identity};
 use super::NodeFlags;
 use super::local::{Local, survey_holds};
 use super::machine::{RealMachine, claim_folder, most_of_the_memory};
+use super::user::require_own_guests;
 use crate::flags::{address, label};
 
 /// With the main thread and the log's, an idle daemon stays under 8 threads.
@@ -73,6 +74,8 @@ impl Daemon {
         }
         let node = self.node.open(&Identity::Host(self.name.clone())).await?;
         let checker = Checker::load(&self.node.identity).map_err(Problem::invalid)?;
+        let NodeFlags { identity, data_dir, .. } = &self.node;
+        require_own_guests(&node.credentials.cluster_id(), &self.name, identity, data_dir)?;
         let hypervisor = ProcessHypervisor::new(
             node.credentials.cluster_id(),
             &self.name,

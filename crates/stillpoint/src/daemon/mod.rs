@@ -6,6 +6,7 @@ pub mod host;
 mod local;
 pub mod machine;
 pub mod settings;
+mod user;
 
 use std::fs::DirBuilder;
 use std::net::SocketAddr;
@@ -18,7 +19,7 @@ use clap::{Args, ValueEnum};
 use stillpoint_api::{GuestService, Problem};
 use stillpoint_http::Api;
 use stillpoint_net::TlsNetwork;
-use stillpoint_net::pki::{Credentials, describe};
+use stillpoint_net::pki::{Credentials, describe, store_cluster_id};
 use stillpoint_wire::{Endpoint, Identity};
 use tokio::net::TcpListener;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -89,6 +90,11 @@ impl NodeFlags {
         rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
         (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
             .with_context(|| format!("cannot make the folder {}", self.data_dir.display()))?;
+        user::require_own_folder(&self.data_dir)?;
+        if let Err(error) = store_cluster_id(&self.identity, &credentials.cluster_id()) {
+            let id = credentials.cluster_id();
+            tracing::warn!(%error, id, "could not store the cluster's id; write it to that file");
+        }
         let network = (TlsNetwork::bind(self.listen, &credentials).await)
             .with_context(|| format!("cannot listen on {}", self.listen))?;
         let api_listener = stillpoint_net::listen(self.api_listen)

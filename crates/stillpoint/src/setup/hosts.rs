@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Limit, Problem, Rate, Size, Span};
 use stillpoint_http::access::CHECKING_KEY_FILE;
 use stillpoint_http::{Client, ClientConfig, Joined};
-use stillpoint_net::pki::{CA_FILE, Credentials, NewKey, Subject, describe, write_private};
+use stillpoint_net::pki::{
+    CA_FILE, Credentials, NewKey, Subject, cluster_id_in, describe, write_private,
+};
 
 use super::Outcome;
 use super::folder::*;
@@ -51,7 +53,9 @@ impl Envelope {
         let (Self { api, ca_pem, token }, key) = (self, NewKey::generate()?);
         let client = Client::new(&ClientConfig { api, ca: identity.join(CA_FILE), token })?;
         let joined = client.join(key.public_pem()).await.context("cannot join")?;
-        let credentials = key.into_credentials(ca_pem, joined.certificate.clone())?;
+        let credentials = key
+            .into_credentials(ca_pem, joined.certificate.clone())?
+            .in_cluster(&joined.cluster_id)?;
         Ok((joined, credentials))
     }
 }
@@ -160,7 +164,7 @@ async fn replace(envelope: Envelope, dir: &Path) -> Result<Outcome> {
         let (invited, here) = (describe(new.identity()), describe(&old));
         Err(Problem::invalid(format!("the invitation is for {invited}, and this is {here}")))?;
     }
-    new.save(&identity)?;
+    new.in_cluster(&cluster_id_in(&identity)?)?.save(&identity)?;
     let (name, restart) = (joined.name, HOST.how_to_restart(dir));
     Ok(Outcome { config, advice: format!("{name} has a new key. Next:\n  {restart}") })
 }

@@ -113,5 +113,6 @@ impl Drop for Site {
         for pid in guests.into_iter().filter_map(|pid| Pid::from_raw(pid as i32)) {
             let _ = kill_process(pid, Signal::KILL);
         }
+        let _ = stillpoint_process::remove_runtime_folders(&controller.cluster_id(), None);
     }
 }

@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use stillpoint_net::pki::fingerprint;
 use stillpoint_os::read_if_present;
-use stillpoint_process::{Badge, find_guests};
+use stillpoint_process::own_guests;
 use stillpoint_wire::MachineFacts;
 
 use super::RealMachine;
@@ -18,7 +18,7 @@ impl RealMachine {
             boot += &fs::read_link(format!("/proc/self/ns/{kind}"))?.to_string_lossy();
         }
         let system = read_if_present(&self.root.join("etc/machine-id"))?.unwrap_or_default();
-        let mut other_names = names_with_guests(cluster);
+        let mut other_names = names_with_guests(cluster)?;
         other_names.remove(name);
         Ok(MachineFacts {
             boot: digest(&boot),
@@ -53,9 +53,8 @@ impl RealMachine {
     }
 }
 
-fn names_with_guests(cluster: &str) -> BTreeSet<String> {
-    let badges = find_guests(cluster, None).into_iter().filter_map(Badge::of_process);
-    badges.map(|badge| badge.host).collect()
+fn names_with_guests(cluster: &str) -> io::Result<BTreeSet<String>> {
+    Ok(own_guests(cluster, None)?.into_iter().map(|guest| guest.badge.host).collect())
 }
 
 /// 0 for nothing. systemd asks that a machine's id never be sent as it is.
