@@ -124,6 +124,8 @@ pub trait FleetService: GuestService {
     async fn cordon(&self, host: &str, new: NewCordon, caller: &str) -> Result<Cordoned>;
     async fn uncordon(&self, host: &str, which: Uncordon, caller: &str) -> Result<Host>;
     async fn retire(&self, host: &str) -> Result<Host>;
+    /// Ends a retirement. Revoke the retired machine's certificates first.
+    async fn reinstate(&self, host: &str) -> Result<()>;
     async fn host_stats(&self, host: &str) -> Result<HostStats>;
 
     async fn snapshots(&self, filter: Filter) -> Result<Page<Snapshot>>;

@@ -55,13 +55,15 @@ pub struct HostRecord {
     pub keeper: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rivals: Vec<Rival>,
+    /// `facts` are of a retired machine, and the name is free for one without guests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_retired: bool,
 }
 
-/// Another machine that reports under a host's name, and is refused.
+/// Another machine that has guests under a host's name, and is refused.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rival {
     pub facts: HostFacts,
-    pub has_guests: bool,
 }
 
 /// How a host's emptying stands.

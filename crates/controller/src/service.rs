@@ -99,6 +99,10 @@ impl FleetService for Controller {
         self.admitted(self.retire_host(host)).await
     }
 
+    async fn reinstate(&self, host: &str) -> Result<()> {
+        self.admitted(self.reinstate_host(host)).await
+    }
+
     async fn host_stats(&self, host: &str) -> Result<HostStats> {
         self.admitted(self.stats_of(host)).await
     }

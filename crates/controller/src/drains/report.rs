@@ -151,6 +151,9 @@ pub(super) fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blo
         return true;
     }
 
+    if host.is_vacant() {
+        host.second_machines().for_each(|problem| block("", problem.detail));
+    }
     if let Some((guest, reason)) = host.status.obstacle.as_ref().filter(|_| host.is_vacant()) {
         block(guest, reason.clone());
     }

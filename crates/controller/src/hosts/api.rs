@@ -22,7 +22,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         cordoned: host.is_cordoned(),
         cordons: cordons::describe(view, host),
         safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
-        problems: facts.map(|facts| facts.problems.clone()).unwrap_or_default(),
+        problems: host.problems().collect(),
         memory_bytes: host.memory_bytes(),
         used_bytes: host.used_bytes,
         reserved_bytes: host.reserved_bytes,

@@ -7,6 +7,7 @@ use stillpoint_api::{Problem, Result};
 use stillpoint_wire::{HostFacts, Identity, Inventory, Peer, spawn};
 use tokio::time::{Instant, timeout};
 
+use super::machine;
 use super::repair::{self, Evidence};
 use super::safety;
 use super::standing::{self, Memo};
@@ -56,6 +57,9 @@ impl Controller {
             .inventory(may_have_forgotten, barred.clone())
             .await;
         let inventory = inventory.map_err(|_| AuditError::Unanswered)?;
+        if machine::is_from_another(&self.store.view(), name, &inventory, unfiled.as_ref()) {
+            return Err(AuditError::Unanswered);
+        }
         self.with_presence(name, |presence| presence.heard = Some(Instant::now()));
 
         let evidence = Evidence {
@@ -85,8 +89,9 @@ impl Controller {
         let mut is_stale = false;
         let repairs = self.store.transact_in_batches(|edit| {
             let view = edit.view;
-            is_stale =
-                view.incarnation != evidence.incarnation || evidence.asked.elapsed() > SHELF_LIFE;
+            is_stale = view.incarnation != evidence.incarnation
+                || evidence.asked.elapsed() > SHELF_LIFE
+                || machine::is_from_another(view, name, inventory, unfiled.as_ref());
             if is_stale || view.host_is(name, |host| host.mark.retired) {
                 return;
             }
@@ -104,6 +109,7 @@ impl Controller {
             }
             match &unfiled {
                 Some((facts, boot)) => self.file(edit, evidence, facts, *boot),
+                None if !view.host_is(name, |host| host.is_one_machine()) => {}
                 None => safety::judge(edit, evidence, memo.stamp_of(name), self.wall_ms()),
             }
         });
@@ -136,6 +142,7 @@ impl Controller {
             audited: view.incarnation,
             keeper,
             rivals: old.map(|old| old.rivals.clone()).unwrap_or_default(),
+            was_retired: false,
         };
         if old.is_none_or(|old| old.record != record) {
             edit.put(Key::Host(name.to_owned()), &record);

@@ -6,8 +6,11 @@
 mod api;
 mod audit;
 pub(crate) mod cordons;
+pub(crate) mod machine;
 pub(crate) mod mark;
 mod presence;
+mod problems;
+mod reinstate;
 pub(crate) mod repair;
 pub(crate) mod safety;
 pub(crate) mod standing;

@@ -180,10 +180,12 @@ pub fn has_to_itself(view: &View, source: &HostEntry, host: &HostEntry) -> bool 
 /// Says why a host that the caller named cannot take `bytes`.
 pub fn check_takes(host: &HostEntry, bytes: u64) -> Result<&HostEntry> {
     let name = &host.name;
+    let problems: Vec<_> = host.problems().map(|problem| problem.detail).collect();
     let detail = match host.state() {
         HostState::Retired => format!("{name} has been retired"),
         _ if host.is_cordoned() => format!("{name} is cordoned"),
         _ if !host.is_usable() => return Err(Problem::unsent(format!("{name} is silent"))),
+        _ if !problems.is_empty() => format!("{name} takes no guests: {}", problems.join("; ")),
         _ if host.free_bytes() < bytes => {
             format!(
                 "{name} has {} free, and the guest needs {}",

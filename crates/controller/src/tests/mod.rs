@@ -45,6 +45,7 @@ impl Fleet {
                 facts,
                 boot: 1,
                 rivals: Vec::new(),
+                was_retired: false,
                 silent: false,
                 audited: NOW,
                 had_past: false,

@@ -122,7 +122,7 @@ impl HostEntry {
     }
 
     pub fn takes_guests(&self) -> bool {
-        self.is_usable() && !self.is_cordoned()
+        self.is_usable() && !self.is_cordoned() && self.problems().next().is_none()
     }
 
     /// Whether the ledger knows of nothing on it.
@@ -142,6 +142,6 @@ impl HostEntry {
             Some(emptied.boot) == self.boot() && emptied.incarnation == incarnation
         });
         let is_held = self.mark.cordons.iter().any(|cordon| cordon.found_safe);
-        still_true && is_held && self.is_usable() && self.is_vacant()
+        still_true && is_held && self.is_usable() && self.is_vacant() && self.is_one_machine()
     }
 }

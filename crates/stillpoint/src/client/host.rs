@@ -53,7 +53,9 @@ impl Command {
             Self::List(narrowing) => {
                 let page = client.hosts(narrowing.into()).await?;
                 let headings = "NAME STATE GUESTS USED RESERVED MEMORY LINK LABELS";
+                let problems: Vec<_> = page.items.iter().flat_map(describe_problems).collect();
                 session.show_list::<HostList, _>(page, headings, add_row);
+                problems.into_iter().filter(|_| !session.json).for_each(note);
                 return Ok(());
             }
             Self::Cordon { host, reason, repeatable: Repeatable { request_id } } => {
@@ -121,6 +123,11 @@ fn add_cordons(table: &mut Table, host: &Host) {
     }
 }
 
+fn describe_problems(host: &Host) -> impl Iterator<Item = String> {
+    let name = Tame(&host.name);
+    host.problems.iter().map(move |it| format!("{name} takes no guests: {}", Tame(&it.detail)))
+}
+
 fn add_row(table: &mut Table, host: &Host) {
     let labels: Vec<_> = host.labels.iter().map(|(key, value)| format!("{key}={value}")).collect();
     let standing = match (host.cordoned, host.safe_to_reboot) {
@@ -128,9 +135,10 @@ fn add_row(table: &mut Table, host: &Host) {
         (true, false) => ", cordoned",
         (false, false) => "",
     };
+    let problems: String = host.problems.iter().map(|it| format!(", {}", it.code)).collect();
     table.row(&[
         &host.name,
-        &(word(&host.state) + standing),
+        &(word(&host.state) + standing + &problems),
         &host.guests,
         &bytes(host.used_bytes),
         &bytes(host.reserved_bytes),
