@@ -4,7 +4,7 @@
 use std::future::ready;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -14,9 +14,10 @@ use http::Uri;
 use http::uri::PathAndQuery;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
-use tokio::io::AsyncBufReadExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tonic::client::Grpc;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Streaming};
@@ -26,6 +27,9 @@ use crate::identity;
 use crate::proto::{self, Call, StatusReply, Watch, WatchReply};
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
+
+const HTTP_1: &[u8] = b"http/1.1";
+const HTTP_2: &[u8] = b"h2";
 
 /// A watch that nobody reads fills only its own window, and leaves the connection's to the others.
 const STREAM_WINDOW: u32 = 4 << 20;
@@ -37,7 +41,8 @@ pub(crate) struct Route {
     pub url: String,
     address: String,
     name: ServerName<'static>,
-    connector: TlsConnector,
+    /// Read for each connection, so that a renewed certificate is used.
+    identity: PathBuf,
     from: IpAddr,
 }
 
@@ -53,9 +58,9 @@ impl Route {
         let Some((address, name)) = parse() else {
             bail!("an etcd member's URL looks like https://HOST:PORT, and {url:?} does not");
         };
-        let (connector, from) =
-            (identity::connector(identity)?, from.unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
-        Ok(Self { url: url.to_owned(), address, name, connector, from })
+        identity::connector(identity, HTTP_2)?;
+        let from = from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        Ok(Self { url: url.to_owned(), address, name, identity: identity.into(), from })
     }
 
     /// To the same member, while it listens somewhere else.
@@ -67,11 +72,25 @@ impl Route {
         timeout(CONNECT_TIME, self.handshake()).await.context("it does not answer")?
     }
 
-    async fn handshake(&self) -> Result<Connection> {
+    /// Whether a member serves its peers at this URL, and accepts our certificate and address.
+    pub async fn answers_peers(&self) -> bool {
+        let ask = async {
+            let mut tls = self.secure(HTTP_1).await?;
+            tls.write_all(b"GET /version HTTP/1.0\r\n\r\n").await?;
+            anyhow::Ok(tls.fill_buf().await?.starts_with(b"HTTP/"))
+        };
+        matches!(timeout(CONNECT_TIME, ask).await, Ok(Ok(true)))
+    }
+
+    async fn secure(&self, protocol: &[u8]) -> Result<TlsStream<TcpStream>> {
         let turn = rand::random::<u8>().into();
         let tcp = stillpoint_net::connect_tcp(self.from, &self.address, turn).await?;
         tcp.set_nodelay(true)?;
-        let mut tls = self.connector.connect(self.name.clone(), tcp).await?;
+        Ok(identity::connector(&self.identity, protocol)?.connect(self.name.clone(), tcp).await?)
+    }
+
+    async fn handshake(&self) -> Result<Connection> {
+        let mut tls = self.secure(HTTP_2).await?;
         // A member judges our certificate only after our side of the handshake has ended. It speaks
         // first either way, and a write before that could hide its refusal behind a broken pipe.
         if let Ok(first_word) = timeout(CONNECT_TIME / 2, tls.fill_buf()).await {
@@ -87,12 +106,13 @@ impl Route {
             .connect_with_connector(once)
             .await?;
         let grpc = Grpc::new(channel).max_decoding_message_size(usize::MAX);
-        Ok(Connection { grpc, replies: AtomicU64::new(0) })
+        Ok(Connection { url: self.url.clone(), grpc, replies: AtomicU64::new(0) })
     }
 }
 
 /// Callers bound their own waits.
 pub(crate) struct Connection {
+    pub url: String,
     grpc: Grpc<Channel>,
     replies: AtomicU64,
 }

@@ -15,7 +15,7 @@ use crate::trust::Door;
 pub(crate) struct Guard {
     pub session: Arc<Session>,
     pub incarnation: Incarnation,
-    /// The highest revision of any reply.
+    /// The highest revision of any reply or change.
     pub newest: AtomicU64,
     /// Keeps the session connected.
     pub _background: Arc<AbortOnDropHandle<()>>,

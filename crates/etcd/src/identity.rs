@@ -31,7 +31,7 @@ pub fn provision(
 }
 
 /// Takes any files that etcd itself would, so that an operator can bring their own authority.
-pub(crate) fn connector(identity: &Path) -> Result<TlsConnector> {
+pub(crate) fn connector(identity: &Path, protocol: &[u8]) -> Result<TlsConnector> {
     let dir = identity.join(TLS_FOLDER);
     let naming = |file: &str| format!("cannot read {}", dir.join(file).display());
     let certificates = |file| {
@@ -50,6 +50,6 @@ pub(crate) fn connector(identity: &Path) -> Result<TlsConnector> {
         .with_root_certificates(roots)
         .with_client_auth_cert(certificates(CERTIFICATE_FILE)?, key)
         .with_context(|| format!("cannot use the certificate in {}", dir.display()))?;
-    config.alpn_protocols = vec![b"h2".to_vec()];
+    config.alpn_protocols = vec![protocol.into()];
     Ok(Arc::new(config).into())
 }

@@ -12,6 +12,10 @@ use stillpoint_ledger::{Entry, FORMAT, LedgerError, Result, check_format};
 
 use crate::proto::{KeyValue, Range};
 
+/// Outside every cluster's keys, since members do not know whose ledger they hold. It is written when
+/// the store may have lost writes, which ends every incarnation, and holds the cause.
+pub(crate) const DOUBT: &[u8] = b"stillpoint-doubt";
+
 pub(crate) struct Layout {
     entries: Vec<u8>,
     pub incarnation: Vec<u8>,
@@ -26,16 +30,6 @@ impl Layout {
             ["e/", "incarnation", "knock", "answer", "tick"]
                 .map(|name| format!("stillpoint/{cluster_id}/{name}").into_bytes());
         Self { entries, incarnation, knock, answer, tick }
-    }
-
-    /// Finds one key of whichever cluster has the store.
-    pub fn first_key() -> Range {
-        let (key, range_end) = (b"stillpoint/".into(), b"stillpoint0".into());
-        Range { key, range_end, limit: 1, revision: 0 }
-    }
-
-    pub fn of_key(key: &[u8]) -> Option<Self> {
-        str::from_utf8(key).ok()?.split('/').nth(1).map(Self::new)
     }
 
     pub fn key(&self, key: &str) -> Vec<u8> {

@@ -56,7 +56,8 @@ impl EtcdConfig {
 /// Stays connected to every member until it and its ledgers are dropped.
 ///
 /// The incarnation lasts while some controller keeps some connection to etcd. It changes when all
-/// are lost at once, as they are by any restore from a backup.
+/// are lost at once, as they are by any restore from a backup, and when a member restarts that the
+/// others cannot do without.
 pub struct Etcd {
     session: Arc<Session>,
     background: Arc<AbortOnDropHandle<()>>,
@@ -91,7 +92,7 @@ impl LedgerSource for Etcd {
                 let door = Door::read(&seat.connection, layout).await?;
                 match door.incarnation {
                     Some(incarnation) => return Ok(incarnation),
-                    // Somebody has deleted the ledger's keys.
+                    // It is in doubt, or somebody has deleted the ledger's keys.
                     None => door.reincarnate(&seat.connection, layout).await?,
                 };
             }

@@ -1,10 +1,11 @@
 //! A fleet's ledger on etcd, and a safe way to start its members.
 //!
-//! [`Etcd`] is the controllers' side. [`member`] starts etcd so that a member whose disk may be old
+//! [`Etcd`] is the controllers' side. [`member`] runs etcd so that a member whose disk may be old
 //! or empty catches up before it votes. Stillpoint compacts the whole store's history, so the store
 //! should be its alone.
 
 mod batch;
+mod compare;
 mod connection;
 mod guard;
 mod identity;
@@ -15,6 +16,7 @@ mod program;
 mod proto;
 mod roster;
 mod session;
+mod shunning;
 mod trust;
 mod upkeep;
 mod watch;

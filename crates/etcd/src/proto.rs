@@ -35,8 +35,10 @@ pub const COMPARE_VALUE: u32 = 3;
 
 messages! {
     Header {
+        cluster_id: u64 = [uint64, tag = "1"],
         member_id: u64 = [uint64, tag = "2"],
         revision: u64 = [uint64, tag = "3"],
+        raft_term: u64 = [uint64, tag = "4"],
     }
     KeyValue {
         key: Vec<u8> = [bytes = "vec", tag = "1"],
@@ -112,8 +114,8 @@ messages! {
     Status("Maintenance/Status" -> StatusReply) {}
     StatusReply {
         header: Header = [message, required, tag = "1"],
+        version: String = [string, tag = "2"],
         leader: u64 = [uint64, tag = "4"],
-        raft_index: u64 = [uint64, tag = "5"],
         raft_term: u64 = [uint64, tag = "6"],
         is_learner: bool = [bool, tag = "10"],
     }
@@ -122,7 +124,6 @@ messages! {
         revision: u64 = [uint64, tag = "1"],
     }
     StoreHash {
-        header: Header = [message, required, tag = "1"],
         hash: u32 = [uint32, tag = "2"],
         compact_revision: u64 = [uint64, tag = "3"],
     }
@@ -142,9 +143,12 @@ messages! {
     Members {
         members: Vec<Member> = [message, repeated, tag = "2"],
     }
-    AddMember("Cluster/MemberAdd" -> ()) {
+    AddMember("Cluster/MemberAdd" -> Added) {
         peer_urls: Vec<String> = [string, repeated, tag = "1"],
         is_learner: bool = [bool, tag = "2"],
+    }
+    Added {
+        members: Vec<Member> = [message, repeated, tag = "3"],
     }
     RemoveMember("Cluster/MemberRemove" -> ()) {
         id: u64 = [uint64, tag = "1"],

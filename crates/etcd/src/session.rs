@@ -11,7 +11,8 @@ use tonic::Code;
 
 use crate::connection::{Connection, Health, Route};
 use crate::layout::Layout;
-use crate::trust;
+use crate::shunning::Comparison;
+use crate::trust::{self, Doubt};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A member that says nothing for this long gets no more requests.
@@ -27,6 +28,10 @@ const SPREAD_TIME: Duration = Duration::from_secs(3);
 /// How long a request may still take once its member or its leader has been replaced.
 const GRACE: Duration = Duration::from_millis(100);
 
+/// How long a member that holds another store is left alone, before it is compared again.
+const SHUNNING_TIME: Duration = Duration::from_secs(10);
+const ANOTHER_STORE: &str = "it holds another store than other members do";
+
 /// A trusted connection to a member that can serve.
 #[derive(Clone)]
 pub(crate) struct Seat {
@@ -38,6 +43,7 @@ pub(crate) struct Session {
     pub layout: Layout,
     /// For each member, its seat or why it has none.
     seats: watch::Sender<Vec<Result<Seat>>>,
+    comparison: Comparison,
 }
 
 /// The leader of the newest term if it can be had, since that saves a hop.
@@ -48,7 +54,8 @@ fn best(seats: &[Result<Seat>]) -> Option<&Seat> {
 impl Session {
     pub fn new(layout: Layout, routes: &[Route]) -> Self {
         let unseated = |route| Err(at(route, unavailable("not connected yet")));
-        Self { layout, seats: watch::Sender::new(routes.iter().map(unseated).collect()) }
+        let seats = watch::Sender::new(routes.iter().map(unseated).collect());
+        Self { layout, seats, comparison: Comparison::new(routes.len()) }
     }
 
     pub async fn choose(&self) -> Result<Seat> {
@@ -105,9 +112,10 @@ impl Session {
         let publish = |seat: Result<Seat>| self.publish(member, seat.map_err(|e| at(&route, e)));
         loop {
             let ended = match route.connect().await {
-                Ok(connection) => self.keep(Arc::new(connection), &publish).await,
+                Ok(connection) => self.keep(member, Arc::new(connection), &publish).await,
                 Err(error) => unavailable(format!("{error:#}")),
             };
+            self.comparison.leave(member);
             publish(Err(ended));
             sleep(RECONNECT_AFTER).await;
         }
@@ -116,6 +124,7 @@ impl Session {
     /// Earns trust for a connection, and publishes its health until it ends.
     async fn keep(
         &self,
+        member: usize,
         connection: Arc<Connection>,
         publish: &impl Fn(Result<Seat>),
     ) -> LedgerError {
@@ -128,21 +137,50 @@ impl Session {
             if !health.can_serve() {
                 let lack = if health.is_learner { "it is a learner" } else { "it has no leader" };
                 publish(Err(unavailable(lack)));
+            } else if self.comparison.is_outvoted(member) {
+                is_trusted = false;
+                tracing::error!("{}: {ANOTHER_STORE}, and is not used", connection.url);
+                publish(Err(unavailable(ANOTHER_STORE)));
+                let _ = timeout(SHUNNING_TIME, self.comparison.cleared(member)).await;
+                self.comparison.leave(member);
             } else if is_trusted {
                 publish(Ok(Seat { connection: connection.clone(), health }));
             } else {
                 publish(Err(unavailable("no controller has vouched for it yet")));
-                let can_answer = || best(&self.seats.borrow()).is_some();
-                match timeout(CHOICE_TIME, trust::earn(&connection, &self.layout, can_answer)).await
-                {
-                    Ok(Ok(())) => is_trusted = true,
-                    Ok(Err(error)) => return error,
-                    Err(_) => {}
+                match self.admit(member, &connection, health).await {
+                    Ok(is_admitted) => is_trusted = is_admitted,
+                    Err(error) => return error,
                 }
                 continue;
             }
             sleep(CHECK_EVERY).await;
         }
+    }
+
+    /// False if the member holds another store, or if nobody has vouched for it yet.
+    async fn admit(
+        &self,
+        member: usize,
+        connection: &Arc<Connection>,
+        health: Health,
+    ) -> Result<bool> {
+        let no_writes = |_| unavailable("it takes no writes");
+        let knock = timeout(CHOICE_TIME, trust::knock(connection, &self.layout)).await;
+        let knocked_at = knock.map_err(no_writes)??;
+        // After the knock: a member that is ahead skips entries, and differs only once it applies one.
+        let outvoted = self.comparison.enter(member, connection).await;
+        if outvoted.contains(&member) {
+            return Ok(false);
+        }
+        if outvoted.iter().any(|other| self.seats.borrow()[*other].is_ok()) {
+            let doubt =
+                timeout(CHOICE_TIME, trust::cast_doubt(connection, Doubt::Divergence, health.term))
+                    .await;
+            doubt.map_err(no_writes)??;
+        }
+        let can_answer = || best(&self.seats.borrow()).is_some();
+        let earn = trust::earn(connection, &self.layout, knocked_at, can_answer);
+        Ok(timeout(CHOICE_TIME, earn).await.ok().transpose()?.is_some())
     }
 
     fn publish(&self, member: usize, new: Result<Seat>) {

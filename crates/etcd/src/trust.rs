@@ -6,6 +6,9 @@
 //! writing `answer` through that. An answer after the knock shows that both lead to the same living
 //! store. If none comes, the writes may be gone, and the knocker begins a new incarnation, for which
 //! its connection can be trusted from the start.
+//!
+//! A member that votes with an old disk can lose writes under a connection that stands. Whoever
+//! knows that this may have happened casts doubt, and the next controller to look begins an incarnation.
 
 use std::time::Duration;
 
@@ -14,7 +17,7 @@ use stillpoint_ledger::{Result, Revision};
 use tokio::time::sleep;
 
 use crate::connection::Connection;
-use crate::layout::{Layout, read_incarnation, write_incarnation};
+use crate::layout::{DOUBT, Layout, read_incarnation, write_incarnation};
 use crate::proto::{Compare, KeyValue, Operation, Txn};
 use crate::session::failure;
 
@@ -25,6 +28,7 @@ const LISTENS: usize = 60;
 
 /// The ledger's own keys, at one instant.
 pub(crate) struct Door {
+    /// None if there has never been one, or if it is in doubt.
     pub incarnation: Option<Incarnation>,
     knocked_at: Revision,
     answered_at: Revision,
@@ -32,19 +36,21 @@ pub(crate) struct Door {
 
 impl Door {
     pub async fn read(connection: &Connection, layout: &Layout) -> Result<Self> {
-        let keys = [&layout.incarnation, &layout.knock, &layout.answer];
-        let reads = Txn::of(keys.map(|key| Operation::get(key.clone())).into());
+        let keys = [&layout.incarnation[..], &layout.knock, &layout.answer, DOUBT];
+        let reads = Txn::of(keys.map(|key| Operation::get(key.into())).into());
         let mut found = connection.call(reads).await.map_err(failure)?.found();
-        let [incarnation, knock, answer] = keys.map(|_| found.next().flatten());
+        let [incarnation, knock, answer, doubt] = keys.map(|_| found.next().flatten());
         let written_at = |stored: Option<KeyValue>| stored.map_or(0, |stored| stored.mod_revision);
+        let value =
+            incarnation.as_ref().map(|stored| read_incarnation(&stored.value)).transpose()?;
         Ok(Self {
-            incarnation: incarnation.map(|stored| read_incarnation(&stored.value)).transpose()?,
+            incarnation: value.filter(|_| written_at(incarnation) > written_at(doubt)),
             knocked_at: written_at(knock),
             answered_at: written_at(answer),
         })
     }
 
-    pub fn is_knocked_on(&self) -> bool {
+    fn is_knocked_on(&self) -> bool {
         self.knocked_at > self.answered_at
     }
 
@@ -69,16 +75,40 @@ async fn touch(connection: &Connection, key: &[u8]) -> Result<Revision> {
     Ok(connection.call(write).await.map_err(failure)?.header.revision)
 }
 
+/// Why what controllers know may not be what the store holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Doubt {
+    /// A member has voted with a disk that nobody could vouch for.
+    Election,
+    /// A member has served another store.
+    Divergence,
+}
+
+/// Ends every incarnation. All who have the same doubt in one term end them only once.
+pub(crate) async fn cast_doubt(connection: &Connection, doubt: Doubt, term: u64) -> Result<()> {
+    let cause = format!("{doubt:?} in term {term}").into_bytes();
+    let transaction = Txn {
+        compare: vec![Compare::holds(DOUBT.into(), cause.clone())],
+        success: Vec::new(),
+        failure: vec![Operation::put(DOUBT.into(), cause)],
+    };
+    connection.call(transaction).await.map(drop).map_err(failure)
+}
+
+pub(crate) async fn knock(connection: &Connection, layout: &Layout) -> Result<Revision> {
+    // A ledger of another format is not written to.
+    Door::read(connection, layout).await?;
+    touch(connection, &layout.knock).await
+}
+
 /// Returns once `connection` can be trusted. While this controller `can_answer` through another
 /// one, it keeps waiting rather than begin an incarnation.
 pub(crate) async fn earn(
     connection: &Connection,
     layout: &Layout,
+    knocked_at: Revision,
     can_answer: impl Fn() -> bool,
 ) -> Result<()> {
-    // A ledger of another format is not written to.
-    Door::read(connection, layout).await?;
-    let knocked_at = touch(connection, &layout.knock).await?;
     let mut unanswered = 0;
     loop {
         let door = Door::read(connection, layout).await?;
@@ -97,10 +127,14 @@ pub(crate) async fn earn(
     }
 }
 
-/// Answers a waiting knock. `connection` must be trusted.
+/// Answers a waiting knock, or a doubt. `connection` must be trusted.
 pub(crate) async fn answer(connection: &Connection, layout: &Layout) -> Result<()> {
     let door = Door::read(connection, layout).await?;
-    if door.is_knocked_on() {
+    if door.incarnation.is_none() {
+        if door.reincarnate(connection, layout).await? {
+            tracing::warn!("etcd may have lost writes: began a new incarnation");
+        }
+    } else if door.is_knocked_on() {
         touch(connection, &layout.answer).await?;
     }
     Ok(())

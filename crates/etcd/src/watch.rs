@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
 use stillpoint_ledger::{Change, LedgerError, Result, Revision};
@@ -53,6 +54,7 @@ impl Watcher {
         if self.events[0].kv.mod_revision != revision {
             return Err(LedgerError::Compacted);
         }
+        self.guard.newest.fetch_max(revision, Ordering::AcqRel);
         let mut writes = Vec::new();
         while let Some(event) = self.events.pop_front_if(|event| event.kv.mod_revision == revision)
         {

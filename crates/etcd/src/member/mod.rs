@@ -1,41 +1,54 @@
-//! `stillpoint etcd-member`: starts one etcd member, whatever has happened to its disk.
+//! `stillpoint etcd-member`: runs one etcd member, whatever has happened to its disk.
 //!
 //! Raft trusts a voter to remember what it has acknowledged, and nothing on a disk shows that it is
 //! an old copy. So if the others can do without this member, it has them begin a new term first,
-//! after which nothing rests on its memory. With an empty disk, one from before it last rejoined, or
-//! one that is ahead of theirs, it comes back as a learner, which has no vote until it has
-//! caught up. If they cannot do without it, it starts from its disk. If it has none, it waits for them.
+//! after which nothing rests on its memory. If they cannot, it starts from its disk at once, and
+//! tells the controllers that writes may be gone. With no disk, it waits for the others.
+//!
+//! A member gives up its vote only with a disk that has been shown to be of no use, and only while
+//! the others serve without it. It comes back as a learner, which has no vote until it has caught up.
 
-mod cold_start;
+mod disk;
+mod launch;
+mod monitor;
+mod others;
 mod rejoin;
-mod trial;
+mod version;
 
-use std::convert::Infallible;
-use std::fs;
-use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf, absolute};
-use std::process::Command;
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{PathBuf, absolute};
+use std::pin::pin;
 use std::str::FromStr;
+use std::time::Duration;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Signal, set_parent_process_death_signal};
-use stillpoint_net::pki::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, write_private};
-use tokio::process::Child;
+use stillpoint_net::pki::write_private;
+use tokio::time::{Instant, sleep};
 
-use self::rejoin::Others;
-use crate::TLS_FOLDER;
+use self::disk::Disk;
+use self::launch::Etcd;
+use self::monitor::Finding;
+use self::rejoin::Start;
+use self::version::Version;
+use crate::connection::Route;
 use crate::program::installed_program;
+use crate::proto;
+use crate::trust::Doubt;
 
 /// In a member's identity folder once it has run. It keeps a member that lost its disk from
 /// founding the cluster a second time.
 pub const FORMED_FILE: &str = "etcd-formed";
 
-/// In its data folder, while it is a learner.
-const LEARNER_FILE: &str = "learner";
+/// All that this file holds until the member has served. It is empty from then on.
+const NEVER_SERVED: &str = "never served\n";
 
-/// In both folders once it has rejoined. They differ if the disk belongs to an earlier membership.
-const SEAT_FILE: &str = "etcd-seat";
+const RESTART_AFTER: Duration = Duration::from_millis(500);
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+
+/// etcd must end by itself this often, without serving in between, before its disk is suspected.
+const FAILED_STARTS: u32 = 2;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -82,107 +95,174 @@ impl FromStr for Member {
     }
 }
 
-/// Becomes etcd, under the same process id.
-pub async fn run(args: Args) -> Result<Infallible> {
-    let error = prepare(&args).await?.exec();
-    Err(error).context("cannot run etcd")
+/// Keeps etcd running as a child until `stop` resolves. Fails for what only an operator can mend.
+pub async fn run(args: Args, stop: impl Future<Output = ()>) -> Result<()> {
+    let plan = Plan::new(&args)?;
+    let mut supervisor = Supervisor::default();
+    let mut stop = pin!(stop);
+    loop {
+        let mut etcd = tokio::select! {
+            () = &mut stop => return Ok(()),
+            etcd = supervisor.start(&plan) => etcd?,
+        };
+        tokio::select! {
+            biased;
+            () = &mut stop => return etcd.stop().await,
+            ended = supervisor.attend(&plan, &mut etcd) => ended?,
+        }
+        etcd.kill().await?;
+    }
 }
 
-/// Returns the command that runs this member, once it is safe for the member to vote.
-pub async fn prepare(args: &Args) -> Result<Command> {
-    let me = args.members.iter().find(|member| member.name == args.name);
-    let me = me.with_context(|| format!("no --member is named {:?}", args.name))?;
-    let program = args.etcd.clone().or_else(installed_program);
-    let program = program.context("there is no etcd on the PATH; install it, or pass --etcd")?;
-    ensure!(program.is_file(), "there is no program {}", program.display());
-    let plan = Plan { args, me, program };
-    let others = Others::new(&plan)?;
-    others.make_safe().await?;
-    write_private(&args.identity, FORMED_FILE, "")?;
-    if plan.learner_file().exists() {
-        others.catch_up().await?;
-        fs::remove_file(plan.learner_file())?;
+/// What carries over from one run of etcd to the next.
+#[derive(Default)]
+struct Supervisor {
+    failed_starts: u32,
+    /// What is wrong with the disk, if etcd works without it.
+    suspicion: Option<&'static str>,
+    /// To tell the controllers, once the member serves.
+    doubt: Option<Doubt>,
+}
+
+impl Supervisor {
+    async fn start(&mut self, plan: &Plan<'_>) -> Result<Etcd> {
+        let version = Version::of(&plan.program).await?;
+        launch::check_ports(plan).await?;
+        plan.disk.check_access()?;
+        let fault = self.suspicion.take();
+        if fault.is_some() {
+            launch::check_without_disk(plan).await?;
+        }
+        let start = rejoin::admit(plan, version, fault).await?;
+        match start {
+            Start::Needed => self.doubt = self.doubt.max(Some(Doubt::Election)),
+            Start::Learner(_) => self.failed_starts = 0,
+            Start::Founder | Start::Follower => {}
+        }
+        plan.note_history(History::Ran)?;
+        Etcd::start(plan, start.bootstrap(plan))
     }
-    plan.command(&plan.disk(), args.listen)
+
+    /// Returns when etcd has ended, or must end.
+    async fn attend(&mut self, plan: &Plan<'_>, etcd: &mut Etcd) -> Result<()> {
+        let mut has_served = false;
+        let serve = async {
+            monitor::first_service(plan, self.doubt).await;
+            (has_served, self.failed_starts, self.doubt) = (true, 0, None);
+            std::future::pending().await
+        };
+        let ending = tokio::select! {
+            status = etcd.exit() => Err(status?),
+            finding = monitor::watch(plan) => Ok(finding),
+            never = serve => never,
+        };
+        self.suspicion = match ending {
+            Ok(Finding::NotListed) => None,
+            Ok(Finding::AnotherStore) => {
+                self.doubt = Some(Doubt::Divergence);
+                Some("it holds another store than the others")
+            }
+            // A restart may be all that it needs.
+            Ok(Finding::Stuck) if has_served => None,
+            Ok(Finding::Stuck) => Some("its log does not fit the others' log"),
+            Err(status) => {
+                tracing::warn!("etcd ended with {status}");
+                // A signal comes from outside, as when the machine is short of memory.
+                self.failed_starts += u32::from(!has_served && status.code().is_some());
+                sleep(RESTART_AFTER).await;
+                (self.failed_starts >= FAILED_STARTS).then_some("etcd cannot start from its disk")
+            }
+        };
+        Ok(())
+    }
 }
 
 struct Plan<'a> {
     args: &'a Args,
     me: &'a Member,
     program: PathBuf,
+    disk: Disk<'a>,
 }
 
-impl Plan<'_> {
-    /// All that etcd writes.
-    fn disk(&self) -> PathBuf {
-        self.args.data_dir.join("etcd")
+/// What the identity folder remembers, which outlives the disk.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum History {
+    NeverRan,
+    Ran,
+    Served,
+}
+
+impl<'a> Plan<'a> {
+    fn new(args: &'a Args) -> Result<Self> {
+        let me = args.members.iter().find(|member| member.name == args.name);
+        let me = me.with_context(|| format!("no --member is named {:?}", args.name))?;
+        let program = args.etcd.clone().or_else(installed_program);
+        let program =
+            program.context("there is no etcd on the PATH; install it, or pass --etcd")?;
+        ensure!(program.is_file(), "there is no program {}", program.display());
+        let plan = Self { args, me, program: absolute(program)?, disk: Disk(&args.data_dir) };
+        for member in &args.members {
+            plan.route(&member.client_url)?;
+        }
+        Ok(plan)
     }
 
-    fn has_log(&self) -> bool {
-        self.disk().join("member/wal").exists()
+    fn route(&self, url: &str) -> Result<Route> {
+        Route::new(url, &self.args.identity, Some(self.args.listen.ip()))
     }
 
-    /// Whether the disk is that of the voter that the others know, however old it is.
-    fn has_voters_disk(&self) -> bool {
-        let [noted, on_disk] = [&self.args.identity, &self.args.data_dir]
-            .map(|dir| fs::read(dir.join(SEAT_FILE)).ok());
-        self.has_log() && noted == on_disk && !self.learner_file().exists()
-    }
-
-    fn learner_file(&self) -> PathBuf {
-        self.args.data_dir.join(LEARNER_FILE)
-    }
-
-    /// Its paths are absolute, so it can run in any folder.
-    fn command(&self, disk: &Path, listen: SocketAddr) -> Result<Command> {
-        let Self { args, me, .. } = self;
-        let mut command = Command::new(absolute(&self.program)?);
-        let members =
-            args.members.iter().map(|member| format!("{}={}", member.name, member.peer_url));
-        // A learner's file lists the members as they were when it was added. Both of these settings
-        // count only for an empty disk.
-        let (state, members) = match fs::read_to_string(self.learner_file()) {
-            Ok(members) => ("existing", members),
-            Err(_) => ("new", members.collect::<Vec<_>>().join(",")),
+    /// Straight to its port, whatever lies between that and the others.
+    fn own_route(&self) -> Result<Route> {
+        let ip = match self.args.listen.ip() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+            ip => ip,
         };
-        command.arg("--data-dir").arg(absolute(disk)?).args([
-            format!("--name={}", me.name),
-            format!("--listen-client-urls=https://{listen}"),
-            format!("--listen-peer-urls=https://{}", args.peer_listen),
-            format!("--advertise-client-urls={}", me.client_url),
-            format!("--initial-advertise-peer-urls={}", me.peer_url),
-            format!("--initial-cluster={members}"),
-            format!("--initial-cluster-state={state}"),
-        ]);
-        let tls = absolute(args.identity.join(TLS_FOLDER))?;
-        for side in ["", "peer-"] {
-            command.arg(format!("--{side}client-cert-auth"));
-            for (flag, file) in
-                [("trusted-ca", CA_FILE), ("cert", CERTIFICATE_FILE), ("key", KEY_FILE)]
-            {
-                command.arg(format!("--{side}{flag}-file")).arg(tls.join(file));
+        Ok(self.route(&self.me.client_url)?.at((ip, self.args.listen.port()).into()))
+    }
+
+    /// Whether that member's etcd runs, and would hear this one's, which dials from any address.
+    async fn reaches(&self, member: &proto::Member) -> bool {
+        let Some(url) = member.peer_urls.first() else { return false };
+        let Ok(route) = Route::new(url, &self.args.identity, None) else { return false };
+        route.answers_peers().await
+    }
+
+    fn formed_file(&self) -> PathBuf {
+        self.args.identity.join(FORMED_FILE)
+    }
+
+    fn history(&self) -> Result<History> {
+        match fs::read_to_string(self.formed_file()) {
+            Ok(text) if text == NEVER_SERVED => Ok(History::Ran),
+            Ok(_) => Ok(History::Served),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(History::NeverRan),
+            Err(error) => {
+                Err(error).context(format!("cannot read {}", self.formed_file().display()))
             }
         }
-        command.args([
-            // An election can fall into a guest's blackout, so these are half of etcd's defaults.
-            "--heartbeat-interval=50",
-            "--election-timeout=500",
-            // A member that comes back from a partition must not unseat the leader.
-            "--pre-vote",
-            "--quota-backend-bytes=8589934592",
-            "--enable-grpc-gateway=false",
-            "--logger=zap",
-            "--log-level=warn",
-        ]);
-        Ok(command)
+    }
+
+    fn note_history(&self, history: History) -> Result<()> {
+        if self.history()? < history {
+            let text = if history == History::Served { "" } else { NEVER_SERVED };
+            write_private(&self.args.identity, FORMED_FILE, text)?;
+        }
+        Ok(())
     }
 }
 
-/// Runs etcd as a child that cannot outlive this process.
-#[allow(unsafe_code)]
-fn spawn(command: Command) -> Result<Child> {
-    let mut command = tokio::process::Command::from(command);
-    // SAFETY: the closure makes one system call, and neither allocates nor locks.
-    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-    command.kill_on_drop(true).spawn().context("cannot run etcd")
+/// Says each thing that holds a member up at once, and then now and again.
+#[derive(Default)]
+struct Reporter(Vec<(String, Instant)>);
+
+impl Reporter {
+    fn say(&mut self, what: fmt::Arguments<'_>) {
+        let what = what.to_string();
+        self.0.retain(|(_, then)| then.elapsed() < REPORT_EVERY);
+        if self.0.iter().all(|(said, _)| *said != what) {
+            tracing::warn!("{what}");
+            self.0.push((what, Instant::now()));
+        }
+    }
 }

@@ -1,245 +1,169 @@
-//! Asks the other members to take this one back: under a new term, or as a learner.
+//! Decides how a member starts, and has the others take it back: under a new term, or as a learner.
 
-use std::fs;
-use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::join_all;
-use stillpoint_net::pki::write_private;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::trial::Disk;
-use super::{FORMED_FILE, LEARNER_FILE, Plan, SEAT_FILE, cold_start, spawn};
-use crate::connection::{Connection, Route};
+use super::launch::Bootstrap;
+use super::others::{Majority, Others};
+use super::version::Version;
+use super::{History, Plan, Reporter};
 use crate::proto::*;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// Short, since the cluster has only two voters meanwhile.
-const PROMOTE_AFTER: Duration = Duration::from_millis(25);
-const READ_TIME: Duration = Duration::from_secs(1);
-const CHANGE_TIME: Duration = Duration::from_secs(5);
 /// How long members that are up get to elect a leader, before they count as needing this one.
 const ELECTION_TIME: Duration = Duration::from_secs(4);
-/// The same for members of which none serves yet, and which may have large stores to load.
-const LOADING_TIME: Duration = Duration::from_secs(20);
-const REPORT_EVERY: Duration = Duration::from_secs(10);
+/// For a learner that has just been added to open its port.
+const SECOND_LOOK: Duration = Duration::from_secs(3);
 
-pub(super) struct Others<'a> {
-    plan: &'a Plan<'a>,
-    routes: Vec<Route>,
+pub(super) enum Start {
+    Founder,
+    /// From its disk, on which nothing rests that it may have forgotten.
+    Follower,
+    /// From its disk, which may be an old copy, since the others cannot serve without it.
+    Needed,
+    /// With an empty disk, among these members.
+    Learner(Vec<String>),
 }
 
-enum Found {
-    /// A connection that has just served a linearizable read, and the members as of that.
-    Quorum(Connection, Vec<Member>),
-    /// Enough members are up for a majority, and they have no leader yet.
-    Electing,
-    TooFew,
-    /// A member that has started without a majority serves nobody until it has had one.
-    Nobody,
+impl Start {
+    pub fn bootstrap(self, plan: &Plan<'_>) -> Bootstrap {
+        let listed = plan.args.members.iter().map(|it| format!("{}={}", it.name, it.peer_url));
+        match self {
+            Self::Founder => Bootstrap::Found(listed.collect()),
+            Self::Follower | Self::Needed => Bootstrap::Join(listed.collect()),
+            Self::Learner(members) => Bootstrap::Join(members),
+        }
+    }
 }
 
-impl<'a> Others<'a> {
-    pub fn new(plan: &'a Plan<'a>) -> Result<Self> {
-        let route = |member: &super::Member| {
-            Route::new(&member.client_url, &plan.args.identity, Some(plan.args.listen.ip()))
-        };
-        let mut routes = plan.args.members.iter().map(route).collect::<Result<Vec<_>>>()?;
-        routes.retain(|route| route.url != plan.me.client_url);
-        Ok(Self { plan, routes })
-    }
-
-    async fn ask(&self) -> Found {
-        let ask = async |route: &Route| {
-            let connection = route.connect().await.ok()?;
-            let members = timeout(READ_TIME, async {
-                connection.call(linearizable_read()).await?;
-                connection.call(ListMembers {}).await
-            });
-            Some(match members.await {
-                Ok(Ok(Members { members })) => Found::Quorum(connection, members),
-                _ => Found::Electing,
-            })
-        };
-        let up: Vec<_> =
-            join_all(self.routes.iter().map(ask)).await.into_iter().flatten().collect();
-        let otherwise = match up.len() {
-            0 => Found::Nobody,
-            count if 2 * count > self.plan.args.members.len() => Found::Electing,
-            _ => Found::TooFew,
-        };
-        up.into_iter().find(|found| matches!(found, Found::Quorum(..))).unwrap_or(otherwise)
-    }
-
-    fn myself<'m>(&self, members: &'m [Member]) -> Option<&'m Member> {
-        members.iter().find(|member| member.peer_urls.contains(&self.plan.me.peer_url))
-    }
-
-    /// Returns when the member is a founder, a new learner, or can start from the disk that it has.
-    pub async fn make_safe(&self) -> Result<()> {
-        let formed_file = self.plan.args.identity.join(FORMED_FILE);
-        let has_run = formed_file.exists() || self.plan.has_log();
-        let (mut quorum_at, mut reporter) = (Instant::now(), Reporter::default());
-        let mut disk = None;
-        loop {
-            match self.ask().await {
-                Found::Quorum(connection, members) => {
-                    // A member gets its client URLs by running.
-                    let is_unborn = |me: &Member| me.client_urls.is_empty() && !me.is_learner;
-                    if !has_run && self.myself(&members).is_some_and(is_unborn) {
-                        return Ok(());
+/// Returns when the member may start. `fault` is what its disk has been shown to have.
+pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>) -> Result<Start> {
+    let (mut asked_since, mut reporter) = (Instant::now(), Reporter::default());
+    loop {
+        let has_log = plan.disk.has_log()?;
+        let is_new = !has_log && plan.history()? == History::NeverRan;
+        match Others::ask(plan).await {
+            Others::Serving(others) => {
+                let seat = others.seat_of(plan);
+                // A member gets its client URLs by running.
+                if is_new && seat.is_some_and(|me| me.client_urls.is_empty() && !me.is_learner) {
+                    return Ok(Start::Founder);
+                }
+                let admitted = match unfitness(plan, &others, has_log).or(fault) {
+                    None => begin_new_term(&others).await.map(|()| Start::Follower),
+                    Some(reason) => {
+                        check_may_join(plan, version, &others)?;
+                        reporter.say(format_args!("rejoining as a learner: {reason}"));
+                        become_learner(plan, &others).await.map(Start::Learner)
                     }
-                    // Leaving the voters is the last resort: until it is promoted again, the loss
-                    // of one more disk would end the cluster.
-                    let voter = self.myself(&members).filter(|me| !me.is_learner);
-                    let made_safe = match (voter.filter(|_| self.plan.has_voters_disk()), &disk) {
-                        (Some(_), None) => {
-                            disk = Some(Disk::examine(self.plan).await);
-                            quorum_at = Instant::now();
-                            continue;
-                        }
-                        (Some(me), Some(Ok(disk))) => {
-                            self.resume(disk, me, &connection, &members).await
-                        }
-                        (Some(_), Some(Err(error))) => {
-                            tracing::warn!("replacing this member's disk: {error:#}");
-                            self.become_learner(&connection, &members).await
-                        }
-                        (None, _) => self.become_learner(&connection, &members).await,
-                    };
-                    match made_safe {
-                        Ok(()) => return Ok(()),
-                        Err(error) => reporter.waiting(format_args!("to rejoin: {error:#}")),
-                    }
-                    quorum_at = Instant::now();
+                };
+                match admitted {
+                    Ok(start) => return Ok(start),
+                    Err(error) => reporter.say(format_args!("waiting to rejoin: {error:#}")),
                 }
-                Found::Electing if quorum_at.elapsed() < ELECTION_TIME => {}
-                _ if !has_run => return Ok(()),
-                found if self.plan.has_log() => {
-                    let patience =
-                        if matches!(found, Found::Nobody) { LOADING_TIME } else { ELECTION_TIME };
-                    if quorum_at.elapsed() >= patience || cold_start::has_room(self.plan).await {
-                        return Ok(());
-                    }
-                }
-                _ => reporter.waiting(format_args!(
-                    "for a majority of the others, since this member has lost its disk; to begin \
-                     an empty ledger instead, delete {} and the data folder on every member",
-                    formed_file.display()
-                )),
+                asked_since = Instant::now();
             }
-            sleep(RETRY_AFTER).await;
+            Others::Electing if asked_since.elapsed() < ELECTION_TIME => {}
+            _ if has_log => return Ok(Start::Needed),
+            // etcd itself refuses to found a cluster in which this member has run before.
+            _ if is_new => return Ok(Start::Founder),
+            _ => reporter.say(format_args!(
+                "waiting for a majority of the others, since this member has lost its disk; to begin \
+                 an empty ledger instead, delete {} and the data folder on every member",
+                plan.formed_file().display()
+            )),
         }
-    }
-
-    async fn resume(
-        &self,
-        disk: &Disk,
-        me: &Member,
-        connection: &Connection,
-        members: &[Member],
-    ) -> Result<()> {
-        let is_behind = timeout(CHANGE_TIME, disk.is_behind(connection, me, members.len()));
-        if is_behind.await.context("no answer")?? {
-            return self.begin_new_term().await;
-        }
-        tracing::warn!("replacing this member's disk, which may have writes that the others lack");
-        self.become_learner(connection, members).await
-    }
-
-    /// Has the others elect a leader, and commit in its term, while this member is down. Every entry
-    /// that it may have forgotten is then on a majority without it, and its old votes and
-    /// acknowledgements are void, so an old disk is no worse than one that has missed messages.
-    async fn begin_new_term(&self) -> Result<()> {
-        let ask = async |route: &Route| {
-            let connection = route.connect().await.ok()?;
-            let status = timeout(READ_TIME, connection.call(Status {})).await.ok()?.ok()?;
-            (!status.is_learner).then_some((connection, status))
-        };
-        let voters = join_all(self.routes.iter().map(ask)).await.into_iter().flatten();
-        let (leaders, followers): (Vec<_>, Vec<_>) =
-            voters.partition(|(_, status)| status.leader == status.header.member_id);
-        let (leader, before) = leaders.first().context("the others have no leader")?;
-        let (heir, status) = followers.first().context("no other voter answers")?;
-        change(leader, MoveLeader { target_id: status.header.member_id }).await?;
-        let after = timeout(READ_TIME, heir.health()).await.context("no answer")??;
-        ensure!(after.is_leader && after.term > before.raft_term, "the leader has not changed");
-        // A leader serves a linearizable read only once it has committed in its own term.
-        change(heir, linearizable_read()).await
-    }
-
-    async fn become_learner(&self, connection: &Connection, members: &[Member]) -> Result<()> {
-        let seat = format!("{:x}", rand::random::<u128>());
-        write_private(&self.plan.args.identity, SEAT_FILE, &seat)?;
-        if let Some(me) = self.myself(members) {
-            change(connection, RemoveMember { id: me.id }).await?;
-        }
-        // Only now: until its removal, the others may still have needed this disk.
-        match fs::remove_dir_all(self.plan.disk()) {
-            Err(error) if error.kind() != ErrorKind::NotFound => {
-                bail!("cannot empty its disk: {error}")
-            }
-            _ => {}
-        }
-        let me = self.plan.me;
-        change(connection, AddMember { peer_urls: vec![me.peer_url.clone()], is_learner: true })
-            .await?;
-        let others = members
-            .iter()
-            .flat_map(|member| member.peer_urls.iter().map(|url| (&member.name, url)));
-        let everybody =
-            others.filter(|(_, url)| **url != me.peer_url).chain([(&me.name, &me.peer_url)]);
-        let everybody: Vec<_> = everybody.map(|(name, url)| format!("{name}={url}")).collect();
-        write_private(&self.plan.args.data_dir, LEARNER_FILE, everybody.join(","))?;
-        Ok(write_private(&self.plan.args.data_dir, SEAT_FILE, seat)?)
-    }
-
-    /// Runs etcd as a child until it has been promoted, which the leader allows only once it has
-    /// caught up.
-    pub async fn catch_up(&self) -> Result<()> {
-        let mut learner = spawn(self.plan.command(&self.plan.disk(), self.plan.args.listen)?)?;
-        tokio::select! {
-            status = learner.wait() => bail!("etcd ended while it was catching up: {}", status?),
-            () = self.promote() => Ok(learner.kill().await?),
-        }
-    }
-
-    async fn promote(&self) {
-        let mut reporter = Reporter::default();
-        loop {
-            sleep(PROMOTE_AFTER).await;
-            if let Found::Quorum(connection, members) = self.ask().await
-                && let Some(me) = self.myself(&members)
-                // It publishes these once it has applied the log, so its disk is fit to restart from.
-                && !me.client_urls.is_empty()
-            {
-                if !me.is_learner {
-                    return;
-                }
-                match change(&connection, PromoteMember { id: me.id }).await {
-                    Ok(()) => return,
-                    Err(error) => reporter.waiting(format_args!("to be promoted: {error:#}")),
-                }
-            }
-        }
+        sleep(RETRY_AFTER).await;
     }
 }
 
-async fn change(connection: &Connection, request: impl Call) -> Result<()> {
-    let outcome = timeout(CHANGE_TIME, connection.call(request)).await.context("no answer")?;
-    Ok(outcome.map(drop).map_err(crate::session::failure)?)
+/// Why the member cannot start from its disk beside these others, as far as that shows beforehand.
+fn unfitness(plan: &Plan<'_>, others: &Majority, has_log: bool) -> Option<&'static str> {
+    match (others.seat_of(plan), plan.disk.note()) {
+        (None, _) => Some("the others do not list this member"),
+        _ if !has_log => Some("its disk is empty"),
+        (Some(me), Some(note)) if note.id != me.id => Some("its disk is from another membership"),
+        // With that term it would unseat their leader, and could overwrite their store.
+        (_, Some(note)) if note.term > others.term() => {
+            Some("the others were restored from before its disk")
+        }
+        _ => None,
+    }
 }
 
-/// Says now and then what a member that cannot start yet is waiting for.
-#[derive(Default)]
-struct Reporter(Option<Instant>);
+/// Has the others elect a leader, and commit in its term, while this member is down. Every entry
+/// that it may have forgotten is then on a majority without it, and its old votes and
+/// acknowledgements are void, so an old disk is no worse than one that has missed messages.
+async fn begin_new_term(others: &Majority) -> Result<()> {
+    let leader = others.voters.iter().find(|voter| voter.is_leader());
+    let leader = leader.context("their leader does not answer")?;
+    // The only voter has every entry by itself.
+    let Some(heir) = others.voters.iter().find(|voter| !voter.is_leader()) else { return Ok(()) };
+    leader.change(MoveLeader { target_id: heir.id() }).await?;
+    // A leader serves a linearizable read only once it has committed in its own term.
+    let term = heir.change(linearizable_read()).await?.header.raft_term;
+    ensure!(term > leader.status.raft_term, "the leader has not changed");
+    Ok(())
+}
 
-impl Reporter {
-    fn waiting(&mut self, what: std::fmt::Arguments<'_>) {
-        if self.0.is_none_or(|then| then.elapsed() >= REPORT_EVERY) {
-            self.0 = Some(Instant::now());
-            tracing::warn!("waiting {what}");
+/// The member at an address that this one's config file does not have, if the cluster is full
+/// without this one or the name is the same.
+fn rival<'m>(plan: &Plan<'_>, others: &'m Majority) -> Option<&'m Member> {
+    let is_listed = |url: &String| plan.args.members.iter().any(|it| it.peer_url == *url);
+    let mut strangers = others.members.iter().filter(|it| !it.peer_urls.iter().any(is_listed));
+    let is_full = others.members.len() >= plan.args.members.len();
+    let namesake = strangers.clone().find(|member| member.name == plan.me.name);
+    namesake.or(strangers.next().filter(|_| is_full)).filter(|_| others.seat_of(plan).is_none())
+}
+
+/// No waiting mends these.
+fn check_may_join(plan: &Plan<'_>, version: Version, others: &Majority) -> Result<()> {
+    let versions = others.voters.iter().filter_map(|voter| Version::parse(&voter.status.version));
+    versions.min().map_or(Ok(()), |oldest| version.check_can_join(oldest))?;
+    match rival(plan, others) {
+        Some(successor) if plan.history()? == History::Served => {
+            bail!("this member has been replaced by the one at {}", successor.peer_urls.join(", "))
         }
+        _ => Ok(()),
     }
+}
+
+/// Returns the members, as etcd wants them for its first start.
+async fn become_learner(plan: &Plan<'_>, others: &Majority) -> Result<Vec<String>> {
+    let (seat, predecessor) = (others.seat_of(plan), rival(plan, others));
+    if let Some(predecessor) = predecessor {
+        let at = predecessor.peer_urls.join(", ");
+        ensure!(
+            !plan.reaches(predecessor).await,
+            "stop the member at {at}, which this one replaces"
+        );
+        tracing::warn!("replacing the member at {at}");
+    }
+    // etcd has room for one learner. Wait for it, unless its machine has gone.
+    let is_another = |member: &&Member| ![seat, predecessor].contains(&Some(member));
+    if let Some(learner) = others.members.iter().filter(is_another).find(|it| it.is_learner) {
+        for wait in [Duration::ZERO, SECOND_LOOK] {
+            sleep(wait).await;
+            ensure!(!plan.reaches(learner).await, "another member is catching up");
+        }
+        others.change(RemoveMember { id: learner.id }).await?;
+    }
+    // The others are a majority with this seat, so they are one without it.
+    if let Some(old) = seat.or(predecessor) {
+        others.change(RemoveMember { id: old.id }).await?;
+    }
+    // Only now: until its removal, the others may still have needed this disk.
+    plan.disk.clear(seat.is_some_and(|me| me.is_learner))?;
+    let me = plan.me;
+    let request = AddMember { peer_urls: vec![me.peer_url.clone()], is_learner: true };
+    let mut members = Vec::new();
+    for Member { id, peer_urls, .. } in others.change(request).await?.members {
+        // Names need only differ, and a member that has not run yet has none.
+        let name =
+            if peer_urls.contains(&me.peer_url) { me.name.clone() } else { format!("{id:x}") };
+        members.extend(peer_urls.iter().map(|url| format!("{name}={url}")));
+    }
+    Ok(members)
 }

@@ -1,17 +1,20 @@
-//! Three real members on loopback addresses of their own.
+//! Real members on loopback addresses of their own. Their supervisors are tasks of the test.
 
+use std::fs;
+use std::future::pending;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use rustix::process::{Pid, Signal, kill_process};
+use futures_util::future::join_all;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use stillpoint_etcd::{Etcd, EtcdConfig, Health, find_program, member, probe, provision};
 use stillpoint_ledger::{Ledger, LedgerSource};
 use tempfile::TempDir;
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 /// Only a hang takes this long.
@@ -19,36 +22,57 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub const ALL: [usize; 3] = [0, 1, 2];
 
-pub struct Cluster {
-    pub members: [member::Args; 3],
-    children: [Option<Child>; 3],
+pub struct Cluster<const N: usize = 3> {
+    pub members: [member::Args; N],
+    supervisors: [Option<Supervisor>; N],
     dir: TempDir,
+}
+
+struct Supervisor {
+    task: JoinHandle<anyhow::Result<()>>,
+    retire: Arc<Notify>,
 }
 
 impl Cluster {
     pub async fn start() -> Self {
+        Self::of_size().await
+    }
+}
+
+impl<const N: usize> Cluster<N> {
+    pub async fn of_size() -> Self {
+        _ = tracing_subscriber::fmt().with_test_writer().try_init();
         let dir = tempfile::tempdir().unwrap();
         // Nobody else uses this address, so its ports stay free for a restart.
         let ip = Ipv4Addr::new(127, 0, rand::random_range(1..=255), rand::random());
-        let ports: Vec<_> = (0..6).map(|_| TcpListener::bind((ip, 0)).unwrap()).collect();
-        let ports: Vec<SocketAddr> =
-            ports.into_iter().map(|port| port.local_addr().unwrap()).collect();
-        let everybody = ALL.map(|i| format!("m{i}={},{}", ports[i], ports[i + 3]).parse().unwrap());
-        let members = ALL.map(|i| member::Args {
+        let ports = free_ports(ip, 2 * N);
+        let describe = |i: usize| format!("m{i}={},{}", ports[i], ports[i + N]).parse().unwrap();
+        let members: [_; N] = std::array::from_fn(|i| member::Args {
             name: format!("m{i}"),
             identity: dir.path().join(format!("identity-{i}")),
             data_dir: dir.path().join(format!("data-{i}")),
             listen: ports[i],
-            peer_listen: ports[i + 3],
-            members: everybody.to_vec(),
-            etcd: Some(find_program().unwrap()),
+            peer_listen: ports[i + N],
+            members: (0..N).map(describe).collect(),
+            etcd: Some(dir.path().join(format!("program-{i}"))),
         });
         let names = vec![ip.to_string(), "127.0.0.1".to_owned()];
         let identities = members.iter().map(|member| (&member.identity, names.clone()));
         provision([dir.path()], identities).unwrap();
-        let mut cluster = Self { members, children: [None, None, None], dir };
+        let mut cluster = Self { members, supervisors: [const { None }; N], dir };
+        (0..N).for_each(|member| cluster.install(member, ""));
         cluster.run_all().await;
         cluster
+    }
+
+    /// Makes the member's program a script that runs `first`, and then becomes etcd with a log.
+    pub fn install(&self, member: usize, first: &str) {
+        let (etcd, log) = (find_program().unwrap(), self.scratch(&format!("log-{member}")));
+        let script = format!("#!/bin/sh\n{first}\nexec {etcd:?} \"$@\" 2>>{log:?}\n");
+        // Not by this process: a program cannot start while another thread's child has it open.
+        let mut write = Command::new("sh");
+        write.args(["-c", r#"printf %s "$0" >"$1" && chmod +x "$1""#, &script]);
+        assert!(write.args(&self.members[member].etcd).status().unwrap().success());
     }
 
     pub fn config(&self) -> EtcdConfig {
@@ -66,65 +90,107 @@ impl Cluster {
         open(&Etcd::connect(&self.config()).unwrap()).await
     }
 
+    /// Returns once etcd runs.
     pub async fn run(&mut self, member: usize) {
-        let command = timeout(PATIENCE, member::prepare(&self.members[member])).await;
-        self.spawn(member, command.unwrap().unwrap());
+        self.supervise(member);
+        eventually(async || self.pid(member)).await;
     }
 
-    pub fn spawn(&mut self, member: usize, mut command: Command) {
-        let log = self.scratch(&format!("log-{member}"));
-        let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
-        self.children[member] = Some(command.stderr(log).spawn().unwrap());
+    pub fn supervise(&mut self, member: usize) {
+        let (args, retire) = (self.members[member].clone(), Arc::new(Notify::new()));
+        let retired = retire.clone();
+        let task = tokio::spawn(async move {
+            let mut run = std::pin::pin!(member::run(args, pending()));
+            tokio::select! {
+                biased;
+                () = retired.notified() => pending().await,
+                ended = &mut run => ended,
+            }
+        });
+        assert!(self.supervisors[member].replace(Supervisor { task, retire }).is_none());
+    }
+
+    /// Leaves its etcd running with nobody to watch it.
+    pub fn retire_supervisor(&self, member: usize) {
+        self.supervisors[member].as_ref().unwrap().retire.notify_one();
+    }
+
+    /// Starts a supervisor that gives up, and returns why.
+    pub async fn refusal(&mut self, member: usize) -> String {
+        self.supervise(member);
+        let ended = timeout(PATIENCE, &mut self.supervisors[member].as_mut().unwrap().task).await;
+        self.kill(member);
+        format!("{:#}", ended.unwrap().unwrap().unwrap_err())
     }
 
     pub async fn run_all(&mut self) {
-        for member in ALL {
+        for member in 0..N {
             self.run(member).await;
         }
         self.leader().await;
     }
 
     /// As after a power cut.
-    pub async fn run_together(&mut self) {
-        let members = self.members.clone();
-        let prepare = async |member: usize| (member, member::prepare(&members[member]).await);
-        let mut starts = FuturesUnordered::from_iter(ALL.map(prepare));
-        while let Some((member, command)) = timeout(PATIENCE, starts.next()).await.unwrap() {
-            self.spawn(member, command.unwrap());
-        }
+    pub fn run_together(&mut self) {
+        (0..N).for_each(|member| self.supervise(member));
     }
 
+    /// The etcd that runs on the member's disk.
+    pub fn pid(&self, member: usize) -> Option<Pid> {
+        let disk = format!("\0{}\0", self.members[member].data_dir.join("etcd").display());
+        let threads = fs::read_dir("/proc/self/task").unwrap().flatten();
+        let children = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
+        let children = children.collect::<String>();
+        let mut children = children.split_whitespace();
+        let words = |pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        Pid::from_raw(children.find(|pid| words(*pid).contains(&disk))?.parse().ok()?)
+    }
+
+    /// The supervisor and its etcd.
     pub fn kill(&mut self, member: usize) {
-        if let Some(mut child) = self.children[member].take() {
-            child.kill().unwrap();
-            child.wait().unwrap();
+        self.supervisors[member].take().inspect(|supervisor| supervisor.task.abort());
+        if let Some(pid) = self.pid(member) {
+            _ = kill_process(pid, Signal::KILL);
+            _ = waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
         }
     }
 
+    pub fn kill_all(&mut self) {
+        (0..N).for_each(|member| self.kill(member));
+    }
+
+    /// Only etcd gets it.
     pub fn signal(&self, member: usize, signal: Signal) {
-        kill_process(Pid::from_child(self.children[member].as_ref().unwrap()), signal).unwrap();
+        kill_process(self.pid(member).unwrap(), signal).unwrap();
+    }
+
+    /// Returns a file that is there for as long as the member uses its present disk.
+    pub fn mark_disk(&self, member: usize) -> PathBuf {
+        let mark = self.members[member].data_dir.join("etcd/mark");
+        fs::write(&mark, "").unwrap();
+        mark
     }
 
     pub async fn health(&self, member: usize) -> Option<Health> {
         probe(&self.config().urls[member], self.dir.path()).await.ok()
     }
 
-    /// Waits until all three vote under one leader.
+    /// Waits until all that were started vote under one leader.
     pub async fn leader(&self) -> usize {
+        let started: Vec<_> = (0..N).filter(|member| self.supervisors[*member].is_some()).collect();
         let agreement = async {
             loop {
-                let all =
-                    futures_util::future::join_all(ALL.map(|member| self.health(member))).await;
+                let all = join_all(started.iter().map(|member| self.health(*member))).await;
                 let serving: Vec<_> = all.into_iter().flatten().filter(Health::can_serve).collect();
                 match serving.iter().position(|health| health.is_leader) {
-                    Some(leader) if serving.len() == ALL.len() => return leader,
+                    Some(leader) if serving.len() == started.len() => return started[leader],
                     _ => sleep(Duration::from_millis(50)).await,
                 }
             }
         };
         timeout(PATIENCE, agreement).await.unwrap_or_else(|_| {
-            let log = |member| std::fs::read_to_string(self.scratch(&format!("log-{member}")));
-            panic!("etcd has no leader: {:#?}", ALL.map(log))
+            let log = |member| fs::read_to_string(self.scratch(&format!("log-{member}")));
+            panic!("etcd has no leader: {:#?}", (0..N).map(log).collect::<Vec<_>>())
         })
     }
 
@@ -133,10 +199,16 @@ impl Cluster {
     }
 }
 
-impl Drop for Cluster {
+impl<const N: usize> Drop for Cluster<N> {
     fn drop(&mut self) {
-        ALL.into_iter().for_each(|member| self.kill(member));
+        self.kill_all();
     }
+}
+
+pub fn free_ports(ip: impl Into<std::net::IpAddr>, count: usize) -> Vec<SocketAddr> {
+    let ip = ip.into();
+    let ports: Vec<_> = (0..count).map(|_| TcpListener::bind((ip, 0)).unwrap()).collect();
+    ports.into_iter().map(|port| port.local_addr().unwrap()).collect()
 }
 
 pub async fn open(source: &Etcd) -> Arc<dyn Ledger> {

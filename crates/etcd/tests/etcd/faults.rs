@@ -5,9 +5,9 @@ use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use stillpoint_etcd::{Etcd, EtcdConfig, FORMED_FILE, member};
+use stillpoint_etcd::{Etcd, EtcdConfig, FORMED_FILE};
 use stillpoint_ledger::{Ledger, LedgerError, Revision};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::cluster::*;
 use crate::suite::{self, commit, next, put, read};
@@ -114,11 +114,17 @@ async fn without_a_majority_a_member_with_a_disk_starts_and_one_without_waits() 
     cluster.kill(0);
     cluster.kill(1);
     fs::remove_dir_all(&cluster.members[0].data_dir).unwrap();
-    timeout(Duration::from_secs(3), member::prepare(&cluster.members[0])).await.unwrap_err();
+    cluster.supervise(0);
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster.pid(0), None);
     cluster.run(1).await;
-    cluster.run(0).await;
     cluster.leader().await;
-    assert_eq!(read(&*ledger, "key").await.unwrap().value, "kept");
+    // Nobody could vouch for the disk that voted, although one connection has stood throughout.
+    eventually(async || {
+        matches!(ledger.range("key").await, Err(LedgerError::Reincarnated)).then_some(())
+    })
+    .await;
+    assert_eq!(read(&*cluster.open().await, "key").await.unwrap().value, "kept");
 }
 
 #[tokio::test]
@@ -135,7 +141,7 @@ async fn a_restored_or_emptied_cluster_is_a_new_incarnation() {
     let forgotten = eventually(async || old.commit(put("key", "forgotten")).await.ok()?).await;
 
     // The backup has the same cluster id, member ids and incarnation.
-    ALL.into_iter().for_each(|member| cluster.kill(member));
+    cluster.kill_all();
     ALL.into_iter().for_each(|member| copy_folder(&backups[member], &disks[member]));
     cluster.run_all().await;
     let (new, newcomer) = tokio::join!(open(&source), cluster.open());
@@ -200,7 +206,7 @@ async fn restore_disks_of_three_ages(cluster: &mut Cluster, oldest_first: [usize
         copy_folder(&disks[member], &backups[member]);
         cluster.signal(member, Signal::CONT);
     }
-    ALL.into_iter().for_each(|member| cluster.kill(member));
+    cluster.kill_all();
     ALL.into_iter().for_each(|member| copy_folder(&backups[member], &disks[member]));
 }
 
@@ -240,7 +246,7 @@ async fn disks_of_three_ages_that_start_together_end_as_one_store() {
     for oldest_first in [[0, 1, 2], [2, 1, 0]] {
         let mut cluster = Cluster::start().await;
         restore_disks_of_three_ages(&mut cluster, oldest_first).await;
-        cluster.run_together().await;
+        cluster.run_together();
         write_thirty(&cluster).await;
         assert_one_store(&cluster).await;
     }
@@ -251,13 +257,12 @@ async fn a_disk_that_is_newer_only_by_elections_is_replaced() {
     let mut cluster = Cluster::start().await;
     let disks = cluster.members.clone().map(|member| member.data_dir);
     let backups = [0, 1].map(|member| cluster.scratch(&format!("backup-{member}")));
-    ALL.into_iter().for_each(|member| cluster.kill(member));
+    cluster.kill_all();
     (0..2).for_each(|member| copy_folder(&disks[member], &backups[member]));
     cluster.run_all().await;
-    ALL.into_iter().for_each(|member| cluster.kill(member));
+    cluster.kill_all();
     (0..2).for_each(|member| copy_folder(&backups[member], &disks[member]));
-    let mark = disks[2].join("etcd/mark");
-    fs::write(&mark, "").unwrap();
+    let mark = cluster.mark_disk(2);
     // The others' term and log overtake its own.
     for _ in 0..3 {
         (0..2).for_each(|member| cluster.kill(member));
@@ -266,6 +271,8 @@ async fn a_disk_that_is_newer_only_by_elections_is_replaced() {
         write_thirty(&cluster).await;
     }
     cluster.run(2).await;
+    write_thirty(&cluster).await;
+    assert_one_store(&cluster).await;
     assert!(!mark.exists());
 }
 
@@ -276,12 +283,12 @@ async fn a_disk_that_is_only_behind_is_kept_even_past_a_compaction() {
         let source = Etcd::connect(&EtcdConfig { history, ..cluster.config() }).unwrap();
         let _stays_connected = open(&source).await;
         write_thirty(&cluster).await;
-        let mark = cluster.members[0].data_dir.join("etcd/mark");
-        fs::write(&mark, "").unwrap();
+        let mark = cluster.mark_disk(0);
         cluster.kill(0);
         write_thirty(&cluster).await;
         sleep(Duration::from_secs(1)).await;
         cluster.run(0).await;
+        assert_one_store(&cluster).await;
         assert!(mark.exists(), "{history:?}");
     }
 }

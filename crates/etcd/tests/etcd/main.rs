@@ -4,6 +4,7 @@ mod cluster;
 mod faults;
 #[path = "../../../ledger/tests/conformance/suite.rs"]
 mod suite;
+mod supervisor;
 
 use std::time::Duration;
 

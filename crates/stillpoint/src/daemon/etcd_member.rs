@@ -9,5 +9,5 @@ pub fn run(args: member::Args) -> Result<()> {
         .with_ansi(false)
         .log_internal_errors(false)
         .init();
-    match crate::runtime::on_one_thread(member::run(args))? {}
+    crate::runtime::on_one_thread(async { member::run(args, stillpoint_os::interrupted()).await })
 }

@@ -1,0 +1,97 @@
+//! Finds members that hold different stores.
+//!
+//! Raft cannot take back what a member has applied. If the others are restored from older copies and
+//! outvote it, it goes on serving its own past as if it were theirs. Two members of one store give
+//! revisions that never fall from one read to the next, and the same hash for the same revision.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::timeout;
+
+use crate::connection::Connection;
+use crate::proto::{HashStore, Header, StoreHash, linearizable_read};
+
+const READ_TIME: Duration = Duration::from_secs(1);
+const HASH_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Depth {
+    Revisions,
+    /// Each member reads its whole store for this.
+    Hashes,
+}
+
+/// How many of the others were shown to hold another store than this member, and how many that
+/// answered were not.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally {
+    pub against: usize,
+    pub with: usize,
+}
+
+impl Tally {
+    /// In a tie, nobody can say which store is the ledger.
+    pub fn is_outvoted(self) -> bool {
+        self.against > self.with
+    }
+}
+
+/// One for each connection, or `None` if it did not answer. A difference counts only if a second
+/// look finds it too.
+pub(crate) async fn tally(members: &[&Connection], depth: Depth) -> Vec<Option<Tally>> {
+    let first = look(members, depth).await;
+    if first.iter().flatten().all(|tally| tally.against == 0) {
+        return first;
+    }
+    let milder = |(first, second): (Option<Tally>, Option<Tally>)| {
+        Some(std::cmp::min_by_key(first?, second?, |tally| tally.against))
+    };
+    first.into_iter().zip(look(members, depth).await).map(milder).collect()
+}
+
+struct Sample {
+    cluster_id: u64,
+    /// Every member's `earlier` revision was read before any member's `later` one.
+    earlier: u64,
+    later: u64,
+    hash: Option<StoreHash>,
+}
+
+impl Sample {
+    fn differs_from(&self, other: &Self) -> bool {
+        // Hashes cover the history since the last compaction, which may fall between two of them.
+        let hashes = self.hash.as_ref().zip(other.hash.as_ref());
+        self.cluster_id != other.cluster_id
+            || self.earlier > other.later
+            || other.earlier > self.later
+            || hashes.is_some_and(|(a, b)| a.compact_revision == b.compact_revision && a != b)
+    }
+}
+
+async fn look(members: &[&Connection], depth: Depth) -> Vec<Option<Tally>> {
+    let earlier = join_all(members.iter().map(|member| read(member))).await;
+    let mut samples = join_all(members.iter().zip(earlier).map(|(member, earlier)| async {
+        let (earlier, Header { cluster_id, revision, .. }) = (earlier?, read(member).await?);
+        Some(Sample { cluster_id, earlier: earlier.revision, later: revision, hash: None })
+    }))
+    .await;
+    if depth == Depth::Hashes && samples.iter().flatten().count() > 1 {
+        let revision = samples.iter().flatten().map(|sample| sample.later).min().unwrap_or(0);
+        join_all(members.iter().zip(&mut samples).map(|(member, sample)| async move {
+            let Some(sample) = sample else { return };
+            let hash = timeout(HASH_TIME, member.call(HashStore { revision })).await;
+            sample.hash = hash.ok().and_then(Result::ok);
+        }))
+        .await;
+    }
+    let count = |own: &Sample| {
+        let against = samples.iter().flatten().filter(|other| own.differs_from(other)).count();
+        Tally { against, with: (samples.iter().flatten().count() - against).saturating_sub(1) }
+    };
+    samples.iter().map(|sample| sample.as_ref().map(count)).collect()
+}
+
+async fn read(member: &Connection) -> Option<Header> {
+    Some(timeout(READ_TIME, member.call(linearizable_read())).await.ok()?.ok()?.header)
+}

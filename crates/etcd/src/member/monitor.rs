@@ -1,0 +1,137 @@
+//! Watches a running member: promotes it, and finds out whether its disk is of any use.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::disk::Note;
+use super::others::{Majority, Others};
+use super::{History, Plan, Reporter};
+use crate::compare::{self, Depth};
+use crate::connection::Connection;
+use crate::proto::*;
+use crate::trust::{self, Doubt};
+
+const ANSWER_TIME: Duration = Duration::from_secs(2);
+/// While it does not vote yet.
+const HURRY: Duration = Duration::from_millis(50);
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// Stores are hashed at the 1st, 2nd, 4th check and so on, and then once in this many.
+const CHECKS_FOR_A_HASH: u32 = 1024;
+/// A member that refuses the leader's entries writes nothing. One that is only slow does.
+const STUCK_TIME: Duration = Duration::from_secs(10);
+
+/// Why a running member must stop.
+pub(super) enum Finding {
+    NotListed,
+    AnotherStore,
+    Stuck,
+}
+
+/// A connection to this member, if it serves a linearizable read. A learner serves none.
+async fn ask_own(plan: &Plan<'_>) -> Option<(Connection, Header)> {
+    let ask = async {
+        let connection = plan.own_route()?.connect().await?;
+        let header = connection.call(linearizable_read()).await?.header;
+        anyhow::Ok((connection, header))
+    };
+    timeout(ANSWER_TIME, ask).await.ok()?.ok()
+}
+
+/// Returns once the member serves, and has told the controllers of any `doubt`.
+pub(super) async fn first_service(plan: &Plan<'_>, doubt: Option<Doubt>) {
+    let serves = async || {
+        let (connection, header) = ask_own(plan).await?;
+        if let Some(doubt) = doubt {
+            let cast = trust::cast_doubt(&connection, doubt, header.raft_term);
+            timeout(ANSWER_TIME, cast).await.ok()?.ok()?;
+        }
+        Some(header)
+    };
+    loop {
+        if let Some(header) = serves().await {
+            let noted = plan.note_history(History::Served).and_then(|()| note(plan, &header));
+            noted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            return tracing::info!("this member votes and serves");
+        }
+        sleep(HURRY).await;
+    }
+}
+
+fn note(plan: &Plan<'_>, header: &Header) -> Result<()> {
+    let note = Note { id: header.member_id, term: header.raft_term };
+    if plan.disk.note() == Some(note) { Ok(()) } else { plan.disk.write_note(note) }
+}
+
+pub(super) async fn watch(plan: &Plan<'_>) -> Finding {
+    let (mut comparisons, mut stillness, mut reporter) = (0u32, None, Reporter::default());
+    let mut pause = HURRY;
+    loop {
+        sleep(std::mem::replace(&mut pause, CHECK_EVERY)).await;
+        let (own, others) = tokio::join!(ask_own(plan), Others::ask(plan));
+        if let Some((_, header)) = &own {
+            note(plan, header).unwrap_or_else(|error| reporter.say(format_args!("{error:#}")));
+        }
+        let was_still = stillness.take();
+        let Others::Serving(others) = others else { continue };
+        match (others.seat_of(plan), own) {
+            (None, _) => return Finding::NotListed,
+            (Some(me), _) if me.is_learner => {
+                pause = HURRY;
+                // It publishes these once it has applied the log, and the leader checks that too.
+                if !me.client_urls.is_empty()
+                    && let Err(error) = others.change(PromoteMember { id: me.id }).await
+                {
+                    reporter.say(format_args!("waiting to be promoted: {error:#}"));
+                }
+            }
+            (Some(_), Some((own, _))) => {
+                comparisons = comparisons.wrapping_add(1);
+                let is_due = comparisons.is_power_of_two() || comparisons % CHECKS_FOR_A_HASH == 0;
+                let depth = if is_due { Depth::Hashes } else { Depth::Revisions };
+                if holds_another_store(&own, &others, depth).await {
+                    return Finding::AnotherStore;
+                }
+            }
+            (Some(me), None) => {
+                stillness = Stillness::observe(plan, me, &others, was_still).await;
+                if stillness.as_ref().is_some_and(|still| still.since.elapsed() > STUCK_TIME) {
+                    return Finding::Stuck;
+                }
+            }
+        }
+    }
+}
+
+async fn holds_another_store(own: &Connection, others: &Majority, depth: Depth) -> bool {
+    let theirs = others.voters.iter().map(|voter| &voter.connection);
+    let tallies = compare::tally(&[own].into_iter().chain(theirs).collect::<Vec<_>>(), depth).await;
+    let voters = others.members.iter().filter(|member| !member.is_learner).count();
+    tallies[0].is_some_and(|tally| 2 * tally.against > voters)
+}
+
+/// A voter that neither serves nor writes, although it runs and can talk to a majority that serves.
+struct Stillness {
+    since: Instant,
+    last_written: Option<SystemTime>,
+}
+
+impl Stillness {
+    async fn observe(
+        plan: &Plan<'_>,
+        me: &Member,
+        others: &Majority,
+        earlier: Option<Self>,
+    ) -> Option<Self> {
+        let serves = |member: &&Member| others.voters.iter().any(|voter| voter.id() == member.id);
+        let peers = others.members.iter().filter(serves).chain([me]);
+        let reached = join_all(peers.map(|member| plan.reaches(member))).await;
+        let hears_leader = others.voters.iter().any(|voter| voter.is_leader());
+        let last_written = plan.disk.last_written();
+        let unchanged = earlier.filter(|earlier| earlier.last_written == last_written);
+        (hears_leader && !reached.contains(&false))
+            .then(|| unchanged.unwrap_or(Self { since: Instant::now(), last_written }))
+    }
+}

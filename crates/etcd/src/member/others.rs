@@ -1,0 +1,137 @@
+//! Asks the other members whether they can do without this one.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use tokio::time::timeout;
+
+use super::Plan;
+use crate::connection::Connection;
+use crate::proto::*;
+use crate::session::failure;
+
+/// A member that has started without a majority lets every client wait until it has had one.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+const CHANGE_TIME: Duration = Duration::from_secs(5);
+
+pub(super) enum Others {
+    Serving(Majority),
+    /// Enough of them are up for a majority, and they have no leader yet.
+    Electing,
+    TooFew,
+}
+
+/// More than half of the voters, without this member. Each has just served a linearizable read, and
+/// has then given the same list of members.
+pub(super) struct Majority {
+    pub voters: Vec<Voter>,
+    pub members: Vec<Member>,
+}
+
+pub(super) struct Voter {
+    pub connection: Connection,
+    pub status: StatusReply,
+    members: Vec<Member>,
+}
+
+/// What came of asking one member.
+enum Answer {
+    Serves(Voter),
+    IsUp,
+    None,
+}
+
+impl Others {
+    pub async fn ask(plan: &Plan<'_>) -> Self {
+        let mut urls: Vec<_> = plan.args.members.iter().map(|it| it.client_url.clone()).collect();
+        let mut answers = ask_all(plan, &urls).await;
+        // The config file does not know of a machine that has replaced another since.
+        let listed = answers.iter().flat_map(|answer| match answer {
+            Answer::Serves(voter) => &voter.members[..],
+            _ => &[],
+        });
+        let known = urls.len();
+        for url in listed.filter_map(|member| member.client_urls.first()) {
+            if !urls.contains(url) {
+                urls.push(url.clone());
+            }
+        }
+        answers.extend(ask_all(plan, &urls[known..]).await);
+
+        let up = answers.iter().filter(|answer| !matches!(answer, Answer::None)).count();
+        let mut voters = Vec::<Voter>::new();
+        for answer in answers {
+            if let Answer::Serves(voter) = answer
+                && !voter.status.is_learner
+                && voters.iter().all(|other| other.id() != voter.id())
+            {
+                voters.push(voter);
+            }
+        }
+        let is_backed = |members: &&Vec<Member>| {
+            let backers = voters.iter().filter(|voter| voter.lists(members)).count();
+            2 * backers > members.iter().filter(|member| !member.is_learner).count()
+        };
+        match voters.iter().map(|voter| &voter.members).find(is_backed).cloned() {
+            Some(members) => {
+                voters.retain(|voter| voter.lists(&members));
+                Self::Serving(Majority { voters, members })
+            }
+            None if 2 * up > plan.args.members.len() => Self::Electing,
+            None => Self::TooFew,
+        }
+    }
+}
+
+async fn ask_all(plan: &Plan<'_>, urls: &[String]) -> Vec<Answer> {
+    let ask = async |url: &String| {
+        let connect = async { plan.route(url)?.connect().await };
+        let Ok(Ok(connection)) = timeout(ANSWER_TIME, connect).await else { return Answer::None };
+        let questions = async {
+            connection.call(linearizable_read()).await?;
+            tokio::try_join!(connection.call(Status {}), connection.call(ListMembers {}))
+        };
+        match timeout(ANSWER_TIME, questions).await {
+            Ok(Ok((status, Members { members }))) => {
+                Answer::Serves(Voter { connection, status, members })
+            }
+            _ => Answer::IsUp,
+        }
+    };
+    join_all(urls.iter().filter(|url| **url != plan.me.client_url).map(ask)).await
+}
+
+impl Majority {
+    pub fn seat_of(&self, plan: &Plan<'_>) -> Option<&Member> {
+        self.members.iter().find(|member| member.peer_urls.contains(&plan.me.peer_url))
+    }
+
+    pub fn term(&self) -> u64 {
+        self.voters.iter().map(|voter| voter.status.raft_term).max().unwrap_or(0)
+    }
+
+    pub async fn change<C: Call>(&self, request: C) -> Result<C::Reply> {
+        self.voters[0].change(request).await
+    }
+}
+
+impl Voter {
+    pub fn id(&self) -> u64 {
+        self.status.header.member_id
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.status.leader == self.id()
+    }
+
+    fn lists(&self, members: &[Member]) -> bool {
+        let seat = |member: &Member| (member.id, member.is_learner);
+        self.members.iter().map(seat).eq(members.iter().map(seat))
+    }
+
+    pub async fn change<C: Call>(&self, request: C) -> Result<C::Reply> {
+        let outcome = timeout(CHANGE_TIME, self.connection.call(request)).await;
+        Ok(outcome.context("no answer")?.map_err(failure)?)
+    }
+}
