@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from audit.lab import Lab, Node
-from audit.processes import Handle, guest_processes, handle_of
+from audit.processes import Handle, children_of, guest_processes, handle_of
 from audit.record import Expectation, Fault, Recorder
 
 FREEZES = ("freeze", "freeze_daemon", "freeze_guests")
@@ -29,6 +29,7 @@ class Faults:
         self.expect_alive(*names)
         stopped = [] if kind == "freeze_guests" else [node.process for node in nodes]
         stop(stopped)
+        stopped += [etcd for it in nodes if it.role == "ledger" for etcd in children_of(it.process)]
         guests = self._guests_on(names) if kind in ("freeze", "freeze_guests", "power_off") else []
         stopped += [handle for _, handle in guests]
         stop(stopped)

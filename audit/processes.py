@@ -91,6 +91,15 @@ def handle_of(process: GuestProcess) -> Handle | None:
     return handle if process.guest in command_line(process.pid) else None
 
 
+def children_of(parent: Handle) -> list[Handle]:
+    """The parent must be stopped, so that none of their pids goes to another."""
+    children = []
+    with suppress(OSError):
+        for task in Path(f"/proc/{parent.pid}/task").iterdir():
+            children += [Handle(int(pid)) for pid in (task / "children").read_text().split()]
+    return children
+
+
 def thread_states(pid: int) -> set[bytes]:
     states = set()
     with suppress(OSError):

@@ -47,7 +47,7 @@ impl Process {
         procfs::process::Process::new(self.pid).ok()?.fd_count().ok()
     }
 
-    pub(crate) fn children(self) -> Vec<Self> {
+    pub fn children(self) -> Vec<Self> {
         self.threads()
             .flat_map(|it| it.children().unwrap_or_default())
             .filter_map(Self::find)

@@ -331,5 +331,7 @@ async fn keep_pausing(api: &Client, drained: &[u32], pauses: &mut JoinSet<(f64, 
 }
 
 fn cpu_s(processes: &[Process]) -> f64 {
-    processes.iter().map(|process| process.cpu_time().as_secs_f64()).sum()
+    // etcd is a child of its member's daemon.
+    let all = processes.iter().flat_map(|process| [*process].into_iter().chain(process.children()));
+    all.map(|process| process.cpu_time().as_secs_f64()).sum()
 }

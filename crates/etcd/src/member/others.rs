@@ -37,7 +37,7 @@ pub(super) struct Voter {
 
 /// What came of asking one member.
 enum Answer {
-    Serves(Voter),
+    Serves(Box<Voter>),
     IsUp,
     None,
 }
@@ -66,7 +66,7 @@ impl Others {
                 && !voter.status.is_learner
                 && voters.iter().all(|other| other.id() != voter.id())
             {
-                voters.push(voter);
+                voters.push(*voter);
             }
         }
         let is_backed = |members: &&Vec<Member>| {
@@ -94,7 +94,7 @@ async fn ask_all(plan: &Plan<'_>, urls: &[String]) -> Vec<Answer> {
         };
         match timeout(ANSWER_TIME, questions).await {
             Ok(Ok((status, Members { members }))) => {
-                Answer::Serves(Voter { connection, status, members })
+                Answer::Serves(Box::new(Voter { connection, status, members }))
             }
             _ => Answer::IsUp,
         }
