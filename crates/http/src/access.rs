@@ -64,6 +64,9 @@ pub struct Claims {
     /// In an invitation: the generation of that certificate.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub generation: Option<u32>,
+    /// In an invitation: the name was retired when this was made, and using it ends that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reinstates: bool,
     /// The only path that it opens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only: Option<String>,
@@ -79,6 +82,7 @@ impl Claims {
             expires_at,
             addresses: Vec::new(),
             generation: None,
+            reinstates: false,
             only: None,
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use stillpoint_api::{Code, Problem, Span, Token, check_name};
+use stillpoint_api::{Code, Filter, HostState, Problem, Span, Token, check_name};
 use stillpoint_net::pki::{Authority, Subject, check_address};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -50,6 +50,21 @@ impl Api {
         (0..).take_while(is_revoked).count() as u32
     }
 
+    async fn is_retired(&self, host: &str) -> Result<bool, Problem> {
+        let filter = Filter { host: Some(host.into()), ..Filter::default() };
+        let found = self.fleet()?.hosts(filter).await?.items;
+        Ok(found.iter().any(|host| host.state == HostState::Retired))
+    }
+
+    async fn revoke_generation(&self, host: &str, generation: u32) -> Result<(), Problem> {
+        let id = Subject::host(host, generation).revocation_id();
+        self.fleet()?.revoke_token(&id).await?;
+        // Only so that the list of tokens can say what this id is.
+        let (name, scope) = (Some(host.into()), Some("certificate".into()));
+        _ = self.fleet()?.record_token(Token { id, name, scope, ..Token::default() }).await;
+        Ok(())
+    }
+
     async fn certification(&self, host: String) -> Result<Certification, Problem> {
         self.controller()?.host_named(&host).await?;
         Ok(Certification { generation: self.generation(&host), host })
@@ -59,7 +74,8 @@ impl Api {
 /// Invite a host
 ///
 /// Until it expires, the token yields certificates for this name and these addresses, and allows
-/// nothing else.
+/// nothing else. One for a retired name serves once: it shuts out the retired machine, and ends the
+/// retirement.
 #[utoipa::path(post, path = "/v1/hosts/{host}/invite", request_body = Invite,
     responses((status = OK, body = Invitation)))]
 async fn invite(
@@ -79,7 +95,9 @@ async fn invite(
     }
     api.registrar()?;
     let generation = Some(api.generation(&host));
-    let claims = Claims { addresses, generation, ..Claims::new(&host, Scope::Join, Some(ttl)) };
+    let reinstates = api.is_retired(&host).await?;
+    let claims =
+        Claims { addresses, generation, reinstates, ..Claims::new(&host, Scope::Join, Some(ttl)) };
     tracing::info!(host, token = claims.id, "invited a host");
     let token = api.controller()?.signer.sign(&claims);
     Ok(Json(Invitation { token, id: claims.id, expires_in_s: ttl.as_secs() }))
@@ -99,13 +117,19 @@ async fn join(
         Err(Problem::new(Code::Forbidden, "only an invitation says which host may join"))?;
     }
     let (registrar, Claims { name, addresses, .. }) = (api.registrar()?, Claims::clone(&claims));
-    let subject = Subject::host(&name, claims.generation.unwrap_or(0));
-    if api.guests.is_revoked(&subject.revocation_id()) {
+    let generation = claims.generation.unwrap_or(0);
+    if api.guests.is_revoked(&Subject::host(&name, generation).revocation_id()) {
         let detail = format!("{name} has been revoked since this invitation was made");
         Err(Problem::new(Code::Unauthorized, detail))?;
     }
+    let subject = Subject::host(&name, generation + u32::from(claims.reinstates));
     let certificate = registrar.authority.certify(&subject, &addresses, &join.public_key);
     let certificate = certificate.map_err(Problem::invalid)?;
+    if claims.reinstates {
+        // In this order, so that at no time would the retired machine be heard.
+        api.revoke_generation(&name, generation).await?;
+        api.fleet()?.reinstate(&name).await?;
+    }
     tracing::info!(host = name, token = claims.id, "gave a host its certificate");
     Ok(Json(Joined {
         name,
@@ -140,11 +164,7 @@ async fn revoke_host(
     if revoke.generation > generation {
         Err(Problem::invalid(format!("{host} has only reached generation {generation}")))?;
     }
-    let id = Subject::host(&host, revoke.generation).revocation_id();
-    api.fleet()?.revoke_token(&id).await?;
+    api.revoke_generation(&host, revoke.generation).await?;
     tracing::warn!(by = by.name, host, revoke.generation, "revoked a host's certificates");
-    // Only so that the list of tokens can say what this id is.
-    let (name, scope) = (Some(host.clone()), Some("certificate".into()));
-    _ = api.fleet()?.record_token(Token { id, name, scope, ..Token::default() }).await;
     Ok(Json(Certification { generation: generation.max(revoke.generation + 1), host }))
 }
