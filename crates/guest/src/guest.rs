@@ -79,7 +79,7 @@ impl Guest {
         let mut steps = vec![0; shape.vcpus.into()];
         let (authority, program) = match origin {
             Origin::New { workload, start } => {
-                let program = Program::new(Recipe::new(workload, shape.id), shape.pages())?;
+                let program = Program::new(Recipe::new(workload, shape.id)?, shape.pages())?;
                 memory.adopt_formula(Formula::NEWEST);
                 program.fill(&memory);
                 (first_authority(&shape, start)?, program.into())

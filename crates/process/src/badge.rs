@@ -74,7 +74,3 @@ impl Badge {
         self.cluster == cluster && host.is_none_or(|host| self.host == host)
     }
 }
-
-pub(crate) fn scan(cluster: &str, host: Option<&str>) -> io::Result<Vec<u32>> {
-    Ok(crate::own_guests(cluster, host)?.iter().map(|guest| guest.pid).collect())
-}

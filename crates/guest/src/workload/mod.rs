@@ -12,6 +12,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::Zipf;
 use rand_xoshiro::SplitMix64;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Workload;
 use stillpoint_handoff::GuestId;
@@ -44,9 +45,22 @@ pub struct Recipe {
     default_seed: u64,
 }
 
+/// A [`Workload`] that may come from a later release. `flatten` skips the keys that it lacks.
+#[derive(Deserialize)]
+struct Travelled {
+    #[serde(flatten)]
+    workload: Workload,
+}
+
+fn parse<T: DeserializeOwned>(workload: &str) -> Result<T> {
+    serde_json::from_str(workload)
+        .map_err(|cause| MachineError::Invalid(format!("bad workload: {cause}")))
+}
+
 impl Recipe {
-    pub fn new(workload: String, GuestId(id): GuestId) -> Self {
-        Self { workload, default_seed: id as u64 ^ (id >> 64) as u64 }
+    pub fn new(workload: String, GuestId(id): GuestId) -> Result<Self> {
+        parse::<Workload>(&workload)?;
+        Ok(Self { workload, default_seed: id as u64 ^ (id >> 64) as u64 })
     }
 }
 
@@ -66,8 +80,7 @@ pub struct Dice(SplitMix64);
 
 impl Program {
     pub fn new(recipe: Recipe, pages: PageNumber) -> Result<Self> {
-        let workload: Workload = serde_json::from_str(&recipe.workload)
-            .map_err(|cause| MachineError::Invalid(format!("bad workload: {cause}")))?;
+        let Travelled { workload } = parse(&recipe.workload)?;
         workload.check().map_err(|problem| MachineError::Invalid(problem.detail))?;
         let share =
             |share: f64| ((share * f64::from(pages)).round() as u32).max((share > 0.0).into());

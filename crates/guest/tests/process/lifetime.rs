@@ -7,8 +7,9 @@ use rustix::process::Signal;
 use serde_json::json;
 use stillpoint_machine::{MachineError, Origin, Start};
 use stillpoint_process::{ProcessHypervisor, find_guests};
-use stillpoint_runstate::{HoldKind, Order, Tenure};
+use stillpoint_runstate::{Command, HoldKind, Order, Tenure};
 
+use crate::releases::connect;
 use crate::rig::*;
 
 fn exists(pid: u32) -> bool {
@@ -38,6 +39,30 @@ async fn a_new_daemon_adopts_guests_and_cuts_off_the_old_one() {
     resume(new, hold).await;
     until_every_vcpu_steps(new).await;
     assert!(find_guests(&rig.cluster, Some("b")).is_empty());
+}
+
+#[tokio::test]
+async fn a_broken_connection_is_dialled_again_and_nothing_acts_late() {
+    let rig = Rig::new();
+    let guest = rig.busy().await;
+    let hold = pause(&guest).await;
+    order(&guest, Order::HoldForChecksum).await.unwrap();
+
+    // This runtime has one thread, so the driver cannot notice the break before the freeze.
+    let _intruder = connect(&guest);
+    signal(guest.pid(), Signal::STOP);
+    while proc_status(guest.pid(), "State:") != "T" {
+        std::thread::yield_now();
+    }
+    sleep_ms(100).await;
+    let given_up = guest.order(&Order::Reboot, Duration::from_millis(50)).await;
+    assert!(matches!(given_up, Err(MachineError::Silent)), "{given_up:?}");
+    signal(guest.pid(), Signal::CONT);
+
+    let kinds: Vec<_> = guest.status().await.unwrap().state.holds.iter().map(|h| h.kind).collect();
+    assert_eq!(kinds, [HoldKind::Pause]);
+    submit(&guest, Command::Resume { epoch: hold }).await.unwrap();
+    until_every_vcpu_steps(&rig.begin(&guest).await.finish().await).await;
 }
 
 #[tokio::test]

@@ -6,6 +6,8 @@ mod lane;
 mod machine;
 mod process;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod version;
 
 use std::io;
@@ -20,9 +22,9 @@ use stillpoint_machine::{Hypervisor, Machine, MachineError, Origin, Result, Shap
 
 use self::machine::ProcessMachine;
 use self::process::Process;
-use crate::badge::scan;
 use crate::protocol::Call;
 use crate::runtime_folder::RuntimeFolder;
+use crate::scan::{Found, inspect, own_guests};
 use crate::{Badge, SUBCOMMAND};
 
 /// Runs one host's guests as processes that outlive it.
@@ -119,11 +121,10 @@ impl Hypervisor for ProcessHypervisor {
         let lock = Arc::downgrade(&self.runtime_folder);
         let find = move || {
             let mut machines: Vec<Arc<dyn Machine>> = Vec::new();
-            for pid in scan(&cluster, Some(&host))? {
+            for Found { pid, badge, .. } in own_guests(&cluster, Some(&host))? {
                 let Some(process) = Process::find(pid)? else { continue };
                 // Read again now that the process is pinned, in case its pid was reused.
-                let badge = Badge::of_process(pid).filter(|b| b.belongs_to(&cluster, Some(&host)));
-                if let Some(badge) = badge {
+                if inspect(pid)?.is_some_and(|again| again.is_own() && again.badge == badge) {
                     machines.push(Arc::new(ProcessMachine::start(
                         badge,
                         process,
