@@ -131,6 +131,7 @@ fn problem_of(error: MachineError) -> Problem {
         MachineError::Refused(refusal) => refusal.into(),
         MachineError::Silent => Problem::unreachable(error),
         MachineError::Gone => Problem::new(Code::NotHere, error),
+        MachineError::NoRoom(_) => Problem::new(Code::NoCapacity, error),
         MachineError::Invalid(_) => Problem::invalid(error),
         MachineError::Mismatch { .. } | MachineError::Failed(_) | MachineError::Unsupported(_) => {
             Problem::new(Code::Failed, error)

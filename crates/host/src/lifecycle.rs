@@ -90,7 +90,7 @@ impl Host {
                 .launching
                 .retain(|other| (&other.guest, &other.role) != (&launch.guest, &launch.role));
             let copy = started.map_err(|error| match error {
-                MachineError::Invalid(_) => problem_of(error),
+                MachineError::Invalid(_) | MachineError::NoRoom(_) => problem_of(error),
                 _ => {
                     Problem::new(Code::Failed, format!("the guest process did not start: {error}"))
                 }

@@ -122,6 +122,9 @@ pub enum MachineError {
     /// Bad input, such as a workload or a page number, which changed nothing.
     #[error("{0}")]
     Invalid(String),
+    /// The real machine lacks the memory for another copy.
+    #[error("{0}")]
+    NoRoom(String),
     #[error("{0}")]
     Failed(String),
     /// The process runs a release that lacks the named call, or part of one. Nothing was done.

@@ -94,7 +94,7 @@ impl ControllerService for Controller {
             self.store.wait_for(Key::Format, Instant::now() + context.budget / 2, |_| true).await;
             self.store.check_loaded()?;
         }
-        Ok(self.on_heartbeat(self.caller(&context)?, beat))
+        self.take_heartbeat(self.caller(&context)?, beat, context.budget).await
     }
 
     async fn probe(&self, context: Context, attempt: Attempt) -> Result<Ruling> {

@@ -21,7 +21,7 @@ const MAX_RIVALS: usize = 8;
 impl Controller {
     /// Refuses the heartbeat of any machine but the host's own. Only a machine that is new to the
     /// ledger, or has rebooted, waits for a write.
-    pub async fn take_heartbeat(
+    pub(crate) async fn take_heartbeat(
         &self,
         name: &str,
         beat: Heartbeat,
