@@ -1,11 +1,13 @@
-//! The frames of a connection for calls. Numbers are big-endian.
+//! The frames of a connection for calls. Numbers are big-endian. Times are `u64` microseconds on
+//! the server's clock, counted from just before its hello.
 //!
 //! | Kind | Then |
 //! | --- | --- |
-//! | 1, request | `u64` id, `u64` budget in microseconds, `u32` length, the bytes |
-//! | 2, reply | `u64` id, `u32` length, the bytes |
+//! | 1, request | `u64` id, the time to begin by, the deadline, `u32` length, the bytes |
+//! | 2, reply | `u64` id, the time now, `u32` length, the bytes |
 //! | 3, ping | nothing |
 //! | 4, pong | nothing |
+//! | 5, late: the request is not served | `u64` id, the time now |
 
 use std::io;
 use std::time::Duration;
@@ -26,13 +28,15 @@ const REQUEST: u8 = 1;
 const REPLY: u8 = 2;
 const PING: u8 = 3;
 const PONG: u8 = 4;
+const LATE: u8 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
-    Request { id: u64, budget: Duration, body: Bytes },
-    Reply { id: u64, body: Bytes },
+    Request { id: u64, begin_by: Duration, deadline: Duration, body: Bytes },
+    Reply { id: u64, now: Duration, body: Bytes },
     Ping,
     Pong,
+    Late { id: u64, now: Duration },
 }
 
 impl Frame {
@@ -41,31 +45,44 @@ impl Frame {
         Ok(match from.read_u8().await? {
             REQUEST => Self::Request {
                 id: from.read_u64().await?,
-                budget: Duration::from_micros(from.read_u64().await?),
+                begin_by: read_time(from).await?,
+                deadline: read_time(from).await?,
                 body: read_body(from).await?,
             },
-            REPLY => Self::Reply { id: from.read_u64().await?, body: read_body(from).await? },
+            REPLY => Self::Reply {
+                id: from.read_u64().await?,
+                now: read_time(from).await?,
+                body: read_body(from).await?,
+            },
             PING => Self::Ping,
             PONG => Self::Pong,
+            LATE => Self::Late { id: from.read_u64().await?, now: read_time(from).await? },
             kind => return Err(malformed(format!("it sent a frame of the unknown kind {kind}"))),
         })
     }
 
     fn encode(&self, into: &mut Vec<u8>) {
         let body = match self {
-            Self::Request { id, budget, body } => {
+            Self::Request { id, begin_by, deadline, body } => {
                 into.put_u8(REQUEST);
                 into.put_u64(*id);
-                into.put_u64(budget.as_micros().try_into().unwrap_or(u64::MAX));
+                put_time(into, *begin_by);
+                put_time(into, *deadline);
                 body
             }
-            Self::Reply { id, body } => {
+            Self::Reply { id, now, body } => {
                 into.put_u8(REPLY);
                 into.put_u64(*id);
+                put_time(into, *now);
                 body
             }
             Self::Ping => return into.put_u8(PING),
             Self::Pong => return into.put_u8(PONG),
+            Self::Late { id, now } => {
+                into.put_u8(LATE);
+                into.put_u64(*id);
+                return put_time(into, *now);
+            }
         };
         into.put_u32(body.len() as u32);
         into.put_slice(body);
@@ -80,6 +97,14 @@ pub(crate) fn check_length(length: usize) -> io::Result<()> {
         )));
     }
     Ok(())
+}
+
+fn put_time(into: &mut Vec<u8>, time: Duration) {
+    into.put_u64(time.as_micros().try_into().unwrap_or(u64::MAX));
+}
+
+async fn read_time(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Duration> {
+    from.read_u64().await.map(Duration::from_micros)
 }
 
 async fn read_body(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
@@ -120,11 +145,13 @@ mod tests {
     use super::*;
 
     fn frames() -> impl Strategy<Value = Vec<Frame>> {
-        let frame = (0..4, any::<(u64, u64)>(), vec(any::<u8>(), 0..40));
-        let frame = frame.prop_map(|(kind, (id, micros), body)| match kind {
-            0 => Frame::Request { id, budget: Duration::from_micros(micros), body: body.into() },
-            1 => Frame::Reply { id, body: body.into() },
+        let time = || any::<u64>().prop_map(Duration::from_micros);
+        let frame = (0..5, any::<u64>(), [time(), time()], vec(any::<u8>(), 0..40));
+        let frame = frame.prop_map(|(kind, id, [now, deadline], body)| match kind {
+            0 => Frame::Request { id, begin_by: now, deadline, body: body.into() },
+            1 => Frame::Reply { id, now, body: body.into() },
             2 => Frame::Ping,
+            3 => Frame::Late { id, now },
             _ => Frame::Pong,
         });
         vec(frame, 1..8)

@@ -94,7 +94,7 @@ impl Server {
     ) {
         // Boxed, because a handshake is large and brief, and this task is neither.
         let Err(error) = match Box::pin(self.admit(tcp, place)).await {
-            Ok((pass, Purpose::Stream, mut connection)) => {
+            Ok((pass, Purpose::Stream, _, mut connection)) => {
                 let identity = pass.identity.clone();
                 connection.get_mut().0.pass = Some(pass);
                 return self
@@ -102,11 +102,11 @@ impl Server {
                     .serve_stream(&identity, crate::stream::boxed(*connection))
                     .await;
             }
-            Ok((pass, Purpose::Calls, connection)) => {
+            Ok((pass, Purpose::Calls, greeted, connection)) => {
                 let (reader, writer) = tokio::io::split(connection);
                 let (replies, outbox) = mpsc::channel(32);
                 tokio::select! {
-                    ended = self.read_calls(pass, reader, replies) => ended,
+                    ended = self.read_calls(pass, greeted, reader, replies) => ended,
                     ended = write_replies(writer, outbox) => ended,
                 }
             }
@@ -121,7 +121,7 @@ impl Server {
         &self,
         tcp: TcpStream,
         _place: OwnedSemaphorePermit,
-    ) -> io::Result<(Pass, Purpose, Box<Connection>)> {
+    ) -> io::Result<(Pass, Purpose, Instant, Box<Connection>)> {
         let handshake = async {
             // After a freeze the backlog is full of callers who have given up, and each would cost
             // a signature.
@@ -130,11 +130,12 @@ impl Server {
             }
             let mut connection = self.acceptor.accept(Socket::new(tcp)?).await.map_err(explain)?;
             let pass = pass_of(connection.get_ref().1, &self.revoked)?;
+            let greeted = Instant::now();
             let purpose = hello::answer(&mut connection).await?;
             if purpose == Purpose::Stream {
                 connection.get_mut().0.carry_pages(self.tally.clone())?;
             }
-            Ok((pass, purpose, Box::new(connection)))
+            Ok((pass, purpose, greeted, Box::new(connection)))
         };
         let crowded_out = sleep(CROWDED_HANDSHAKE_TIME).then(|()| self.crowded.notified());
         tokio::select! {
@@ -147,32 +148,40 @@ impl Server {
     async fn read_calls(
         &self,
         mut pass: Pass,
+        greeted: Instant,
         mut reader: impl AsyncRead + Unpin,
         replies: mpsc::Sender<Frame>,
     ) -> io::Result<Infallible> {
         let from = Arc::new(pass.identity.clone());
         let room = Arc::new(Semaphore::new(SERVED_BYTES));
+        let reply = move |id, body| Frame::Reply { id, now: greeted.elapsed(), body };
         loop {
             let answer = match timeout(CALLER_GONE_AFTER, Frame::read(&mut reader)).await?? {
                 Frame::Ping => Frame::Pong,
                 // Answered, so that the host's own log says why.
                 Frame::Request { id, .. } if let Err(problem) = pass.check() => {
-                    Frame::Reply { id, body: refusal(problem) }
+                    reply(id, refusal(problem))
                 }
-                Frame::Request { id, budget, body } => {
+                Frame::Request { id, begin_by, deadline, body } => {
                     let weight = body.len().max(LEAST_REQUEST_BYTES) as u32;
                     if let Ok(room) = room.clone().try_acquire_many_owned(weight) {
                         let (endpoint, from) = (self.endpoint.clone(), from.clone());
                         let replies = replies.clone();
                         tokio::spawn(async move {
-                            let body = sendable(endpoint.serve_call(&from, body, budget).await);
-                            let _ = replies.send(Frame::Reply { id, body }).await;
+                            let now = greeted.elapsed();
+                            let answer = if now < begin_by {
+                                let budget = deadline.saturating_sub(now);
+                                reply(id, sendable(endpoint.serve_call(&from, body, budget).await))
+                            } else {
+                                Frame::Late { id, now }
+                            };
+                            let _ = replies.send(answer).await;
                             drop(room);
                         });
                         continue;
                     }
                     let detail = "the node is serving too many calls from this one";
-                    Frame::Reply { id, body: refusal(Problem::new(Code::Overloaded, detail)) }
+                    reply(id, refusal(Problem::new(Code::Overloaded, detail)))
                 }
                 _ => return Err(malformed("it sent a frame that only a server may send")),
             };

@@ -55,8 +55,8 @@ impl<R: AsyncRead + Send + Unpin, W: AsyncWrite + Send + Unpin> Stream for Join<
 #[async_trait]
 pub trait Network: Send + Sync {
     /// Returns within `budget`. Every failure of the network is `unreachable`, and is marked
-    /// `unsent` if no byte of the request left. A request may be served after its caller has given
-    /// up, out of order, or twice.
+    /// `unsent` if the request is known not to be served. Requests may be served out of order, or
+    /// twice. None is begun after `budget`, or after [`BEGIN_WITHIN`](crate::BEGIN_WITHIN) on its way.
     async fn call(&self, to: &Peer, request: Bytes, budget: Duration) -> Result<Bytes>;
 
     async fn open_stream(&self, to: &Peer) -> std::io::Result<Box<dyn Stream>>;
@@ -73,7 +73,7 @@ pub trait Network: Send + Sync {
 /// The serving side of a node. Each call runs in a task of its own, to its end.
 #[async_trait]
 pub trait Endpoint: Send + Sync {
-    /// `budget` is how long the caller meant to wait when it sent the request.
+    /// `budget` is what remains of the time that the caller waits.
     async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes;
 
     async fn serve_stream(&self, from: &Identity, stream: Box<dyn Stream>);

@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stillpoint_wire::{BEGIN_WITHIN, PeerClock};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
-use super::{Answer, Line};
+use super::{Answer, Line, Outcome};
 use crate::dial::Connection;
 use crate::frame::{Frame, write_frames};
 use crate::hello::malformed;
@@ -26,6 +27,9 @@ const RELEASE_AFTER: Duration = Duration::from_millis(750);
 /// Counted from the release.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(30);
+
+/// A long request gets this much more time to arrive in, which allows for 100 KB/s.
+const TIME_PER_BYTE: Duration = Duration::from_micros(10);
 
 struct Conversation {
     line: Arc<Line>,
@@ -43,6 +47,7 @@ struct State {
     /// Whether nothing has been heard since the last request, even if its caller has given up.
     unanswered: bool,
     swept_at: Instant,
+    clock: PeerClock,
 }
 
 /// Sends the line's calls until `lease` is dropped, and returns when their replies are in.
@@ -58,6 +63,8 @@ pub(super) async fn converse(
         awaited: HashMap::new(),
         unanswered: false,
         swept_at: Instant::now(),
+        // Its hello has just come.
+        clock: PeerClock::new(Duration::ZERO),
     };
     let [sent, heard, ping_due] = [(); 3].map(|()| Notify::new());
     let conversation = Conversation { line, state: Mutex::new(state), sent, heard, ping_due };
@@ -73,7 +80,7 @@ pub(super) async fn converse(
         _ => error.to_string(),
     };
     for answer in conversation.state.into_inner().awaited.into_values() {
-        let _ = answer.send(Err(reason.clone()));
+        let _ = answer.send(Outcome::Broken(reason.clone()));
     }
 }
 
@@ -84,14 +91,15 @@ impl Conversation {
             let mut state = self.state.lock();
             state.unanswered = false;
             self.heard.notify_waiters();
-            match frame {
-                Frame::Reply { id, body } => {
-                    if let Some(answer) = state.awaited.remove(&id) {
-                        let _ = answer.send(Ok(body));
-                    }
-                }
-                Frame::Pong => {}
+            let (id, now, outcome) = match frame {
+                Frame::Reply { id, now, body } => (id, now, Outcome::Served(body)),
+                Frame::Late { id, now } => (id, now, Outcome::Late),
+                Frame::Pong => continue,
                 _ => return Err(malformed("it sent a frame that only a caller may send")),
+            };
+            state.clock.hear(now);
+            if let Some(answer) = state.awaited.remove(&id) {
+                let _ = answer.send(outcome);
             }
         }
     }
@@ -118,8 +126,10 @@ impl Conversation {
         state.awaited.insert(id, call.answer);
         state.unanswered = true;
         self.sent.notify_one();
-        let budget = call.budget.saturating_sub(call.made_at.elapsed());
-        Some(Frame::Request { id, budget, body: call.body })
+        let arrives_by = Instant::now() + BEGIN_WITHIN + TIME_PER_BYTE * call.body.len() as u32;
+        let [begin_by, deadline] =
+            [arrives_by.min(call.deadline), call.deadline].map(|time| state.clock.at(time));
+        Some(Frame::Request { id, begin_by, deadline, body: call.body })
     }
 
     /// Returns when the connection is of no more use. Each wait starts when the one before it has

@@ -12,7 +12,7 @@ use stillpoint_api::{Problem, Result};
 use stillpoint_wire::Peer;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::conversation::converse;
@@ -24,13 +24,22 @@ use crate::network::cannot_reach;
 /// Calls that may wait to be sent to one peer. Further ones fail unsent.
 const MAX_QUEUED: usize = 8192;
 
-/// Where a call's reply goes, or the reason why none will come.
-type Answer = oneshot::Sender<Result<Bytes, String>>;
+/// Keeps a deadline within what a clock can count.
+const LONGEST_BUDGET: Duration = Duration::from_secs(365 * 24 * 3600);
+
+enum Outcome {
+    Served(Bytes),
+    /// The peer got the request too late, and will never serve it.
+    Late,
+    /// Why no reply will come.
+    Broken(String),
+}
+
+type Answer = oneshot::Sender<Outcome>;
 
 struct Call {
     body: Bytes,
-    made_at: Instant,
-    budget: Duration,
+    deadline: Instant,
     answer: Answer,
 }
 
@@ -60,7 +69,7 @@ impl Line {
     /// The oldest call whose caller still waits. From here on it counts as sent.
     fn pop(&self) -> Option<Call> {
         // An expired call stays in its slot, so that its caller learns that it never left.
-        let in_time = |call: &mut Call| call.made_at.elapsed() < call.budget;
+        let in_time = |call: &mut Call| Instant::now() < call.deadline;
         let mut queue = self.queue.lock();
         std::iter::from_fn(|| queue.pop_front()).find_map(|s| s.upgrade()?.lock().take_if(in_time))
     }
@@ -76,7 +85,7 @@ impl Line {
         for slot in self.queue.lock().drain(..).filter_map(|slot| slot.upgrade()) {
             if let Some(call) = &mut *slot.lock() {
                 let answer = std::mem::replace(&mut call.answer, oneshot::channel().0);
-                let _ = answer.send(Err(reason.to_owned()));
+                let _ = answer.send(Outcome::Broken(reason.to_owned()));
             }
         }
     }
@@ -97,23 +106,24 @@ impl Pool {
 
     pub async fn call(self: &Arc<Self>, to: &Peer, body: Bytes, budget: Duration) -> Result<Bytes> {
         check_length(body.len()).map_err(Problem::invalid)?;
-        let (answer, reply) = oneshot::channel();
-        let slot =
-            Arc::new(Mutex::new(Some(Call { body, made_at: Instant::now(), budget, answer })));
-        if !self.enqueue(to, &slot) {
-            return Err(Problem::unsent(cannot_reach(
-                to,
-                format!("{MAX_QUEUED} calls are waiting for it"),
-            )));
+        let deadline = Instant::now() + budget.min(LONGEST_BUDGET);
+        loop {
+            let (answer, reply) = oneshot::channel();
+            let slot = Arc::new(Mutex::new(Some(Call { body: body.clone(), deadline, answer })));
+            if !self.enqueue(to, &slot) {
+                let reason = format!("{MAX_QUEUED} calls are waiting for it");
+                return Err(Problem::unsent(cannot_reach(to, reason)));
+            }
+            let reason = match self.closed.run_until_cancelled(timeout_at(deadline, reply)).await {
+                Some(Ok(Ok(Outcome::Served(reply)))) => return Ok(reply),
+                Some(Ok(Ok(Outcome::Late))) => continue,
+                Some(Ok(Ok(Outcome::Broken(reason)))) => reason,
+                Some(Err(_)) => format!("no answer within {} ms", budget.as_millis()),
+                Some(Ok(Err(_))) | None => "this node is stopping".to_owned(),
+            };
+            let unsent = slot.lock().take().is_some();
+            return Err(Problem { unsent, ..Problem::unreachable(cannot_reach(to, reason)) });
         }
-        let reason = match self.closed.run_until_cancelled(timeout(budget, reply)).await {
-            Some(Ok(Ok(Ok(reply)))) => return Ok(reply),
-            Some(Ok(Ok(Err(reason)))) => reason,
-            Some(Err(_)) => format!("no answer within {} ms", budget.as_millis()),
-            Some(Ok(Err(_))) | None => "this node is stopping".to_owned(),
-        };
-        let unsent = slot.lock().take().is_some();
-        Err(Problem { unsent, ..Problem::unreachable(cannot_reach(to, reason)) })
     }
 
     fn enqueue(self: &Arc<Self>, to: &Peer, slot: &Arc<Slot>) -> bool {

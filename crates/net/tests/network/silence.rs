@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stillpoint_wire::Network;
+use stillpoint_wire::{BEGIN_WITHIN, Network};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::*;
@@ -42,6 +42,35 @@ async fn a_call_outlasts_a_stall() {
         proxy.link.send_replace(Link::Up);
     };
     assert_eq!(tokio::join!(controller.call(&proxy.peer, "second"), thaw).0.unwrap(), "second");
+    assert_eq!(host.requests(), ["first", "second"]);
+}
+
+#[tokio::test]
+async fn a_call_that_arrives_after_its_budget_is_not_served() {
+    let (controller, host, _) = pair().await;
+    let proxy = Proxy::to(&host.peer).await;
+    controller.call(&proxy.peer, "first").await.unwrap();
+    proxy.link.send_replace(Link::Stalled);
+    let expired = controller.network.call(&proxy.peer, "expired".into(), BRIEF).await;
+    assert!(expired.unwrap_err().outcome_unknown());
+    proxy.link.send_replace(Link::Up);
+    controller.call(&proxy.peer, "behind it").await.unwrap();
+    assert_eq!(host.requests(), ["first", "behind it"]);
+}
+
+#[tokio::test]
+async fn a_long_budget_does_not_let_a_call_begin_late() {
+    let (controller, host, _) = pair().await;
+    let proxy = Proxy::to(&host.peer).await;
+    controller.call(&proxy.peer, "first").await.unwrap();
+    proxy.link.send_replace(Link::Stalled);
+    let wanted = controller.call(&proxy.peer, "wanted");
+    let dropped = async {
+        timeout(BEGIN_WITHIN + BRIEF, controller.call(&proxy.peer, "dropped")).await.unwrap_err();
+        proxy.link.send_replace(Link::Up);
+    };
+    tokio::join!(biased; dropped, wanted).1.unwrap();
+    assert_eq!(host.requests(), ["first", "wanted"]);
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::fixture::*;
 
 const HELLO: &[u8] = b"STLP\0\x02\x01";
-const REQUEST: &[u8] = b"\x01\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0\x09\0\0\0\x02hi";
+const REQUEST: &[u8] = b"\x01\0\0\0\0\0\0\0\x07\0\0\x01\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\x02hi";
 
 /// Sends `bytes` inside TLS, and returns what the node says before it hangs up.
 async fn say(config: ClientConfig, to: &Peer, bytes: &[u8]) -> Vec<u8> {
@@ -118,7 +118,7 @@ async fn another_version_is_named_on_both_sides() {
 #[tokio::test]
 async fn a_malformed_frame_ends_only_its_connection() {
     let (controller, node, _) = pair().await;
-    let too_long = [&REQUEST[..17], b"\x01\0\0\x01"].concat();
+    let too_long = [&REQUEST[..25], b"\x01\0\0\x01"].concat();
     for bytes in [
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         [b"STLP\0\x02\x09", REQUEST].concat(),

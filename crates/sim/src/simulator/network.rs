@@ -9,11 +9,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Problem, Result};
-use stillpoint_wire::{Endpoint, Identity, Network, Peer, Stream};
+use stillpoint_wire::{BEGIN_WITHIN, Endpoint, Identity, Network, Peer, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex, split};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::dice::pass;
 use super::scheduler::Life;
@@ -178,10 +178,10 @@ impl Plug {
         self.wires.listeners.lock().insert(self.node.clone(), listener);
     }
 
-    /// Goes on after the caller has given up or died.
-    async fn exchange(self, to: Peer, request: Bytes, budget: Duration) -> Result<Bytes> {
+    /// Goes on after the caller has given up or died. None if the request came too late.
+    async fn exchange(self, to: Peer, request: Bytes, budget: Duration) -> Result<Option<Bytes>> {
         let Self { wires, node: from, identity, .. } = self;
-        let stage = &wires.stage;
+        let (stage, sent) = (&wires.stage, Instant::now());
         if wires.doomed.lock().take_if(|call| *call == method(&request)).is_some() {
             std::future::pending::<()>().await;
         }
@@ -197,19 +197,26 @@ impl Plug {
                 if let Some(delay) = delay {
                     pass(delay).await;
                 }
-                endpoint.serve_call(&identity, request, budget).await
+                if sent.elapsed() >= budget.min(BEGIN_WITHIN) {
+                    return None;
+                }
+                Some(endpoint.serve_call(&identity, request, budget - sent.elapsed()).await)
             })
         };
         if stage.strikes(wires.noise.repeat) {
-            let delay = stage.dice.millis(4000);
+            let delay = stage.dice.millis(budget.min(BEGIN_WITHIN).as_millis() as u64);
             note!(stage, "{from} -> {} will be repeated in {delay:?}", to.address);
             serve(Some(delay));
         }
         let reply = serve(None).await.map_err(|_| Problem::unreachable("the peer died"))?;
-        mark_exchange(stage, &request, &reply);
+        match &reply {
+            Some(reply) => mark_exchange(stage, &request, reply),
+            None => stage.mark("network: a call arrives too late to be served"),
+        }
 
         wires.lose_by_chance(&to.address, &from).await?;
         wires.travel(&to.address, &from).await;
+        let Some(reply) = reply else { return Ok(None) };
         note!(
             stage,
             "{from} <- {} {}: {}",
@@ -217,7 +224,7 @@ impl Plug {
             method(&request),
             String::from_utf8_lossy(&reply)
         );
-        Ok(reply)
+        Ok(Some(reply))
     }
 }
 
@@ -244,10 +251,16 @@ impl Network for Plug {
         if self.life.is_dead() {
             return Err(Problem::unsent("this daemon is dead"));
         }
-        let exchange = self.clone().exchange(to.clone(), request, budget);
-        match timeout(budget, self.wires.stage.outside.spawn(exchange)).await {
-            Ok(Ok(outcome)) => outcome,
-            _ => Err(Problem::unreachable(format!("{} did not answer in time", to.address))),
+        let deadline = Instant::now() + budget;
+        let silence = || Problem::unreachable(format!("{} did not answer in time", to.address));
+        loop {
+            let left = deadline.saturating_duration_since(Instant::now());
+            let exchange = self.clone().exchange(to.clone(), request.clone(), left);
+            match timeout_at(deadline, self.wires.stage.outside.spawn(exchange)).await {
+                Ok(Ok(Ok(None))) if Instant::now() < deadline => {}
+                Ok(Ok(outcome)) => return outcome?.ok_or_else(silence),
+                _ => return Err(silence()),
+            }
         }
     }
 

@@ -15,6 +15,22 @@ fn is_paused(copy: &Copy) -> bool {
     copy.state().hold_of(HoldKind::Pause).is_some()
 }
 
+impl Scene {
+    /// The guest takes the hold, and its daemon freezes for so long before it can say so.
+    async fn lose_pause_in_the_daemon(&self, freeze: Duration) -> JoinHandle<()> {
+        self.process().freeze_after(is_paused);
+        let strike = async {
+            self.until_copy(A, is_paused).await;
+            let frozen = self.fault(Kind::FreezeDaemon, A, freeze).await;
+            self.process().thaw();
+            frozen
+        };
+        let (refusal, frozen) = tokio::join!(biased; self.call(CONTROLLER, pause()), strike);
+        assert!(refusal.unwrap_err().outcome_unknown());
+        frozen
+    }
+}
+
 #[test]
 fn a_hosts_withdrawal_follows_a_guest_that_has_left() {
     play(|scene| async move {
@@ -30,15 +46,11 @@ fn a_hosts_withdrawal_follows_a_guest_that_has_left() {
 #[test]
 fn a_withdrawal_outlasts_a_ledger_that_has_forgotten_the_guest() {
     play_on_etcd(|scene| async move {
-        let frozen = scene.fault(Kind::FreezeDaemon, A, ms(15_000)).await;
-        let refusal = scene.call(CONTROLLER, pause());
-        let forget = async {
-            sleep(ms(100)).await;
-            scene.roll_back(Backup::default()).await;
-        };
-        assert!(tokio::join!(biased; refusal, forget).0.unwrap_err().outcome_unknown());
+        let frozen = scene.lose_pause_in_the_daemon(ms(15_000)).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(10_000)).await;
+        assert!(scene.process().inspect(is_paused));
         frozen.await.unwrap();
-        scene.until_copy(A, is_paused).await;
         scene.until_copy(A, runs).await;
     });
 }
