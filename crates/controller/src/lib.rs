@@ -101,15 +101,21 @@ impl Controller {
             catch_up: Mutex::new(catch_up::CatchUp::new()),
         });
         spawn(controller.clone().follow_ledger(ledger));
+        spawn(controller.store.clone().keep_confirming());
         spawn(controller.clone().keep_vigil());
         spawn(controller.clone().stay_a_member());
         spawn(controller.clone().plan());
         controller
     }
 
-    /// Whether it has read the ledger and serves calls.
+    /// Whether its view of the ledger is current, so that it serves every call.
     pub fn is_ready(&self) -> bool {
-        self.store.check_loaded().is_ok()
+        self.store.is_current()
+    }
+
+    /// Whether hosts should look for another controller.
+    pub fn is_stale(&self) -> bool {
+        !self.store.is_steady()
     }
 
     /// The addresses of the controllers that are alive.

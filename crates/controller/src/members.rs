@@ -67,9 +67,8 @@ impl Controller {
                 sleep(BEAT_EVERY / 5).await;
             }
             let key = Key::Member(self.config.address.clone());
-            self.store
-                .wait_for(key, Instant::now() + BEAT_EVERY, |view| !self.is_member(view))
-                .await;
+            let must_return = |view: &View| !self.is_member(view) && !self.store.is_recovering();
+            self.store.wait_for(key, Instant::now() + BEAT_EVERY, must_return).await;
         }
     }
 
@@ -84,7 +83,12 @@ impl Controller {
             if format.version < FORMAT {
                 edit.put(Key::Format, &Format { version: FORMAT, ..format });
             }
-            if !self.is_listed(edit.view) || edit.view.members.len() > 1 {
+            // Each return moves a share of the hosts, so one that was removed must first be steady.
+            let is_due = match self.is_listed(edit.view) {
+                true => edit.view.members.len() > 1,
+                false => edit.view.members.is_empty() || !self.store.is_recovering(),
+            };
+            if is_due {
                 self.sign_in(edit);
             }
             Ok(())

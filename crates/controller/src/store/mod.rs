@@ -5,6 +5,7 @@
 
 mod edit;
 mod follow;
+mod freshness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +41,8 @@ fn enlist(waiters: &mut Waiters) -> oneshot::Receiver<()> {
 #[derive(Default)]
 pub struct Store {
     state: Mutex<State>,
+    /// Apart from the rest, so that it can be read under the view.
+    freshness: Mutex<freshness::Freshness>,
     /// Rings whenever claims are released, for the planner, which never waits for one.
     pub released: Alarm,
 }
@@ -100,9 +103,10 @@ impl Store {
 
     /// Returns when the view has every write that was acknowledged before this call.
     pub async fn sync(&self) -> Result<()> {
-        let ledger = self.state.lock().ledger()?;
+        let (ledger, asked) = (self.state.lock().ledger()?, Instant::now());
         let outcome = bounded(async {
             self.reach(&*ledger, ledger.revision().await.map_err(problem)?).await;
+            self.freshness.lock().confirm(asked);
             Ok(())
         });
         outcome.await.map_err(Problem::unsent)

@@ -23,11 +23,11 @@ impl Scene {
             self.until_copy(A, is_paused).await;
             let frozen = self.fault(Kind::FreezeDaemon, A, freeze).await;
             self.process().thaw();
-            frozen
+            Some(frozen)
         };
         let (refusal, frozen) = tokio::join!(biased; self.call(CONTROLLER, pause()), strike);
         assert!(refusal.unwrap_err().outcome_unknown());
-        frozen
+        frozen.unwrap()
     }
 }
 
