@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use stillpoint_machine::{
     Checksums, Lane, Machine, MachineError, PageNumber, Result, Saved, SavedAhead, Shape, Status,
 };
@@ -14,6 +15,7 @@ use tokio::task::JoinHandle;
 use super::calls::Calls;
 use super::lane::ProcessLane;
 use super::process::Process;
+use super::room::Reservation;
 use super::version::Version;
 use super::{connection, failed};
 use crate::Badge;
@@ -29,6 +31,8 @@ pub struct ProcessMachine {
     process: Arc<Process>,
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
+    /// Until an incoming copy has arrived.
+    pub reservation: Mutex<Option<Reservation>>,
 }
 
 impl Drop for ProcessMachine {
@@ -57,7 +61,7 @@ impl ProcessMachine {
         let (shape, calls) = (badge.shape.clone(), Arc::<Calls>::default());
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
-        Self { shape, process, calls, connection }
+        Self { shape, process, calls, connection, reservation: Mutex::default() }
     }
 
     pub async fn perform(&self, call: Call) -> Result<()> {
@@ -148,7 +152,9 @@ impl Machine for ProcessMachine {
     }
 
     async fn arrive(&self, saved: &Saved) -> Result<u64> {
-        ask!(self, Call::Arrive(saved.clone()), Reply::Arrived)
+        let checksum = ask!(self, Call::Arrive(saved.clone()), Reply::Arrived)?;
+        self.reservation.lock().take();
+        Ok(checksum)
     }
 
     async fn save_vcpus(&self) -> Result<Saved> {

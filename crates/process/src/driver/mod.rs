@@ -5,6 +5,7 @@ mod connection;
 mod lane;
 mod machine;
 mod process;
+mod room;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use stillpoint_machine::{Hypervisor, Machine, MachineError, Origin, Result, Shap
 
 use self::machine::ProcessMachine;
 use self::process::Process;
+use self::room::Room;
 use crate::protocol::Call;
 use crate::runtime_folder::RuntimeFolder;
 use crate::scan::{Found, inspect, own_guests};
@@ -33,6 +35,7 @@ pub struct ProcessHypervisor {
     host: String,
     program: PathBuf,
     witness_dir: Option<PathBuf>,
+    room: Arc<Room>,
     runtime_folder: Arc<RuntimeFolder>,
 }
 
@@ -49,6 +52,7 @@ impl ProcessHypervisor {
         Ok(Self {
             runtime_folder: RuntimeFolder::lock(&cluster, &host)?.into(),
             program: program.into(),
+            room: Arc::default(),
             witness_dir: witness_dir.map(std::path::absolute).transpose()?,
             cluster,
             host,
@@ -58,6 +62,11 @@ impl ProcessHypervisor {
     /// A private folder in memory. It outlives the daemon, and is empty after a reboot.
     pub fn runtime_folder(&self) -> &Path {
         self.runtime_folder.path()
+    }
+
+    /// Runs new guests in the cgroup that has this folder, and not in the daemon's own.
+    pub fn with_cgroup(self, folder: Option<PathBuf>) -> Self {
+        Self { room: Room::in_cgroup(folder), ..self }
     }
 
     async fn spawn(&self, badge: &Badge) -> io::Result<(Unfinished, UnixStream)> {
@@ -107,8 +116,18 @@ impl Hypervisor for ProcessHypervisor {
         let process = unfinished.0.clone().expect("it is taken only below");
         let lock = Arc::downgrade(&self.runtime_folder);
         let machine = ProcessMachine::start(badge, process, Some(socket), lock);
+        let (room, pid, bytes) = (self.room.clone(), machine.pid(), shape.memory_bytes);
+        let is_incoming = matches!(origin, Origin::Incoming(_));
         let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone() };
-        if let Err(error) = machine.perform(launch).await {
+        let launched = async {
+            let admitted = tokio::task::spawn_blocking(move || room.admit(pid, bytes)).await;
+            let reservation = admitted.map_err(|cause| failed("make room", cause))??;
+            machine.perform(launch).await?;
+            // Any other copy has filled its memory by now.
+            *machine.reservation.lock() = is_incoming.then_some(reservation);
+            Ok(())
+        };
+        if let Err(error) = launched.await {
             machine.destroy().await;
             return Err(error);
         }

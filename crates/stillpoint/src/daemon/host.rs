@@ -9,7 +9,6 @@ use stillpoint_api::{Limit, Problem, Rate, Size};
 use stillpoint_host::{FileDisk, Host, HostConfig};
 use stillpoint_http::Api;
 use stillpoint_http::access::Checker;
-use stillpoint_os::Cgroups;
 use stillpoint_process::ProcessHypervisor;
 use stillpoint_transfer::{Link, Timer};
 use stillpoint_wire::{Entropy, HostFacts, Identity};
@@ -18,7 +17,7 @@ use super::NodeFlags;
 use super::local::{Local, survey_holds};
 use super::machine::{RealMachine, claim_folder, most_of_the_memory};
 use super::user::require_own_guests;
-use crate::flags::{address, label};
+use crate::flags::{address, distinct_labels, label};
 
 /// With the main thread and the log's, an idle daemon stays under 8 threads.
 const MAX_WORKERS: u64 = 5;
@@ -39,6 +38,9 @@ pub struct Daemon {
     /// The memory that it offers to guests [default: 90% of the machine's, or of the cgroup's limit]
     #[arg(long, value_name = "SIZE", env = "STILLPOINT_MEMORY")]
     memory: Option<Size>,
+    /// The folder of a cgroup to run guests in, apart from the daemon
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_GUEST_CGROUP")]
+    guest_cgroup: Option<PathBuf>,
     /// The most that migrations may send, and receive, such as 10Gbit
     #[arg(long, value_name = "RATE", env = "STILLPOINT_LINK", default_value = "unlimited")]
     link: Limit<Rate>,
@@ -49,9 +51,6 @@ pub struct Daemon {
     /// Where guests record when they executed, for a lab's checker
     #[arg(long, value_name = "DIR")]
     witness_dir: Option<PathBuf>,
-    /// Where to find the machine's /etc, /run, /sys and boot id, for tests that stand for several
-    #[arg(long, value_name = "DIR", default_value = "/", hide = true)]
-    machine_root: PathBuf,
     #[command(flatten)]
     steps: stillpoint_lab::StepArgs,
 }
@@ -60,7 +59,7 @@ impl Daemon {
     pub fn run(self) -> Result<()> {
         let memory = match self.memory {
             Some(memory) => memory,
-            None => (Cgroups::own().and_then(|cgroups| most_of_the_memory(&cgroups)))
+            None => most_of_the_memory(self.guest_cgroup.as_deref())
                 .context("cannot find how much memory there is; give --memory")?,
         };
         let workers = (memory.0 / MEMORY_PER_WORKER).clamp(1, MAX_WORKERS);
@@ -81,13 +80,14 @@ impl Daemon {
             &self.name,
             std::env::current_exe()?,
             self.witness_dir,
-        )?;
+        )?
+        .with_cgroup(self.guest_cgroup);
         let disk = FileDisk::open(&self.node.data_dir)
             .with_context(|| format!("cannot use the folder {}", self.node.data_dir.display()))?;
         let (cluster, entropy) = (node.credentials.cluster_id(), Arc::new(Entropy::from_os()));
         let folder =
             claim_folder(&self.node.data_dir, &disk, &cluster, &self.name, &entropy).await?;
-        let platform = RealMachine { root: self.machine_root };
+        let platform = RealMachine;
         let machine = (platform.facts(&cluster, &self.name, folder))
             .context("cannot tell which machine this is")?;
         let config = HostConfig {
@@ -97,7 +97,7 @@ impl Daemon {
                 api: node.url.clone(),
                 memory_bytes: memory.0,
                 link_bytes_s,
-                labels: self.label.into_iter().collect(),
+                labels: distinct_labels(self.label)?,
                 machine,
                 ..HostFacts::default()
             },

@@ -7,13 +7,13 @@ use stillpoint_api::HostProblem;
 use stillpoint_os::read_if_present;
 
 /// systemd-logind keeps it from `shutdown +5` until `shutdown -c`. It is in memory.
-const SCHEDULE: &str = "run/systemd/shutdown/scheduled";
+const SCHEDULE: &str = "/run/systemd/shutdown/scheduled";
 
 /// The year 9999, the last that can be printed.
 const LATEST: Duration = Duration::from_secs(253_402_300_799);
 
-pub fn problem(root: &Path) -> Option<HostProblem> {
-    let detail = match read_if_present(&root.join(SCHEDULE)) {
+pub fn problem() -> Option<HostProblem> {
+    let detail = match read_if_present(Path::new(SCHEDULE)) {
         Ok(schedule) => describe(&schedule?)?,
         Err(error) => format!("a shutdown may be due, for the schedule cannot be read: {error}"),
     };

@@ -1,0 +1,95 @@
+//! Whether the real machine has memory for one more copy.
+//!
+//! What a host offers is only what it was told. If the kernel runs short, it kills.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use stillpoint_machine::{MachineError, Result};
+use stillpoint_os::{Cgroups, read_if_present};
+
+use super::failed;
+
+const MIB: u64 = 1 << 20;
+
+/// A process's stacks and lanes.
+const PER_PROCESS: u64 = 4 * MIB;
+/// Page tables and the dirty log take one byte for this many.
+const BYTES_PER_TABLE_BYTE: u64 = 256;
+/// For the daemon's buffers and sockets.
+const HEADROOM: u64 = 32 * MIB;
+
+#[derive(Default)]
+pub struct Room {
+    /// Where guests run, if not in the daemon's own cgroup.
+    pub cgroup: Option<PathBuf>,
+    /// By pid, what each copy that is still filling will take in all.
+    reserved: Mutex<BTreeMap<u32, u64>>,
+}
+
+/// Counts the memory that a copy has yet to touch, until it is dropped.
+pub struct Reservation {
+    room: Arc<Room>,
+    pid: u32,
+}
+
+impl Room {
+    pub fn in_cgroup(cgroup: Option<PathBuf>) -> Arc<Self> {
+        Arc::new(Self { cgroup, ..Self::default() })
+    }
+
+    /// For a process that has not yet mapped its guest's memory, since a cgroup is charged only for
+    /// what is touched in it. It blocks.
+    pub fn admit(self: Arc<Self>, pid: u32, memory_bytes: u64) -> Result<Reservation> {
+        if let Some(cgroup) = &self.cgroup {
+            fs::write(cgroup.join("cgroup.procs"), pid.to_string())
+                .map_err(|cause| failed(&format!("move it to {}", cgroup.display()), cause))?;
+        }
+        let wanted = memory_bytes + memory_bytes / BYTES_PER_TABLE_BYTE + PER_PROCESS;
+        let mut reserved = self.reserved.lock();
+        let (left, limit) = memory_left(pid, &reserved)
+            .map_err(|cause| failed("find how much memory is left", cause))?;
+        if wanted > left {
+            return Err(MachineError::NoRoom(format!(
+                "{limit} leaves {}MiB of real memory, and the guest needs {}MiB",
+                left / MIB,
+                wanted.div_ceil(MIB)
+            )));
+        }
+        reserved.insert(pid, wanted);
+        drop(reserved);
+        Ok(Reservation { room: self, pid })
+    }
+}
+
+fn memory_left(pid: u32, reserved: &BTreeMap<u32, u64>) -> io::Result<(u64, &'static str)> {
+    // First, so that what is touched meanwhile counts twice rather than not at all.
+    let mut untouched = HEADROOM;
+    for (pid, bytes) in reserved {
+        untouched += touched_bytes(*pid)?.map_or(0, |touched| bytes.saturating_sub(touched));
+    }
+    let (left, limit) = Cgroups::of(pid)?.memory_left()?;
+    Ok((left.saturating_sub(untouched), limit))
+}
+
+/// None if the process has ended.
+fn touched_bytes(pid: u32) -> io::Result<Option<u64>> {
+    let status = match read_if_present(Path::new(&format!("/proc/{pid}/status"))) {
+        Err(_) if !Path::new(&format!("/proc/{pid}")).try_exists()? => None,
+        status => status?,
+    };
+    let kib = status.as_deref().and_then(|status| {
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
+        line.trim_end_matches("kB").trim().parse::<u64>().ok()
+    });
+    Ok(kib.map(|kib| kib << 10))
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.room.reserved.lock().remove(&self.pid);
+    }
+}
