@@ -226,6 +226,8 @@ pub enum Harm {
     HostDisturbed,
     /// A host's machine died with its guests.
     HostDied,
+    /// A guest's process on this host was killed, and nothing else was.
+    ProcessDied,
     /// A controller or ledger member was out of reach, so decisions may have waited.
     ControlDisturbed,
     /// As `ControlDisturbed`, and the ledger may have forgotten decisions.

@@ -45,6 +45,9 @@ impl Attached {
                  and declare them in --outside-faults"
             ));
         }
+        if scenario.network().is_some() {
+            bail!(Problem::invalid("a [network] table needs a lab of its own, and so no --attach"));
+        }
         self.faults()?;
         let give_up = Instant::now() + HOSTS_UP_WITHIN;
         while let Some(cause) = unreadiness(scenario, client).await? {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use stillpoint_api::{Filter, Phase};
 use stillpoint_history::Harm;
-use stillpoint_lab::{Cluster, FaultKind, Reached, Role, Step};
+use stillpoint_lab::{Aim, Cluster, FaultKind, Reached, Role, Step};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -24,9 +24,10 @@ const LOOK_FOR_BUSY_EVERY: Duration = Duration::from_millis(20);
 /// What a fault means for the checker.
 pub fn harm_of(kind: FaultKind, role: Role) -> Harm {
     match (role, kind) {
-        (Role::Host, FaultKind::PowerOff) => Harm::HostDied,
+        (Role::Host, _) if kind.cuts_power() => Harm::HostDied,
+        (Role::Host, FaultKind::KillGuest) => Harm::ProcessDied,
         (Role::Host, _) => Harm::HostDisturbed,
-        (_, FaultKind::Wipe) => Harm::LedgerForgot,
+        (_, FaultKind::Wipe | FaultKind::Reimage) => Harm::LedgerForgot,
         _ => Harm::ControlDisturbed,
     }
 }
@@ -40,6 +41,26 @@ pub struct Damage {
     pub gone: BTreeSet<String>,
     /// The hosts among them that have lost power.
     pub dead: BTreeSet<String>,
+}
+
+struct Aimed {
+    node: String,
+    /// The move that the fault meets, if it waited for one.
+    meeting: Option<Move>,
+    /// Its host waits at the step until this is dropped.
+    reached: Option<Reached>,
+}
+
+struct Move {
+    guest: String,
+    from: String,
+    to: String,
+}
+
+impl Move {
+    fn host_at(&self, end: &Target) -> &String {
+        if *end == Target::Source { &self.from } else { &self.to }
+    }
 }
 
 pub struct Saboteur<'a> {
@@ -69,11 +90,9 @@ impl Saboteur<'_> {
             self.aim(fault, draw).await
         };
         let Some(aimed) = self.over.run_until_cancelled(aim).await else { return Ok(()) };
-        let (node, reached) = aimed?;
+        let Aimed { node, meeting, reached } = aimed?;
         let role = self.cluster.node(&node)?.role;
-        if role == Role::Host
-            && matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe | FaultKind::PowerOff)
-        {
+        if role == Role::Host && fault.kind.kills_daemon() {
             self.links.read_before_restart(self.cluster, &node).await;
         }
         let on_etcd = self.cluster.nodes().iter().any(|node| node.role == Role::Ledger);
@@ -82,8 +101,17 @@ impl Saboteur<'_> {
             Harm::LedgerForgot if on_etcd => Harm::ControlDisturbed,
             harm => harm,
         };
-        let mark = self.recorder.fault_begins(&node, harm);
-        let in_force = self.cluster.inject(fault.kind, &node).await?;
+        let hit = match fault.kind {
+            FaultKind::CutRack => self.cluster.rack_mates(&node)?,
+            _ => vec![node.clone()],
+        };
+        let marks: Vec<_> = hit.iter().map(|node| self.recorder.fault_begins(node, harm)).collect();
+        let aim = Aim {
+            node: &node,
+            guest: meeting.as_ref().map(|it| &*it.guest),
+            peer: meeting.as_ref().map(|it| if it.from == node { &*it.to } else { &*it.from }),
+        };
+        let in_force = self.cluster.inject_at(fault.kind, aim).await?;
         drop(reached);
         let at = start.elapsed().as_secs_f64();
         self.narrator.say(format!("{at:.2} s: {:?} of {node} for {}", fault.kind, fault.duration));
@@ -95,7 +123,9 @@ impl Saboteur<'_> {
                 self.damage.lock().healing -= 1;
             }
             None => {
-                self.damage.lock().gone.insert(node.clone());
+                if fault.kind != FaultKind::CutPath && harm != Harm::ProcessDied {
+                    self.damage.lock().gone.extend(hit);
+                }
                 if harm == Harm::HostDied {
                     self.damage.lock().dead.insert(node);
                     return Ok(());
@@ -105,22 +135,32 @@ impl Saboteur<'_> {
             }
         }
         self.cluster.undo(in_force).await?;
-        self.recorder.fault_ended(mark);
+        marks.into_iter().for_each(|mark| self.recorder.fault_ended(mark));
         Ok(())
     }
 
-    /// Waits until the fault can land. A host that has reached the step waits for the second value.
-    async fn aim(&self, fault: &Fault, draw: usize) -> Result<(String, Option<Reached>)> {
+    /// Waits until the fault can land.
+    async fn aim(&self, fault: &Fault, draw: usize) -> Result<Aimed> {
         let reached = match fault.when {
             Some(step) => Some(self.catch(step, &fault.target).await?),
             None => None,
         };
-        let ticket = reached.as_ref().map(|reached| &reached.attempt.ticket);
-        let node = match (&fault.target, ticket) {
+        let meeting = match (&reached, &fault.target) {
+            (Some(Reached { attempt, .. }), _) => Some(Move {
+                guest: attempt.guest.name.clone(),
+                from: attempt.ticket.from.clone(),
+                to: attempt.ticket.to.clone(),
+            }),
+            (None, end @ (Target::Source | Target::Destination)) => {
+                Some(self.busy(end, draw).await)
+            }
+            (None, _) => None,
+        };
+        let node = match (&fault.target, &meeting) {
             (Target::Node(name), _) => name.clone(),
-            (Target::Source, Some(ticket)) => ticket.from.clone(),
-            (Target::Destination, Some(ticket)) => ticket.to.clone(),
-            (end @ (Target::Source | Target::Destination), None) => self.busy(end, draw).await,
+            (end @ (Target::Source | Target::Destination), meeting) => {
+                meeting.as_ref().context("no move")?.host_at(end).clone()
+            }
             (Target::Ledger, _) => self.cluster.ledger_node().await?,
             (Target::Controller, _) => {
                 let nodes = self.cluster.nodes().into_iter();
@@ -128,7 +168,7 @@ impl Saboteur<'_> {
                 pick(controllers.map(|node| node.name).collect(), draw).context("no controller")?
             }
         };
-        Ok((node, reached))
+        Ok(Aimed { node, meeting, reached })
     }
 
     async fn catch(&self, step: Step, target: &Target) -> Result<Reached> {
@@ -143,18 +183,21 @@ impl Saboteur<'_> {
         Ok(trap.sprung().await)
     }
 
-    /// A living host at that end of a migration whose pages have begun to flow.
-    async fn busy(&self, end: &Target, draw: usize) -> String {
+    /// A migration whose pages have begun to flow, with a living host at that end.
+    async fn busy(&self, end: &Target, draw: usize) -> Move {
         loop {
             let migrations = self.recorder.migrations(Filter::default()).await.unwrap_or_default();
             let gone = self.damage.lock().gone.clone();
-            let hosts = migrations
+            let moves: Vec<_> = migrations
                 .into_iter()
                 .filter(|it| it.outcome.is_none() && it.progress.phase != Phase::Preparing)
-                .map(|it| if *end == Target::Source { it.from } else { it.to })
-                .filter(|host| !gone.contains(host));
-            if let Some(host) = pick(hosts.collect(), draw) {
-                return host;
+                .map(|it| Move { guest: it.guest, from: it.from, to: it.to })
+                .filter(|it| !gone.contains(it.host_at(end)))
+                .collect();
+            let host = pick(moves.iter().map(|it| it.host_at(end).clone()).collect(), draw);
+            if let Some(found) = moves.into_iter().find(|it| Some(it.host_at(end)) == host.as_ref())
+            {
+                return found;
             }
             sleep(LOOK_FOR_BUSY_EVERY).await;
         }

@@ -1,5 +1,6 @@
 //! The scenario file.
 
+use std::num::NonZero;
 use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use serde::Deserialize;
 use stillpoint_api::{
     Content, GuestState, Limit, NewGuest, Problem, Rate, Size, Span, Workload, check_name,
 };
-use stillpoint_lab::{FaultKind, Step, host_name};
+use stillpoint_lab::{FaultKind, Network, Step, host_name};
 use toml::Spanned;
 
 use crate::population::guest_name;
@@ -27,6 +28,7 @@ pub struct Scenario {
     #[serde(default)]
     pub seed: u64,
     fleet: Spanned<Fleet>,
+    network: Option<Spanned<Network>>,
     drain: Spanned<Drain>,
     guests: Vec<Spanned<Group>>,
     storm: Option<Spanned<Storm>>,
@@ -40,12 +42,14 @@ pub struct Fleet {
     pub hosts: usize,
     pub link: Limit<Rate>,
     pub host_memory: Size,
+    pub racks: Option<NonZero<usize>>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Drain {
-    pub hosts: usize,
+    hosts: Option<usize>,
+    racks: Option<usize>,
     pub deadline: Option<Span>,
     pub max_in_flight: Option<u32>,
     pub per_host: Option<u32>,
@@ -185,6 +189,10 @@ impl Scenario {
         self.fleet.as_ref()
     }
 
+    pub fn network(&self) -> Option<&Network> {
+        self.network.as_ref().map(AsRef::as_ref)
+    }
+
     pub fn drain(&self) -> &Drain {
         self.drain.as_ref()
     }
@@ -201,11 +209,22 @@ impl Scenario {
         self.faults.iter().map(AsRef::as_ref)
     }
 
-    /// How many hosts, from `host-0` on, have this group.
-    pub fn hosts_of(&self, group: &Group) -> usize {
+    pub fn is_drained(&self, host: usize) -> bool {
+        match (self.drain().racks, self.fleet().racks) {
+            (Some(drained), Some(racks)) => host % racks < drained,
+            _ => Some(host) < self.drain().hosts,
+        }
+    }
+
+    pub fn drained(&self) -> impl Iterator<Item = usize> {
+        (0..self.fleet().hosts).filter(|host| self.is_drained(*host))
+    }
+
+    /// The hosts that have this group.
+    pub fn hosts_of(&self, group: &Group) -> Vec<usize> {
         match group.on {
-            On::Drained => self.drain().hosts,
-            On::All => self.fleet().hosts,
+            On::Drained => self.drained().collect(),
+            On::All => (0..self.fleet().hosts).collect(),
         }
     }
 
@@ -221,12 +240,25 @@ impl Scenario {
         let size = format!("fleet.hosts is from 2 to {MAX_HOSTS}, not {}", fleet.hosts);
         rule(&self.fleet, (2..=MAX_HOSTS).contains(&fleet.hosts), size)?;
         rule(&self.fleet, fleet.link != Limit(Some(Rate(0))), "fleet.link must be above zero")?;
+        let racks = fleet.racks.map(NonZero::get);
+        rule(&self.fleet, racks <= Some(fleet.hosts), "fleet.racks is at most fleet.hosts")?;
+        if let Some(table) = &self.network {
+            let checked = table.as_ref().check(racks.is_some());
+            checked.map_err(|problem| (Some(table.span()), problem.detail))?;
+        }
+        let (key, drained, all) = match (drain.hosts, drain.racks, racks) {
+            (Some(drained), None, _) => ("hosts", drained, fleet.hosts),
+            (None, Some(drained), Some(racks)) => ("racks", drained, racks),
+            (None, Some(_), None) => {
+                return rule(&self.drain, false, "drain.racks needs fleet.racks");
+            }
+            _ => return rule(&self.drain, false, "give either drain.hosts or drain.racks"),
+        };
         let share = format!(
-            "drain.hosts is from 1 to {}, so that a host is left to take the guests, not {}",
-            fleet.hosts - 1,
-            drain.hosts
+            "drain.{key} is from 1 to {}, so that a host is left to take the guests, not {drained}",
+            all - 1
         );
-        rule(&self.drain, (1..fleet.hosts).contains(&drain.hosts), share)?;
+        rule(&self.drain, (1..all).contains(&drained), share)?;
         let zero = drain.deadline == Some(Span(Duration::ZERO));
         rule(&self.drain, !zero, "drain.deadline must be above zero")?;
         rule(&self.drain, drain.max_in_flight != Some(0), "drain.max_in_flight is at least 1")?;
@@ -238,13 +270,14 @@ impl Scenario {
         for (index, table) in self.guests.iter().enumerate() {
             let group = table.as_ref();
             let about = |cause: &dyn std::fmt::Display| format!("group {:?}: {cause}", group.name);
+            let hosts = self.hosts_of(group);
             // The last guest has the longest name.
             check_name("group", &group.name)
-                .and_then(|()| group.guest(self.hosts_of(group), group.per_host).check())
+                .and_then(|()| group.guest(hosts[hosts.len() - 1], group.per_host).check())
                 .map_err(|problem| (Some(table.span()), about(&problem)))?;
             let repeated = self.groups().take(index).any(|other| other.name == group.name);
             rule(table, !repeated, about(&"an earlier group has this name"))?;
-            count = count.saturating_add(group.per_host.saturating_mul(self.hosts_of(group)));
+            count = count.saturating_add(group.per_host.saturating_mul(hosts.len()));
             let too_many = format!("a scenario has at most {MAX_GUESTS} guests");
             rule(table, count <= MAX_GUESTS, about(&too_many))?;
             bytes_per_host += group.memory.0 * group.per_host as u64;
@@ -281,7 +314,19 @@ impl Scenario {
 
     /// Controllers and ledger members are checked once the lab says how many it has.
     fn check_fault(&self, table: &Spanned<Fault>) -> Result<(), Flaw> {
-        let Target::Node(name) = &table.as_ref().target else { return Ok(()) };
+        let Fault { kind, target, .. } = table.as_ref();
+        let is_an_end = matches!(target, Target::Source | Target::Destination);
+        let is_host = is_an_end || matches!(target, Target::Node(it) if it.starts_with("host-"));
+        rule(
+            table,
+            is_host || !kind.needs_host(),
+            "this kind of fault needs a host as its target",
+        )?;
+        let cause = "cut_path needs the target source or destination";
+        rule(table, is_an_end || *kind != FaultKind::CutPath, cause)?;
+        let has_racks = self.fleet().racks.is_some();
+        rule(table, has_racks || *kind != FaultKind::CutRack, "cut_rack needs fleet.racks")?;
+        let Target::Node(name) = target else { return Ok(()) };
         let number = |prefix| name.strip_prefix(prefix)?.parse::<usize>().ok();
         let known = number("host-").is_some_and(|host| host < self.fleet().hosts)
             || number("controller-").or(number("ledger-")).is_some();

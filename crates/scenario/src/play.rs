@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_api::{Drain, Filter, Migration, Outcome, Size};
 use stillpoint_history::{Event, History};
 use stillpoint_http::{Client, ClientConfig, new_request_id};
-use stillpoint_lab::host_name;
+use stillpoint_lab::{Cluster, host_name};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -21,6 +22,7 @@ use crate::operator::{Ending, Operator};
 use crate::population::Member;
 use crate::report::Evidence;
 use crate::retry::{Grace, persist_for};
+use crate::silences::Silences;
 use crate::storm::Storm;
 use crate::venue::{Stage, Venue};
 use crate::{Narrator, Recorder, Report, Scenario, meters};
@@ -67,6 +69,7 @@ struct Performance<'a> {
     narrator: &'a Narrator,
     recorder: Recorder,
     links: Links,
+    silences: Silences,
     damage: Mutex<Damage>,
     /// The last look at each migration, since a ledger may forget them.
     migrations: Mutex<BTreeMap<String, Migration>>,
@@ -80,8 +83,18 @@ impl<'a> Performance<'a> {
         narrator: &'a Narrator,
     ) -> Result<Self> {
         let recorder = Recorder::new(Client::new(venue.access())?);
-        let (links, damage, migrations) = Default::default();
-        Ok(Self { scenario, members, venue, narrator, recorder, links, damage, migrations })
+        let (links, silences, damage, migrations) = Default::default();
+        Ok(Self {
+            scenario,
+            members,
+            venue,
+            narrator,
+            recorder,
+            links,
+            silences,
+            damage,
+            migrations,
+        })
     }
 
     async fn run(&self) -> Result<Run> {
@@ -93,12 +106,15 @@ impl<'a> Performance<'a> {
 
         narrator.say(format!(
             "Draining {} of {} hosts",
-            scenario.drain().hosts,
+            scenario.drained().count(),
             scenario.fleet().hosts
         ));
+        let switch_stats = || venue.own().and_then(Cluster::take_switch_stats);
+        switch_stats();
         let cpu_before = venue.daemon_cpu();
         let mut storm = Storm::start(scenario, members, callers, venue.own().is_some());
         let (ending, cpu_after) = self.drain(&mut storm).await?;
+        let switch = switch_stats();
         narrator.say("Checking every guest");
         let grace = Grace::begin();
         let metered = meters::after_drain(client, members, &calm, grace).await;
@@ -116,6 +132,10 @@ impl<'a> Performance<'a> {
             cluster.faults()?.into_iter().for_each(|fault| self.recorder.push(Event::Fault(fault)));
         }
         let history = self.recorder.finish(venue.witnesses()?);
+        let faults = history.events.iter().filter_map(|event| match event {
+            Event::Fault(fault) => Some(fault),
+            _ => None,
+        });
         let report = Report::new(Evidence {
             scenario,
             members,
@@ -127,6 +147,8 @@ impl<'a> Performance<'a> {
             migrations: std::mem::take(&mut *self.migrations.lock()).into_values().collect(),
             storm,
             links: &self.links,
+            false_silences: self.silences.unexplained_by(faults),
+            switch,
             daemon_cpu: cpu_after
                 .zip(cpu_before)
                 .map(|(after, before)| after.saturating_sub(before)),
@@ -146,7 +168,7 @@ impl<'a> Performance<'a> {
             persist_for(CREATE_WITHIN, || self.recorder.create(spec.clone())).await?;
             persist_for(CREATE_WITHIN, || self.recorder.sum(member.name())).await
         };
-        let at_once = (4 * self.scenario.drain().hosts).min(2 * CALLS_AT_ONCE);
+        let at_once = (4 * self.scenario.drained().count()).min(2 * CALLS_AT_ONCE);
         let made = stream::iter(self.members).map(|member| async move {
             make(member).await.with_context(|| format!("cannot make the guest {}", member.name()))
         });
@@ -186,7 +208,8 @@ impl<'a> Performance<'a> {
             narrator.end_bars();
             Ok((ending?, cpu))
         };
-        let watch = async { Ok(over.run_until_cancelled(self.watch_migrations()).await) };
+        let watches = join(self.watch_migrations(), self.silences.watch(recorder.client()));
+        let watch = async { Ok(over.run_until_cancelled(watches).await) };
         let ((ending, cpu), (), _) =
             tokio::try_join!(operate, self.suffer_faults(start, &over), watch)?;
         operator.wind_up(&ending).await;

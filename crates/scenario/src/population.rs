@@ -17,6 +17,7 @@ pub fn guest_name(group: &str, host: usize, index: usize) -> String {
 pub struct Member {
     pub spec: NewGuest,
     pub group: String,
+    pub host: usize,
     /// Whether it starts on a drained host.
     pub to_move: bool,
 }
@@ -38,12 +39,13 @@ impl Scenario {
         let mut seeds = stream(self.seed, Purpose::Contents);
         let mut members = Vec::new();
         for group in self.groups() {
+            let hosts = self.hosts_of(group);
             for index in 0..group.per_host {
-                for host in 0..self.hosts_of(group) {
+                for &host in &hosts {
                     let mut spec = group.guest(host, index);
                     spec.workload.seed = Some(seeds.random());
-                    let to_move = host < self.drain().hosts;
-                    members.push(Member { spec, group: group.name.clone(), to_move });
+                    let to_move = self.is_drained(host);
+                    members.push(Member { spec, group: group.name.clone(), host, to_move });
                 }
             }
         }
@@ -51,22 +53,12 @@ impl Scenario {
     }
 
     pub(crate) fn drained_hosts(&self) -> Vec<String> {
-        (0..self.drain().hosts).map(host_name).collect()
+        self.drained().map(host_name).collect()
     }
 
     pub(crate) fn longest_deadline(&self) -> Duration {
         let largest = self.groups().map(|group| group.memory.0).max().unwrap_or(0);
         self.drain().deadline.map_or(default_deadline(largest), |deadline| deadline.0)
-    }
-
-    /// The least time in which the links can carry the memory that must move. `None` if they have
-    /// no limit.
-    pub(crate) fn floor_s(&self, members: &[Member]) -> Option<f64> {
-        let link = self.fleet().link.0?.0 as f64;
-        let total: u64 = members.iter().filter(|it| it.to_move).map(Member::nonzero_bytes).sum();
-        // Every drained host has the same guests.
-        let (drained, others) = (self.drain().hosts, self.fleet().hosts - self.drain().hosts);
-        Some(total as f64 / link / drained.min(others) as f64)
     }
 
     /// Every guest once, and a second copy of those that can be moving at one time.
@@ -76,7 +68,7 @@ impl Scenario {
         let mut moving: Vec<Needs> = members.iter().filter(|it| it.to_move).map(of).collect();
         moving.sort_by_key(|needs| std::cmp::Reverse(needs.memory_bytes));
         // One more than is copied, since the next is prepared meanwhile.
-        let at_once = self.drain().hosts * (self.drain().per_host.unwrap_or(1) as usize + 1);
+        let at_once = self.drained().count() * (self.drain().per_host.unwrap_or(1) as usize + 1);
         let copies = members.iter().map(of).chain(moving.into_iter().take(at_once));
         copies.fold(Needs::default(), |sum, needs| sum + needs)
     }

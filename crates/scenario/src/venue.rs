@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use stillpoint_guest::Witness;
 use stillpoint_http::ClientConfig;
-use stillpoint_lab::{Cluster, LabConfig, LedgerKind};
+use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Network};
 
 use crate::Scenario;
 use crate::attached::Attached;
@@ -35,16 +35,16 @@ pub enum Venue<'a> {
 impl Stage {
     pub(crate) async fn start(&self, scenario: &Scenario, members: &[Member]) -> Result<Cluster> {
         let fleet = scenario.fleet();
+        let drops = scenario.faults().any(|fault| fault.kind.needs_network());
         let cluster = Cluster::start(LabConfig {
             hosts: fleet.hosts,
             link: fleet.link,
             host_memory: fleet.host_memory,
             ledger: self.ledger,
             controllers: self.controllers,
-            network: scenario
-                .faults()
-                .any(|fault| fault.kind.needs_network())
-                .then(Default::default),
+            racks: fleet.racks,
+            network: scenario.network().cloned().or(drops.then(Network::default)),
+            fallible_syncs: scenario.faults().any(|fault| fault.kind == FaultKind::FailSyncs),
             steps: scenario.faults().any(|fault| fault.when.is_some()),
             witness: true,
             guests: scenario.needs(members),

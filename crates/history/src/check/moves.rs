@@ -42,11 +42,10 @@ impl World<'_> {
         self.faults.iter().any(|fault| fault.harm == Harm::LedgerForgot)
     }
 
-    /// When each death of this host began and ended.
-    fn deaths(&self, host: &str) -> impl Iterator<Item = (Nanos, Nanos)> {
-        let deaths =
-            self.faults.iter().filter(move |it| it.harm == Harm::HostDied && it.node == host);
-        deaths.map(|fault| (fault.from, fault.until.unwrap_or(NEVER)))
+    /// When each fault of that kind on this host began and ended.
+    fn harms(&self, host: &str, harm: Harm) -> impl Iterator<Item = (Nanos, Nanos)> {
+        let faults = self.faults.iter().filter(move |it| it.harm == harm && it.node == host);
+        faults.map(|fault| (fault.from, fault.until.unwrap_or(NEVER)))
     }
 
     /// Whether faults explain that a decision which was `due` had not been made `at` that time. An
@@ -182,7 +181,9 @@ fn commits<'a>(record: &'a Record) -> impl Iterator<Item = Migration<'a>> {
 pub fn abort_for_a_dead_destination(record: &Record, world: &World) -> Verdict {
     for migration in commits(record) {
         let MigrationLook { id, to, during, .. } = migration.first;
-        for (died, _) in world.deaths(to).filter(|(died, _)| during.returned() < *died) {
+        for (died, _) in
+            world.harms(to, Harm::HostDied).filter(|(died, _)| during.returned() < *died)
+        {
             let due = died.saturating_add(LAST_WORD);
             require!(
                 migration.undecided_at().all(|at| world.may_be_undecided(migration.first, due, at)),
@@ -199,7 +200,9 @@ pub fn lose_only_with_the_machine(record: &Record, world: &World) -> Verdict {
     let last = record.looks.last();
     let last_seen = last.map_or(0, |look| look.during.sent());
     let died = |host: &&str| {
-        world.deaths(host).any(|(from, until)| from <= missing.at && until >= last_seen)
+        let mut deaths =
+            world.harms(host, Harm::HostDied).chain(world.harms(host, Harm::ProcessDied));
+        deaths.any(|(from, until)| from <= missing.at && until >= last_seen)
     };
     let named = |host: &&str| missing.host.as_deref().is_none_or(|named| named == *host);
     let owners = possible_owners(record, world, missing);

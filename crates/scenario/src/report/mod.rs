@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::Serialize;
 use stillpoint_api::{Blocker, Code, Guest, Migration, Outcome};
 use stillpoint_history::Violation;
+use stillpoint_lab::SwitchStats;
 
 use self::guests::{Cost, reboots_delivered, writes_delivered};
 pub use self::guests::{Impact, LostWork};
@@ -39,6 +40,7 @@ pub struct Report {
     pub aborted: usize,
     pub peak_in_flight: u64,
     pub faults_unfired: usize,
+    pub false_silences: usize,
     #[serde(flatten)]
     pub impact: Impact,
     pub pause_ms: Spread,
@@ -61,6 +63,8 @@ pub struct Report {
     pub pause_refusals: BTreeMap<Code, u64>,
     /// How many migrations aborted for each reason.
     pub abort_reasons: BTreeMap<String, u64>,
+    /// Null unless the lab has a network of its own.
+    pub switch: Option<SwitchStats>,
     /// Why a drain that was given up did not end.
     pub blockers: Vec<Blocker>,
 }
@@ -77,6 +81,8 @@ pub(crate) struct Evidence<'a> {
     pub migrations: Vec<Migration>,
     pub storm: Tally,
     pub links: &'a Links,
+    pub false_silences: usize,
+    pub switch: Option<SwitchStats>,
     pub daemon_cpu: Option<Duration>,
     pub faults_fired: usize,
 }
@@ -176,6 +182,8 @@ impl Report {
             aborted: evidence.ended(Outcome::Aborted).count(),
             peak_in_flight: links.peak_in_flight(),
             faults_unfired: scenario.faults().count().saturating_sub(evidence.faults_fired),
+            false_silences: evidence.false_silences,
+            switch: evidence.switch,
             impact: impact_on(None),
             pause_ms: storm.pause_ms.iter().copied().collect(),
             pause_executing_ms: storm.pause_executing_ms.iter().copied().collect(),

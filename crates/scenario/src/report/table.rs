@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use stillpoint_history::Violation;
+use stillpoint_lab::SwitchStats;
 
 use super::{Impact, Report, Spread};
 
@@ -84,6 +85,12 @@ impl Report {
         list(f, self.pause_refusals.iter().map(|(code, count)| format!("{count} x {code:?}")))?;
         if faults_fired + faults_unfired > 0 {
             row(f, "Faults", format!("{faults_fired} fired, {faults_unfired} unfired"))?;
+        }
+        if self.false_silences > 0 {
+            row(f, "Silences", format!("{} of hosts that had no fault", self.false_silences))?;
+        }
+        if let Some(SwitchStats { late_p99_ms, overflows, .. }) = self.switch {
+            row(f, "Switch", format!("{late_p99_ms:.2} ms late at p99, {overflows} overflows"))?;
         }
         row(f, "Load", format!("{} of what was asked for", percent(Some(self.load_delivered))))
     }

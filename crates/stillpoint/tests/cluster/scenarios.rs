@@ -1,5 +1,6 @@
 //! `lab run`, `lab check`, `lab campaign` and `demo`.
 
+use std::process::Stdio;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -143,6 +144,81 @@ async fn faults_fire_on_busy_hosts_and_the_living_are_emptied() {
     let figure = |pointer| figure(&report, pointer);
     assert_eq!(["/faults_fired", "/faults_unfired", "/left"].map(figure), [2.0, 1.0, 0.0]);
     assert!(figure("/lost") >= 1.0 && figure("/lost") + figure("/moved") == 8.0, "{report:#}");
+}
+
+/// Rack 0 leaves through an uplink of half a link, of which the cluster knows nothing.
+fn across_racks() -> String {
+    let network = "racks = 2\n[network]\nuplink = '200Mbit'\nrtt = '1ms'\n[drain]\nracks = 1";
+    SMALL.replace("[drain]\nhosts = 2", network)
+}
+
+#[tokio::test]
+async fn a_rack_is_drained_no_faster_than_its_uplink_and_through_cuts() {
+    let fault = |kind, target, duration| {
+        format!(
+            "[[faults]]\nat = '0s'\nkind = '{kind}'\ntarget = '{target}'\nduration = '{duration}'\n"
+        )
+    };
+    let text = [
+        across_racks(),
+        fault("cut_path", "source", "500ms"),
+        fault("cut_rack", "host-1", "500ms"),
+        fault("kill_guest", "destination", "1ms"),
+    ];
+    let report = good_report_of(&with_scenario(&text.concat()), "lab run it.toml --json").await;
+    let figure = |pointer| figure(&report, pointer);
+    assert_eq!(["/to_move", "/left", "/faults_fired"].map(figure), [8.0, 0.0, 3.0]);
+    assert_eq!(figure("/floor_s"), f64::from(64 << 20) / 25e6);
+    assert!(figure("/ratio") > 1.04 && figure("/switch/late_max_ms") > 0.0, "{report:#}");
+}
+
+/// The hosts are sound, and only the controller cannot hear them.
+#[tokio::test]
+async fn a_host_that_is_called_silent_counts_unless_it_has_a_fault() {
+    for (target, counted) in [("controller-0", 4.0), ("host-0", 0.0)] {
+        let fault = format!(
+            "[[faults]]\nat = '0s'\nkind = 'partition'\ntarget = '{target}'\nduration = '9s'"
+        );
+        let dir = with_scenario(&(SMALL.split("[storm]").next().unwrap().to_owned() + &fault));
+        let report = good_report_of(&dir, "lab run it.toml --json").await;
+        assert_eq!(figure(&report, "/false_silences"), counted, "{report:#}");
+    }
+}
+
+/// Runs the program in a user namespace of its own, after a shell command there.
+fn confined(dir: &TempDir, setup: &str, line: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args([
+        "--user",
+        "--map-root-user",
+        "sh",
+        "-ec",
+        &format!("{setup} \"$0\" {line}"),
+        PROGRAM,
+    ]);
+    command.current_dir(dir).env("TMPDIR", dir.path()).kill_on_drop(true);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+#[tokio::test]
+async fn a_network_needs_no_root() {
+    let dir = with_scenario(&across_racks());
+    let setup = "exec unshare --map-user=1234 --map-group=1234";
+    assert!(
+        run(&mut confined(&dir, setup, "lab run it.toml")).await.done().contains("8 of 8 moved")
+    );
+}
+
+#[tokio::test]
+async fn without_user_namespaces_a_network_is_refused_by_name_and_a_plain_lab_runs() {
+    let setup = "echo 0 >/proc/sys/user/max_user_namespaces; exec";
+    let (networked, plain) = (with_scenario(&across_racks()), with_scenario(SMALL));
+    let refusal = run(&mut confined(&networked, setup, "lab run it.toml")).await;
+    refusal.assert_fails(1, "user.max_user_namespaces");
+    assert!(
+        run(&mut confined(&plain, setup, "lab run it.toml")).await.done().contains("8 of 8 moved")
+    );
 }
 
 #[tokio::test]

@@ -1,0 +1,107 @@
+//! The least time in which the network can carry the memory that must move.
+
+use std::collections::BTreeMap;
+
+use crate::Scenario;
+use crate::population::Member;
+
+#[derive(Default)]
+struct Rack<'a> {
+    /// Guest memory that its hosts can still take, if they are not drained.
+    room: u64,
+    movers: Vec<&'a Member>,
+}
+
+impl Rack<'_> {
+    /// The non-zero memory that cannot stay, even if the densest guests do, and a part of the next.
+    fn outflow(mut self) -> f64 {
+        let density = |guest: &Member| guest.nonzero_bytes() as f64 / guest.spec.memory.0 as f64;
+        self.movers.sort_by(|a, b| density(b).total_cmp(&density(a)));
+        let leaving = self.movers.into_iter().map(|guest| {
+            let staying = self.room.min(guest.spec.memory.0);
+            self.room -= staying;
+            (guest.spec.memory.0 - staying) as f64 * density(guest)
+        });
+        leaving.sum()
+    }
+}
+
+impl Scenario {
+    /// `None` if nothing has a limit.
+    pub(crate) fn floor_s(&self, members: &[Member]) -> Option<f64> {
+        [self.links_floor_s(members), self.uplinks_floor_s(members)]
+            .into_iter()
+            .flatten()
+            .reduce(f64::max)
+    }
+
+    fn links_floor_s(&self, members: &[Member]) -> Option<f64> {
+        let rates = [self.fleet().link.0, self.network().and_then(|network| network.link.0)];
+        let link = rates.into_iter().flatten().map(|rate| rate.0).min()?;
+        let total: u64 = members.iter().filter(|it| it.to_move).map(Member::nonzero_bytes).sum();
+        // Every drained host has the same guests.
+        let drained = self.drained().count();
+        Some(total as f64 / link as f64 / drained.min(self.fleet().hosts - drained) as f64)
+    }
+
+    fn uplinks_floor_s(&self, members: &[Member]) -> Option<f64> {
+        let (uplink, count) = (self.network()?.uplink.0?.0 as f64, self.fleet().racks?);
+        let mut racks = BTreeMap::<_, Rack>::new();
+        for host in (0..self.fleet().hosts).filter(|host| !self.is_drained(*host)) {
+            let rack = racks.entry(host % count).or_default();
+            rack.room = rack.room.saturating_add(self.fleet().host_memory.0);
+        }
+        for member in members {
+            let rack = racks.entry(member.host % count).or_default();
+            match member.to_move {
+                true => rack.movers.push(member),
+                false => rack.room -= member.spec.memory.0,
+            }
+        }
+        let receiving = racks.values().filter(|rack| rack.room > 0).count().max(1);
+        let outflows: Vec<_> = racks.into_values().map(Rack::outflow).collect();
+        let inflow = outflows.iter().sum::<f64>() / receiving as f64;
+        Some(outflows.into_iter().fold(inflow, f64::max) / uplink)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Six hosts in three racks, each with 150 MiB of guests, of which 100 MiB are not zero.
+    fn floor_s(host_mib: u32, told: &str, network: &str, drain: &str) -> Option<f64> {
+        let group = |name, memory, fill| {
+            format!(
+                "{{name='{name}', on='all', per_host=1, vcpus=2, memory='{memory}', fill={fill}}}"
+            )
+        };
+        let text = format!(
+            "fleet = {{hosts=6, racks=3, link='{told}', host_memory='{host_mib}MiB'}}
+             network = {{{network}}}
+             drain = {{{drain}}}
+             guests = [{}, {}]",
+            group("sparse", "100MiB", 0.5),
+            group("dense", "50MiB", 1.0),
+        );
+        let scenario: Scenario = text.parse().unwrap();
+        scenario.floor_s(&scenario.population())
+    }
+
+    #[test]
+    fn a_link_counts_with_the_lower_of_its_told_and_its_true_rate() {
+        assert_eq!(floor_s(999, "unlimited", "", "hosts=1"), None);
+        assert_eq!(floor_s(999, "unlimited", "link='50MiB/s'", "hosts=1"), Some(2.0));
+        assert_eq!(floor_s(999, "25MiB/s", "link='50MiB/s'", "hosts=1"), Some(4.0));
+        assert_eq!(floor_s(999, "100MiB/s", "link='50MiB/s'", "hosts=4"), Some(4.0));
+    }
+
+    #[test]
+    fn an_uplink_counts_for_what_cannot_stay_in_the_rack() {
+        let uplink = "uplink='10MiB/s'";
+        assert_eq!(floor_s(300, "unlimited", uplink, "hosts=1"), Some(0.0));
+        assert_eq!(floor_s(220, "unlimited", uplink, "hosts=1"), Some(4.0));
+        assert_eq!(floor_s(999, "unlimited", uplink, "racks=1"), Some(20.0));
+        assert_eq!(floor_s(999, "unlimited", uplink, "racks=2"), Some(40.0));
+    }
+}
