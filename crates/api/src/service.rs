@@ -28,7 +28,7 @@ pub enum GuestCall {
     Snapshot { request_id: String },
 }
 
-/// A command, before a daemon has made a delivery of it. The fields are those of a `Request`.
+/// A command, before a daemon has made a delivery of it. Most fields are those of a `Request`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommandCall {
     pub command: Command,
@@ -36,11 +36,20 @@ pub struct CommandCall {
     pub seen_epoch: Option<u64>,
     /// The token's name. `None` may end anybody's hold.
     pub caller: Option<String>,
+    /// It must not act after this.
+    #[serde(skip)]
+    pub deadline: Option<std::time::Instant>,
 }
 
 impl CommandCall {
     pub fn new(request_id: impl Into<String>, command: Command) -> Self {
-        Self { command, request_id: request_id.into(), seen_epoch: None, caller: None }
+        Self {
+            command,
+            request_id: request_id.into(),
+            seen_epoch: None,
+            caller: None,
+            deadline: None,
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 pub mod access;
 mod bodies;
 mod client;
+mod clock;
 mod server;
 
 pub use bodies::*;

@@ -63,9 +63,11 @@ impl Courier {
         &self,
         route: &Arc<D>,
         guest: GuestId,
-        CommandCall { command, request_id: id, seen_epoch, caller }: CommandCall,
+        call: CommandCall,
         deadline: Instant,
     ) -> Result<Answer> {
+        let deadline = call.deadline.map_or(deadline, |own| deadline.min(own.into()));
+        let CommandCall { command, request_id: id, seen_epoch, caller, .. } = call;
         let is_pause = matches!(command, Command::Pause { .. });
         if is_pause {
             self.traffic.check_pause(&guest)?;

@@ -42,7 +42,9 @@ impl Servers {
 
     pub async fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
         let body = self
-            .race(call, |server| async move { server.read(server.send(call).await?).await })
+            .race(call, |server, deadline| async move {
+                server.read(server.send(call, deadline).await?).await
+            })
             .await?;
         serde_json::from_slice(&body)
             .map_err(|cause| Problem::unreachable(format!("the reply is malformed: {cause}")))
@@ -50,13 +52,17 @@ impl Servers {
 
     /// Like `call`, but leaves the body to be read.
     pub async fn open(&self, call: &Call) -> Result<Response<Incoming>> {
-        self.race(call, |server| server.send(call)).await
+        self.race(call, |server, deadline| server.send(call, deadline)).await
     }
 
     /// Each server gets one trip, and a second if its connection broke, so the loop ends even
     /// before the deadline. Trips overlap only while a server is silent to everybody, so a server
     /// that is merely busy does not have its load doubled.
-    async fn race<'a, T, F>(&'a self, call: &Call, trip: impl Fn(&'a Server) -> F) -> Result<T>
+    async fn race<'a, T, F>(
+        &'a self,
+        call: &Call,
+        trip: impl Fn(&'a Server, Instant) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T, Failure>>,
     {
@@ -65,7 +71,7 @@ impl Servers {
         let halfway = deadline - call.pace.limit() / 2;
         let patience = call.pace.patience();
         let start = |(server, is_second): (&'a Server, bool)| {
-            let outcome = trip(server);
+            let outcome = trip(server, deadline);
             async move { (server, is_second, outcome.await) }
         };
         let mut waiting: Vec<_> = self.worst_first().map(|server| (server, false)).collect();

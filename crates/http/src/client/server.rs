@@ -8,19 +8,21 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Response, Uri};
+use hyper::{Method, Request, Response, StatusCode, Uri};
 use hyper_rustls::{HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use serde::Serialize;
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_wire::COMMAND_BUDGET;
+use stillpoint_wire::{COMMAND_BUDGET, PeerClock};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tower::BoxError;
 use tower::timeout::Timeout;
 use tower::util::BoxCloneSyncService;
+
+use crate::clock::{CLOCK, DEADLINE, LATEST_ARRIVAL, Time};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 /// Pings find a frozen server under a lengthy call.
@@ -28,6 +30,8 @@ const PING_EVERY: Duration = Duration::from_secs(2);
 const PING_WITHIN: Duration = Duration::from_secs(10);
 /// How long a server that failed or fell silent is tried last.
 const SHUN_FOR: Duration = Duration::from_secs(5);
+/// How long a connection is kept idle, and the reading of its server's clock with it.
+const IDLE_FOR: Duration = Duration::from_secs(60);
 
 /// How long a call may take.
 #[derive(Clone, Copy, PartialEq)]
@@ -87,7 +91,31 @@ pub enum Failure {
 }
 
 type Dialer = BoxCloneSyncService<Uri, MaybeHttpsStream<TokioIo<TcpStream>>, BoxError>;
-type Connection = legacy::Client<Dialer, Full<Bytes>>;
+
+struct Connection {
+    client: legacy::Client<Dialer, Full<Bytes>>,
+    /// The id of the server's clock, and what is known of it.
+    clock: Mutex<Option<(u64, PeerClock)>>,
+}
+
+impl Connection {
+    fn time_at(&self, instant: Instant) -> Time {
+        match self.clock.lock().filter(|(_, clock)| clock.age() < IDLE_FOR) {
+            Some((id, clock)) => Time { clock: Some(id), since_start: clock.at(instant) },
+            None => Time { clock: None, since_start: instant - Instant::now() },
+        }
+    }
+
+    fn hear(&self, response: &Response<Incoming>) {
+        if let Ok(Some(Time { clock: Some(id), since_start })) = Time::of(response.headers(), CLOCK)
+        {
+            match &mut *self.clock.lock() {
+                Some((known, clock)) if *known == id => clock.hear(since_start),
+                other => *other = Some((id, PeerClock::new(since_start))),
+            }
+        }
+    }
+}
 
 pub struct Server {
     pub url: String,
@@ -142,15 +170,35 @@ impl Server {
         self.standing.lock().shunned_until = Some(Instant::now() + SHUN_FOR);
     }
 
-    /// Returns a successful response, with its body still to be read.
-    pub async fn send(&self, call: &Call) -> Result<Response<Incoming>, Failure> {
+    async fn request(
+        &self,
+        connection: &Connection,
+        call: &Call,
+        deadline: Instant,
+    ) -> Result<Response<Incoming>, Failure> {
         let request = Request::builder()
             .method(&call.method)
             .uri(format!("{}{}", self.url, call.path))
             .header(AUTHORIZATION, &self.authorization)
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
+            .header(DEADLINE, connection.time_at(deadline.min(Instant::now() + LATEST_ARRIVAL)))
             .body(Full::new(call.body.clone()))
             .map_err(|cause| Failure::Refused(Problem::invalid(cause)))?;
+        let response = connection.client.request(request).await.map_err(|error| {
+            // It may be another run of the server that answers next.
+            *connection.clock.lock() = None;
+            Failure::Broken(Problem { unsent: error.is_connect(), ..self.broken(&error) })
+        })?;
+        connection.hear(&response);
+        Ok(response)
+    }
+
+    /// Returns a successful response, with its body still to be read.
+    pub async fn send(
+        &self,
+        call: &Call,
+        deadline: Instant,
+    ) -> Result<Response<Incoming>, Failure> {
         let connection = match call.pace {
             Pace::Command => {
                 &self.commands[self.turn.fetch_add(1, Ordering::Relaxed) % self.commands.len()]
@@ -158,9 +206,11 @@ impl Server {
             Pace::Relayed => &self.relayed,
             Pace::Ordinary | Pace::Lengthy => &self.others,
         };
-        let response = connection.request(request).await.map_err(|error| {
-            Failure::Broken(Problem { unsent: error.is_connect(), ..self.broken(&error) })
-        })?;
+        let mut response = self.request(connection, call, deadline).await?;
+        // It was late, or only seemed so for want of the reading that has now come.
+        if response.status() == StatusCode::REQUEST_TIMEOUT {
+            response = self.request(connection, call, deadline).await?;
+        }
         let status = response.status();
         if status.is_success() {
             self.standing.lock().last_answer = Some(Instant::now());
@@ -197,14 +247,16 @@ fn connection(tls: &rustls::ClientConfig, adapts_window: bool) -> Connection {
         .https_only()
         .enable_http2()
         .wrap_connector(tcp);
-    legacy::Client::builder(TokioExecutor::new())
+    let client = legacy::Client::builder(TokioExecutor::new())
         .http2_only(true)
         .http2_adaptive_window(adapts_window)
         .timer(TokioTimer::new())
         .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(IDLE_FOR)
         .http2_keep_alive_interval(PING_EVERY)
         .http2_keep_alive_timeout(PING_WITHIN)
         // A server that thaws answers all the calls that were given up meanwhile.
         .http2_max_local_error_reset_streams(None)
-        .build(Dialer::new(Timeout::new(https, CONNECT_WITHIN)))
+        .build(Dialer::new(Timeout::new(https, CONNECT_WITHIN)));
+    Connection { client, clock: Mutex::default() }
 }

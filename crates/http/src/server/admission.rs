@@ -1,4 +1,4 @@
-//! What every request passes before its handler: token, scope, size and room.
+//! What every request passes before its handler: token, scope, size, deadline and room.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,6 +20,7 @@ use super::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
 use super::turnstile::Turnstile;
 use super::{Api, Shared};
 use crate::access::{Claims, Scope};
+use crate::clock::CLOCK;
 
 const PROMPT: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(2);
@@ -46,13 +47,14 @@ pub async fn admit(State(api): Shared, request: Request, next: Next) -> Response
     let began = Instant::now();
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("", MatchedPath::as_str);
-    let response = screen_and_serve(&api, route, request, next).await.into_response();
+    let mut response = screen_and_serve(&api, route, request, next).await.into_response();
     let refusal = response.extensions().get().copied();
     // A command that has used up its time is answered at once.
     if refusal == Some(Code::Overloaded) && began.elapsed() < PROMPT {
         api.door.refusals.pass().await;
     }
     api.metrics.count_call(route, refusal, began.elapsed());
+    response.headers_mut().insert(CLOCK, api.clock.reading());
     response
 }
 
@@ -78,8 +80,10 @@ async fn screen_and_serve(
         }
         Err(refusal) => return Err(refusal),
     };
+    let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
     parts.extensions.insert(claims);
+    parts.extensions.insert(due);
     // After a freeze, a call and its cancellation are read together. This lets the connection
     // notice the second, and drop this future before anything has been done.
     let yielded = Instant::now();
@@ -105,7 +109,7 @@ fn check_head(parts: &Parts) -> Result<(), Refusal> {
 }
 
 async fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims>, Problem> {
-    let visitor: &Visitor = parts.extensions.get().expect("each request came on a connection");
+    let visitor = Visitor::of(parts);
     if visitor.is_guessing() {
         api.door.refusals.pass().await;
     }

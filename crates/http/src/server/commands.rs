@@ -15,6 +15,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
+use super::deadline::Due;
 use super::exchange::{Body, Name, Reply, label, request_id};
 use super::guests::mismatch;
 use crate::access::{Claims, Scope};
@@ -120,6 +121,7 @@ struct Answered {
 struct Caller {
     api: Arc<Api>,
     claims: Arc<Claims>,
+    due: Due,
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {
@@ -127,7 +129,8 @@ impl FromRequestParts<Arc<Api>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Infallible> {
         let claims = parts.extensions.remove().expect("admission has checked the token");
-        Ok(Self { api: api.clone(), claims })
+        let due = parts.extensions.remove().expect("admission has checked the deadline");
+        Ok(Self { api: api.clone(), claims, due })
     }
 }
 
@@ -141,8 +144,9 @@ impl Caller {
         seen_epoch: Option<u64>,
     ) -> Result<Answered> {
         let Claims { id: token, name, scope, .. } = &*self.claims;
-        let caller = Some(name.clone());
-        let call = CommandCall { command, request_id: request_id(given_id)?, seen_epoch, caller };
+        let (caller, deadline) = (Some(name.clone()), Some(self.due.0));
+        let request_id = request_id(given_id)?;
+        let call = CommandCall { command, request_id, seen_epoch, caller, deadline };
         match self.send(guest, call.clone()).await {
             Err(problem) if problem.code == Code::Forbidden && *scope == Scope::Admin => {
                 let command = &call.command;

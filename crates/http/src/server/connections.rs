@@ -1,12 +1,14 @@
 //! Accepts connections, and keeps those without a token from crowding out the rest.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
+use axum::http::request::Parts;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use rustix::net::sockopt;
 use stillpoint_api::{Code, Problem};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
@@ -17,6 +19,7 @@ use tower::ServiceExt;
 use super::lobby::Lobby;
 use super::policy::MAX_HEAD_BYTES;
 use super::turnstile::Turnstile;
+use crate::clock::LATEST_ARRIVAL;
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// Connections that have shown no good token yet. Past this many, the oldest is closed.
@@ -24,6 +27,7 @@ const MAX_STRANGERS: usize = 1024;
 const ACCEPT_AT_ONCE: u64 = 32;
 const TOKEN_WITHIN: Duration = Duration::from_secs(10);
 const MAX_TRIES: u32 = 256;
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 const IDLE_FOR: Duration = Duration::from_secs(300);
 /// hyper refuses a longer head by itself, and gives no reason. So it reads well past the limit.
 const READ_HEAD_BYTES: usize = 4 * MAX_HEAD_BYTES;
@@ -31,8 +35,11 @@ const READ_HEAD_BYTES: usize = 4 * MAX_HEAD_BYTES;
 const MAX_STREAMS: u32 = 40_000;
 
 /// The connection on which a request came.
-#[derive(Clone, Default)]
-pub struct Visitor(watch::Sender<Standing>);
+#[derive(Clone)]
+pub struct Visitor {
+    standing: watch::Sender<Standing>,
+    pub accepted: Instant,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Standing {
@@ -47,14 +54,22 @@ impl Standing {
 }
 
 impl Visitor {
+    fn new() -> Self {
+        Self { standing: watch::Sender::default(), accepted: Instant::now() }
+    }
+
+    pub fn of(request: &Parts) -> &Self {
+        request.extensions.get().expect("each request came on a connection")
+    }
+
     pub fn is_guessing(&self) -> bool {
-        let standing = *self.0.borrow();
+        let standing = *self.standing.borrow();
         !standing.is_welcome && standing.refusals > 0
     }
 
     /// Runs `check`, which is costly for a wrong token, unless the connection is being closed.
     pub fn screen<T>(&self, check: impl FnOnce() -> Result<T, Problem>) -> Result<T, Problem> {
-        let standing = *self.0.borrow();
+        let standing = *self.standing.borrow();
         if standing.has_had_its_tries() {
             return Err(Problem::new(
                 Code::Unauthorized,
@@ -63,7 +78,7 @@ impl Visitor {
         }
         let outcome = check();
         if !standing.is_welcome {
-            self.0.send_modify(|standing| match outcome {
+            self.standing.send_modify(|standing| match outcome {
                 Ok(_) => standing.is_welcome = true,
                 Err(_) => standing.refusals += 1,
             });
@@ -73,10 +88,10 @@ impl Visitor {
 
     /// Returns when the connection must be closed, and never once it has shown a good token.
     async fn is_unwelcome(&self, strangers: &Lobby) {
-        let mut changes = self.0.subscribe();
+        let mut changes = self.standing.subscribe();
         let settled = changes.wait_for(|now| now.is_welcome || now.has_had_its_tries());
         _ = timeout(TOKEN_WITHIN, strangers.wait(async { drop(settled.await) })).await;
-        if self.0.borrow().is_welcome {
+        if self.standing.borrow().is_welcome {
             std::future::pending().await
         }
     }
@@ -95,7 +110,7 @@ pub async fn serve(listener: TcpListener, mut tls: rustls::ServerConfig, router:
         }
         let socket = accept(&listener).await;
         let Ok(place) = room.clone().try_acquire_owned() else { continue };
-        let (visitor, strangers) = (Visitor::default(), strangers.clone());
+        let (visitor, strangers) = (Visitor::new(), strangers.clone());
         let conversation =
             converse(socket, acceptor.clone(), handshakes.clone(), router.clone(), visitor.clone());
         tokio::spawn(async move {
@@ -120,6 +135,18 @@ async fn accept(listener: &TcpListener) -> TcpStream {
     }
 }
 
+/// A client that gives no deadline could otherwise have its request delivered when a partition
+/// heals, minutes after it gave up.
+fn drop_when_cut_off(socket: &TcpStream) -> rustix::io::Result<()> {
+    sockopt::set_tcp_keepidle(socket, PROBE_EVERY)?;
+    sockopt::set_tcp_keepintvl(socket, PROBE_EVERY)?;
+    sockopt::set_tcp_keepcnt(
+        socket,
+        (LATEST_ARRIVAL.as_secs() / PROBE_EVERY.as_secs() - 1) as u32,
+    )?;
+    sockopt::set_socket_keepalive(socket, true)
+}
+
 async fn converse(
     socket: TcpStream,
     acceptor: TlsAcceptor,
@@ -128,6 +155,7 @@ async fn converse(
     visitor: Visitor,
 ) -> Result<(), tower::BoxError> {
     socket.set_nodelay(true)?;
+    drop_when_cut_off(&socket)?;
     let stream = handshakes.each_step(acceptor.accept(socket)).await?;
     let service = router.map_request(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(visitor.clone());

@@ -37,7 +37,7 @@ impl Refusal {
         Self::new(status, Problem::invalid(detail))
     }
 
-    fn new(status: StatusCode, problem: Problem) -> Self {
+    pub fn new(status: StatusCode, problem: Problem) -> Self {
         let title = status.canonical_reason().unwrap_or_default();
         Self { title, status: status.as_u16(), problem }
     }

@@ -5,6 +5,7 @@ mod bulk;
 mod commands;
 mod connections;
 mod constraints;
+mod deadline;
 mod exchange;
 mod files;
 mod fleet;
@@ -72,6 +73,7 @@ pub struct Api {
     side: Side,
     checker: Checker,
     metrics: Arc<Metrics>,
+    clock: deadline::Clock,
     door: admission::Door,
     lanes: Lanes,
     bulk: Bulk,
@@ -102,6 +104,7 @@ impl Api {
             side,
             checker,
             metrics,
+            clock: deadline::Clock::new(),
             door,
             lanes,
             bulk: Bulk::new(),

@@ -2,6 +2,7 @@
 
 mod document;
 mod failover;
+mod lateness;
 mod limits;
 mod refusals;
 mod rig;

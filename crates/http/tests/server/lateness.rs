@@ -1,0 +1,78 @@
+//! Requests that are held up on their way.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use stillpoint_http::{Plain, Resume};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+
+use crate::rig::{Reply, Rig, listener};
+
+/// Passes on what clients send a few bytes at a time, while it is open. So a server has served a
+/// request before it reads that the client has given up.
+async fn valve(server: SocketAddr) -> (SocketAddr, watch::Sender<bool>) {
+    let ((listener, address), (valve, is_open)) = (listener().await, watch::channel(true));
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let far = TcpStream::connect(server).await.unwrap();
+            far.set_nodelay(true).unwrap();
+            let ((mut asked, mut answers), (mut answered, mut asks)) =
+                (near.into_split(), far.into_split());
+            tokio::spawn(async move { tokio::io::copy(&mut answered, &mut answers).await });
+            let mut is_open = is_open.clone();
+            tokio::spawn(async move {
+                let mut piece = [0; 32];
+                while let Ok(length @ 1..) = asked.read(&mut piece).await {
+                    is_open.wait_for(|open| *open).await.unwrap();
+                    asks.write_all(&piece[..length]).await.unwrap();
+                    tokio::time::sleep(Duration::from_millis(2)).await;
+                }
+            });
+        }
+    });
+    (address, valve)
+}
+
+#[tokio::test]
+async fn a_command_that_arrives_after_its_client_gave_up_does_not_act() {
+    let rig = Rig::start().await;
+    let (address, valve) = valve(rig.address).await;
+    let client = rig.client_of(&[address]);
+    let use_all_connections = async || {
+        for _ in 0..4 {
+            let stale = client.resume("vm", Resume::at(9)).await.unwrap_err();
+            assert!(!stale.retryable, "{stale}");
+        }
+    };
+    use_all_connections().await;
+    valve.send_replace(false);
+    assert!(client.suspend("vm", Plain::default()).await.unwrap_err().outcome_unknown());
+    valve.send_replace(true);
+    use_all_connections().await;
+    assert_eq!(rig.guest.epoch(), 0);
+}
+
+#[tokio::test]
+async fn any_client_can_give_a_deadline() {
+    let rig = Rig::start().await;
+    let reboot_by = async |deadline: &str| -> Reply {
+        let head = rig.head("POST /v1/guests/vm/reboot", 0);
+        rig.send(&head.replace("host:", &format!("stillpoint-deadline: {deadline}\r\nhost:"))).await
+    };
+    let late = reboot_by("+0").await;
+    late.assert_problem(408, "unreachable", "after its deadline");
+    assert_eq!(late.json["unsent"], true);
+    let now = late.head.lines().find_map(|line| line.strip_prefix("stillpoint-clock: ")).unwrap();
+    reboot_by(now).await.assert_problem(408, "unreachable", "after its deadline");
+    for malformed in ["soon", "5", "+-1", "x:1", "+99999999999999999999"] {
+        reboot_by(malformed).await.assert_problem(400, "invalid", "ID:MILLISECONDS");
+    }
+    assert_eq!(rig.guest.epoch(), 0);
+
+    let clock = now.split_once(':').unwrap().0;
+    for in_time in ["+60000".into(), format!("{clock}:{}", u64::MAX), "1:0".into()] {
+        assert_eq!(reboot_by(&in_time).await.status, 200);
+    }
+}
