@@ -21,6 +21,7 @@ mod logging;
 mod losses;
 mod network;
 mod operator;
+mod patcher;
 mod profile;
 mod scheduler;
 #[cfg(test)]
@@ -96,9 +97,10 @@ async fn play(fleet: Arc<Fleet>) {
     operator.clients.lock().iter().for_each(|client| operator.set_going(client));
     stage.outside.spawn(fleet.clone().rage());
     let work = [(); 2].map(|()| stage.outside.spawn(operator.clone().work()));
+    let patching = stage.outside.spawn(operator.clone().patch());
     sleep(fleet.profile.storm).await;
     stage.set_stormy(false);
-    operator.habits.lock().extend(work);
+    operator.habits.lock().extend(work.into_iter().chain([patching]));
     operator.see_it_end().await;
 }
 

@@ -97,7 +97,7 @@ impl Operator {
         first.or(second)
     }
 
-    fn name(&self, prefix: &str) -> String {
+    pub fn name(&self, prefix: &str) -> String {
         format!("{prefix}{}", self.names.fetch_add(1, Relaxed))
     }
 
@@ -165,7 +165,7 @@ impl Operator {
         )
     }
 
-    fn mortal_host(&self) -> String {
+    pub fn mortal_host(&self) -> String {
         let (_haven, others) = self.fleet.hosts.split_last().expect("a fleet has hosts");
         self.fleet.stage.dice.pick(others).name.clone()
     }
@@ -256,7 +256,7 @@ impl Operator {
 
     async fn uncordon(&self) -> Result<()> {
         let (host, request_id) = (self.mortal_host(), Some(self.name("uncordon")));
-        let which = Uncordon { force: true, request_id, ..Uncordon::default() };
+        let which = Uncordon { request_id, ..Uncordon::default() };
         self.uncordoned.lock().insert(host.clone());
         let what = format!("uncordon {host}");
         self.ask(&what, |api| async move { api.uncordon(&host, which, OWNER).await }).await?;
