@@ -61,6 +61,7 @@ impl Layout<'_> {
         if self.config.witness {
             flags.push(("--witness-dir", text(&self.folder.witness())?));
         }
+        flags.extend(self.config.share.as_ref().map(|_| ("--in-shared-lab", "true".into())));
         flags.extend(self.step_socket.map(|socket| (crate::hook::FLAG, socket.into())));
         flags.extend(self.config.racks.map(|_| ("--label", format!("rack=r{rack}"))));
         let mut host = self.daemon(Role::Host, seat, identity, flags, berth)?;

@@ -1,5 +1,7 @@
 //! How one machine is told from another.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 /// Digests of what marks a machine. No one of them is enough: a reboot changes the first, an image
@@ -21,6 +23,9 @@ pub struct MachineFacts {
     /// The other names under which guests of this cluster ran here when the daemon started.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub other_names: Vec<String>,
+    /// Its IP addresses and its advertised name, in lower case. A member of the ledger that has one
+    /// of them goes down with it.
+    pub addresses: BTreeSet<String>,
 }
 
 impl MachineFacts {

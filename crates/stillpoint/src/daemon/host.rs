@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use clap::Args;
+use clap::{ArgAction, Args};
 use stillpoint_api::{Limit, Problem, Rate, Size};
 use stillpoint_host::{FileDisk, Host, HostConfig};
 use stillpoint_http::Api;
@@ -15,7 +15,7 @@ use stillpoint_wire::{Entropy, HostFacts, Identity};
 
 use super::NodeFlags;
 use super::local::{Local, survey_holds};
-use super::machine::{RealMachine, claim_folder, most_of_the_memory};
+use super::machine::{RealMachine, claim_folder, most_of_the_memory, own_addresses};
 use super::user::require_own_guests;
 use crate::flags::{address, distinct_labels, label};
 
@@ -51,6 +51,9 @@ pub struct Daemon {
     /// Where guests record when they executed, for a lab's checker
     #[arg(long, value_name = "DIR")]
     witness_dir: Option<PathBuf>,
+    /// Stand for a machine of its own, although etcd's members may have the same address
+    #[arg(long, hide = true, value_name = "BOOL", default_value_t = false, action = ArgAction::Set)]
+    in_shared_lab: bool,
     #[command(flatten)]
     steps: stillpoint_lab::StepArgs,
 }
@@ -88,8 +91,12 @@ impl Daemon {
         let folder =
             claim_folder(&self.node.data_dir, &disk, &cluster, &self.name, &entropy).await?;
         let platform = RealMachine;
-        let machine = (platform.facts(&cluster, &self.name, folder))
+        let mut machine = (platform.facts(&cluster, &self.name, folder))
             .context("cannot tell which machine this is")?;
+        if !self.in_shared_lab {
+            machine.addresses = own_addresses(&node.address, self.node.listen.ip())
+                .context("cannot list this machine's addresses")?;
+        }
         let config = HostConfig {
             name: self.name,
             facts: HostFacts {

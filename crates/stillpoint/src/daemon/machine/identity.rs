@@ -27,6 +27,7 @@ impl RealMachine {
             folder,
             cards: digest(&String::from_iter(card_addresses()?)),
             other_names: other_names.into_iter().collect(),
+            addresses: BTreeSet::new(),
         })
     }
 }

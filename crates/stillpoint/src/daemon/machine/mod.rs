@@ -1,5 +1,6 @@
 //! The real machine under a host daemon.
 
+mod addresses;
 mod folder;
 mod identity;
 mod shutdown;
@@ -10,6 +11,7 @@ use stillpoint_api::{HostProblem, Size};
 use stillpoint_host::Platform;
 use stillpoint_os::Cgroups;
 
+pub use self::addresses::own_addresses;
 pub use self::folder::claim_folder;
 
 pub struct RealMachine;
