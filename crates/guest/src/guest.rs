@@ -12,7 +12,7 @@ use stillpoint_machine::checksum::Formula;
 use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Result, Shape, Start};
 use stillpoint_priority::Role;
 use stillpoint_process::Badge;
-use stillpoint_runstate::{Authority, Command, Request, RunControl};
+use stillpoint_runstate::{Authority, Command, Epoch, Request, RunControl};
 
 use crate::control::Doorbell;
 use crate::memory::Memory;
@@ -78,16 +78,19 @@ impl Guest {
         let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
         let mut steps = vec![0; shape.vcpus.into()];
         let (authority, program) = match origin {
-            Origin::New { workload, start } => {
+            Origin::New { workload, start, first_epoch } => {
                 let program = Program::new(Recipe::new(workload, shape.id)?, shape.pages())?;
                 memory.adopt_formula(Formula::NEWEST);
                 program.fill(&memory);
-                (first_authority(&shape, start)?, program.into())
+                (first_authority(&shape, start, first_epoch)?, program.into())
             }
-            Origin::Snapshot { path, start } => {
+            Origin::Snapshot { path, start, first_epoch } => {
                 let (saved, _) = snapshot::restore(&path, &shape, &memory)?;
                 steps = saved.steps;
-                (first_authority(&shape, start)?, Program::new(saved.recipe, shape.pages())?.into())
+                (
+                    first_authority(&shape, start, first_epoch)?,
+                    Program::new(saved.recipe, shape.pages())?.into(),
+                )
             }
             Origin::Rescue { path, generation } => {
                 let (saved, header) = snapshot::restore(&path, &shape, &memory)?;
@@ -165,8 +168,8 @@ fn check_shape(Shape { vcpus, memory_bytes, .. }: &Shape) -> Result<()> {
     )))
 }
 
-fn first_authority(shape: &Shape, start: Start) -> Result<Authority> {
-    let mut authority = Authority::owner();
+fn first_authority(shape: &Shape, start: Start, epoch: Epoch) -> Result<Authority> {
+    let mut authority = Authority::owner_from(epoch);
     let command = match start {
         Start::Running => return Ok(authority),
         Start::Paused => Command::Pause { ttl: None, holder: "creator".into() },

@@ -28,12 +28,15 @@ impl Host {
             _ => Start::Running,
         };
         let origin = match &guest.snapshot {
-            Some(snapshot) => {
-                Origin::Snapshot { path: self.snapshots.get(snapshot).await?.path, start }
-            }
+            Some(snapshot) => Origin::Snapshot {
+                path: self.snapshots.get(snapshot).await?.path,
+                start,
+                first_epoch: 0,
+            },
             None => Origin::New {
                 workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
                 start,
+                first_epoch: 0,
             },
         };
         let facts =

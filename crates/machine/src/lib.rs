@@ -54,12 +54,12 @@ impl Shape {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Origin {
     /// A new guest. Only the machine reads `workload`, the JSON of the API's workload keys.
-    New { workload: String, start: Start },
+    New { workload: String, start: Start, first_epoch: Epoch },
     /// Empty memory, to receive a migration.
     Incoming(Ticket),
     /// A new guest with the memory and vCPUs of a [`snapshot`] file on this host. It must have the
     /// snapshot's vCPU count and memory size.
-    Snapshot { path: String, start: Start },
+    Snapshot { path: String, start: Start, first_epoch: Epoch },
     /// The same guest, with its run state, from a [`snapshot`] file that has a rescue.
     Rescue { path: String, generation: u64 },
 }

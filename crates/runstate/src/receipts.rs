@@ -37,6 +37,11 @@ impl Key {
     pub fn abandoned(attempt: AttemptId) -> Self {
         Self::of(3, &attempt.0.to_le_bytes())
     }
+
+    /// Its owner has ended it by the pause's request id.
+    pub fn cancelled(hold: Epoch) -> Self {
+        Self::of(4, &hold.to_le_bytes())
+    }
 }
 
 /// Tells a repeat from another command that reuses its id.

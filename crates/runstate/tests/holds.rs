@@ -178,3 +178,26 @@ fn the_history_keeps_the_latest_changes_and_travels() {
     let changes: Vec<_> = history.into_iter().map(|event| event.change).collect();
     assert!(matches!(changes[..], [.., Change::Lapsed(_), Change::Held(_), Change::MovedFrom(_)]));
 }
+
+#[test]
+fn a_resume_by_request_id_succeeds_only_if_nothing_else_ended_the_hold() {
+    let cancel = || Command::CancelPause { request_id: "job".into() };
+    let by = |caller: Option<&str>, id: &str, command| Request {
+        caller: caller.map(Into::into),
+        ..Request::new(id, command)
+    };
+    let (owner, administrator) = (Some("backup"), None);
+    for (caller, ending, has_lasted) in [
+        (owner, cancel(), true),
+        (administrator, cancel(), false),
+        (administrator, Command::Resume { epoch: 1 }, false),
+        // An operator may use the job's own token.
+        (owner, Command::Resume { epoch: 1 }, false),
+    ] {
+        let mut guest = Guest::new();
+        guest.submit(&by(owner, "job", pause(None))).unwrap();
+        guest.submit(&by(caller, "first", ending)).unwrap();
+        let refusal = guest.submit(&by(owner, "last", cancel())).err();
+        assert_eq!(refusal, (!has_lasted).then_some(Refusal::StaleEpoch(1)));
+    }
+}

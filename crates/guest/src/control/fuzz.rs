@@ -28,7 +28,7 @@ fn monitor(origin: Origin) -> Monitor {
 
 fn source() -> Monitor {
     let workload = r#"{"fill": 0, "reboot_every": "1s", "drift": "1s"}"#.into();
-    monitor(Origin::New { workload, start: Start::Running })
+    monitor(Origin::New { workload, start: Start::Running, first_epoch: 0 })
 }
 
 fn order(order: Order) -> Call {

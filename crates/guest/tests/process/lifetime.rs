@@ -115,7 +115,11 @@ async fn a_killed_guest_is_known_to_be_gone() {
 #[tokio::test]
 async fn a_failed_or_dropped_launch_leaves_no_process() {
     let rig = Rig::new();
-    let new = |workload: &str| Origin::New { workload: workload.into(), start: Start::Running };
+    let new = |workload: &str| Origin::New {
+        workload: workload.into(),
+        start: Start::Running,
+        first_epoch: 0,
+    };
     for (shape, workload, cause) in [
         (shape(2, 1), r#"{"fil": 1}"#, "unknown field `fil`"),
         (shape(2, 1), r#"{"write_bytes": 7}"#, "write_bytes is from 8"),

@@ -64,7 +64,9 @@ impl Rig {
     }
 
     pub async fn guest(&self, shape: Shape, start: Start, workload: Value) -> Guest {
-        self.launch(&shape, Origin::New { workload: workload.to_string(), start }).await.unwrap()
+        self.launch(&shape, Origin::New { workload: workload.to_string(), start, first_epoch: 0 })
+            .await
+            .unwrap()
     }
 
     pub async fn running(&self, workload: Value) -> Guest {

@@ -32,7 +32,11 @@ async fn a_snapshot_is_restored_whole_or_refused() {
     let restore = async |bytes: &[u8], vcpus| {
         let path = folder.path().join("snapshot").display().to_string();
         std::fs::write(&path, bytes).unwrap();
-        rig.launch(&shape(vcpus, 64), Origin::Snapshot { path, start: Start::Paused }).await
+        rig.launch(
+            &shape(vcpus, 64),
+            Origin::Snapshot { path, start: Start::Paused, first_epoch: 0 },
+        )
+        .await
     };
     let restored = restore(&file, 2).await.unwrap();
     assert_eq!(assert_checksums_agree(&restored).await, saved.checksum);

@@ -95,7 +95,7 @@ impl Authority {
                     .ok_or_else(|| self.no_such_hold(*epoch))?;
                 Ok(self.released())
             }
-            Command::CancelPause { request_id } => self.cancel_pause(request_id),
+            Command::CancelPause { request_id } => self.cancel_pause(request_id, &request.caller),
             Command::Withdraw => Ok(self.withdraw(request)),
             Command::Suspend => {
                 if let Some(epoch) = self.state.suspended_at {
@@ -134,15 +134,20 @@ impl Authority {
         Ok(Answer::Accepted { epoch })
     }
 
-    fn cancel_pause(&mut self, request_id: &str) -> Result<Answer, Refusal> {
-        if self.end_hold(|hold| hold.is_pause_of(request_id)).is_some() {
+    /// A job takes success to mean that its hold has lasted, so a hold that ended in any other way
+    /// is refused as a resume by its epoch would be.
+    fn cancel_pause(&mut self, request_id: &str, by: &Option<String>) -> Result<Answer, Refusal> {
+        if let Some(hold) = self.end_hold(|hold| hold.is_pause_of(request_id)) {
+            if hold.owner == *by {
+                self.file(Key::cancelled(hold.epoch), Receipt::Noted);
+            }
             return Ok(self.released());
         }
         match self.receipts.get(Key::request(request_id)) {
             Some(Receipt::Answered { outcome: Ok(Answer::Held { epoch, .. }), .. })
-                if self.has_lapsed(*epoch) =>
+                if self.receipts.get(Key::cancelled(*epoch)).is_none() =>
             {
-                return Err(Refusal::HoldLapsed(*epoch));
+                return Err(self.no_such_hold(*epoch));
             }
             Some(_) => {}
             None => self.remember(request_id, &Command::Withdraw, Err(Refusal::Cancelled)),

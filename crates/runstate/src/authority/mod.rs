@@ -37,6 +37,13 @@ impl Authority {
         Self::with_tenure(Tenure::Owner)
     }
 
+    /// A new guest whose stamps all come after `epoch`, which must be under 2^43.
+    pub fn owner_from(epoch: Epoch) -> Self {
+        let mut authority = Self::owner();
+        authority.state.epoch = epoch;
+        authority
+    }
+
     /// A copy that is about to receive a guest.
     pub fn incoming(ticket: Ticket) -> Self {
         Self::with_tenure(Tenure::Incoming(ticket))

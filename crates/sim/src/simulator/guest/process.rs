@@ -62,9 +62,9 @@ impl Process {
             Origin::Snapshot { .. } | Origin::Rescue { .. } => {
                 return Err(invalid("simulated guests are not restored"));
             }
-            Origin::New { workload, start } => {
+            Origin::New { workload, start, first_epoch } => {
                 let workload = serde_json::from_str(&workload).map_err(invalid)?;
-                let mut authority = Authority::owner();
+                let mut authority = Authority::owner_from(first_epoch);
                 let stop = match start {
                     Start::Running => None,
                     Start::Paused => Some(Command::Pause { ttl: None, holder: "creator".into() }),
