@@ -92,7 +92,7 @@ async function staysUsableWith3000Hosts(page) {
     });
     const blockers = hosts.filter((host) => host.guests_left).slice(-60).flatMap((host) =>
       Array.from({ length: 15 }, (_, n) => ({ guest: `${host.name}-${n}`, host: host.name, reason: MARKUP + host.name })));
-    const drain = { id: "made-up", state: "running", hosts, blockers, in_flight: 5000, elapsed_s: 90, time_left_s: 200 };
+    const drain = { id: "made-up", state: "running", hosts, blockers, lost: [], in_flight: 5000, elapsed_s: 90, time_left_s: 200 };
     const sizes = { moved_guests: 15 * done, moved_bytes: done * 2 ** 32, remaining_bytes: (3000 - done) * 2 ** 32 };
     return route.fulfill({ json: { drains: [{ ...drain, ...sizes }] } });
   });
@@ -119,6 +119,96 @@ async function staysUsableWith3000Hosts(page) {
   await page.unrouteAll();
 }
 
+async function drawsNothingBeforeTheOldestEvent(page) {
+  cli("guest create busy --memory 1MiB --host host-0");
+  cli("guest pause busy --holder keeper");
+  await sleep(3000);
+  cli("migrate busy --to host-1");
+  const movedAt = Date.now();
+  // These 66 events push the move out of the history.
+  for (let n = 0; n < 33; n++) cli(`guest resume busy --epoch ${cli(`guest pause busy --holder h${n % 15}`).epoch}`);
+  await page.getByLabel("name or id").fill("busy");
+  await page.keyboard.press("Enter");
+  await see(page, "#guest-summary", "paused on host-1");
+  const title = (selector) => page.locator(`#timeline ${selector}`).first().getAttribute("title");
+  const [, figure, unit] = (await title('[data-kind="host"]')).match(/(\d+) (m?s),/);
+  const claimedMs = figure * (unit === "s" ? 1000 : 1);
+  assert.ok(claimedMs <= Date.now() - movedAt + 500, "it is not on host-1 before it moved there");
+  assert.match(await title('[data-kind="host"]'), /^host-1: at least/);
+  await see(page, '#timeline [data-kind="axis"]', "no record before that");
+  await see(page, "#timeline .name", "keeper");
+  await see(page, "#timeline .name", "and 5 more");
+  cli("guest delete busy");
+}
+
+const isGreen = (locator) =>
+  locator.evaluate((element) => {
+    const canvas = new OffscreenCanvas(1, 1).getContext("2d");
+    canvas.fillStyle = getComputedStyle(element).backgroundColor;
+    canvas.fillRect(0, 0, 1, 1);
+    const [red, green, blue] = canvas.getImageData(0, 0, 1, 1).data;
+    return green > red && green > blue;
+  });
+
+async function paintsOnlyASafeHostGreen(page) {
+  await page.emulateMedia({ colorScheme: "light" });
+  const doomed = cli("guest create doomed --memory 1MiB --host host-9");
+  process.kill(doomed.pid, "SIGKILL");
+  await page.getByLabel("name or id").fill("doomed");
+  await page.keyboard.press("Enter");
+  await see(page, "#guest-summary", /^lost, last on host-9$/);
+  assert.equal(await page.locator("#timeline .lane").count(), 0);
+
+  const { id } = cli("drain host-0 host-1 --detach");
+  const square = (host) => page.locator(`[data-key="${id}"] [data-key="${host}"]`);
+  await see(page, `[data-key="${id}"] .headline`, "2 safe to reboot");
+  process.kill(lab.nodes.find((node) => node.name === "host-0").pid, "SIGKILL");
+  await see(page, `[data-key="${id}"] .headline`, "1 safe to reboot");
+  assert.deepEqual([await isGreen(square("host-0")), await isGreen(square("host-1"))], [false, true]);
+  await see(page, ".drain .host", "host-0 · silent");
+  await page.screenshot({ path: "page-silent-host.png" });
+  cli("host retire host-0");
+  await see(page, ".drain .headline", "1 of 2 hosts emptied, 1 safe to reboot, 1 retired");
+  assert.equal(await isGreen(square("host-0")), false);
+}
+
+// A headless browser has no tabs to hide, so the page is told what a real one would tell it.
+const setHidden = (page, isHidden) =>
+  page.evaluate((value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+    return document.getElementById("freshness").textContent;
+  }, isHidden);
+
+async function showsNoOldDataAsLive(page) {
+  await page.getByLabel("name or id").fill("warehouse");
+  await page.keyboard.press("Enter");
+  await see(page, "#guest-summary", "vCPUs");
+  await see(page, "#freshness", /^live$/);
+  await setHidden(page, true);
+  await sleep(5000);
+  assert.match(await setHidden(page, false), /^Last heard [5-9] s ago/);
+  await see(page, "#freshness", /^live$/);
+
+  // The guest's host is slow to answer, and the controller is not.
+  await page.route("**/v1/guests/**", () => {});
+  await see(page, "#guest.stale", "vCPUs");
+  await page.unrouteAll();
+  await see(page, "#guest:not(.stale)", "vCPUs");
+  await page.route("**/v1/guests/**", () => {});
+  await page.getByLabel("name or id").fill("db-1");
+  await page.keyboard.press("Enter");
+  await page.evaluate(() => new Promise((resolve) => setTimeout(resolve, 100)));
+  assert.doesNotMatch(await page.locator("#guest-summary").textContent(), /vCPUs/, "that is another guest");
+  await page.unrouteAll();
+
+  await page.route("**/v1/census", () => {});
+  await page.reload();
+  assert.ok(await page.locator("#blockers").isHidden(), "it cannot know yet that nothing blocks a drain");
+  await page.unrouteAll();
+  await see(page, "#freshness", /^live$/);
+}
+
 async function saysWhenItIsStale(page, issued) {
   const controller = lab.nodes.find((node) => node.role === "controller").pid;
   process.kill(controller, "SIGSTOP");
@@ -139,7 +229,16 @@ async function main() {
     const errors = [];
     page.on("pageerror", (error) => errors.push(error));
     const issued = await signsIn(page);
-    const steps = [showsAGuestsPastAndPresent, followsADrain, keepsNamesAsText, staysUsableWith3000Hosts, saysWhenItIsStale];
+    const steps = [
+      drawsNothingBeforeTheOldestEvent,
+      showsAGuestsPastAndPresent,
+      followsADrain,
+      keepsNamesAsText,
+      staysUsableWith3000Hosts,
+      paintsOnlyASafeHostGreen,
+      showsNoOldDataAsLive,
+      saysWhenItIsStale,
+    ];
     for (const step of steps) {
       await step(page, issued).catch(async (error) => {
         await page.screenshot({ path: "page-failed.png" });

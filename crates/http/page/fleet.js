@@ -5,6 +5,7 @@ import { byId, bytes, count, counted, duration, fill, linkGuest, setText, showAl
 // However large the fleet, the page draws one square a host and at most this many rows a list.
 export const MAX_ROWS = 25;
 const MAX_NAMED_HOSTS = 48;
+const MAX_NAMED_LOSSES = 5;
 
 export function showCensus(census) {
   const figures = [
@@ -21,9 +22,13 @@ export function showCensus(census) {
   });
 }
 
-export function showDrains(drains) {
-  showAll(byId("drains"), "drain", drains, (drain) => drain.id, showDrain);
-  showBlockers(drains.flatMap((drain) => drain.blockers));
+// `omissions` say what is left out, if anything.
+export function showDrains(drains, silent, omissions) {
+  setText(byId("drains-note"), omissions.filter(Boolean).join("; "));
+  showAll(byId("drains"), "drain", drains, (drain) => drain.id, (card, drain) => showDrain(card, drain, silent));
+  // Two drains of one host have the same blockers.
+  const blockers = drains.flatMap((drain) => drain.blockers).map((it) => [JSON.stringify(it), it]);
+  showBlockers([...new Map(blockers).values()]);
 }
 
 // One row a reason, so that a thousand guests without room do not hide the one that keeps failing.
@@ -33,20 +38,35 @@ function showBlockers(blockers) {
   showAll(byId("blockers"), "blocker", reasons.slice(0, MAX_ROWS), ([reason]) => reason, (row, [reason, all]) => {
     linkGuest(row.querySelector("a"), all[0].guest);
     const more = all.length > 1 ? `, and ${count(all.length - 1)} more` : "";
-    fill(row, { ".where": `on ${all[0].host}${more}`, ".reason": reason });
+    fill(row, { ".where": `${all[0].guest && "on "}${all[0].host}${more}`, ".reason": reason });
   });
 }
 
-function showDrain(card, drain) {
-  const safe = drain.hosts.filter((host) => host.safe_to_reboot).length;
-  const emptied = drain.hosts.filter((host) => host.emptied).length;
+// Only `safe` is green. Silence comes first, since the drain may have been read before it began.
+function statusOf(host, silent) {
+  if (host.retired) return "retired";
+  if (silent.has(host.name)) return "silent";
+  if (host.safe_to_reboot) return "safe";
+  if (host.emptied) return host.cordoned ? "not safe now" : "uncordoned";
+  return null;
+}
+
+function showDrain(card, drain, silent) {
+  const having = (status) => drain.hosts.filter((host) => statusOf(host, silent) === status).length;
+  const emptied = drain.hosts.filter((host) => host.emptied && !host.retired).length;
   const left = drain.hosts.reduce((sum, host) => sum + host.guests_left, 0);
   const timeLeft = drain.state === "running" && drain.time_left_s !== null;
   const total = drain.moved_bytes + drain.remaining_bytes;
   card.dataset.state = drain.state;
+  card.classList.toggle("lossy", drain.lost.length > 0);
   fill(card, {
     ".state": drain.state,
-    ".headline": `${count(emptied)} of ${counted(drain.hosts.length, "host")} emptied, ${count(safe)} safe to reboot`,
+    ".headline": [
+      `${count(emptied)} of ${counted(drain.hosts.length, "host")} emptied`,
+      `${count(having("safe"))} safe to reboot`,
+      ...["silent", "retired"].filter(having).map((status) => `${count(having(status))} ${status}`),
+    ].join(", "),
+    ".lost": describeLost(drain.lost),
     ".time": timeLeft ? `about ${duration(drain.time_left_s)} left` : "",
     ".id": drain.id,
     ".detail": [
@@ -55,25 +75,32 @@ function showDrain(card, drain) {
       `${count(drain.in_flight)} in flight`,
     ].join(" · "),
   });
-  card.querySelector("progress").value = total ? drain.moved_bytes / total : 1;
-  showHosts(card.querySelector(".hosts"), drain, (left + drain.moved_guests) / drain.hosts.length || 1);
+  card.querySelector("progress").value = total ? drain.moved_bytes / total : emptied / drain.hosts.length;
+  showHosts(card.querySelector(".hosts"), drain, silent, (left + drain.moved_guests) / drain.hosts.length || 1);
+}
+
+function describeLost(lost) {
+  const names = lost.slice(0, MAX_NAMED_LOSSES).map((it) => it.guest).join(", ");
+  const more = lost.length > MAX_NAMED_LOSSES ? ", …" : "";
+  return lost.length ? `${counted(lost.length, "guest")} lost: ${names}${more}` : "";
 }
 
 // A drain does not say how many guests each host began with, so shades compare with the `usual` number.
-function showHosts(grid, drain, usual) {
+function showHosts(grid, drain, silent, usual) {
   const blocked = new Set(drain.blockers.map((blocker) => blocker.host));
   const named = drain.hosts.length <= MAX_NAMED_HOSTS;
   grid.classList.toggle("named", named);
   grid.classList.toggle("dense", drain.hosts.length > 1000);
   showAll(grid, "host", drain.hosts, (host) => host.name, (square, host) => {
-    const isPast = host.emptied && !host.safe_to_reboot;
-    const status = isPast ? "done" : host.safe_to_reboot ? "safe" : null;
-    square.classList.toggle("past", isPast);
-    square.classList.toggle("safe", host.safe_to_reboot);
+    const status = statusOf(host, silent);
+    square.classList.toggle("past", ["not safe now", "uncordoned"].includes(status));
+    square.classList.toggle("absent", ["silent", "retired"].includes(status));
+    square.classList.toggle("safe", status === "safe");
     square.classList.toggle("blocked", blocked.has(host.name));
-    square.dataset.shade = named ? 0 : Math.max(0, Math.floor(4 * (1 - host.guests_left / usual)));
-    square.title = `${host.name}: ${status ?? `${counted(host.guests_left, "guest")} left`}`;
-    if (named) setText(square, `${host.name} · ${status ?? host.guests_left}`);
+    square.dataset.shade = named || status ? 0 : Math.max(0, Math.floor(4 * (1 - host.guests_left / usual)));
+    const left = (host.guests_left || !status) && `${counted(host.guests_left, "guest")} left`;
+    square.title = `${host.name}: ${[status, left].filter(Boolean).join(", ")}`;
+    if (named) setText(square, [host.name, status, left && `${host.guests_left}`].filter(Boolean).join(" · "));
   });
 }
 
@@ -96,5 +123,6 @@ function figuresOf(move) {
     `dirties ${bytes(move.dirty_bytes_s)}/s`,
     move.throttle_bytes_s !== null && "throttled",
     move.time_left_s !== null && `${duration(move.time_left_s)} left`,
+    move.reason,
   ].filter(Boolean).join(" · ");
 }

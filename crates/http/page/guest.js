@@ -12,6 +12,8 @@ export function showNoGuest(message) {
 }
 
 export function showGuest(guest, events) {
+  // With no process there is nobody to ask for its epoch, holds or history.
+  if (guest.pid === null) return showNoGuest(`${guest.state}, last on ${guest.host}`);
   setText(byId("guest-summary"), [
     `${guest.state} on ${guest.host}`,
     `${guest.vcpus} vCPUs, ${bytes(guest.memory_bytes)}`,
@@ -20,7 +22,10 @@ export function showGuest(guest, events) {
   ].join(" · "));
   showAll(byId("guest-reasons"), "reason", reasonsOf(guest), ([key]) => key, (item, [, text]) =>
     setText(item, text));
-  showTimeline(stretchesOf(guest, events));
+  // The history is read after the guest, and may be ahead of it.
+  const known = events.filter((event) => event.epoch <= guest.epoch);
+  if (known.length) showTimeline(stretchesOf(guest, known), known[0].epoch > 1);
+  else byId("timeline").replaceChildren();
 }
 
 function reasonsOf(guest) {
@@ -35,24 +40,24 @@ function reasonsOf(guest) {
   return reasons;
 }
 
-// Stretches of time, each from `from` to `to` seconds ago. Events come oldest first, and a stretch
-// whose start has been forgotten begins where the history does.
+// Stretches of time, each from `from` to `to` seconds ago. Events come oldest first, and nothing is
+// known of the time before them. A stretch whose start has been forgotten has no `from`.
 function stretchesOf(guest, events) {
-  const span = Math.max(1, events[0]?.age_s ?? 0, ...guest.holds.map((hold) => hold.age_s)) * 1.04;
   const stretches = new Map();
   const note = (key, lane, kind, known) =>
-    stretches.set(key, { key, lane, kind, from: span, to: 0, ...stretches.get(key), ...known });
+    stretches.set(key, { key, lane, kind, to: 0, ...stretches.get(key), ...known });
   const laneOf = (hold) => (hold.kind === "pause" ? hold.holder : hold.kind);
   let stay = "first host";
   let sleep = "first sleep";
   let finalPause = null;
-  note(stay, "host", "host", { label: events[0]?.what === "arrived" ? "" : (events[0] ?? guest).host });
+  if (events[0].what !== "arrived") note(stay, "host", "host", { label: events[0].host });
   for (const event of events) {
     const ago = event.age_s;
     if (event.what === "arrived") {
-      note(stay, "host", "host", { to: ago });
+      if (stretches.has(stay)) note(stay, "host", "host", { to: ago });
       note((stay = `host ${event.epoch}`), "host", "host", { from: ago, label: event.host });
       if (finalPause !== null) note(finalPause, "migration", "migration", { to: ago });
+      finalPause = null;
     } else if (event.what === "suspended") {
       note((sleep = `sleep ${event.epoch}`), "suspended", "suspended", { from: ago });
     } else if (event.what === "woken") {
@@ -61,26 +66,33 @@ function stretchesOf(guest, events) {
     if (event.hold !== null) {
       const known = event.what === "held" ? { from: ago } : { to: ago, ending: event.what };
       note(event.hold, laneOf(event), event.kind, known);
-      if (event.kind === "migration") finalPause = event.hold;
+      if (event.kind === "migration") finalPause = event.what === "held" ? event.hold : null;
     }
   }
   for (const hold of guest.holds) note(hold.epoch, laneOf(hold), hold.kind, { from: hold.age_s });
   if (guest.suspended_at !== null) note(sleep, "suspended", "suspended", {});
-  return { span, stretches: [...stretches.values()] };
+  return { span: Math.max(events[0].age_s, 0.001), stretches: [...stretches.values()] };
 }
 
-function showTimeline({ span, stretches }) {
+function showTimeline({ span, stretches }, isCut) {
   // A holder may call itself "host", so the kind is part of a lane's key.
-  const lanes = [...Map.groupBy(stretches, (it) => `${it.kind} ${it.lane}`)].slice(0, MAX_LANES);
-  const axis = { key: "axis", lane: "", kind: "axis", from: span, to: 0, label: `${duration(span)} ago` };
+  const all = [...Map.groupBy(stretches, (it) => `${it.kind} ${it.lane}`)];
+  // Where there are too many, those stay that are still going on or ended last.
+  const ended = ([, lane]) => Math.min(...lane.map((it) => it.to));
+  const shown = new Set(all.toSorted((a, b) => ended(a) - ended(b)).slice(0, MAX_LANES));
+  const lanes = all.filter((lane) => shown.has(lane));
+  const label = `${duration(span)} ago${isCut ? "; no record before that" : ""}`;
+  const hidden = all.length - lanes.length;
+  const axis = { key: "axis", lane: hidden ? `and ${hidden} more` : "", kind: "axis", from: span, to: 0, label };
   showAll(byId("timeline"), "lane", [...lanes, ["axis", [axis]]], ([key]) => key, (lane, [, all]) => {
     setText(lane.querySelector(".name"), all[0].lane);
     showAll(lane.querySelector(".track"), "stretch", all, (it) => it.key, (bar, it) => {
       bar.dataset.kind = it.kind;
       bar.dataset.ending = it.ending ?? "";
       bar.style.right = `${(100 * it.to) / span}%`;
-      bar.style.width = `${(100 * (it.from - it.to)) / span}%`;
-      bar.title = `${it.label ?? it.lane}: ${duration(it.from - it.to)}, ${it.ending ?? (it.to ? "over" : "so far")}`;
+      bar.style.width = `${(100 * (Math.min(it.from ?? span, span) - it.to)) / span}%`;
+      const lasted = `${it.from === undefined ? "at least " : ""}${duration((it.from ?? span) - it.to)}`;
+      bar.title = `${it.label ?? it.lane}: ${lasted}, ${it.ending ?? (it.to ? "over" : "so far")}`;
       setText(bar, it.label ?? "");
     });
   });

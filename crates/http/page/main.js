@@ -2,12 +2,22 @@
 
 import { MAX_ROWS, showCensus, showDrains, showMoves } from "./fleet.js";
 import { showGuest, showNoGuest } from "./guest.js";
-import { byId, duration, setText } from "./view.js";
+import { byId, count, duration, setText } from "./view.js";
 
 const EVERY_MS = 1000;
 const ANSWER_WITHIN_MS = 5000;
+const LIVE_FOR_MS = 3500;
+const MAX_SILENT_HOSTS = 3000;
 
-let lastHeard = null;
+// One clock stops while the computer sleeps, and the other can be set back.
+const now = () => [Date.now(), performance.now()];
+const msSince = (then) => Math.max(...now().map((time, clock) => time - then[clock]));
+const isRecent = (then) => then !== null && msSince(then) < LIVE_FOR_MS && !document.hidden;
+
+// When each part's data was asked for, which is the oldest that it can be.
+let fleetAskedAt = null;
+let guestAskedAt = null;
+let fleetError = null;
 
 async function get(path) {
   const response = await fetch(`v1/${path}`, {
@@ -19,9 +29,14 @@ async function get(path) {
   return reply;
 }
 
-function setStatus(text, isStale) {
-  setText(byId("freshness"), text);
-  document.body.classList.toggle("stale", isStale);
+// Goes by the data's age, so that a slow answer or a hidden tab needs no error to be noticed.
+function showFreshness() {
+  const isLive = fleetError === null && isRecent(fleetAskedAt);
+  const age = fleetAskedAt && `Last heard ${duration(msSince(fleetAskedAt) / 1000)} ago`;
+  setText(byId("freshness"), isLive ? "live" : [age, fleetError].filter(Boolean).join(": "));
+  document.body.classList.toggle("stale", !isLive);
+  document.body.classList.toggle("unheard", fleetAskedAt === null);
+  byId("guest").classList.toggle("stale", guestAskedAt !== null && !isRecent(guestAskedAt));
 }
 
 function showSignedIn() {
@@ -30,6 +45,7 @@ function showSignedIn() {
 }
 
 async function refreshFleet() {
+  const [askedAt, token] = [now(), sessionStorage.token];
   try {
     const [census, moves, ...lists] = await Promise.all([
       get("census"),
@@ -37,41 +53,63 @@ async function refreshFleet() {
       get(`drains?state=blocked&limit=${MAX_ROWS}`),
       get(`drains?state=running&limit=${MAX_ROWS}`),
     ]);
-    const active = lists.flatMap((list) => list.drains);
+    // A drain that changes between the two calls is in both lists.
+    const active = new Map(lists.flatMap((list) => list.drains).map((drain) => [drain.id, drain]));
     // The newest drain stays on show after it has ended.
-    showDrains(active.length ? active : (await get("drains?limit=1")).drains);
+    const drains = active.size ? [...active.values()] : (await get("drains?limit=1")).drains;
+    const needsSilent = drains.length && census.hosts_silent;
+    const silent = needsSilent ? await get(`hosts?state=silent&limit=${MAX_SILENT_HOSTS}`) : { hosts: [] };
+    showDrains(drains, new Set(silent.hosts.map((host) => host.name)), [
+      lists.some((list) => list.next) && `not all of them`,
+      silent.next && `only ${count(MAX_SILENT_HOSTS)} silent hosts are marked`,
+    ]);
     showCensus(census);
     showMoves(moves.migrations, census.in_flight);
-    lastHeard = performance.now();
-    setStatus("live", false);
+    [fleetAskedAt, fleetError] = [askedAt, null];
   } catch (error) {
-    if (error.code === "unauthorized") sessionStorage.removeItem("token");
-    const age = lastHeard ? `Last heard ${duration((performance.now() - lastHeard) / 1000)} ago: ` : "";
-    setStatus(age + error.message, true);
+    if (error.code === "unauthorized" && token === sessionStorage.token) {
+      sessionStorage.removeItem("token");
+      fleetAskedAt = null;
+    }
+    fleetError = error.message;
     showSignedIn();
   }
 }
 
 const wantedGuest = () => new URLSearchParams(location.hash.slice(1)).get("guest");
 
+function forgetGuest(message) {
+  guestAskedAt = null;
+  showNoGuest(message);
+}
+
 async function refreshGuest() {
-  const name = wantedGuest();
-  if (!name) return showNoGuest("");
+  const [askedAt, name] = [now(), wantedGuest()];
+  if (!name) return forgetGuest("");
   try {
     const guest = await get(`guests/${encodeURIComponent(name)}`);
-    const { events } = guest.state === "lost" ? { events: [] } : await get(`guests/${guest.id}/history`);
-    if (name === wantedGuest()) showGuest(guest, events);
+    const { events } = guest.pid === null ? { events: [] } : await get(`guests/${guest.id}/history`);
+    if (name !== wantedGuest()) return;
+    showGuest(guest, events);
+    guestAskedAt = askedAt;
   } catch (error) {
-    if (name === wantedGuest()) showNoGuest(error.message);
+    if (name === wantedGuest()) forgetGuest(error.message);
   }
 }
 
-// The next call waits for the last, so a slow controller is never piled upon.
-async function keep(refresh) {
-  for (;;) {
-    if ("token" in sessionStorage && !document.hidden) await refresh();
-    await new Promise((resolve) => setTimeout(resolve, EVERY_MS));
-  }
+// The next call waits for the last, so a slow controller is never piled upon, and no reply overtakes
+// another. Returns a function that skips the rest between two calls.
+function keep(refresh) {
+  let hurry;
+  (async () => {
+    for (;;) {
+      const hurried = new Promise((resolve) => (hurry = resolve));
+      if ("token" in sessionStorage && !document.hidden) await refresh();
+      showFreshness();
+      await Promise.race([hurried, new Promise((resolve) => setTimeout(resolve, EVERY_MS))]);
+    }
+  })();
+  return () => hurry();
 }
 
 function onSubmit(form, act) {
@@ -81,11 +119,16 @@ function onSubmit(form, act) {
   });
 }
 
+byId("guest-name").value = wantedGuest() ?? "";
+showSignedIn();
+const [hurryFleet, hurryGuest] = [refreshFleet, refreshGuest].map(keep);
+setInterval(showFreshness, EVERY_MS / 4);
+
 onSubmit("sign-in", () => {
   sessionStorage.token = encodeURI(byId("token").value.trim());
   byId("token").value = "";
   showSignedIn();
-  refreshFleet();
+  hurryFleet();
 });
 onSubmit("find-guest", () => {
   location.hash = new URLSearchParams({ guest: byId("guest-name").value.trim() });
@@ -93,10 +136,11 @@ onSubmit("find-guest", () => {
 addEventListener("hashchange", () => {
   byId("guest-name").value = wantedGuest() ?? "";
   byId("find-guest").scrollIntoView({ block: "nearest" });
-  refreshGuest();
+  forgetGuest("");
+  hurryGuest();
 });
-
-byId("guest-name").value = wantedGuest() ?? "";
-showSignedIn();
-keep(refreshFleet);
-keep(refreshGuest);
+document.addEventListener("visibilitychange", () => {
+  showFreshness();
+  hurryFleet();
+  hurryGuest();
+});
