@@ -92,8 +92,11 @@ impl Keys {
         let address = &addresses[0];
         let Some(number) = ledger.iter().position(|member| *member == url(ETCD_MEMBER, address))
         else {
-            let detail =
-                format!("{address} is not among the ledger's members, {}", ledger.join(", "));
+            let detail = format!(
+                "{address} is not among the ledger's members, {}; to replace one, first put this \
+                 address in its place in `ledger` in controller.toml",
+                ledger.join(", ")
+            );
             return Err(Problem::invalid(detail).into());
         };
         self.etcd
