@@ -169,6 +169,8 @@ pub struct MigrationLook {
     /// The time that the engine admits to. It can convict the engine, but not acquit it.
     pub elapsed: Nanos,
     pub outcome: Option<Outcome>,
+    #[serde(default)]
+    pub landed: Option<Landed>,
     pub source_checksum: Option<String>,
     pub destination_checksum: Option<String>,
 }
@@ -178,6 +180,16 @@ pub struct MigrationLook {
 pub enum Outcome {
     Committed,
     Aborted,
+}
+
+/// Where a migration left its guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Landed {
+    Source,
+    Destination,
+    Saved,
+    Lost,
 }
 
 /// A span in which one copy of a guest executed, by its vCPUs' own record. A copy may have one such

@@ -138,6 +138,7 @@ impl MigrationLook {
                 api::Outcome::Committed => Outcome::Committed,
                 api::Outcome::Aborted => Outcome::Aborted,
             }),
+            landed: None,
             source_checksum: migration.progress.source_checksum.clone(),
             destination_checksum: migration.progress.destination_checksum.clone(),
         }

@@ -1,5 +1,5 @@
 //! A record of what clients sent and got back and of what vCPUs did, and a checker that holds it
-//! against the five promises.
+//! against the promises.
 //!
 //! The checker shares no code with the engine. It has no clock and does no I/O of its own, so the
 //! lab, the tests and the simulator all feed it the same [`Event`]s.
@@ -36,6 +36,10 @@ pub enum Promise {
     P4,
     /// A crash never starts a guest twice, and loses only the guests of a machine that died.
     P5,
+    /// A move never costs a guest that could have been kept.
+    P6,
+    /// A host that is called safe to reboot has no guest on it.
+    P7,
 }
 
 /// A broken promise.

@@ -62,6 +62,7 @@ fn migration(ms: u64, outcome: Option<Outcome>) -> MigrationLook {
         deadline: 10_000 * MS,
         elapsed: 0,
         outcome,
+        landed: None,
         source_checksum: Some("1f".into()),
         destination_checksum: Some("1f".into()),
     }
@@ -410,6 +411,41 @@ fn a_dead_destination_does_not_commit() {
     let dead = |ms| Night::good().undecided_until(ms).and(fault("b", Harm::HostDied, 7, Some(8)));
     dead(1000).passes();
     dead(3000).breaks(P5, "long after \"b\" had died");
+}
+
+#[test]
+fn a_deadline_waits_while_neither_host_can_say_what_it_did() {
+    let late = || Night::good().undecided_until(20_000);
+    let cut = |host, from, until| fault(host, Harm::HostDisturbed, from, Some(until));
+    late().and(cut("a", 10, 16_000)).and(cut("b", 9000, 30_000)).passes();
+    late().and(cut("a", 10, 14_000)).and(cut("b", 9000, 30_000)).breaks(P2, "after its deadline");
+    late().and(fault("a", Harm::HostDied, 10, Some(20))).and(cut("b", 9000, 30_000)).passes();
+    let killed = fault("a", Harm::ProcessDied, 10, None);
+    late().and(killed).and(cut("b", 9000, 30_000)).breaks(P2, "after its deadline");
+}
+
+#[test]
+fn landed_is_true_whatever_the_ledger_forgot() {
+    let landed = |place| {
+        let night = Night::good().verdict(|look| look.landed = Some(place));
+        night.and(fault("c", Harm::LedgerForgot, 47, Some(48)))
+    };
+    landed(Landed::Destination).passes();
+    landed(Landed::Source).breaks(P2, "but its copy on \"b\" executed");
+    let earlier = MigrationLook { landed: Some(Landed::Source), ..migration(45, None) };
+    landed(Landed::Destination).and(Event::Migration(earlier)).breaks(P2, "landed on both");
+    landed(Landed::Saved).breaks(P2, "neither host had a fault");
+}
+
+#[test]
+fn a_move_loses_no_guest_whose_source_lives_and_saves_none_without_a_death() {
+    let cost = |place, host, harm| {
+        let night = Night::good().verdict(|look| look.landed = Some(place));
+        night.and(missing("b")).and(fault(host, harm, 6000, None))
+    };
+    cost(Landed::Saved, "b", Harm::HostDied).passes();
+    cost(Landed::Saved, "b", Harm::HostDisturbed).breaks(Promise::P6, "could have been kept");
+    cost(Landed::Lost, "b", Harm::HostDied).breaks(Promise::P6, "could have been kept");
 }
 
 #[test]

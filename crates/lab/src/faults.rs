@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use stillpoint_host::Step;
 use stillpoint_os::copy_folder;
-use stillpoint_process::Badge;
+use stillpoint_process::{Badge, remove_runtime_folders};
 use stillpoint_wire::Attempt;
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
@@ -279,6 +279,7 @@ impl Cluster {
         // Frozen first, so that neither the daemon nor its guests see the others die.
         let guests = self.freeze(daemon).await?;
         kill(daemon.take_processes().into_iter().chain(guests)).await?;
+        remove_runtime_folders(&self.cluster_id, Some(&daemon.node.name))?;
         if let Some(wiring) = &self.wiring {
             // Its kernel lives on, and must not finish sending what a real one would have lost.
             let _untold = wiring.switch.connections().reset(|from, _| from == daemon.address.ip());

@@ -118,7 +118,7 @@ impl<'a> Performance<'a> {
         narrator.say("Checking every guest");
         let grace = Grace::begin();
         let metered = meters::after_drain(client, members, &calm, grace).await;
-        venue.expect_no_process_on(&ending.emptied)?;
+        let left_behind = venue.guests_left_on(&ending.emptied);
         let storm = storm.finish(grace).await;
         self.await_last_migrations().await;
         let dead = self.damage.lock().dead.clone();
@@ -139,7 +139,7 @@ impl<'a> Performance<'a> {
         let report = Report::new(Evidence {
             scenario,
             members,
-            promises_broken: history.check(),
+            promises_broken: [history.check(), left_behind].concat(),
             ending,
             calm,
             metered,

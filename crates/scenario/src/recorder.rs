@@ -26,7 +26,7 @@ pub struct Recorder {
 #[derive(Default)]
 struct Log {
     events: Vec<Event>,
-    /// The first look at each migration, the last that found it undecided, and each outcome.
+    /// The first look at each migration, the last that found it undecided, and each outcome and landing.
     migrations: HashMap<String, Vec<MigrationLook>>,
     faults: Vec<stillpoint_history::Fault>,
 }
@@ -211,7 +211,9 @@ impl Log {
         let look = MigrationLook::of(migration, during);
         let looks = self.migrations.entry(look.id.clone()).or_default();
         match looks.as_mut_slice() {
-            [_, .., last] if last.outcome == look.outcome => *last = look,
+            [_, .., last] if (last.outcome, last.landed) == (look.outcome, look.landed) => {
+                *last = look
+            }
             _ => looks.push(look),
         }
     }

@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use stillpoint_guest::Witness;
+use stillpoint_history::{Promise, Violation};
 use stillpoint_http::ClientConfig;
 use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Network};
+use stillpoint_process::Badge;
 
 use crate::Scenario;
 use crate::attached::Attached;
@@ -87,12 +89,16 @@ impl<'a> Venue<'a> {
     }
 
     /// `drain_s` rests on the engine's word that a host is safe to reboot, so that word is tested.
-    pub fn expect_no_process_on(self, emptied: &[String]) -> Result<()> {
-        let Some(cluster) = self.own() else { return Ok(()) };
-        for host in emptied.iter().take(HOSTS_SEARCHED) {
-            let left = cluster.guest_processes(Some(host)).len();
-            ensure!(left == 0, "{host} was called safe to reboot, but has {left} guest processes");
-        }
-        Ok(())
+    pub fn guests_left_on(self, emptied: &[String]) -> Vec<Violation> {
+        let Some(cluster) = self.own() else { return Vec::new() };
+        let searched = emptied.iter().take(HOSTS_SEARCHED);
+        let left = searched.flat_map(|host| cluster.guest_processes(Some(host)));
+        let badges = left.filter_map(|process| Badge::of_process(process.pid()));
+        let violation = |Badge { host, shape, .. }| Violation {
+            promise: Promise::P7,
+            guest: shape.name,
+            detail: format!("it has a process on {host}, which was called safe to reboot"),
+        };
+        badges.map(violation).collect()
     }
 }

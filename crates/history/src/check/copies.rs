@@ -62,13 +62,12 @@ pub fn obey_stops(record: &Record, model: &Model, world: &World) -> Verdict {
 /// No copy of an aborted migration executes, and the copy that clients see is the one that does.
 pub fn have_the_right(record: &Record, world: &World) -> Verdict {
     let outcomes: HashMap<&str, _> =
-        moves::migrations(record).map(|it| (&*it.first.id, it.outcome())).collect();
+        moves::migrations(record).map(|it| (&*it.first.id, it.ended_at())).collect();
     let last_look = record.settled_looks(world).pop();
     for run in &record.executions {
         let outcome = run.arrived_by.as_deref().and_then(|id| *outcomes.get(id)?);
         require!(
-            // A ledger that forgot a commit presumes an abort once both hosts have died.
-            outcome != Some(Outcome::Aborted) || world.ledger_forgot(),
+            outcome != Some(Landed::Source) || world.ledger_forgot(),
             Promise::P5,
             "it executed on {:?}, though migration {:?} aborted",
             run.host,

@@ -3,11 +3,12 @@
 //! Replies carry epochs, which are the engine's claim about the order of a guest's changes. The
 //! checker verifies that claim instead of searching for an order: [`order`] holds it against real
 //! time, [`model`] works out which stops are in force at each epoch, and [`replies`] and [`looks`]
-//! hold everything that clients were told against that. [`copies`] and [`moves`] judge execution
-//! and migration. Where an outcome is unknown, a rule fails only if it fails either way.
+//! hold everything that clients were told against that. [`copies`], [`moves`] and [`landings`]
+//! judge execution and migration. Where an outcome is unknown, a rule fails only if it fails either way.
 
 mod copies;
 mod cover;
+mod landings;
 mod looks;
 mod model;
 mod moves;
@@ -91,6 +92,8 @@ impl<'a> Record<'a> {
             copies::have_the_right(self, world),
             moves::end_in_time(self, world),
             moves::keep_their_outcome(self, world),
+            landings::are_true(self, world),
+            landings::cost_no_guest(self, world),
             moves::abort_for_a_dead_destination(self, world),
             moves::lose_only_with_the_machine(self, world),
         ]

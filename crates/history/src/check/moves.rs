@@ -12,7 +12,7 @@ const LAST_WORD: Nanos = 2 * SECOND;
 /// All the looks at one migration, oldest first.
 pub struct Migration<'a> {
     pub first: &'a MigrationLook,
-    looks: &'a [&'a MigrationLook],
+    pub looks: &'a [&'a MigrationLook],
 }
 
 pub fn migrations<'a>(record: &'a Record) -> impl Iterator<Item = Migration<'a>> {
@@ -25,9 +25,22 @@ impl Migration<'_> {
         self.looks.iter().rev().find_map(|look| look.outcome)
     }
 
-    /// It was still undecided at these times.
+    pub fn landed(&self) -> Option<Landed> {
+        self.looks.iter().rev().find_map(|look| look.landed)
+    }
+
+    /// Where it left the guest: by its outcome, until that is known better.
+    pub fn ended_at(&self) -> Option<Landed> {
+        self.landed().or(self.outcome().map(|outcome| match outcome {
+            Outcome::Committed => Landed::Destination,
+            Outcome::Aborted => Landed::Source,
+        }))
+    }
+
+    /// It was still undecided at these times. One whose hosts have no trace of it closes without an outcome.
     fn undecided_at(&self) -> impl Iterator<Item = Nanos> {
-        let undecided = self.looks.iter().take_while(|look| look.outcome.is_none());
+        let undecided =
+            self.looks.iter().take_while(|it| it.outcome.is_none() && it.landed.is_none());
         undecided.map(|look| look.during.sent())
     }
 }
@@ -40,6 +53,28 @@ impl World<'_> {
 
     pub fn ledger_forgot(&self) -> bool {
         self.faults.iter().any(|fault| fault.harm == Harm::LedgerForgot)
+    }
+
+    pub fn faults_of(&self, host: &str) -> impl Iterator<Item = &&Fault> {
+        self.faults.iter().filter(move |fault| fault.node == host)
+    }
+
+    /// The spans in which neither of a migration's hosts could say what it had done. One whose
+    /// machine has died never can again.
+    fn silences_of_both(&self, migration: &MigrationLook) -> Vec<(Nanos, Option<Nanos>)> {
+        let began = migration.earliest_start();
+        let silences = |host| {
+            let faults = self.faults_of(host).filter(|fault| fault.harm != Harm::ProcessDied);
+            faults.map(move |fault| match fault.until {
+                Some(until) if fault.harm != Harm::HostDied || until < began => fault.from..until,
+                _ => fault.from..NEVER,
+            })
+        };
+        let pairs = silences(&migration.from)
+            .flat_map(|a| silences(&migration.to).map(move |b| (a.clone(), b)));
+        let overlaps = pairs.map(|(a, b)| (a.start.max(b.start), a.end.min(b.end)));
+        let overlaps = overlaps.filter(|(from, until)| *from <= until.saturating_add(TAKEOVER));
+        overlaps.map(|(from, until)| (from, Some(until))).collect()
     }
 
     /// When each fault of that kind on this host began and ended.
@@ -57,13 +92,13 @@ impl World<'_> {
     }
 
     /// Puts off a decision that is due at `due` for as long as faults may keep it from the ledger.
-    /// Once that has restarted, faults of the migration's two hosts do so too.
+    /// So do faults of both its hosts at once, and of either after a restart of the ledger.
     fn put_off(&self, migration: &MigrationLook, due: Nanos) -> Nanos {
         let restart = self.restart_during(migration);
         let is_of_its_hosts = |it: &&&Fault| [&migration.from, &migration.to].contains(&&it.node);
         let of_hosts = self.faults.iter().filter(is_of_its_hosts);
         let of_hosts = of_hosts.filter_map(|fault| Some((fault.from.max(restart?), fault.until)));
-        outlast(self.control_spans().chain(of_hosts), due)
+        outlast(self.control_spans().chain(of_hosts).chain(self.silences_of_both(migration)), due)
     }
 
     fn control_spans(&self) -> impl Iterator<Item = (Nanos, Option<Nanos>)> {
@@ -73,8 +108,7 @@ impl World<'_> {
     /// The ledger's first restart after the migration may have begun. A controller that has read
     /// the ledger anew counts a migration's age from then.
     fn restart_during(&self, migration: &MigrationLook) -> Option<Nanos> {
-        let age = if migration.is_rebuilt() { NEVER } else { migration.elapsed };
-        let began = migration.during.sent().saturating_sub(age);
+        let began = migration.earliest_start();
         let restarts = self.faults.iter().filter(|fault| fault.harm == Harm::LedgerRestarted);
         restarts
             .map(|fault| fault.from)
@@ -84,6 +118,11 @@ impl World<'_> {
 }
 
 impl MigrationLook {
+    fn earliest_start(&self) -> Nanos {
+        let age = if self.is_rebuilt() { NEVER } else { self.elapsed };
+        self.during.sent().saturating_sub(age)
+    }
+
     /// The ledger has it only from a host's word, without its deadline.
     fn is_rebuilt(&self) -> bool {
         self.deadline == 0
@@ -114,7 +153,10 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
             );
         }
         for look in migration.looks {
-            let excused = || world.control_faults().any(|it| it.from <= look.during.returned());
+            let excused = || {
+                let mut spans = world.control_spans().chain(world.silences_of_both(look));
+                spans.any(|(from, _)| from <= look.during.returned())
+            };
             require!(
                 look.elapsed <= *deadline || excused(),
                 Promise::P2,
@@ -163,7 +205,7 @@ pub fn keep_their_outcome(record: &Record, world: &World) -> Verdict {
         last.moves
     );
     let to_here: Vec<_> = migrations(record).filter(|it| it.first.to == last.host).collect();
-    let only_aborted = to_here.iter().all(|it| it.outcome() == Some(Outcome::Aborted));
+    let only_aborted = to_here.iter().all(|it| it.ended_at() == Some(Landed::Source));
     let began_here = record.created.is_none_or(|look| look.host == last.host);
     require!(
         began_here || to_here.is_empty() || !only_aborted,
@@ -174,13 +216,19 @@ pub fn keep_their_outcome(record: &Record, world: &World) -> Verdict {
     Ok(())
 }
 
+/// Those that moved the guest. A move that aborted and yet landed there gets a commit of its own.
 fn commits<'a>(record: &'a Record) -> impl Iterator<Item = Migration<'a>> {
-    migrations(record).filter(|migration| migration.outcome() == Some(Outcome::Committed))
+    let committed = migrations(record).filter(|it| it.outcome() == Some(Outcome::Committed));
+    committed.filter(|migration| migration.ended_at() == Some(Landed::Destination))
 }
 
 pub fn abort_for_a_dead_destination(record: &Record, world: &World) -> Verdict {
     for migration in commits(record) {
-        let MigrationLook { id, to, during, .. } = migration.first;
+        let MigrationLook { id, from, to, during, .. } = migration.first;
+        // The source may have heard in time that the guest ran there, and been unable to say so.
+        if world.faults_of(from).next().is_some() {
+            continue;
+        }
         for (died, _) in
             world.harms(to, Harm::HostDied).filter(|(died, _)| during.returned() < *died)
         {
@@ -205,6 +253,10 @@ pub fn lose_only_with_the_machine(record: &Record, world: &World) -> Verdict {
         deaths.any(|(from, until)| from <= missing.at && until >= last_seen)
     };
     let named = |host: &&str| missing.host.as_deref().is_none_or(|named| named == *host);
+    // A saved guest may be shown on either host. `landings` asks for the fault that it needs.
+    if migrations(record).any(|migration| migration.landed() == Some(Landed::Saved)) {
+        return Ok(());
+    }
     let owners = possible_owners(record, world, missing);
     require!(
         owners.iter().copied().filter(named).any(|host| died(&host)),
@@ -227,10 +279,14 @@ fn possible_owners<'a>(record: &'a Record, world: &World, missing: &'a Missing) 
         owners.extend(proof.map(|(_, host)| host));
     }
     // It may have moved on without stepping or being seen.
-    let led_there = |migration: &Migration| match migration.outcome() {
-        Some(Outcome::Committed) => committed > moves || world.ledger_forgot(),
-        Some(Outcome::Aborted) => false,
-        None => true,
+    let led_there = |migration: &Migration| match migration.ended_at() {
+        Some(Landed::Destination) => {
+            committed > moves
+                || world.ledger_forgot()
+                || migration.outcome() != Some(Outcome::Committed)
+        }
+        Some(Landed::Source) => false,
+        Some(Landed::Saved | Landed::Lost) | None => true,
     };
     owners.extend(migrations(record).filter(led_there).map(|migration| &*migration.first.to));
     // A ledger that forgot may have done so before any client saw the last migration.

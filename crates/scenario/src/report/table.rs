@@ -36,7 +36,7 @@ pub struct Verdict<'a>(pub &'a [Violation]);
 impl Display for Verdict<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         if self.0.is_empty() {
-            return row(f, "Promises", "all five kept");
+            return row(f, "Promises", "all seven kept");
         }
         row(f, "Promises", "BROKEN")?;
         list(f, self.0.iter().map(Violation::to_string))

@@ -244,7 +244,7 @@ async fn a_short_campaign_of_random_faults_keeps_the_promises() {
 async fn the_demo_moves_every_guest_and_leaves_no_folder() {
     let dir = scratch();
     let demo = run(&mut command_in(&dir, "demo")).await;
-    assert!(demo.done().contains("all five kept") && demo.done().contains("16 of 16 moved"));
+    assert!(demo.done().contains("all seven kept") && demo.done().contains("16 of 16 moved"));
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }
 
