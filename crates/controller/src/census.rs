@@ -21,7 +21,7 @@ impl Controller {
             hosts_silent: tally.silent,
             hosts_cordoned: cordoned.count(),
             guests: view.names.len(),
-            guests_lost: tally.lost_guests,
+            guests_lost: view.losses.guests().filter(|id| view.is_lost(&view.guests[id])).count(),
             in_flight: tally.undecided,
             oldest_hold: holds.max_by(|a, b| a.age_s.total_cmp(&b.age_s)).cloned(),
         }

@@ -36,7 +36,6 @@ impl Controller {
         for event in events {
             match event {
                 Event::Members => self.reshare(view),
-                Event::Stranger => self.catch_up.lock().on_stranger(view),
                 Event::Host(name) => {
                     let Some(host) = view.hosts.get(&name) else { continue };
                     host.attempts.iter().for_each(|id| self.attend_attempt(view, *id));

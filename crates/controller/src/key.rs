@@ -14,11 +14,14 @@ const NAME_GUARDS: u64 = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
     Format,
+    Stage,
+    Floor,
     Tokens,
     Member(String),
     Host(String),
     Mark(String),
     Status(String),
+    Account(String),
     Guest(GuestId),
     Attempt(AttemptId),
     Drain(DrainId),
@@ -66,11 +69,14 @@ impl Key {
         let (kind, rest) = text.split_once('/').unwrap_or((text, ""));
         Some(match kind {
             "format" => Self::Format,
+            "stage" => Self::Stage,
+            "floor" => Self::Floor,
             "tokens" => Self::Tokens,
             "member" => Self::Member(rest.into()),
             "host" => Self::Host(rest.into()),
             "mark" => Self::Mark(rest.into()),
             "status" => Self::Status(rest.into()),
+            "account" => Self::Account(rest.into()),
             "guest" => Self::Guest(rest.parse().ok()?),
             "attempt" => Self::Attempt(rest.parse().ok()?),
             "drain" => Self::Drain(rest.parse().ok()?),
@@ -93,11 +99,14 @@ impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Format => f.write_str("format"),
+            Self::Stage => f.write_str("stage"),
+            Self::Floor => f.write_str("floor"),
             Self::Tokens => f.write_str("tokens"),
             Self::Member(address) => write!(f, "member/{address}"),
             Self::Host(name) => write!(f, "host/{name}"),
             Self::Mark(name) => write!(f, "mark/{name}"),
             Self::Status(name) => write!(f, "status/{name}"),
+            Self::Account(name) => write!(f, "account/{name}"),
             Self::Guest(id) => write!(f, "guest/{id}"),
             Self::Attempt(id) => write!(f, "attempt/{id}"),
             Self::Drain(id) => write!(f, "drain/{id}"),

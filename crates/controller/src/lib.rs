@@ -15,7 +15,6 @@
 
 mod admission;
 mod attempts;
-mod catch_up;
 mod census;
 mod chores;
 mod config;
@@ -27,7 +26,9 @@ mod key;
 mod members;
 mod paging;
 mod placement;
+mod record;
 mod records;
+mod recovery;
 mod request;
 mod service;
 mod store;
@@ -51,7 +52,7 @@ use tokio::sync::Semaphore;
 /// Audits that may be writing to the ledger at once.
 const MAX_AUDITS: usize = 64;
 
-/// The year 2248. A stamp must fit the upper bits of a standing's version.
+/// The year 2248. A wrong clock must leave room for later stamps.
 const LATEST_WALL_MS: u128 = 1 << 43;
 
 /// A lock that is taken under another is taken under the view's.
@@ -72,7 +73,6 @@ pub struct Controller {
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
     audits: Semaphore,
     vigil: Mutex<members::Vigil>,
-    catch_up: Mutex<catch_up::CatchUp>,
 }
 
 impl Controller {
@@ -98,12 +98,12 @@ impl Controller {
             presence: Mutex::default(),
             audits: Semaphore::new(MAX_AUDITS),
             vigil: Mutex::new(members::Vigil::new()),
-            catch_up: Mutex::new(catch_up::CatchUp::new()),
         });
         spawn(controller.clone().follow_ledger(ledger));
         spawn(controller.store.clone().keep_confirming());
         spawn(controller.clone().keep_vigil());
         spawn(controller.clone().stay_a_member());
+        spawn(controller.clone().end_gatherings());
         spawn(controller.clone().plan());
         controller
     }
@@ -124,8 +124,7 @@ impl Controller {
     }
 
     async fn follow_ledger(self: Arc<Self>, ledger: Arc<dyn LedgerSource>) {
-        let on_load = |view: &view::View| self.catch_up.lock().on_load(view);
-        self.store.follow(ledger, on_load, |view, events| self.dispatch(view, events)).await;
+        self.store.follow(ledger, |view, events| self.dispatch(view, events)).await;
     }
 
     fn shared(&self) -> Arc<Self> {

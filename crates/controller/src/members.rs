@@ -79,9 +79,8 @@ impl Controller {
 
     async fn beat(&self) -> Result<()> {
         let beat = self.store.transact(|edit| {
-            let format = edit.view.format.clone().unwrap_or_default();
-            if format.version < FORMAT {
-                edit.put(Key::Format, &Format { version: FORMAT, ..format });
+            if edit.view.format.as_ref().is_none_or(|format| format.version < FORMAT) {
+                edit.put(Key::Format, &Format { version: FORMAT });
             }
             // Each return moves a share of the hosts, so one that was removed must first be steady.
             let is_due = match self.is_listed(edit.view) {

@@ -29,9 +29,6 @@ pub type Stamp = u64;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Format {
     pub version: u32,
-    /// Drains up to this version were trimmed, so a host's memory of one must not bring it back.
-    #[serde(default)]
-    pub trimmed: Stamp,
 }
 
 /// A live controller.
@@ -48,9 +45,6 @@ pub struct HostRecord {
     pub silent: bool,
     /// The incarnation in which the ledger was last put right from this host's inventory.
     pub audited: Incarnation,
-    /// Whether it had guests or a standing at that audit, so that the cluster is not a new one.
-    #[serde(default)]
-    pub had_past: bool,
     /// The controller that hears this host, if the one that it hashes to does not.
     pub keeper: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

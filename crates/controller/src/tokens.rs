@@ -1,32 +1,31 @@
 //! The tokens that were made or revoked, as one record in the ledger.
 //!
-//! Hosts get the revoked ids with their heartbeats, and hand back any that a ledger has forgotten.
-//! That set only grows, so it does not matter in which order copies of it meet.
+//! Hosts carry both kinds in the signed record. The revoked ids only grow, so it does not matter in
+//! which order copies of them meet.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, Problem, Result, Token, is_token_id};
-use stillpoint_wire::{Revocations, spawn};
+use stillpoint_api::{Code, Problem, Result, Token};
 
 use crate::Controller;
-use crate::key::{Key, hash};
-use crate::view::View;
+use crate::key::Key;
+use crate::record::Subject;
 
 /// Together these keep the record under a transaction's limit of a MiB.
 const MAX_ISSUED: usize = 2048;
 const MAX_REVOKED: usize = 10_000;
-/// Without its record, a repeat of the request would make an expired token anew.
+/// With those that hosts give back to a ledger that has since taken others.
+const MAX_RESTORED: usize = 15_000;
+/// After this, a repeat of the request makes an expired token anew.
 const KEEP_EXPIRED_S: u64 = 12 * 3600;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct TokenBook {
-    /// A record goes long after its token has expired, or when that is dead and its room is needed.
-    issued: BTreeMap<String, Token>,
-    revoked: Arc<BTreeSet<String>>,
-    /// Of `revoked`, and 0 while that is empty.
-    digest: u64,
+    /// A record goes only when its room is needed, since a wrong clock makes any token look dead.
+    pub issued: BTreeMap<String, Token>,
+    pub revoked: Arc<BTreeSet<String>>,
 }
 
 impl TokenBook {
@@ -40,21 +39,45 @@ impl TokenBook {
     }
 
     fn issue(&mut self, token: &Token, now_s: u64) -> Result<()> {
-        if self.issued.contains_key(&token.id) {
-            return Ok(());
-        }
-        let is_full = self.issued.len() >= MAX_ISSUED;
-        let kept_s = if is_full { 0 } else { KEEP_EXPIRED_S };
-        self.issued.retain(|id, old| {
-            old.expires_at_s.is_none_or(|end| end >= now_s.saturating_sub(kept_s))
-                && !(is_full && self.revoked.contains(id))
-        });
-        if self.issued.len() >= MAX_ISSUED {
-            let detail = format!("{MAX_ISSUED} tokens are in use; revoke one first");
-            return Err(Problem::new(Code::NoCapacity, detail));
+        let is_long_dead = |end: u64| end < now_s.saturating_sub(KEEP_EXPIRED_S);
+        match self.issued.get(&token.id) {
+            Some(old) if !old.expires_at_s.is_some_and(is_long_dead) => return Ok(()),
+            None if self.issued.len() >= MAX_ISSUED => self.drop_a_dead_one(now_s)?,
+            _ => {}
         }
         self.issued.insert(token.id.clone(), token.clone());
         Ok(())
+    }
+
+    /// A revoked one if there is any, and else the one that expired first.
+    fn drop_a_dead_one(&mut self, now_s: u64) -> Result<()> {
+        let end = |token: &Token| match self.is_revoked(&token.id) {
+            true => Some(None),
+            false => token.expires_at_s.filter(|end| *end < now_s).map(Some),
+        };
+        let dead = self.issued.values().filter_map(|token| Some((end(token)?, &token.id))).min();
+        let id = dead.map(|(_, id)| id.clone()).ok_or_else(|| {
+            let detail = format!("{MAX_ISSUED} tokens are in use; revoke one first");
+            Problem::new(Code::NoCapacity, detail)
+        })?;
+        self.issued.remove(&id);
+        Ok(())
+    }
+
+    /// None if that changes nothing. It makes no room, so a token that was dropped stays away.
+    pub fn with_restored(&self, tokens: Vec<Token>, revoked: &[&str]) -> Option<Self> {
+        if tokens.is_empty() && revoked.is_empty() {
+            return None;
+        }
+        let mut book = self.clone();
+        for token in tokens {
+            if book.issued.len() < MAX_ISSUED || book.issued.contains_key(&token.id) {
+                book.issued.insert(token.id.clone(), token);
+            }
+        }
+        let fitting = revoked.iter().take(MAX_RESTORED.saturating_sub(book.revoked.len()));
+        Arc::make_mut(&mut book.revoked).extend(fitting.map(|id| id.to_string()));
+        (book != *self).then_some(book)
     }
 
     fn revoke(&mut self, id: &str) -> Result<()> {
@@ -66,23 +89,41 @@ impl TokenBook {
             return Err(Problem::new(Code::NoCapacity, detail));
         }
         Arc::make_mut(&mut self.revoked).insert(id.into());
-        self.digest = self.digest.wrapping_add(hash(id));
         Ok(())
     }
 }
 
 impl Controller {
     pub(crate) async fn note_token(&self, token: Token) -> Result<Token> {
-        let now_s = self.wall_ms() / 1000;
-        self.edit_tokens(|book| book.issue(&token, now_s).map(|()| book.describe(&token.id))).await
+        self.caught_up().await?;
+        let (now_s, id) = (self.wall_ms() / 1000, &token.id);
+        let noted = self.edit_tokens(|book| book.issue(&token, now_s).map(|()| book.describe(id)));
+        let noted = noted.await?;
+        self.publish([Subject::Token(token.id)]).await;
+        Ok(noted)
     }
 
+    /// Succeeds only once a host has it on disk, unless there is no host that could.
     pub(crate) async fn note_revocation(&self, id: &str) -> Result<Token> {
-        self.edit_tokens(|book| book.revoke(id).map(|()| book.describe(id))).await
+        self.caught_up().await?;
+        let token = self.edit_tokens(|book| book.revoke(id).map(|()| book.describe(id))).await?;
+        let keepers = self.spread([Subject::Revoked(id.into())], true).await;
+        let is_certificate = token.scope.as_deref() == Some("certificate");
+        let can_keep = |host: &String| !is_certificate || token.name.as_ref() != Some(host);
+        let view = self.store.view();
+        let mut hosts = view.hosts.values().filter(|host| view.record.has_joined(&host.name));
+        let is_needed = hosts.any(|host| !host.mark.retired && can_keep(&host.name));
+        if !keepers.iter().any(can_keep) && (is_needed || !view.tokens.is_revoked(id)) {
+            return Err(Problem::unreachable(
+                "controllers refuse it now, but no host has stored that, so a lost ledger would \
+                 undo it; repeat this when a host is up",
+            ));
+        }
+        Ok(token)
     }
 
     pub(crate) async fn list_tokens(&self) -> Result<Vec<Token>> {
-        self.store.sync().await?;
+        self.caught_up().await?;
         let book = &self.store.view().tokens;
         let ids: BTreeSet<_> = book.issued.keys().chain(book.revoked.iter()).collect();
         Ok(ids.into_iter().map(|id| book.describe(id)).collect())
@@ -98,25 +139,6 @@ impl Controller {
             Ok(result)
         });
         edited.await
-    }
-
-    /// Takes a heartbeat's part, and returns the pulse's.
-    pub(crate) fn swap_revocations(&self, view: &View, host: Revocations) -> Option<Revocations> {
-        let book = &view.tokens;
-        // A host's word counts only just after the ledger has started, when it may have forgotten.
-        let is_news = |id: &String| is_token_id(id) && !book.is_revoked(id);
-        if host.ids.iter().any(is_news) && self.catch_up.lock().is_young() {
-            let controller = self.shared();
-            spawn(async move {
-                let ids: Vec<_> = host.ids.iter().filter(|id| is_token_id(id)).collect();
-                // If this fails, the next heartbeat brings the ids again.
-                _ = controller
-                    .edit_tokens(|book| ids.iter().try_for_each(|id| book.revoke(id)))
-                    .await;
-            });
-        }
-        (host.digest != book.digest)
-            .then(|| Revocations { digest: book.digest, ids: book.revoked.clone() })
     }
 }
 
@@ -153,8 +175,20 @@ mod tests {
 
         (1..=MAX_REVOKED).for_each(|number| book.revoke(&token(number, None).id).unwrap());
         assert!(book.revoke(&token(0, None).id).is_err());
+        let given_back: Vec<_> = (0..MAX_RESTORED).map(|it| token(it + 20_000, None).id).collect();
+        book = book
+            .with_restored(Vec::new(), &Vec::from_iter(given_back.iter().map(|it| &**it)))
+            .unwrap();
         assert!(serde_json::to_vec(&book).unwrap().len() < 1_000_000);
         book.issue(&second, 11).unwrap();
         assert!(book.describe(&first.id).revoked);
+    }
+
+    #[test]
+    fn a_clock_that_is_years_ahead_drops_no_record() {
+        let mut book = TokenBook::default();
+        book.issue(&token(0, Some(3600)), 0).unwrap();
+        book.issue(&token(1, None), 1 << 30).unwrap();
+        assert_eq!(book.describe(&token(0, None).id), token(0, Some(3600)));
     }
 }

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 use crate::Controller;
 use crate::chores::Alarm;
 use crate::key::Key;
-use crate::records::{FORMAT, Format};
+use crate::record::raise_floor;
 use crate::store::Edit;
 
 /// Hashed to pick the controller that trims.
@@ -51,7 +51,7 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         |seen: Instant, is_surplus: bool| seen + if is_surplus { KEEP_AT_LEAST } else { keep };
     let mut next = None;
 
-    let mut trimmed = view.format.as_ref().map_or(0, |format| format.trimmed);
+    let mut trimmed = 0;
     for (id, drain) in view.ended_drains() {
         let due = drain.written + keep;
         if due > now || edit.is_full() {
@@ -59,10 +59,10 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
             break;
         }
         trimmed = trimmed.max(drain.version);
-        edit.put(Key::Format, &Format { version: FORMAT, trimmed });
         edit.delete(Key::Drain(id));
         edit.delete(Key::Turns(id));
     }
+    raise_floor(edit, trimmed);
 
     for (seen, request) in view.receipts.by_age() {
         if seen + keep > now || edit.is_full() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stillpoint_api::OldestHold;
-use stillpoint_wire::{Heartbeat, Inventory, Pulse, Revocations, Role, digest};
+use stillpoint_wire::{Heartbeat, Inventory, Role, digest};
 use tokio::time::timeout;
 use tracing::{info, warn};
 
@@ -13,10 +13,8 @@ impl Host {
     pub(crate) async fn beat(self: Arc<Self>) {
         let boot = self.entropy.draw();
         let mut heard = None;
-        // As after a pulse that brought the empty set.
-        let mut revoked = self.learn(&Revocations::default());
         loop {
-            let beat = self.heartbeat(boot, revoked.clone());
+            let beat = self.heartbeat(boot);
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.entropy.draw()).await;
             match (&pulse, heard.replace(pulse.is_ok())) {
                 (Ok(_), None | Some(false)) => info!("a controller answers"),
@@ -25,23 +23,8 @@ impl Host {
                 }
                 _ => {}
             }
-            if let Ok(Pulse { revoked: Some(all), .. }) = pulse {
-                revoked = self.learn(&all);
-            }
             let _ = timeout(rest, self.beat_now.notified()).await;
         }
-    }
-
-    /// Keeps the revocations that a pulse brought, and returns what heartbeats say from now on.
-    fn learn(&self, all: &Revocations) -> Revocations {
-        let known = self.registry.lock().notes.revoked.clone();
-        if !all.ids.is_subset(&known) {
-            self.note(|notes| notes.revoked.extend(all.ids.iter().cloned()));
-        }
-        if !known.is_subset(&all.ids) {
-            self.beat_now.notify_one();
-        }
-        Revocations { digest: all.digest, ids: Arc::new(&known - &all.ids) }
     }
 
     /// Sets what heartbeats say of this host's oldest hold.
@@ -49,7 +32,7 @@ impl Host {
         *self.oldest_hold.lock() = oldest;
     }
 
-    fn heartbeat(&self, boot: u64, revoked: Revocations) -> Heartbeat {
+    fn heartbeat(&self, boot: u64) -> Heartbeat {
         let facts = self.facts();
         let registry = self.registry.lock();
         let owned =
@@ -59,21 +42,23 @@ impl Host {
             facts,
             digest: digest(owned.map(|copy| (copy.guest.id, copy.generation))),
             has_deleted: !registry.notes.deleted.is_empty(),
-            standing_version: registry.notes.standing.version,
-            revoked,
+            record: registry.notes.record.digests(&self.config.name),
             oldest_hold: self.oldest_hold.lock().clone(),
         }
     }
 
     pub(crate) fn take_inventory(&self, with_graves: bool) -> Inventory {
-        let registry = self.registry.lock();
+        let (registry, name) = (self.registry.lock(), &self.config.name);
+        let stored = &registry.stored_notes.record;
+        let is_current = stored.cordon_stamp(name) == registry.notes.record.cordon_stamp(name);
         Inventory {
             machine_boot: self.config.facts.machine.boot,
             copies: registry.reports().collect(),
             deleted: registry.notes.deleted.iter().copied().collect(),
             graves: registry.notes.graves(with_graves).cloned().collect(),
             unfinished_snapshots: self.snapshots.unfinished(),
-            standing: registry.notes.standing.clone(),
+            record: registry.notes.record.digests(name),
+            stored_cordon: stored.cordon_stamp(name).filter(|_| is_current),
         }
     }
 }

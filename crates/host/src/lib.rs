@@ -15,6 +15,7 @@ mod lifecycle;
 mod notes;
 mod platform;
 mod recent;
+mod record;
 mod registry;
 mod service;
 mod snapshots;

@@ -11,11 +11,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
-use stillpoint_wire::{GuestFacts, Standing};
+use stillpoint_wire::GuestFacts;
+use stillpoint_wire::record::Carried;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use crate::recent::Recent;
+use crate::record::Standing;
 use crate::{Disk, Host};
 
 const FILE: &str = "notes.json";
@@ -32,8 +34,13 @@ const MAX_GRAVES: usize = 1024;
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Notes {
-    pub standing: Standing,
-    /// The ids of revoked tokens.
+    pub record: Carried,
+    /// Counts this daemon's changes to `record`.
+    #[serde(skip)]
+    pub edition: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub standing: Option<Standing>,
+    /// The ids of tokens that were revoked under 0.2.
     pub revoked: BTreeSet<String>,
     /// Deleted here, and not yet noted by the ledger.
     pub deleted: BTreeSet<GuestId>,

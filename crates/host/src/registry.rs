@@ -78,8 +78,8 @@ impl Registry {
 
     /// The controllers count room too, but a ledger that has forgotten counts it wrong.
     pub fn check_room(&self, host: &str, capacity: u64, wanted: u64) -> Result<(), Problem> {
-        if self.notes.standing.cordoned {
-            return Err(Problem::new(Code::NoCapacity, format!("{host} is cordoned")));
+        if let Some(cordon) = self.notes.cordon(host) {
+            return Err(Problem::new(Code::NoCapacity, format!("{host} {cordon}")));
         }
         let free =
             capacity.saturating_sub(self.reports().map(|copy| copy.guest.memory_bytes).sum());

@@ -10,9 +10,10 @@ use stillpoint_api::{
 };
 use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side};
 use stillpoint_runstate::{Answer, Request};
+use stillpoint_wire::record::{Holdings, Offer};
 use stillpoint_wire::{
     Attempt, COMMAND_BUDGET, Context, Endpoint, HostService, Identity, Inventory, Peer, Plan,
-    Report, SnapshotTaken, Standing, Stream, refusal, serve_host,
+    Report, SnapshotTaken, Stream, refusal, serve_host,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -77,13 +78,13 @@ impl GuestService for Host {
     }
 
     fn is_revoked(&self, token_id: &str) -> bool {
-        self.registry.lock().notes.revoked.contains(token_id)
+        self.registry.lock().notes.is_revoked(token_id)
     }
 }
 
 #[async_trait]
 impl HostService for Host {
-    async fn create(&self, _: Context, id: GuestId, guest: NewGuest) -> Result<Guest> {
+    async fn create(&self, _: Context, id: GuestId, guest: NewGuest, _: u64) -> Result<Guest> {
         self.create_guest(id, guest).await?;
         self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
     }
@@ -173,18 +174,20 @@ impl HostService for Host {
         Ok(self.take_inventory(with_graves))
     }
 
-    async fn keep(&self, _: Context, standing: Standing) -> Result<()> {
-        self.note(|notes| {
-            if standing.version >= notes.standing.version {
-                notes.standing = standing;
-            }
-        });
-        Ok(())
+    async fn exchange(&self, _: Context, offer: Offer) -> Result<Holdings> {
+        self.exchange_record(offer).await
     }
 
     async fn forget_deleted(&self, _: Context, guests: Vec<GuestId>) -> Result<()> {
         self.note(|notes| notes.deleted.retain(|guest| !guests.contains(guest)));
         Ok(())
+    }
+
+    async fn judge(&self, _: Context, token: Option<String>) -> Result<()> {
+        match token.is_some_and(|id| self.is_revoked(&id)) {
+            true => Err(Problem::new(Code::Unauthorized, "the token has been revoked")),
+            false => Ok(()),
+        }
     }
 
     async fn stats(&self, _: Context) -> Result<HostStats> {

@@ -11,6 +11,7 @@ use stillpoint_api::*;
 use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side};
 use stillpoint_host::Uplink;
 use stillpoint_runstate::{Answer, Command, Request};
+use stillpoint_wire::record::{Carried, Holdings, Offer};
 use stillpoint_wire::*;
 use tokio::time::sleep;
 
@@ -19,6 +20,7 @@ use crate::report::Sending;
 pub struct LightHost {
     me: std::sync::Weak<Self>,
     dice: Entropy,
+    name: String,
     pub facts: HostFacts,
     pub network: Arc<dyn Network>,
     pub uplink: Uplink,
@@ -35,7 +37,7 @@ pub struct State {
     pub sent: Vec<Sending>,
     /// The address of the controller that it is assigned to.
     pub keeper: Option<String>,
-    standing: Standing,
+    record: Carried,
 }
 
 impl State {
@@ -46,6 +48,7 @@ impl State {
 
 impl LightHost {
     pub fn new(
+        name: String,
         facts: HostFacts,
         network: Arc<dyn Network>,
         controllers: Vec<String>,
@@ -63,6 +66,7 @@ impl LightHost {
                     .bytes()
                     .fold(0, |sum: u64, byte| sum.wrapping_mul(31) ^ u64::from(byte)),
             ),
+            name,
             facts,
             uplink: Uplink::new(network.clone(), controllers),
             network,
@@ -78,7 +82,7 @@ impl LightHost {
     }
 
     pub async fn beat(self: Arc<Self>) {
-        let (boot, mut revoked) = (self.dice.draw(), Revocations::default());
+        let boot = self.dice.draw();
         loop {
             let beat = {
                 let state = self.state.lock();
@@ -87,14 +91,12 @@ impl LightHost {
                     boot,
                     digest: digest(state.owned().map(|copy| (copy.guest.id, copy.generation))),
                     has_deleted: false,
-                    standing_version: state.standing.version,
-                    revoked: revoked.clone(),
+                    record: state.record.digests(&self.name),
                     oldest_hold: None,
                 }
             };
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.dice.draw()).await;
             if let Ok(pulse) = pulse {
-                revoked.digest = pulse.revoked.map_or(revoked.digest, |news| news.digest);
                 self.state.lock().keeper = pulse.controllers.into_iter().next();
             }
             sleep(rest).await;
@@ -134,7 +136,9 @@ impl HostService for LightHost {
     async fn prepare(&self, _: Context, plan: Plan) -> Result<()> {
         let Attempt { guest, ticket } = plan.attempt;
         let mut state = self.state.lock();
-        if state.standing.cordoned || state.copies.contains_key(&guest.id) {
+        if state.record.is_cordoned(&self.name) != Some(false)
+            || state.copies.contains_key(&guest.id)
+        {
             return Err(Problem::new(Code::NoCapacity, "the host cannot take that guest now"));
         }
         let copy =
@@ -181,19 +185,20 @@ impl HostService for LightHost {
             deleted: Vec::new(),
             graves: Vec::new(),
             unfinished_snapshots: 0,
-            standing: state.standing.clone(),
+            record: state.record.digests(&self.name),
+            stored_cordon: state.record.cordon_stamp(&self.name),
         })
     }
 
-    async fn keep(&self, _: Context, standing: Standing) -> Result<()> {
-        let kept = &mut self.state.lock().standing;
-        if standing.version >= kept.version {
-            *kept = standing;
-        }
+    async fn exchange(&self, _: Context, offer: Offer) -> Result<Holdings> {
+        Ok(self.state.lock().record.exchange(&self.name, offer))
+    }
+
+    async fn judge(&self, _: Context, _: Option<String>) -> Result<()> {
         Ok(())
     }
 
-    async fn create(&self, _: Context, _: GuestId, _: NewGuest) -> Result<Guest> {
+    async fn create(&self, _: Context, _: GuestId, _: NewGuest, _: u64) -> Result<Guest> {
         not_simulated()
     }
 

@@ -109,7 +109,14 @@ impl WorkerArgs {
             labels: [("rack".to_owned(), (number / 40).to_string())].into(),
             ..HostFacts::default()
         };
-        let host = LightHost::new(facts, network.clone(), controllers, self.copy_time.0, guests);
+        let host = LightHost::new(
+            host_name(number),
+            facts,
+            network.clone(),
+            controllers,
+            self.copy_time.0,
+            guests,
+        );
         network.serve(host.clone());
         tokio::spawn(host.clone().beat());
         Ok(host)

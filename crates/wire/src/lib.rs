@@ -9,6 +9,7 @@ mod machine;
 mod messages;
 mod network;
 mod peer_clock;
+pub mod record;
 mod services;
 mod signed;
 mod task;

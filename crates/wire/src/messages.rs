@@ -1,7 +1,6 @@
 //! The arguments and replies of the calls.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +8,7 @@ use stillpoint_api::{Code, HostProblem, OldestHold, Problem, Snapshot};
 use stillpoint_handoff::{GuestId, Ticket};
 
 use crate::MachineFacts;
+use crate::record::Digests;
 
 /// Enough to rebuild an attempt's record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,17 +84,8 @@ pub struct Heartbeat {
     pub digest: u64,
     /// Whether the inventory has deletions to report.
     pub has_deleted: bool,
-    pub standing_version: u64,
-    /// The digest of the last set that a pulse brought, and the ids that the set lacked.
-    pub revoked: Revocations,
+    pub record: Digests,
     pub oldest_hold: Option<OldestHold>,
-}
-
-/// The ids of revoked tokens.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Revocations {
-    pub digest: u64,
-    pub ids: Arc<BTreeSet<String>>,
 }
 
 /// Sums guests and their generations, in any order.
@@ -111,18 +102,8 @@ pub struct Pulse {
     pub interval: Duration,
     /// The live controllers' addresses, in the order in which this host should try them.
     pub controllers: Vec<String>,
-    /// All of them, if the heartbeat's digest was of another set.
-    pub revoked: Option<Revocations>,
-}
-
-/// What a host keeps for the controllers, in memory and on disk, so that a cordon, a drain or a
-/// retirement outlives a ledger that forgets. Only controllers read `memo`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
-    pub version: u64,
-    /// A cordoned host refuses `create` and `prepare`, even if they were sent before the cordon.
-    pub cordoned: bool,
-    pub memo: serde_json::Value,
+    /// The controller cannot show that its view is current, so another is better.
+    pub is_stale: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,7 +116,9 @@ pub struct Inventory {
     /// The same for a ledger that does not know them and, on request, all of the last 12 hours.
     pub graves: Vec<GuestFacts>,
     pub unfinished_snapshots: u32,
-    pub standing: Standing,
+    pub record: Digests,
+    /// The stamp of its own entry, if that cordons it and is on its disk.
+    pub stored_cordon: Option<u64>,
 }
 
 /// One guest process.

@@ -96,7 +96,7 @@ pub fn refusal(problem: Problem) -> Bytes {
 
 service!(HostService, HostClient, HostCall, serve_host {
     /// Returns once the guest's memory is filled. A repeat waits for the same guest.
-    fn create(id: GuestId, guest: NewGuest) -> Guest;
+    fn create(id: GuestId, guest: NewGuest, first_epoch: u64) -> Guest;
 
     /// This and the next six wait briefly for a guest that is switching over. For one that has
     /// left they answer `not_here`, with `moved_to` if the host still knows.
@@ -130,10 +130,12 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Everything on the host, now. A copy that exists before this call is received and after it
     /// is answered is in the reply. Guests that are `barred`, and not in it, can no longer be created.
     fn inventory(with_graves: bool, barred: Vec<GuestId>) -> Inventory;
-    /// Hands over what the host keeps for a ledger that forgets. A lower version is ignored.
-    fn keep(standing: Standing) -> ();
+    /// Changes and reads the host's part of the signed record.
+    fn exchange(offer: record::Offer) -> record::Holdings;
     /// The ledger has noted these deletions.
     fn forget_deleted(guests: Vec<GuestId>) -> ();
+    /// Refuses a token that the host knows to be revoked.
+    fn judge(token: Option<String>) -> ();
     fn stats() -> HostStats;
 });
 

@@ -16,11 +16,12 @@ use crate::hosts::cordons::{check_reason, check_room};
 use crate::key::Key;
 use crate::paging::{split_cursor, wanted_state};
 use crate::placement::Selector;
+use crate::record::Subject;
 use crate::records::{DrainId, DrainRecord, Ending};
 use crate::request::{FreshId, reused};
 use crate::view::View;
 
-/// An order is one value in the ledger, and travels whole to the archivists.
+/// An order is one value in the ledger, and travels whole to the hosts that carry it.
 const MAX_ORDER_BYTES: usize = 900 << 10;
 const MAX_RUNNING: usize = 4096;
 
@@ -100,7 +101,8 @@ impl Controller {
         });
         let (id, hosts) = recorded.await?;
         self.store.transact_in_batches(|edit| cordon(edit, id, self.wall_ms())).await?;
-        self.publish(&hosts, true).await;
+        self.publish([Subject::Drain(id)].into_iter().chain(hosts.into_iter().map(Subject::Host)))
+            .await;
         self.report_drain(&id.to_string())
     }
 
@@ -201,7 +203,7 @@ impl Controller {
             Ok(())
         });
         ended.await?;
-        self.publish(&[], true).await;
+        self.publish([Subject::Drain(drain)]).await;
         let patience = Instant::now() + CANCELLING;
         while self.store.view().in_flight.contains_key(&drain) && Instant::now() < patience {
             sleep(Duration::from_millis(5)).await;

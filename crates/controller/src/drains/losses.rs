@@ -30,7 +30,8 @@ pub fn losses(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
         let was_open = lasted_ms.is_none_or(|lasted| record.recorded_ms + lasted >= order.stamp);
         record.drain() == Some(id) || was_open && is_drained(&record.ticket().from)
     };
-    for guest in view.losses.guests().map(|guest| &view.guests[&guest]) {
+    let guests = view.losses.guests().map(|guest| &view.guests[&guest]);
+    for guest in guests.filter(|guest| view.is_lost(guest)) {
         let guest_id = guest.facts.id;
         let is_new = order.lost_before.as_ref().map(|before| !before.contains(&guest_id));
         let attempt = view.losses.last_attempt(guest_id);

@@ -30,6 +30,10 @@ impl Controller {
     pub(crate) async fn create(&self, new: NewGuest) -> Result<Guest> {
         new.check()?;
         self.caught_up().await?;
+        let ids = FreshId::new(new.request_id.as_deref(), &self.entropy).siblings(GuestId);
+        if self.store.view().guests.range(ids).next().is_none() {
+            self.check_not_forgotten(&new.name).await?;
+        }
         let deadline = Instant::now() + time_to_fill(new.memory.0);
         let mut refusers = Vec::new();
         loop {
@@ -88,7 +92,7 @@ impl Controller {
             Some(first) => {
                 self.once_created(first.id, Instant::now() + time_to_fill(first.memory_bytes)).await
             }
-            None => Ok(None),
+            None => self.check_not_forgotten(name).await.map(|()| None),
         }
     }
 
@@ -150,11 +154,15 @@ impl Controller {
         deadline: Instant,
     ) -> Result<Guest> {
         let (id, peer) = (record.facts.id, self.peer_named(&record.host)?);
+        self.spread_name(record, true).await;
         let budget = deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
-        let call = self.host_client(&peer, budget).create(id, new.clone());
+        let call = self.host_client(&peer, budget).create(id, new.clone(), 0);
         let outcome = self.unless_silent(&record.host, budget, call).await;
         if outcome.as_ref().is_err_and(Problem::outcome_unknown) {
             return outcome;
+        }
+        if outcome.is_err() {
+            self.spread_name(record, false).await;
         }
         let noted = self.store.transact(|edit| {
             match (edit.view.guests.get(&id).map(|known| known.life), &outcome) {

@@ -8,12 +8,12 @@ use stillpoint_handoff::GuestId;
 use crate::Controller;
 use crate::paging::{split_cursor, wanted_state};
 use crate::records::{GuestRecord, Life};
-use crate::view::View;
+use crate::view::{Stored, View};
 
 /// Run states are the guests' own business, and a list asks no host.
 const STATES: [&str; 2] = ["lost", "migrating"];
 
-fn summarize(view: &View, guest: &GuestRecord) -> GuestSummary {
+fn summarize(view: &View, guest: &Stored<GuestRecord>) -> GuestSummary {
     let under_way = view.open_attempts(guest.facts.id).find(|record| record.is_undecided());
     GuestSummary {
         id: guest.facts.id.to_string(),
@@ -21,7 +21,7 @@ fn summarize(view: &View, guest: &GuestRecord) -> GuestSummary {
         host: guest.host.clone(),
         vcpus: guest.facts.vcpus,
         memory_bytes: guest.facts.memory_bytes,
-        lost: guest.life == Life::Lost,
+        lost: view.is_lost(guest),
         migration: under_way.map(|record| record.ticket().attempt.to_string()),
     }
 }

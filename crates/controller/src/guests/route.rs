@@ -12,7 +12,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::DOUBLE_CHECK;
 use crate::Controller;
-use crate::catch_up::behind;
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::view::{Stored, View};
@@ -71,9 +70,7 @@ impl Controller {
             Some(guest) if guest.life == Life::Deleted => {
                 Err(Problem::new(Code::NotFound, format!("{} has been deleted", guest.facts.name)))
             }
-            Some(guest) if guest.life == Life::Lost => {
-                Err(if self.is_behind(&view) { behind() } else { super::lost(guest) })
-            }
+            Some(guest) if guest.life == Life::Lost => Err(view.lost(guest)),
             Some(guest) => {
                 let (host, other) = hosts_of(&view, guest);
                 Ok((host.to_owned(), other.map(str::to_owned)))

@@ -8,6 +8,7 @@ use stillpoint_api::{Filter, Host, HostStats, Page, Problem, Result, word};
 use super::{cordons, mark};
 use crate::Controller;
 use crate::paging::wanted_state;
+use crate::record::Subject;
 use crate::view::{HostEntry, View};
 
 const CALL_BUDGET: Duration = Duration::from_millis(1500);
@@ -97,7 +98,7 @@ impl Controller {
         write.await?;
         tracing::warn!(host = name, "the host is retired");
         self.store.transact_in_batches(|edit| super::repair::bury(edit, name)).await?;
-        self.publish(&[], true).await;
+        self.publish([Subject::Host(name.into())]).await;
         self.show_host(name)
     }
 

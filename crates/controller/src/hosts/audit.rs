@@ -1,30 +1,25 @@
-//! An audit: fetches a host's inventory, puts the ledger right, and tells the host its standing.
+//! An audit: fetches a host's inventory, puts the ledger right, and tells the host its own entry.
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use stillpoint_api::{Problem, Result};
-use stillpoint_wire::{HostFacts, Identity, Inventory, Peer, spawn};
-use tokio::time::{Instant, timeout};
+use stillpoint_wire::{HostFacts, Identity, Inventory, Peer};
+use tokio::time::Instant;
 
 use super::machine;
 use super::repair::{self, Evidence};
 use super::safety;
-use super::standing::{self, Memo};
 use crate::Controller;
 use crate::key::Key;
+use crate::record::{Index, Subject};
 use crate::records::HostRecord;
+use crate::recovery::{note_agreement, note_first_answer};
 use crate::store::Edit;
 
 const CALL_BUDGET: Duration = Duration::from_millis(1500);
 
 /// An older inventory is not acted on. Deleted guests are remembered for longer than this.
 const SHELF_LIFE: Duration = Duration::from_secs(30);
-
-/// How long an acknowledgement waits for hosts to learn of an operator's wish, and for how many.
-/// The others are told by their own controllers at the same time.
-const TELLING: Duration = Duration::from_secs(1);
-const MAX_TOLD: usize = 32;
 
 pub enum AuditError {
     Unanswered,
@@ -80,11 +75,22 @@ impl Controller {
         unfiled: Option<(HostFacts, u64)>,
     ) -> Result<()> {
         let Evidence { host: name, inventory, .. } = *evidence;
-        let permit = self.audits.acquire().await;
-        // A stale view must not be told to the host as its standing.
+        let incarnation = evidence.incarnation;
+        // A stale view must not be told to the host.
         self.store.sync().await?;
+        if self.store.view().incarnation != incarnation {
+            return Err(Problem::unreachable("the inventory is out of date"));
+        }
+        let has_joined = self.store.view().record.has_joined(name);
+        if !self.store.view().host_is(name, |host| host.audited) {
+            self.hear_first(name, peer, inventory).await?;
+        }
+        let mut has = inventory.record;
+        if unfiled.is_some() {
+            has = self.tell_own(name, peer, has).await?;
+        }
 
-        let memo = Memo::of(&inventory.standing);
+        let permit = self.audits.acquire().await;
         let was_up = self.store.view().host_is(name, |host| host.is_up());
         let mut is_stale = false;
         let repairs = self.store.transact_in_batches(|edit| {
@@ -95,22 +101,17 @@ impl Controller {
             if is_stale || view.host_is(name, |host| host.mark.retired) {
                 return;
             }
-            let agreed =
-                self.with_presence(name, |presence| presence.agreed == Some(view.incarnation));
-            let (is_young, trusts_absence) = {
-                let catch_up = self.catch_up.lock();
-                (catch_up.is_young(), catch_up.trusts_absence(view, agreed))
-            };
-            // A host speaks for others only to a ledger that may have just forgotten.
-            memo.restore(edit, name, is_young && !view.host_is(name, |host| host.audited));
-            repair::repair(edit, evidence, trusts_absence, self.wall_ms());
+            if self.with_presence(name, |presence| presence.agreed == Some(view.incarnation)) {
+                note_agreement(edit, name);
+            }
+            repair::repair(edit, evidence, !view.is_gathering(), self.wall_ms());
             if edit.is_full() {
                 return;
             }
             match &unfiled {
                 Some((facts, boot)) => self.file(edit, evidence, facts, *boot),
                 None if !view.host_is(name, |host| host.is_one_machine()) => {}
-                None => safety::judge(edit, evidence, memo.stamp_of(name), self.wall_ms()),
+                None => safety::judge(edit, evidence, inventory.stored_cordon, self.wall_ms()),
             }
         });
         repairs.await?;
@@ -121,21 +122,41 @@ impl Controller {
         if !was_up && unfiled.is_some() {
             tracing::info!(host = name, guests = inventory.copies.len(), "the host is up");
         }
-        self.tell(name, peer, inventory).await
+        let noted = repair::noted_deletions(&self.store.view(), &inventory.deleted);
+        if !noted.is_empty() {
+            self.host_client(peer, CALL_BUDGET).forget_deleted(noted).await?;
+        }
+        if !has_joined && !self.store.view().is_gathering() {
+            // If the ledger were lost now, nothing would say that the host must be waited for.
+            let others = self.publish([Subject::Host(name.into())]);
+            has = tokio::join!(biased; self.tell_all(name, peer, has), others).0?;
+        }
+        self.note_digests(name, self.tell_own(name, peer, has).await?);
+        Ok(())
+    }
+
+    /// Before the host counts as having answered, the ledger has all of the record that it carries.
+    async fn hear_first(&self, name: &str, peer: &Peer, inventory: &Inventory) -> Result<()> {
+        let has_past = !inventory.copies.is_empty() || Index::shows_a_past(name, inventory.record);
+        let noted = self.store.transact_in_batches(|edit| {
+            if !edit.view.host_is(name, |host| host.audited) {
+                note_first_answer(edit, has_past);
+            }
+        });
+        noted.await?;
+        self.recall_from(name, peer, inventory.record).await
     }
 
     /// Records the host as up. Last, so that nothing is placed on it before its guests are known.
     fn file(&self, edit: &mut Edit, evidence: &Evidence, facts: &HostFacts, boot: u64) {
-        let (view, name, inventory) = (edit.view, evidence.host, evidence.inventory);
+        let (view, name) = (edit.view, evidence.host);
         let old = view.hosts.get(name).and_then(|host| host.record.as_ref());
         let keeper = match old {
             _ if self.inherits(view, name) => None,
             Some(old) if old.silent => Some(self.config.address.clone()),
             _ => old.and_then(|old| old.keeper.clone()),
         };
-        let had_past = inventory.standing.version != 0 || !inventory.copies.is_empty();
         let record = HostRecord {
-            had_past,
             facts: facts.clone(),
             boot,
             silent: false,
@@ -147,38 +168,5 @@ impl Controller {
         if old.is_none_or(|old| old.record != record) {
             edit.put(Key::Host(name.to_owned()), &record);
         }
-    }
-
-    async fn tell(&self, name: &str, peer: &Peer, inventory: &Inventory) -> Result<()> {
-        let client = self.host_client(peer, CALL_BUDGET);
-        let news = standing::successor(&self.store.view(), name, &inventory.standing);
-        let version = news.as_ref().unwrap_or(&inventory.standing).version;
-        if let Some(news) = news {
-            client.keep(news).await?;
-        }
-        self.with_presence(name, |presence| presence.standing_version = Some(version));
-        let noted = repair::noted_deletions(&self.store.view(), &inventory.deleted);
-        if !noted.is_empty() {
-            client.forget_deleted(noted).await?;
-        }
-        Ok(())
-    }
-
-    /// Gives the hosts concerned, and the archivists if `archive`, a moment to learn of a change.
-    pub(crate) async fn publish(&self, concerned: &[String], archive: bool) {
-        let names: std::collections::BTreeSet<String> = {
-            let view = self.store.view();
-            let archivists = standing::archivists(&view).filter(|_| archive);
-            let names = concerned.iter().take(MAX_TOLD).map(String::as_str).chain(archivists);
-            names
-                .filter(|name| view.host_is(name, |host| host.is_usable()))
-                .map(str::to_owned)
-                .collect()
-        };
-        let audits = names.into_iter().map(|name| {
-            let controller = self.shared();
-            spawn(async move { drop(controller.audit(&name).await) })
-        });
-        let _ = timeout(TELLING, join_all(audits)).await;
     }
 }

@@ -6,6 +6,7 @@ use super::mark::{self, Cordon, CordonId, Mark};
 use super::safety;
 use crate::Controller;
 use crate::key::{Key, hash, hash_with};
+use crate::record::Subject;
 use crate::request::reused;
 use crate::store::Edit;
 use crate::view::{HostEntry, Receipt, View};
@@ -230,7 +231,7 @@ impl Controller {
         });
         let cordon = show(write.await?);
         tracing::info!(host = name, by = caller, cordon = cordon.id, "cordoned");
-        self.publish(&[name.to_owned()], true).await;
+        self.publish([Subject::Host(name.into())]).await;
         // A repeat gets the first answer's `cordoned`, and the rest must not contradict it.
         let (id, mut host) = (cordon.id.clone(), self.show_host(name)?);
         if !host.cordons.iter().any(|standing| standing.id == id) {
@@ -262,7 +263,7 @@ impl Controller {
         }
         // A forgotten uncordon is the safe mistake, and a night has thousands, so the archivists
         // learn of those with their next heartbeat.
-        self.publish(&[name.to_owned()], false).await;
+        self.publish([Subject::Host(name.into())]).await;
         let host = self.show_host(name)?;
         Ok(match cordoned {
             true => host,

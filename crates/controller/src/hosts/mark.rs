@@ -24,6 +24,8 @@ pub struct Mark {
     /// Rises with every write.
     pub stamp: Stamp,
     pub retired: bool,
+    /// How often a new machine has taken the name after a retirement.
+    pub lives: u64,
     /// Oldest first.
     pub cordons: Vec<Cordon>,
     /// Drains' cordons that were ended, oldest first.
@@ -91,6 +93,10 @@ impl Cordon {
 }
 
 impl Mark {
+    pub fn reinstate(&mut self) {
+        (self.retired, self.lives) = (false, self.lives + 1);
+    }
+
     /// Whether the host itself must refuse guests.
     pub fn is_cordoned(&self) -> bool {
         self.retired || !self.cordons.is_empty()

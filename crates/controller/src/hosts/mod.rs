@@ -13,7 +13,6 @@ mod problems;
 mod reinstate;
 pub(crate) mod repair;
 pub(crate) mod safety;
-pub(crate) mod standing;
 mod tend;
 
 pub use presence::{Presence, heartbeat_interval};

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use stillpoint_api::OldestHold;
 use stillpoint_handoff::Incarnation;
+use stillpoint_wire::record::Digests;
 use stillpoint_wire::{Heartbeat, HostFacts, Pulse};
 use tokio::time::Instant;
 
-use super::standing;
 use crate::Controller;
 use crate::chores::Chore;
 use crate::view::View;
@@ -23,9 +23,11 @@ pub struct Presence {
     pub heard: Option<Instant>,
     /// Facts and a boot that the ledger does not have yet.
     pub unfiled: Option<(HostFacts, u64)>,
-    pub standing_version: Option<u64>,
+    /// Of its part of the signed record.
+    pub digests: Option<Digests>,
     pub oldest_hold: Option<OldestHold>,
     pub wants_audit: bool,
+    pub wants_record: bool,
     /// Whether its last heartbeat disagreed with the ledger.
     differed: bool,
     /// The last incarnation that has had exactly this host's guests.
@@ -41,6 +43,10 @@ impl Controller {
         }
     }
 
+    pub(crate) fn note_digests(&self, name: &str, digests: Digests) {
+        self.with_presence(name, |presence| presence.digests = Some(digests));
+    }
+
     /// Asks for an audit, since the host did not have what the ledger says.
     pub(crate) fn suspect(&self, name: &str) {
         self.with_presence(name, |presence| presence.wants_audit = true);
@@ -51,9 +57,6 @@ impl Controller {
         let view = self.store.view();
         let host = view.hosts.get(name);
         let is_audited = host.is_some_and(|host| host.audited);
-        if !is_audited && (beat.digest != 0 || beat.standing_version != 0) {
-            self.catch_up.lock().on_stranger(&view);
-        }
         let is_filed = is_audited
             && host.and_then(|host| host.record.as_ref()).is_some_and(|record| {
                 let has_come_home = record.keeper.is_some() && self.inherits(&view, name);
@@ -65,29 +68,30 @@ impl Controller {
         let agrees = host.is_some_and(|host| host.digest == beat.digest && host.starting == 0);
         // While guests come and go, the two are often a moment apart.
         let is_busy = host.is_some_and(|host| !host.attempts.is_empty() || host.starting > 0);
-        let is_told = is_filed && standing::is_current(&view, name, beat.standing_version);
+        let is_told = view.is_told(name, beat.record);
 
-        let wants_audit = self.with_presence(name, |presence| {
+        let has_work = self.with_presence(name, |presence| {
             let differs = !agrees && (presence.differed || !is_busy);
-            presence.wants_audit |= !is_told || differs || beat.has_deleted;
+            presence.wants_audit |= !is_filed || differs || beat.has_deleted;
+            presence.wants_record = is_filed && !is_told;
             presence.differed = !agrees;
             presence.heard = Some(Instant::now());
-            presence.standing_version = Some(beat.standing_version);
+            presence.digests = Some(beat.record);
             presence.oldest_hold = beat.oldest_hold;
             presence.unfiled = (!is_filed).then_some((beat.facts, beat.boot));
-            if agrees && is_filed {
+            // An attempt from an old disk may yet give it a guest that has long moved on.
+            if agrees && is_filed && !is_busy {
                 presence.agreed = Some(view.incarnation);
             }
-            presence.wants_audit
+            presence.wants_audit || presence.wants_record
         });
-        if wants_audit {
+        if has_work {
             self.wake(Chore::Host(name.to_owned()));
         }
         let mut controllers = view.succession(name);
         if !controllers.contains(&self.config.address) {
             controllers.push(self.config.address.clone());
         }
-        let revoked = self.swap_revocations(&view, beat.revoked);
-        Pulse { interval: heartbeat_interval(&view), controllers, revoked }
+        Pulse { interval: heartbeat_interval(&view), controllers, is_stale: self.is_stale() }
     }
 }

@@ -5,6 +5,7 @@ use stillpoint_api::{Problem, Result};
 use super::mark;
 use crate::Controller;
 use crate::key::Key;
+use crate::record::Subject;
 use crate::records::HostRecord;
 
 impl Controller {
@@ -21,7 +22,7 @@ impl Controller {
                 return Err(Problem::unsent(format!("{name}'s guests are still being given up")));
             }
             mark::amend(edit, host, self.wall_ms(), |mark| {
-                mark.retired = false;
+                mark.reinstate();
                 // In format 1, retiring made a cordon. Those that have an owner stay.
                 let ownerless = mark.cordons.iter().filter(|cordon| cordon.owner.is_none());
                 mark.end(&ownerless.map(|cordon| cordon.id).collect::<Vec<_>>(), host.emptied());
@@ -39,7 +40,7 @@ impl Controller {
         });
         write.await?;
         tracing::warn!(host = name, "a new machine takes the retired name");
-        self.publish(&[], true).await;
+        self.publish([Subject::Host(name.into())]).await;
         Ok(())
     }
 }

@@ -1,12 +1,15 @@
 //! The chore that looks after one host.
 
+use std::mem::take;
 use std::time::Duration;
 
 use stillpoint_api::Result;
+use stillpoint_wire::Peer;
+use stillpoint_wire::record::Digests;
 use tokio::time::Instant;
 
 use super::audit::AuditError;
-use super::{heartbeat_interval, repair, safety, standing};
+use super::{heartbeat_interval, repair, safety};
 use crate::Controller;
 use crate::chores::Alarm;
 use crate::key::Key;
@@ -21,6 +24,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(2);
 
 enum Need {
     Audit,
+    /// It has these digests, and should carry something else.
+    Record(Peer, Digests),
     /// It is retired, and the ledger still has guests there.
     Burial,
     ListenUntil(Instant),
@@ -39,6 +44,10 @@ impl Controller {
                 Need::Burial => {
                     let _ = self.store.transact_in_batches(|edit| repair::bury(edit, name)).await;
                 }
+                Need::Record(peer, has) => match Box::pin(self.tell_all(name, &peer, has)).await {
+                    Ok(has) => self.note_digests(name, has),
+                    Err(problem) => tracing::debug!(host = name, %problem, "exchange failed"),
+                },
                 Need::Audit => match Box::pin(self.audit(name)).await {
                     Err(AuditError::Unanswered) => drop(self.mark_silent_if_overdue(name).await),
                     Err(AuditError::Unfinished(problem)) => {
@@ -54,12 +63,17 @@ impl Controller {
 
     fn need_of(&self, name: &str) -> Option<Need> {
         let view = self.store.view();
-        let (wants_audit, told) = self.with_presence(name, |presence| {
-            (std::mem::take(&mut presence.wants_audit), presence.standing_version)
+        let (wants_audit, wants_record, has) = self.with_presence(name, |presence| {
+            (take(&mut presence.wants_audit), take(&mut presence.wants_record), presence.digests)
         });
         let kept = view.hosts.get(name).filter(|_| self.keeps_host(&view, name));
         if view.host_is(name, |host| host.mark.retired) {
             return kept.filter(|host| !host.guests.is_empty()).map(|_| Need::Burial);
+        }
+        // Before the audit, which a host that differs for long would ask for each time.
+        if wants_record && let Some((peer, has)) = view.hosts.get(name)?.peer().zip(has) {
+            self.with_presence(name, |presence| presence.wants_audit |= wants_audit);
+            return Some(Need::Record(peer, has));
         }
         if wants_audit {
             return Some(Need::Audit);
@@ -67,9 +81,7 @@ impl Controller {
         let host = kept.filter(|host| host.is_up())?;
         let due = self.due(&view, host);
         let may_be_empty = safety::is_in_question(&view, host);
-        let is_untold = told.is_some_and(|version| {
-            host.mark.stamp > 0 && !standing::is_current(&view, name, version)
-        });
+        let is_untold = has.is_some_and(|has| has.own != view.record.own(name).label.digest);
         Some(if may_be_empty || is_untold || due <= Instant::now() {
             Need::Audit
         } else {

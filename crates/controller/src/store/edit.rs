@@ -42,7 +42,11 @@ impl<'a> Edit<'a> {
 
     pub fn put(&mut self, key: Key, record: &impl Serialize) {
         let value = serde_json::to_vec(record).expect("records have only string keys");
-        self.write(key, Some(value.into()));
+        self.put_bytes(key, value.into());
+    }
+
+    pub fn put_bytes(&mut self, key: Key, value: Bytes) {
+        self.write(key, Some(value));
     }
 
     /// Rewrites a key that has no value: a guard or a seat.

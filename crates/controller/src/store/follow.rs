@@ -17,19 +17,17 @@ const LOAD_BUDGET: Duration = Duration::from_secs(120);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 impl Store {
-    /// Runs for ever. `on_load` is told of each new view, and `on_events` of each change, before
-    /// anyone else can read it. A new view also counts as [`Event::Members`].
+    /// Runs for ever. `on_events` is told of each change before anyone else can read it. A new view
+    /// counts as [`Event::Members`].
     pub async fn follow(
         &self,
         source: Arc<dyn LedgerSource>,
-        on_load: impl Fn(&View),
         on_events: impl Fn(&View, Vec<Event>),
     ) {
         loop {
             match load(&*source).await {
                 Ok((ledger, view)) => {
                     let mut changes = ledger.watch(view.revision);
-                    on_load(&view);
                     self.replace(ledger, view, &on_events);
                     while let Some(Ok(change)) = changes.next().await {
                         self.apply(change, &on_events);

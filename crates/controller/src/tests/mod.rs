@@ -3,8 +3,8 @@
 mod attempts;
 mod drains;
 mod placement;
+mod record;
 mod repair;
-mod standing;
 
 use std::collections::BTreeMap;
 
@@ -48,7 +48,6 @@ impl Fleet {
                 was_retired: false,
                 silent: false,
                 audited: NOW,
-                had_past: false,
                 keeper: None,
             };
             fleet.edit(|edit| edit.put(Key::Host(name.to_string()), &record));

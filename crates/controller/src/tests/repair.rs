@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use stillpoint_wire::{CopyReport, Inventory, Role, Standing, digest};
+use stillpoint_wire::{CopyReport, Inventory, Role, digest};
 
 use super::*;
 use crate::hosts::repair::{Evidence, bury, overdue_creations, repair, set_life};
@@ -12,7 +12,8 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         deleted: Vec::new(),
         graves: Vec::new(),
         unfinished_snapshots: 0,
-        standing: Standing::default(),
+        record: Default::default(),
+        stored_cordon: None,
     }
 }
 
@@ -70,7 +71,10 @@ fn a_missing_guest_is_lost_unless_it_may_have_moved_and_any_owner_brings_it_back
     fleet.audit("a", &holding(vec![]));
     assert_eq!((fleet.placement(guest), fleet.host("a").used_bytes), (("a", 0, Life::Lost), 0));
     fleet.audit("b", &holding(vec![fleet.copy_of(guest, 3, Role::Owner(None))]));
-    assert_eq!((fleet.placement(guest), fleet.view.tally.lost_guests), (("b", 3, Life::Live), 0));
+    assert_eq!(
+        (fleet.placement(guest), fleet.view.losses.guests().count()),
+        (("b", 3, Life::Live), 0)
+    );
 }
 
 #[test]

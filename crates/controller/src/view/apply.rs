@@ -13,14 +13,13 @@ use super::host::Listing;
 use super::{HostEntry, Shelf, Stored, View};
 use crate::key::{Key, Seat, hash};
 use crate::records::*;
+use crate::recovery::Account;
 
 /// What a write means for those who act on the view.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A controller joined or left.
     Members,
-    /// Some controller has audited a host with a past, for the first time in this incarnation.
-    Stranger,
     /// The host's record or mark changed.
     Host(String),
     /// Its guests, its attempts, its status or its turn changed.
@@ -106,7 +105,18 @@ impl View {
             Key::Attempt(id) => return self.write_attempt(*id, write, events),
             Key::Drain(id) => self.write_drain(*id, write, events)?,
             Key::Format => self.format = write.decode()?,
-            Key::Tokens => self.tokens = write.decode()?.unwrap_or_default(),
+            Key::Stage => self.write_stage(write.decode()?, write.now),
+            Key::Floor => self.record.floor = write.decode()?.unwrap_or_default(),
+            Key::Tokens => {
+                let new = write.decode()?.unwrap_or_default();
+                self.record.note_tokens(&self.tokens, &new);
+                self.tokens = new;
+            }
+            Key::Account(name) => {
+                let account = write.decode::<Account>()?;
+                let account = account.filter(|it| it.incarnation == self.incarnation);
+                self.change_host(name, |host| host.account = account.unwrap_or_default());
+            }
             Key::Member(address) => {
                 let old = write.replace(&mut self.members, address.clone())?;
                 if old.map(|old| old.boot) != self.members.get(address).map(|new| new.boot) {
@@ -116,22 +126,15 @@ impl View {
             Key::Host(name) => {
                 let (record, incarnation) = (write.decode::<HostRecord>()?, self.incarnation);
                 self.change_host(name, |host| {
-                    let audited = record.as_ref().filter(|new| new.audited == incarnation);
-                    if !host.audited && audited.is_some_and(|new| new.had_past) {
-                        events.push(Event::Stranger);
-                    }
-                    host.audited = audited.is_some();
+                    host.audited = record.as_ref().is_some_and(|new| new.audited == incarnation);
                     host.record = record.map(|new| write.store(new, host.record.as_ref()));
                 });
                 events.push(Event::Host(name.clone()));
             }
             Key::Mark(name) => {
                 let mark: Mark = write.decode()?.unwrap_or_default();
-                let stamp = mark.stamp;
-                let old = self.change_host(name, |host| std::mem::replace(&mut host.mark, mark));
-                self.marked.remove(&(old.stamp, name.clone()));
-                self.marked.insert((stamp, name.clone()));
-                self.latest_stamp = self.latest_stamp.max(stamp);
+                self.latest_stamp = self.latest_stamp.max(mark.stamp);
+                self.change_host(name, |host| host.mark = mark);
                 events.push(Event::Host(name.clone()));
             }
             Key::Status(name) => {
@@ -153,6 +156,10 @@ impl View {
             }
             Key::Seat(seat) => self.seats.set(*seat, write.value.is_some()),
             Key::HostGuard(_) | Key::NameGuard(_) => {}
+        }
+        self.index_record(key, write.value);
+        if let Key::Host(name) | Key::Mark(name) | Key::Account(name) = key {
+            self.index_recovery(name, write.now);
         }
         match write.value {
             Some(_) => self.revisions.insert(key.clone(), write.revision),
@@ -182,12 +189,12 @@ impl View {
 
     fn count_guest(&mut self, guest: &Stored<GuestRecord>, add: bool, events: &mut Vec<Event>) {
         let (id, bytes) = (guest.facts.id, guest.facts.memory_bytes);
+        self.record.note_guest(&guest.facts, add);
         if guest.life == Life::Deleted {
             return self.count_finished(Key::Guest(id), guest, add, events);
         }
         toggle(&mut self.names, (guest.facts.name.clone(), id), add);
         if guest.life == Life::Lost {
-            shift(&mut self.tally.lost_guests, 1, add);
             self.losses.count_guest(id, add);
         }
         self.change_host(&guest.host, |host| {
@@ -357,12 +364,8 @@ impl View {
         }
         let Some(state) = filing.state.filter(|state| *state != HostState::Retired) else { return };
         shift(&mut self.tally.hosts, 1, add);
-        shift(&mut self.tally.audited, filing.audited.into(), add);
         if state == HostState::Silent {
             shift(&mut self.tally.silent, 1, add);
-        } else if filing.audited {
-            shift(&mut self.tally.usable, 1, add);
-            toggle(&mut self.ring, (hash(name), name.to_owned()), add);
         }
     }
 }
@@ -371,7 +374,6 @@ impl View {
 #[derive(Clone, Copy, PartialEq)]
 struct Filing {
     state: Option<HostState>,
-    audited: bool,
     shelf: Option<Shelf>,
 }
 
@@ -380,7 +382,6 @@ impl Filing {
         let shelf = Shelf { inbound: host.inbound, fullness: host.free_bytes().leading_zeros() };
         Self {
             state: (host.record.is_some() || host.mark.retired).then(|| host.state()),
-            audited: host.audited,
             shelf: host.takes_guests().then_some(shelf),
         }
     }

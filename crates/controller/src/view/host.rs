@@ -8,6 +8,7 @@ use stillpoint_wire::{Identity, Peer};
 
 use super::Stored;
 use crate::records::{DrainId, DrainRecord, HostRecord, Mark, Stamp, Status};
+use crate::recovery::Account;
 
 /// It exists as soon as any record names the host, so it may lack a record of its own.
 #[derive(Debug, Default)]
@@ -18,6 +19,8 @@ pub struct HostEntry {
     pub audited: bool,
     pub mark: Mark,
     pub status: Status,
+    /// Of the view's incarnation.
+    pub account: Account,
     /// Its starting and live guests, by memory.
     pub guests: BTreeSet<(u64, GuestId)>,
     pub lost: BTreeSet<GuestId>,

@@ -54,9 +54,6 @@ pub struct Tally {
     /// Hosts that have a record and are not retired.
     pub hosts: usize,
     pub silent: usize,
-    pub usable: usize,
-    pub audited: usize,
-    pub lost_guests: usize,
     pub undecided: usize,
 }
 
@@ -96,12 +93,10 @@ pub struct View {
     pub finished: BTreeMap<(Revision, Key), Instant>,
     /// The hosts that take guests, shuffled within each shelf by the hash of their names.
     pub openings: BTreeSet<(Shelf, u64, String)>,
-    /// The usable hosts, by the hash of their names.
-    pub ring: BTreeSet<(u64, String)>,
-    /// The hosts that have a mark, by its stamp.
-    pub marked: BTreeSet<(Stamp, String)>,
     pub latest_stamp: Stamp,
     pub tally: Tally,
+    pub record: crate::record::Index,
+    pub recovery: crate::recovery::Recovery,
 }
 
 impl View {
@@ -155,7 +150,7 @@ impl View {
     }
 
     /// In the order in which they ended.
-    pub fn ended_drains(&self) -> impl Iterator<Item = (DrainId, &Stored<DrainRecord>)> {
+    pub fn ended_drains(&self) -> impl DoubleEndedIterator<Item = (DrainId, &Stored<DrainRecord>)> {
         self.drains_by_end.range((true, 0, DrainId(0))..).map(|(.., id)| (*id, &self.drains[id]))
     }
 

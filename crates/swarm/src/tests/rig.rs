@@ -210,6 +210,7 @@ impl Rig {
                 GuestFacts { id, name: format!("g{id}"), vcpus: 2, memory_bytes: size << 30 }
             });
             let host = LightHost::new(
+                name.clone(),
                 facts,
                 socket(Identity::Host(name.clone())),
                 addresses.clone(),

@@ -42,7 +42,10 @@ fn a_late_create_does_not_start_a_dead_guest_afresh() {
         scene.fault(Kind::KillGuest, A, ms(0)).await.await.unwrap();
         sleep(ms(10)).await;
         let id = scene.client.guest;
-        scene.as_controller(A, async |host| host.create(id, the_guest()).await).await.unwrap_err();
+        scene
+            .as_controller(A, async |host| host.create(id, the_guest(), 0).await)
+            .await
+            .unwrap_err();
     });
 }
 
@@ -131,7 +134,7 @@ fn a_create_that_arrives_after_it_was_given_up_makes_no_guest() {
         let (refusal, id) = tokio::join!(biased; create, find_id);
         assert!(refusal.unwrap_err().outcome_unknown());
         scene.operator.create_as(guest.clone()).await.unwrap();
-        scene.as_controller(B, async |host| host.create(id, guest).await).await.unwrap_err();
+        scene.as_controller(B, async |host| host.create(id, guest, 0).await).await.unwrap_err();
     });
 }
 
@@ -151,7 +154,7 @@ fn a_create_that_was_refused_does_not_act_when_it_comes_again() {
             cordon(is_cordoned).await;
             let guest = NewGuest { name: "h".into(), ..the_guest() };
             scene
-                .as_controller(B, async |host| host.create(GuestId(1), guest).await)
+                .as_controller(B, async |host| host.create(GuestId(1), guest, 0).await)
                 .await
                 .unwrap_err();
         }

@@ -1,0 +1,260 @@
+//! The signed record: what hosts carry, so that a ledger that forgets can be given it back.
+//!
+//! Controllers sign each entry, and of two versions the higher wins. A host reads only its own
+//! entry's `cordoned`, and the subjects of revocations.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::Signed;
+
+/// Every host carries the entries whose subjects begin so. The rest is a token's id.
+pub const REVOKED: &str = "revoked/";
+
+/// Of the entries in one message, unless a single one is larger.
+pub const MAX_BATCH_BYTES: usize = 2 << 20;
+
+pub fn host_subject(name: &str) -> String {
+    format!("host/{name}")
+}
+
+/// An entry of a higher rank wins, whatever its stamp.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    pub rank: u64,
+    pub stamp: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub subject: String,
+    pub version: Version,
+    /// The ledger's value.
+    pub value: String,
+    /// In a host's entry: it refuses new guests, even those that were sent before the cordon.
+    #[serde(default)]
+    pub cordoned: bool,
+}
+
+impl Entry {
+    pub fn label(&self) -> Label {
+        let seed = XxHash3_64::oneshot_with_seed(self.version.stamp, self.subject.as_bytes());
+        let digest = XxHash3_64::oneshot_with_seed(seed, self.value.as_bytes());
+        Label { version: self.version, digest }
+    }
+}
+
+/// Enough to tell two entries on one subject apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub version: Version,
+    pub digest: u64,
+}
+
+/// Sums up what a host carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Digests {
+    pub own: u64,
+    /// Of all entries but the revocations.
+    pub share: u64,
+    pub revocations: u64,
+    pub names: u64,
+}
+
+/// A range of hashes, with both ends, which may wrap around.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sector {
+    pub first: u64,
+    pub last: u64,
+}
+
+impl Sector {
+    pub fn contains(self, hash: u64) -> bool {
+        hash.wrapping_sub(self.first) <= self.last.wrapping_sub(self.first)
+    }
+}
+
+/// Hashes of a guest's name, and of the request that created it.
+pub type GuestName = (u64, u64);
+
+/// Every guest whose name hashes into a sector. It is not signed: it is never written to the
+/// ledger, and can only make a create wait for hosts that have not answered.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Names {
+    pub sector: Option<Sector>,
+    pub guests: BTreeSet<GuestName>,
+}
+
+impl Names {
+    pub fn digest_of<'a>(sector: Sector, guests: impl Iterator<Item = &'a GuestName>) -> u64 {
+        let mixed = guests.map(|(name, request)| name ^ request.rotate_left(1));
+        mixed.fold(sector.first ^ sector.last.rotate_left(1), u64::wrapping_add)
+    }
+}
+
+/// What a controller asks of a host's part of the record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Offer {
+    /// Each goes only if it is still the one described.
+    pub drop: Vec<(String, Label)>,
+    /// Each replaces any version that is not higher.
+    pub put: Vec<Signed<Entry>>,
+    pub want: Vec<String>,
+    /// Asks for the labels of the parts whose digests then differ from these.
+    pub expected: Option<Digests>,
+    pub names: Option<Names>,
+    pub add_name: Option<GuestName>,
+    pub remove_name: Option<GuestName>,
+    pub look_up_name: Option<u64>,
+    /// Fails unless the host's disk has it all.
+    pub durably: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Holdings {
+    pub digests: Digests,
+    pub labels: BTreeMap<String, Label>,
+    /// The first of those that were wanted.
+    pub entries: Vec<Signed<Entry>>,
+    /// The guests of the name that was looked up, and whether the host would know of them all.
+    pub named: Vec<GuestName>,
+    pub knows_name: bool,
+    /// The host's own mark, if 0.2 left it cordoned and it has no signed entry yet.
+    pub unsigned_mark: Option<serde_json::Value>,
+}
+
+/// A host's part of the record.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Carried {
+    entries: BTreeMap<String, Held>,
+    names: Names,
+    share: u64,
+    revocations: u64,
+}
+
+#[derive(Clone, PartialEq)]
+struct Held {
+    signed: Signed<Entry>,
+    label: Label,
+    cordoned: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Stored {
+    entries: Vec<Signed<Entry>>,
+    names: Names,
+}
+
+impl From<Stored> for Carried {
+    fn from(stored: Stored) -> Self {
+        let mut carried = Self { names: stored.names, ..Self::default() };
+        stored.entries.into_iter().for_each(|signed| carried.put(signed));
+        carried
+    }
+}
+
+impl From<Carried> for Stored {
+    fn from(Carried { entries, names, .. }: Carried) -> Self {
+        Self { entries: entries.into_values().map(|held| held.signed).collect(), names }
+    }
+}
+
+impl Carried {
+    pub fn digests(&self, host: &str) -> Digests {
+        let names = &self.names;
+        Digests {
+            own: self.entries.get(&host_subject(host)).map_or(0, |held| held.label.digest),
+            share: self.share,
+            revocations: self.revocations,
+            names: names.sector.map_or(0, |sector| Names::digest_of(sector, names.guests.iter())),
+        }
+    }
+
+    /// None until a controller has given the host its own entry.
+    pub fn is_cordoned(&self, host: &str) -> Option<bool> {
+        self.entries.get(&host_subject(host)).map(|held| held.cordoned)
+    }
+
+    /// The stamp of the host's own entry, if that cordons it.
+    pub fn cordon_stamp(&self, host: &str) -> Option<u64> {
+        let own = self.entries.get(&host_subject(host))?;
+        own.cordoned.then_some(own.label.version.stamp)
+    }
+
+    pub fn is_revoked(&self, token_id: &str) -> bool {
+        self.entries.contains_key(&format!("{REVOKED}{token_id}"))
+    }
+
+    /// Carries out all of the offer but `durably`.
+    pub fn exchange(&mut self, host: &str, offer: Offer) -> Holdings {
+        for (subject, label) in &offer.drop {
+            if self.entries.get(subject).is_some_and(|held| held.label == *label) {
+                self.remove(subject);
+            }
+        }
+        offer.put.into_iter().for_each(|signed| self.put(signed));
+        if let Some(names) = offer.names {
+            self.names = names;
+        }
+        self.names.guests.extend(offer.add_name);
+        offer.remove_name.map(|name| self.names.guests.remove(&name));
+
+        let digests = self.digests(host);
+        let expected = offer.expected.unwrap_or(digests);
+        let differs = |subject: &str| match subject.starts_with(REVOKED) {
+            true => digests.revocations != expected.revocations,
+            false => digests.share != expected.share,
+        };
+        let listed = self.entries.iter().filter(|(subject, _)| differs(subject));
+        let wanted = offer.want.iter().filter_map(|subject| self.entries.get(subject));
+        let name = offer.look_up_name;
+        let named = name.map(|name| self.names.guests.range((name, 0)..=(name, u64::MAX)));
+        Holdings {
+            digests,
+            labels: listed.map(|(subject, held)| (subject.clone(), held.label)).collect(),
+            entries: batch(wanted.map(|held| held.signed.clone())),
+            named: named.into_iter().flatten().copied().collect(),
+            knows_name: name.zip(self.names.sector).is_some_and(|(name, it)| it.contains(name)),
+            unsigned_mark: None,
+        }
+    }
+
+    fn put(&mut self, signed: Signed<Entry>) {
+        let Some(entry) = signed.unverified() else { return };
+        if self.entries.get(&entry.subject).is_some_and(|held| held.label.version > entry.version) {
+            return;
+        }
+        self.remove(&entry.subject);
+        let label = entry.label();
+        *self.sum_for(&entry.subject) ^= label.digest;
+        self.entries.insert(entry.subject, Held { signed, label, cordoned: entry.cordoned });
+    }
+
+    fn remove(&mut self, subject: &str) {
+        if let Some(held) = self.entries.remove(subject) {
+            *self.sum_for(subject) ^= held.label.digest;
+        }
+    }
+
+    fn sum_for(&mut self, subject: &str) -> &mut u64 {
+        if subject.starts_with(REVOKED) { &mut self.revocations } else { &mut self.share }
+    }
+}
+
+/// As many of the entries as one message takes.
+pub fn batch(entries: impl Iterator<Item = Signed<Entry>>) -> Vec<Signed<Entry>> {
+    let mut bytes = 0;
+    let fits = |signed: &Signed<Entry>| {
+        let before = bytes;
+        bytes += signed.body().len();
+        before < MAX_BATCH_BYTES
+    };
+    entries.take_while(fits).collect()
+}
