@@ -151,7 +151,8 @@ impl Client {
         self.post_once(path("tokens", id, "/revoke")).await
     }
 
-    pub async fn invite(&self, host: &str, invite: Invite) -> Result<Invitation> {
+    pub async fn invite(&self, host: &str, mut invite: Invite) -> Result<Invitation> {
+        stamp(&mut invite.request_id);
         self.post(Pace::Ordinary, path("hosts", host, "/invite"), &invite).await
     }
 

@@ -14,6 +14,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::exchange::{Body, Name, Reply, request_id};
+use super::tokens::id_for;
 use super::{Api, Shared};
 use crate::access::{Claims, Scope};
 use crate::{Certification, Invitation, Invite, Join, Joined, Revoke};
@@ -83,7 +84,7 @@ async fn invite(
     Name(host): Name,
     Body(invite): Body<Invite>,
 ) -> Reply<Invitation> {
-    let Invite { addresses, ttl, request_id: _ } = invite;
+    let Invite { addresses, ttl, request_id: given_id } = invite;
     check_name("host", &host)?;
     if !(1..=MAX_ADDRESSES).contains(&addresses.len()) {
         Err(Problem::invalid(format!("a host has 1 to {MAX_ADDRESSES} addresses")))?;
@@ -96,8 +97,9 @@ async fn invite(
     api.registrar()?;
     let generation = Some(api.generation(&host));
     let reinstates = api.is_retired(&host).await?;
-    let claims =
-        Claims { addresses, generation, reinstates, ..Claims::new(&host, Scope::Join, Some(ttl)) };
+    let id = id_for(&format!("{host}/{}", request_id(given_id)?));
+    let claims = Claims::new(&host, Scope::Join, Some(ttl));
+    let claims = Claims { id, addresses, generation, reinstates, ..claims };
     tracing::info!(host, token = claims.id, "invited a host");
     let token = api.controller()?.signer.sign(&claims);
     Ok(Json(Invitation { token, id: claims.id, expires_in_s: ttl.as_secs() }))

@@ -86,7 +86,7 @@ async fn revoke_token(
     Ok(Json(record))
 }
 
-fn id_for(request_id: &str) -> String {
+pub fn id_for(request_id: &str) -> String {
     fingerprint(request_id.as_bytes())[..32].to_owned()
 }
 

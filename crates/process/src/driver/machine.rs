@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 use stillpoint_machine::{
     Checksums, Lane, Machine, MachineError, PageNumber, Result, Saved, SavedAhead, Shape, Status,
 };
-use stillpoint_runstate::{Answer, AttemptId, Epoch, Event, Order, Request};
+use stillpoint_runstate::{Answer, AttemptId, Command, Epoch, Event, Order, Request};
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
 
 use super::calls::Calls;
 use super::lane::ProcessLane;
+use super::old_resumes::OldResumes;
 use super::process::Process;
 use super::room::Reservation;
 use super::version::Version;
@@ -31,6 +33,7 @@ pub struct ProcessMachine {
     process: Arc<Process>,
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
+    old_resumes: OldResumes,
     /// Until an incoming copy has arrived.
     pub reservation: Mutex<Option<Reservation>>,
 }
@@ -61,7 +64,8 @@ impl ProcessMachine {
         let (shape, calls) = (badge.shape.clone(), Arc::<Calls>::default());
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
-        Self { shape, process, calls, connection, reservation: Mutex::default() }
+        let (old_resumes, reservation) = Default::default();
+        Self { shape, process, calls, connection, old_resumes, reservation }
     }
 
     pub async fn perform(&self, call: Call) -> Result<()> {
@@ -99,8 +103,22 @@ impl Machine for ProcessMachine {
     }
 
     async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer> {
-        self.within(budget, |deadline_ns| Call::Submit { request: request.clone(), deadline_ns })
-            .await
+        let deadline = Instant::now() + budget;
+        let submit = |request| {
+            let left = deadline.saturating_duration_since(Instant::now());
+            self.within(left, |deadline_ns| Call::Submit { request, deadline_ns })
+        };
+        let Command::CancelPause { request_id } = &request.command else {
+            return submit(request.clone()).await;
+        };
+        let cancel = async {
+            if self.version().await? != Version::One {
+                return submit(request.clone()).await;
+            }
+            let holds = self.status().await?.state.holds;
+            self.old_resumes.cancel(request, request_id, &holds, submit).await
+        };
+        timeout_at(deadline, cancel).await.unwrap_or(Err(MachineError::Silent))
     }
 
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer> {
