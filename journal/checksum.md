@@ -36,6 +36,32 @@ It runs at 50 GB/s with AVX-512, 27 GB/s with AVX2 and 13 GB/s with neither (one
 cache, median of 400 timings, AMD EPYC). The build picks at run time, so the binary stays portable.
 It is no defence against a forger; TLS is.
 
+## The second formula
+
+The first formula let a page of `1.0f32` swap with one of `2.0f32` unseen. Such a word has equal
+halves, so `v ^ v >> 32` ends in 55 zeros, and the product depends on 9 bits of the key. A page's 512
+keys run through all of those, wherever the page lies.
+
+The trial swapped pages that hold one of about 100 plain values (single bits, doubled bits, floats)
+once or throughout, among 64 addresses: 22,014,720 swaps. Speeds are in GB/s, for one page in cache,
+as the median of 400 timings on a loaded AMD EPYC.
+
+| What is multiplied by the key | Swaps missed | AVX-512 | AVX2 | SSE2 |
+| --- | --- | --- | --- | --- |
+| `v ^ high` (the first formula) | 230,695 | 84 | 28 | 16 |
+| `p ^ p >> 32`, where `p = v * key` | 11 | 56 | 17 | 7 |
+| `v ^ (high * key32) % 2^32` | 11,091 | 68 | 24 | 12 |
+| `v ^ (high * key32) >> 32` (**chosen**) | 0 | 47 | 24 | 12 |
+
+`high` is the word's upper half, and `key32` the key's lower. Zero still adds nothing, and the hash
+is still a bijection at one address.
+
+A guest keeps its formula for life. Changing it at a move would mend old guests too, but a paused
+guest's checksum would then change, and so would that of a restored snapshot. Users compare both.
+A destination must know the formula before it stores pages, since summing afresh in the blackout
+takes time in proportion to memory. So the formula goes ahead with the receipts, at the start of the
+first round, and until it is there the destination keeps both sums.
+
 ## Writers must not race
 
 A write takes the old words out of the sum and puts the new ones in. Two vCPUs that read the same

@@ -66,7 +66,7 @@ impl Command {
                 unless_interrupted(fetch(client, &snapshot, &output), "Nothing goes on.")
                     .await
                     .with_context(|| {
-                        format!("the snapshot was not fetched to {}", output.display())
+                        format!("{} was not written", output.display())
                     })?;
                 if !is_stdout(&output) {
                     let size = bytes(snapshot.file_bytes);
