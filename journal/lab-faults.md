@@ -9,6 +9,8 @@ machine where we are not root, with dozens of labs running at once.
 
 ## Partitions
 
+The proxies have since been [replaced](lab-network.md). The guess below, that a real partition is the easier one, was wrong.
+
 | Option | Verdict |
 | --- | --- |
 | iptables, `tc`, network namespaces | They need root, or user namespaces, which many machines and containers switch off. Not tried. |
