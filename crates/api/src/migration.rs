@@ -33,7 +33,7 @@ pub enum Phase {
     Preparing,
     Copying,
     FinalPause,
-    /// Sealed, and waiting for the verdict or for the destination to take over.
+    /// Stopped on the source, and not yet known to have gone on at either host.
     SwitchingOver,
     Done,
 }
@@ -43,6 +43,17 @@ pub enum Phase {
 pub enum Outcome {
     Committed,
     Aborted,
+}
+
+/// Where a migration left its guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Landed {
+    Source,
+    Destination,
+    /// In a snapshot, from which `guest recover` brings it back.
+    Saved,
+    Lost,
 }
 
 /// A migration's figures, as its hosts report them.
@@ -59,8 +70,11 @@ pub struct Progress {
     /// Each vCPU's dirty limit, while there is one.
     pub throttle_bytes_s: Option<u64>,
     pub time_left_s: Option<f64>,
-    /// From the final pause until the source heard that the destination runs: an upper bound.
+    /// Its longest final pause, until the guest was known to go on: never less than the guest's own
+    /// figure. Null until then, and if the source's daemon was restarted.
     pub blackout_ms: Option<f64>,
+    /// Whether that passed `max_blackout`.
+    pub overran: bool,
     pub blackout_parts: Option<BlackoutParts>,
     pub source_checksum: Option<String>,
     pub destination_checksum: Option<String>,
@@ -73,7 +87,7 @@ pub struct BlackoutParts {
     pub stop_ms: f64,
     pub last_pages_ms: f64,
     pub seal_ms: f64,
-    /// The destination's check, the ledger's commit and the activation.
+    /// The destination's check, the source's go and the activation.
     pub handoff_ms: f64,
 }
 
@@ -88,9 +102,12 @@ pub struct Migration {
     /// The drain that started it.
     pub drain: Option<String>,
     pub deadline_s: f64,
-    /// From its recording until its verdict, or until now.
+    /// From its recording until its outcome, or until now.
     pub elapsed_s: f64,
     pub outcome: Option<Outcome>,
+    /// Null while that is unknown.
+    #[serde(default)]
+    pub landed: Option<Landed>,
     /// Why it aborted, or what it waits for.
     pub reason: Option<String>,
     /// Whether the destination has taken over.

@@ -18,8 +18,7 @@ use crate::records::DrainId;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Chore {
     Oversee(AttemptId),
-    QuestionSource(AttemptId),
-    QuestionDestination(AttemptId),
+    Question(AttemptId, Side),
     Host(String),
     Drain(DrainId),
     Trim,
@@ -68,10 +67,7 @@ impl Controller {
             // Boxed, so that a task is as large as its own kind and not as the largest.
             let work = match &chore {
                 Chore::Oversee(id) => self.oversee(*id, &alarm).boxed(),
-                Chore::QuestionSource(id) => self.question(*id, Side::Source, &alarm).boxed(),
-                Chore::QuestionDestination(id) => {
-                    self.question(*id, Side::Destination, &alarm).boxed()
-                }
+                Chore::Question(id, side) => self.question(*id, *side, &alarm).boxed(),
                 Chore::Host(name) => self.tend_host(name, &alarm).boxed(),
                 Chore::Drain(id) => self.tend_drain(*id, &alarm).boxed(),
                 Chore::Trim => self.trim(&alarm).boxed(),

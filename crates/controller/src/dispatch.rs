@@ -3,7 +3,7 @@
 //! Sharing only spreads the work. If two controllers both think that something is theirs, the
 //! ledger's conditions still let only one of them act.
 
-use stillpoint_handoff::{AttemptId, Side, Verdict};
+use stillpoint_handoff::{AttemptId, Verdict};
 
 use crate::Controller;
 use crate::attempts::describe;
@@ -114,16 +114,9 @@ impl Controller {
     }
 
     fn attend_attempt(&self, view: &View, id: AttemptId) {
-        let Some(record) = view.attempts.get(&id).filter(|record| self.oversees(view, record))
-        else {
-            return;
-        };
-        self.wake(Chore::Oversee(id));
-        if record.decision.may_question(Side::Source, view.incarnation) {
-            self.wake(Chore::QuestionSource(id));
-        }
-        if record.decision.may_question(Side::Destination, view.incarnation) {
-            self.wake(Chore::QuestionDestination(id));
+        if let Some(record) = view.attempts.get(&id).filter(|it| !it.decision.is_settled()) {
+            self.wake(Chore::Oversee(id));
+            self.wake_questions(view, record);
         }
     }
 

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Progress;
-use stillpoint_handoff::ledger::Decision;
-use stillpoint_handoff::{GuestId, Incarnation, Side, Ticket};
+use stillpoint_handoff::{Decision, GuestId, Incarnation, Landing, Side, Ticket};
 use stillpoint_wire::{Attempt, GuestFacts, HostFacts};
 
 pub use crate::drains::record::{DrainRecord, Ending, Turns};
@@ -139,13 +138,10 @@ impl AttemptRecord {
     }
 
     pub fn host(&self, side: Side) -> &str {
-        match side {
-            Side::Source => &self.ticket().from,
-            Side::Destination => &self.ticket().to,
-        }
+        side.host(self.ticket())
     }
 
-    /// Whether its blackout, if it had one, left no doubt that its hosts and the ledger keep up.
+    /// Whether its blackout, if it had one, left no doubt that its hosts keep up.
     pub fn was_quick(&self) -> Option<bool> {
         let limit_ms = self.terms.as_ref()?.max_blackout.as_secs_f64() * 1e3;
         Some(self.progress.as_ref()?.blackout_ms? <= limit_ms * QUICK_SHARE)
@@ -157,10 +153,10 @@ impl AttemptRecord {
 
     /// Whether a drain counts it as a move.
     pub fn has_moved(&self) -> bool {
-        self.decision.verdict() == Some(stillpoint_handoff::Verdict::Committed)
+        self.decision.landed() == Some(Landing::Destination)
     }
 
     pub fn is_undecided(&self) -> bool {
-        self.decision.verdict().is_none()
+        self.decision.is_undecided()
     }
 }

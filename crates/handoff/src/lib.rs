@@ -1,20 +1,23 @@
 //! The rules that move a guest's right to run from one host to another, without I/O or clocks.
 //!
-//! The ledger decides each attempt, and the first write wins. A ledger can also forget, so only
-//! the incarnation that recorded an attempt may *choose* its outcome. Any later one may only record
-//! what a guest process has already made irrevocable. Every recorded verdict is therefore safe to
-//! act on for ever, whichever disk it is read from and however late it arrives.
+//! The two hosts decide. The ledger clears an attempt before the guest is stopped, and records
+//! afterwards what they did, so no fault of the ledger can run a guest twice.
 //!
-//! An ordinary commit begins as a *grant*, on which the destination runs. A destination that does
-//! not hear it can give it back, and the attempt can then still abort.
+//! ```text
+//! source                                destination
+//!   Frozen    ── the guest's state ──►    checks its copy
+//!             ◄──────── ready ────────    Ready
+//!   Given     ───────── go ──────────►    Ran
+//!   Left      ◄──────── ran ──────────
+//! ```
 //!
-//! - [`ledger`] says what may be written.
-//! - [`host`] says what a daemon does next with a copy, after a restart as at any other time.
+//! - [`Mark`] is how far a host has come, and [`Word`] how it says so.
+//! - [`Marker`] has the marks that a guest process makes itself.
+//! - [`part`] says what a daemon does next, after a restart as at any other time.
+//! - [`Decision`] says what the ledger may record.
 
 pub mod copy;
 mod decision;
-pub mod host;
-pub mod ledger;
 mod mark;
 mod marker;
 pub mod part;
@@ -44,7 +47,7 @@ pub enum Verdict {
 }
 
 /// One of an attempt's two hosts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
     Source,
@@ -67,35 +70,4 @@ impl Side {
             Self::Destination => &ticket.to,
         }
     }
-}
-
-/// What the ledger tells a host about an attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Ruling {
-    /// Not decided yet. Ask again.
-    Undecided,
-    Aborted,
-    /// The destination may run, and has not yet reported that it does.
-    Committed,
-    /// The destination has taken over.
-    Activated,
-    /// The destination's copy is gone, and may have run first.
-    Stranded,
-}
-
-/// What a host says of its part in an attempt. All but `Sealed` stay true for ever.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Testimony {
-    /// The source has the guest, and this attempt can no longer take it.
-    Kept,
-    /// The source's copy waits for the verdict.
-    Sealed,
-    /// The destination took the right to run.
-    TookOver,
-    /// The destination's copy ended without having run.
-    ShutOut,
-    /// The host has no trace of the attempt, or has been retired.
-    Nothing,
 }

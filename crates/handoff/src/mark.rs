@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Side;
+
 /// A host's progress in one attempt. It is changed before the host acts or speaks, and never goes
 /// back.
 ///
@@ -59,6 +61,17 @@ impl Mark {
     /// Whether no other mark can follow it.
     pub fn is_final(self) -> bool {
         matches!(self, Self::Kept | Self::Left | Self::Ran | Self::Dropped | Self::Saved)
+    }
+
+    /// Whether this side can say it.
+    pub fn is_of(self, side: Side) -> bool {
+        match self {
+            Self::Open | Self::Saved | Self::NoTrace => true,
+            Self::Frozen | Self::Given | Self::Recalled | Self::Kept | Self::Left => {
+                side == Side::Source
+            }
+            _ => side == Side::Destination,
+        }
     }
 
     /// Rises along each side's path.

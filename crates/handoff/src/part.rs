@@ -82,11 +82,15 @@ impl Part {
         matches!(mark, Mark::Given | Mark::Renounced)
     }
 
+    pub fn is_late(&self, now: Duration) -> bool {
+        self.limit.is_some_and(|limit| limit <= now)
+    }
+
     pub fn next(&mut self, copy: Condition, mark: Mark, now: Duration) -> Action {
         if mark == Mark::Ready {
             self.limit.get_or_insert(now + PATIENCE);
         }
-        let is_late = self.limit.is_some_and(|limit| limit <= now);
+        let is_late = self.is_late(now);
         match (mark, copy, self.side) {
             (Mark::Left | Mark::Dropped | Mark::Saved, Condition::Gone, _) => Action::Done,
             (Mark::Left | Mark::Dropped | Mark::Saved, ..) => Action::End,

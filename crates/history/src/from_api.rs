@@ -138,7 +138,12 @@ impl MigrationLook {
                 api::Outcome::Committed => Outcome::Committed,
                 api::Outcome::Aborted => Outcome::Aborted,
             }),
-            landed: None,
+            landed: migration.landed.map(|landed| match landed {
+                api::Landed::Source => Landed::Source,
+                api::Landed::Destination => Landed::Destination,
+                api::Landed::Saved => Landed::Saved,
+                api::Landed::Lost => Landed::Lost,
+            }),
             source_checksum: migration.progress.source_checksum.clone(),
             destination_checksum: migration.progress.destination_checksum.clone(),
         }

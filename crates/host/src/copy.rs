@@ -1,6 +1,8 @@
 //! One guest process, and what the daemon last heard from it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use stillpoint_machine::{Machine, Result, Shape};
@@ -13,8 +15,10 @@ pub struct GuestCopy {
     pub machine: Arc<dyn Machine>,
     /// None until an adopted process first answers. Only its tenure and generation are kept current.
     state: Mutex<Option<State>>,
-    /// Held from a change of tenure until `state` shows it.
-    pub changing_tenure: tokio::sync::Mutex<()>,
+    /// Held from a seal until `state` shows it.
+    pub sealing: tokio::sync::Mutex<()>,
+    /// Its guest is being deleted, so it begins no attempt.
+    pub is_doomed: AtomicBool,
     /// Queues snapshots, checksums and the final pause, which exclude each other.
     pub capturing: Arc<tokio::sync::Mutex<()>>,
     /// Set once this copy is known to have been replaced by one on another host.
@@ -26,7 +30,8 @@ impl GuestCopy {
         Arc::new(Self {
             machine,
             state: Mutex::new(state),
-            changing_tenure: Default::default(),
+            sealing: Default::default(),
+            is_doomed: Default::default(),
             capturing: Default::default(),
             moved_to: Default::default(),
         })
@@ -38,6 +43,10 @@ impl GuestCopy {
 
     pub fn has_right(&self) -> bool {
         self.state.lock().as_ref().is_some_and(|state| state.tenure.has_right())
+    }
+
+    pub fn is_doomed(&self) -> bool {
+        self.is_doomed.load(Relaxed)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -85,13 +94,19 @@ pub fn shape_of(facts: &GuestFacts) -> Shape {
 impl Host {
     /// Asks the process for its state. It waits for as long as the process is frozen.
     pub(crate) async fn refresh(&self, copy: &GuestCopy) -> Result<State> {
-        let _changing = copy.changing_tenure.lock().await;
         let state = copy.machine.status().await?.state;
-        self.update(|_| *copy.state.lock() = Some(state.clone()));
+        self.update(|_| {
+            // This answer may have crossed a later one.
+            let known = &mut *copy.state.lock();
+            if known.as_ref().is_none_or(|it| it.tenure != Tenure::Ended && it.epoch <= state.epoch)
+            {
+                *known = Some(state.clone());
+            }
+        });
         Ok(state)
     }
 
-    /// Notes a change that the process has confirmed. The caller holds `changing_tenure`.
+    /// Notes a change that the process has confirmed.
     pub(crate) fn set_tenure(&self, copy: &GuestCopy, tenure: Tenure) {
         self.update(|_| {
             if let Some(state) = copy.state.lock().as_mut() {

@@ -4,6 +4,7 @@
 //! the ledger or this host's disk is another.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
@@ -34,7 +35,8 @@ impl Host {
             self.at_owner(guest, deadline, ended).await?;
         }
         let has_ended = |registry: &Registry| {
-            (!registry.copies_of(guest).iter().any(|copy| copy.has_ended())).then_some(())
+            (!registry.copies_of(guest).iter().any(|copy| copy.is_doomed() || copy.has_ended()))
+                .then_some(())
         };
         let done = async {
             tokio::join!(biased; self.until_deletion_is_recorded(guest), self.until(has_ended))
@@ -48,27 +50,37 @@ impl Host {
     }
 
     async fn end(self: Arc<Self>, copy: Arc<GuestCopy>) -> Result<(), MachineError> {
-        // Nothing is handed over while this is held, so even a frozen owner can be ended.
-        let changing = copy.changing_tenure.lock().await;
-        let tenure = copy.state().map(|state| state.tenure).filter(Tenure::has_right);
-        let tenure = tenure.ok_or(Refusal::SwitchingOver)?;
-        let abandon = tenure.ticket().map(|ticket| Order::Abandon(ticket.attempt));
-        let mut is_silent = false;
-        for order in abandon.into_iter().chain([Order::Delete]) {
-            match copy.machine.order(&order, GUEST_PATIENCE).await {
-                Ok(_) | Err(MachineError::Refused(Refusal::Ended)) => {}
-                Err(MachineError::Silent) => {
-                    is_silent = true;
-                    break;
-                }
-                Err(error) => return Err(error),
+        // Nothing is handed over from here on, so even a frozen owner can be ended.
+        {
+            let registry = self.registry.lock();
+            let may_own = copy.has_right() || copy.state().is_none();
+            if !(registry.attempts.keep(&copy) && may_own) {
+                return Err(Refusal::SwitchingOver.into());
             }
+            copy.is_doomed.store(true, Relaxed);
         }
+        let agreed = timeout(GUEST_PATIENCE, async {
+            if let Some(ticket) = self.refresh(&copy).await?.tenure.ticket() {
+                copy.machine.order(&Order::Abandon(ticket.attempt), GUEST_PATIENCE).await?;
+            }
+            copy.machine.order(&Order::Delete, GUEST_PATIENCE).await
+        });
+        let is_silent = match agreed.await.unwrap_or(Err(MachineError::Silent)) {
+            Ok(_) | Err(MachineError::Refused(Refusal::Ended)) => false,
+            Err(MachineError::Silent) => true,
+            Err(error) => {
+                copy.is_doomed.store(false, Relaxed);
+                return Err(error);
+            }
+        };
         // A silent one could wake with its right, so it is killed first and is no witness.
         let kill = OptionFuture::from(is_silent.then(|| copy.machine.destroy()));
-        tokio::join!(biased; kill, async { self.note_deletion(&copy) });
-        self.set_tenure(&copy, Tenure::Ended);
-        drop(changing);
+        let note = async {
+            // In this order, so that no inventory has the guest both deleted and running.
+            self.set_tenure(&copy, Tenure::Ended);
+            self.note_deletion(&copy);
+        };
+        tokio::join!(biased; kill, note);
         spawn(async move { self.discard(&copy).await });
         Ok(())
     }

@@ -50,7 +50,7 @@ impl Host {
     ) -> Result<serde_json::Value> {
         let json = self.at_owner(guest, deadline, |copy| async move {
             // A sealed copy's meter has already left.
-            let _changing = copy.changing_tenure.lock().await;
+            let _sealing = copy.sealing.lock().await;
             match copy.has_right() {
                 true => copy.machine.meter(restart).await,
                 false => Err(Refusal::SwitchingOver.into()),

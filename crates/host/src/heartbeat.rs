@@ -11,7 +11,7 @@ use crate::Host;
 
 impl Host {
     pub(crate) async fn beat(self: Arc<Self>) {
-        let boot = self.entropy.draw();
+        let boot = self.boot;
         let mut heard = None;
         loop {
             let beat = self.heartbeat(boot);
@@ -54,6 +54,7 @@ impl Host {
         Inventory {
             machine_boot: self.config.facts.machine.boot,
             copies: registry.reports().collect(),
+            attempts: registry.attempts.under_way(),
             deleted: registry.notes.deleted.iter().copied().collect(),
             graves: registry.notes.graves(with_graves).cloned().collect(),
             unfinished_snapshots: self.snapshots.unfinished(),

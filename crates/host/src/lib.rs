@@ -52,6 +52,8 @@ pub struct HostConfig {
 pub struct Host {
     this: Weak<Host>,
     config: HostConfig,
+    /// Tells this run of the daemon from every other.
+    boot: u64,
     network: Arc<dyn Network>,
     hypervisor: Arc<dyn Hypervisor>,
     disk: Arc<dyn Disk>,
@@ -79,9 +81,11 @@ impl Host {
         stillpoint_api::check_name("host", &config.name)?;
         let notes = notes::load(&*disk).await?;
         let snapshots = SnapshotStore::new(disk.clone());
+        let marks = hypervisor.marks().map_err(problem_of)?;
         let adopted = hypervisor.adopt().await.map_err(problem_of)?;
         let host = Arc::new_cyclic(|this| Self {
             this: this.clone(),
+            boot: entropy.draw(),
             uplink: Uplink::new(network.clone(), config.controllers.clone()),
             courier: Courier::new(entropy.clone()),
             registry: Mutex::new(Registry::new(notes)),
@@ -96,9 +100,7 @@ impl Host {
             entropy,
             snapshots,
         });
-        for machine in adopted {
-            host.adopt(machine);
-        }
+        host.adopt(adopted, marks)?;
         spawn(host.clone().keep_notes());
         spawn(host.clone().beat());
         Ok(host)

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_handoff::host::was_deleted;
-use stillpoint_machine::{Machine, MachineError, Origin, Start};
+use stillpoint_handoff::copy::was_deleted;
+use stillpoint_machine::{Machine, MachineError, Origin, Start, StoredMark};
 use stillpoint_runstate::Tenure;
 use stillpoint_wire::{CopyReport, GuestFacts, Role, spawn};
 use tokio::time::sleep;
@@ -104,34 +104,42 @@ impl Host {
         })
     }
 
-    pub(crate) fn adopt(&self, machine: Arc<dyn Machine>) {
-        let copy = GuestCopy::new(machine, None);
-        self.update(|registry| registry.add(copy.clone()));
-        spawn(self.shared().mourn(copy.clone()));
-        spawn(self.shared().resume_care(copy));
+    /// Takes over what an earlier daemon left.
+    pub(crate) fn adopt(
+        &self,
+        machines: Vec<Arc<dyn Machine>>,
+        marks: Vec<Arc<dyn StoredMark>>,
+    ) -> Result<()> {
+        let copies: Vec<_> = machines.into_iter().map(|it| GuestCopy::new(it, None)).collect();
+        self.update(|registry| copies.iter().for_each(|copy| registry.add(copy.clone())));
+        self.adopt_marks(marks)?;
+        for copy in copies {
+            spawn(self.shared().mourn(copy.clone()));
+            spawn(self.shared().resume_care(copy));
+        }
+        Ok(())
     }
 
     /// Finishes whatever the last daemon had under way with this copy.
     async fn resume_care(self: Arc<Self>, copy: Arc<GuestCopy>) {
         let state = loop {
-            match self.refresh(&copy).await {
-                Ok(state) => break state,
+            let adopted = match self.refresh(&copy).await {
+                Ok(state) => self.adopt_unmarked(&copy, &state).map(|()| state),
                 Err(MachineError::Gone) => return,
+                Err(error) => Err(problem_of(error)),
+            };
+            match adopted {
+                Ok(state) => break state,
                 Err(error) => warn!(guest = copy.machine.shape().name, %error, "could not adopt"),
             }
             sleep(Duration::from_secs(1)).await;
         };
         self.beat_now.notify_one();
-        match state.tenure {
-            Tenure::Ended => {
-                if let Some(attempt) = state.shut_out {
-                    self.note_shut_out(attempt).await;
-                } else if was_deleted(&state) {
-                    self.note_deletion(&copy);
-                }
-                self.discard(&copy).await;
+        if state.tenure == Tenure::Ended {
+            if was_deleted(&state) {
+                self.note_deletion(&copy);
             }
-            tenure => self.recover_attempt(&copy, &tenure).await,
+            self.discard(&copy).await;
         }
     }
 

@@ -13,7 +13,7 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_wire::GuestFacts;
 use stillpoint_wire::record::Carried;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use crate::recent::Recent;
@@ -23,7 +23,6 @@ use crate::{Disk, Host};
 const FILE: &str = "notes.json";
 const VERSION: u32 = 1;
 const MAX_BYTES: usize = 64 << 20;
-const DISK_PATIENCE: Duration = Duration::from_secs(1);
 const REST: Duration = Duration::from_millis(100);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
@@ -48,7 +47,7 @@ pub struct Notes {
     graves: VecDeque<Grave>,
     /// Guests that have left, and where to, unless they were deleted.
     pub departed: Recent<GuestId, Option<String>>,
-    /// Attempts whose copy here ended without having run.
+    /// Attempts whose copy here ended without having run, which may have no mark.
     pub shut_out: Recent<AttemptId, ()>,
 }
 
@@ -115,13 +114,6 @@ impl Host {
     pub(crate) fn note(&self, change: impl FnOnce(&mut Notes)) {
         self.update(|registry| change(&mut registry.notes));
         self.notes_changed.notify_one();
-    }
-
-    /// False if the disk is slow, so that the ended process is still the only witness.
-    pub(crate) async fn note_shut_out(&self, attempt: AttemptId) -> bool {
-        self.note(|notes| notes.shut_out.insert(attempt, ()));
-        let stored = self.until(|registry| registry.stored_notes.shut_out.get(&attempt).copied());
-        timeout(DISK_PATIENCE, stored).await.is_ok()
     }
 
     pub(crate) async fn keep_notes(self: Arc<Self>) {

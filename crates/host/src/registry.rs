@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stillpoint_api::{Code, Problem, Size};
-use stillpoint_handoff::{AttemptId, GuestId, Side};
-use stillpoint_wire::{CopyReport, Report};
+use stillpoint_handoff::GuestId;
+use stillpoint_wire::CopyReport;
 
-use crate::attempt::Part;
+use crate::attempt::Attempts;
 use crate::copy::GuestCopy;
 use crate::notes::Notes;
 use crate::recent::Recent;
@@ -18,10 +18,7 @@ pub struct Registry {
     copies: BTreeMap<GuestId, Vec<Arc<GuestCopy>>>,
     /// Processes that are being started.
     pub launching: Vec<CopyReport>,
-    /// The attempts in which this host has a part now. It never has both parts of one.
-    pub parts: BTreeMap<AttemptId, Arc<Part>>,
-    /// This host's last word on the attempts that it has finished.
-    pub reports: Recent<(AttemptId, Side), Report>,
+    pub attempts: Attempts,
     /// Guests that this daemon was asked to create. One that has died must not start afresh.
     pub created: Recent<GuestId, ()>,
     pub notes: Notes,

@@ -8,14 +8,14 @@ use stillpoint_api::{
     Checksums, Code, Event, Guest, GuestCall, GuestReply, GuestService, HostStats, NewGuest,
     Problem, Progress, Result, Snapshot,
 };
-use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side};
+use stillpoint_handoff::{AttemptId, GuestId, Side};
 use stillpoint_runstate::{Answer, Request};
 use stillpoint_wire::record::{Holdings, Offer};
 use stillpoint_wire::{
-    Attempt, COMMAND_BUDGET, Context, Endpoint, HostService, Identity, Inventory, Peer, Plan,
-    Report, SnapshotTaken, Stream, refusal, serve_host,
+    Attempt, COMMAND_BUDGET, Context, Endpoint, HostService, Identity, Inventory, Mandate,
+    PeerService, Plan, Prepared, Report, SnapshotTaken, Statement, Stream, serve_host, serve_peer,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::Host;
 
@@ -30,10 +30,11 @@ fn deadline(context: &Context) -> Instant {
 #[async_trait]
 impl Endpoint for Host {
     async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
-        if *from != Identity::Controller {
-            return refusal(Problem::new(Code::Forbidden, "only controllers may call a host"));
+        let context = Context { from: from.clone(), budget };
+        match from {
+            Identity::Controller => serve_host(self, context, &request).await,
+            Identity::Host(_) => serve_peer(self, context, &request).await,
         }
-        serve_host(self, Context { from: from.clone(), budget }, &request).await
     }
 
     async fn serve_stream(&self, from: &Identity, stream: Box<dyn Stream>) {
@@ -79,6 +80,26 @@ impl GuestService for Host {
 
     fn is_revoked(&self, token_id: &str) -> bool {
         self.registry.lock().notes.is_revoked(token_id)
+    }
+}
+
+#[async_trait]
+impl PeerService for Host {
+    async fn greet(&self, _: Context) -> Result<()> {
+        Ok(())
+    }
+
+    async fn exchange(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        heard: Statement,
+    ) -> Result<Report> {
+        let is_caller =
+            |side: &Side| context.from == Identity::Host(side.host(&attempt.ticket).into());
+        let stranger = || Problem::new(Code::Forbidden, "the caller has no part in this attempt");
+        let side = Side::BOTH.into_iter().find(is_caller).ok_or_else(stranger)?.other();
+        self.answer(&attempt, side, Some(heard), false, deadline(&context)).await
     }
 }
 
@@ -139,12 +160,18 @@ impl HostService for Host {
         self.snapshots.delete(&id).await
     }
 
-    async fn prepare(&self, _: Context, plan: Plan) -> Result<()> {
-        self.make_room(plan).await
+    async fn prepare(
+        &self,
+        _: Context,
+        plan: Plan,
+        mandate: Mandate,
+        boot: u64,
+    ) -> Result<Prepared> {
+        self.make_room(plan, mandate, boot).await
     }
 
-    async fn send(&self, _: Context, plan: Plan, destination: Peer) -> Result<()> {
-        self.start_sending(plan, destination)
+    async fn send(&self, _: Context, plan: Plan, mandate: Mandate) -> Result<()> {
+        self.start_sending(plan, mandate)
     }
 
     async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
@@ -156,12 +183,10 @@ impl HostService for Host {
         context: Context,
         attempt: Attempt,
         side: Side,
-        ruling: Ruling,
+        heard: Option<Statement>,
+        call_off: bool,
     ) -> Result<Report> {
-        let answer = timeout_at(deadline(&context), self.answer(&attempt, side, ruling)).await;
-        answer.map_err(|_| {
-            Problem::unreachable(format!("{} has not finished its part", self.config.name))
-        })?
+        self.answer(&attempt, side, heard, call_off, deadline(&context)).await
     }
 
     async fn inventory(

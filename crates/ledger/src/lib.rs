@@ -46,11 +46,6 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    /// The keys that it tests or writes.
-    fn keys(&self) -> impl Iterator<Item = &String> {
-        self.conditions.iter().map(|(key, _)| key).chain(self.writes.iter().map(|(key, _)| key))
-    }
-
     /// Every ledger refuses the same transactions, so that none fails only in a fleet.
     pub fn check(&self) -> Result<()> {
         check_count("conditions", self.conditions.len())?;
@@ -130,17 +125,6 @@ pub trait Ledger: Send + Sync {
     /// success has a new revision and a [`Change`], even if it wrote nothing. Concurrent
     /// transactions that write different keys may share them.
     async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>>;
-
-    /// Like [`commit`](Self::commit), for changes to existing keys that only this incarnation needs.
-    /// The next may find each key as it was before, so there is no disk to wait for.
-    async fn commit_fleeting(&self, transaction: Transaction) -> Result<Option<Revision>> {
-        self.commit(transaction).await
-    }
-
-    /// Whether [`commit_fleeting`](Self::commit_fleeting) differs from `commit`.
-    fn has_fleeting_writes(&self) -> bool {
-        false
-    }
 
     /// Every change after `revision`, in order and without gaps. It rides out lost connections, and
     /// ends only after `Compacted` or `Reincarnated`.

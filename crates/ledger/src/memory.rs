@@ -1,19 +1,18 @@
 //! A ledger without threads, files or clocks, whose disk can be copied, rolled back or emptied.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_handoff::Incarnation;
 
-use crate::store::{Contents, LocalLedger, Store, Stored, Writer};
+use crate::store::{Contents, LocalLedger, Store, Writer};
 use crate::*;
 
 /// Any number of controllers may open it, and share one incarnation until it restarts. Calls
 /// complete at once; wrap the [`Ledger`] to add delay or lose replies.
 pub struct Memory {
-    current: Mutex<(Incarnation, Arc<Store>, AtOnce)>,
+    current: Mutex<(Incarnation, Arc<Store>)>,
 }
 
 /// A copy of a [`Memory`]'s disk. The default is an empty disk.
@@ -24,37 +23,38 @@ impl Memory {
     /// An empty ledger. Its incarnations count up from 1.
     pub fn new() -> Self {
         let first = Incarnation(1);
-        Self {
-            current: Mutex::new((first, Store::new(first, Contents::default()), AtOnce::default())),
-        }
+        Self { current: Mutex::new((first, Store::new(first, Contents::default()))) }
     }
 
     pub fn backup(&self) -> Backup {
-        let (_, store, writer) = &*self.current.lock();
-        let mut disk = store.read().map(|state| state.contents.clone()).unwrap_or_default();
-        for (key, stored) in writer.on_disk.lock().clone() {
-            disk.set(key, stored);
-        }
-        Backup(disk)
+        let store = self.store();
+        Backup(store.read().map(|state| state.contents.clone()).unwrap_or_default())
     }
 
-    /// Begins a new incarnation that has lost only the fleeting writes.
+    /// Begins a new incarnation that has lost nothing.
     pub fn restart(&self) {
-        self.restore(self.backup());
+        self.reincarnate(|contents| contents);
     }
 
     /// Begins a new incarnation from an old or empty disk.
     pub fn restore(&self, backup: Backup) {
-        let (incarnation, store, writer) = &mut *self.current.lock();
-        store.end();
-        incarnation.0 += 1;
-        (*store, *writer) = (Store::new(*incarnation, backup.0), AtOnce::default());
+        self.reincarnate(|_| backup.0);
     }
 
     /// Forgets all changes so far: a watcher that is behind gets [`LedgerError::Compacted`].
     pub fn compact(&self) {
         // A store that has just ended has no history either.
-        let _ = self.current.lock().1.update(|state| state.trim_history(0));
+        let _ = self.store().update(|state| state.trim_history(0));
+    }
+
+    fn store(&self) -> Arc<Store> {
+        self.current.lock().1.clone()
+    }
+
+    fn reincarnate(&self, disk: impl FnOnce(Contents) -> Contents) {
+        let (incarnation, store) = &mut *self.current.lock();
+        incarnation.0 += 1;
+        *store = Store::new(*incarnation, disk(store.end()));
     }
 }
 
@@ -67,53 +67,20 @@ impl Default for Memory {
 #[async_trait]
 impl LedgerSource for Memory {
     async fn open(&self) -> Result<Arc<dyn Ledger>> {
-        let (_, store, writer) = self.current.lock().clone();
-        Ok(Arc::new(LocalLedger { store, writer }))
+        Ok(Arc::new(LocalLedger { store: self.store(), writer: AtOnce }))
     }
 }
 
-#[derive(Clone, Default)]
-struct AtOnce {
-    /// What the disk has under the keys whose last write was fleeting.
-    on_disk: Arc<Mutex<BTreeMap<String, Option<Stored>>>>,
-}
-
-impl AtOnce {
-    fn commit(
-        &self,
-        store: &Store,
-        transaction: Transaction,
-        lasts: bool,
-    ) -> Result<Option<Revision>> {
-        store.update(|state| {
-            let keys = transaction.writes.iter().map(|(key, _)| key);
-            let before: Vec<_> =
-                keys.map(|key| (key.clone(), state.contents.entries.get(key).cloned())).collect();
-            let revision = state.commit(transaction)?;
-            let on_disk = &mut *self.on_disk.lock();
-            for (key, stored) in before {
-                if lasts {
-                    on_disk.remove(&key);
-                } else {
-                    on_disk.entry(key).or_insert(stored);
-                }
-            }
-            Some(revision)
-        })
-    }
-}
+struct AtOnce;
 
 #[async_trait]
 impl Writer for AtOnce {
     async fn write(&self, store: &Store, transaction: Transaction) -> Result<Option<Revision>> {
-        self.commit(store, transaction, true)
-    }
-
-    async fn write_fleeting(
-        &self,
-        store: &Store,
-        transaction: Transaction,
-    ) -> Result<Option<Revision>> {
-        self.commit(store, transaction, false)
+        store.update(|state| {
+            let mut batch = state.contents.begin();
+            let outcome = batch.add(&state.contents, transaction);
+            state.publish(batch);
+            outcome
+        })
     }
 }

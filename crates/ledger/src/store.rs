@@ -42,17 +42,6 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
-    /// Makes it follow `revision`, which fleeting writes may have raised since it was decided.
-    fn renumber(&mut self, revision: Revision) -> u64 {
-        let base = self.revision - self.changes.len() as u64;
-        let stored = self.entries.values_mut().flatten().map(|stored| &mut stored.revision);
-        let changes = self.changes.iter_mut().map(|change| &mut change.revision);
-        for own in stored.chain(changes).chain([&mut self.revision]).filter(|own| **own > base) {
-            *own += revision - base;
-        }
-        revision - base
-    }
-
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
     }
@@ -84,13 +73,6 @@ impl Batch {
 }
 
 impl Contents {
-    pub fn set(&mut self, key: String, stored: Option<Stored>) {
-        match stored {
-            Some(stored) => self.entries.insert(key, stored),
-            None => self.entries.remove(&key),
-        };
-    }
-
     pub fn begin(&self) -> Batch {
         Batch { entries: BTreeMap::new(), revision: self.revision, changes: Vec::new() }
     }
@@ -104,25 +86,17 @@ pub(crate) struct State {
 }
 
 impl State {
-    /// Decides a transaction and shows it at once.
-    pub fn commit(&mut self, transaction: Transaction) -> Option<Revision> {
-        let mut batch = self.contents.begin();
-        let outcome = batch.add(&self.contents, transaction);
-        self.publish(batch);
-        outcome
-    }
-
-    /// Returns by how much the batch's revisions had to rise.
-    pub fn publish(&mut self, mut batch: Batch) -> u64 {
-        let rise = batch.renumber(self.contents.revision);
+    pub fn publish(&mut self, batch: Batch) {
         for (key, stored) in batch.entries {
-            self.contents.set(key, stored);
+            match stored {
+                Some(stored) => self.contents.entries.insert(key, stored),
+                None => self.contents.entries.remove(&key),
+            };
         }
         self.contents.revision = batch.revision;
         self.history_bytes += batch.changes.iter().map(weight).sum::<usize>();
         self.history.extend(batch.changes);
         self.trim_history(HISTORY_BYTES);
-        rise
     }
 
     pub fn trim_history(&mut self, bytes: usize) {
@@ -168,9 +142,10 @@ impl Store {
     }
 
     /// From now on every call and every watch fails with `Reincarnated`.
-    pub fn end(&self) {
-        let _ended = self.state.write().take();
+    pub fn end(&self) -> Contents {
+        let state = self.state.write().take();
         self.changed.notify_waiters();
+        state.map(|state| state.contents).unwrap_or_default()
     }
 
     async fn next_change(&self, revision: Revision) -> Result<Change> {
@@ -189,12 +164,6 @@ impl Store {
 #[async_trait]
 pub(crate) trait Writer: Send + Sync {
     async fn write(&self, store: &Store, transaction: Transaction) -> Result<Option<Revision>>;
-
-    async fn write_fleeting(
-        &self,
-        store: &Store,
-        transaction: Transaction,
-    ) -> Result<Option<Revision>>;
 }
 
 pub(crate) struct LocalLedger<W> {
@@ -224,15 +193,6 @@ impl<W: Writer> Ledger for LocalLedger<W> {
     async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>> {
         transaction.check()?;
         self.writer.write(&self.store, transaction).await
-    }
-
-    async fn commit_fleeting(&self, transaction: Transaction) -> Result<Option<Revision>> {
-        transaction.check()?;
-        self.writer.write_fleeting(&self.store, transaction).await
-    }
-
-    fn has_fleeting_writes(&self) -> bool {
-        true
     }
 
     fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>> {

@@ -10,14 +10,16 @@
 
 pub mod checksum;
 pub mod encoding;
+mod marks;
 pub mod snapshot;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+pub use marks::StoredMark;
 use serde::{Deserialize, Serialize};
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_runstate::{
     Answer, AttemptId, Epoch, Event, Order, Refusal, Request, State, Ticket,
 };
@@ -155,6 +157,12 @@ pub trait Hypervisor: Send + Sync {
     /// Takes over every copy that an earlier daemon of this host left, without reading the disk and
     /// without waiting for them: a frozen one is returned too.
     async fn adopt(&self) -> Result<Vec<Arc<dyn Machine>>>;
+
+    /// Stores a mark, whole or not at all. It never waits for a disk.
+    fn create_mark(&self, label: &[u8], mark: Mark) -> Result<Arc<dyn StoredMark>>;
+
+    /// Every mark that earlier daemons of this host left.
+    fn marks(&self) -> Result<Vec<Arc<dyn StoredMark>>>;
 }
 
 /// One copy of a guest. It outlives this handle.
@@ -163,6 +171,13 @@ pub trait Machine: Send + Sync {
     fn shape(&self) -> &Shape;
 
     fn pid(&self) -> u32;
+
+    /// Tells this copy from every other, even one that has its pid later.
+    fn instance(&self) -> u64;
+
+    /// From now on the copy obeys a [`Marker`](stillpoint_handoff::Marker) on this mark, and takes
+    /// its guest back by itself if the engine falls silent before it has given it away.
+    async fn follow_mark(&self, attempt: AttemptId, mark: Arc<dyn StoredMark>) -> Result<()>;
 
     /// Whether the process was started by release 0.2, whose rules it keeps until it moves. It
     /// stores no newer field, and a newer call fails as [`MachineError::Unsupported`]. Waits only

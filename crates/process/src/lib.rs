@@ -7,6 +7,7 @@ mod badge;
 #[cfg(feature = "driver")]
 mod driver;
 pub mod frame;
+mod marks;
 pub mod protocol;
 #[cfg(feature = "driver")]
 mod runtime_folder;
@@ -16,6 +17,7 @@ pub mod v1;
 pub use badge::{Badge, SUBCOMMAND};
 #[cfg(feature = "driver")]
 pub use driver::ProcessHypervisor;
+pub use marks::MarkFile;
 #[cfg(feature = "driver")]
 pub use runtime_folder::remove_runtime_folders;
 pub use scan::{Found, find_guests, guests_of_other_users, own_guests};

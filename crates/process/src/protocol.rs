@@ -129,6 +129,11 @@ pub enum Call {
         cursor: u64,
     },
     Arrive(Saved),
+    /// Names a [`MarkFile`](crate::MarkFile).
+    FollowMark {
+        attempt: AttemptId,
+        path: PathBuf,
+    },
     SaveVcpus,
 }
 

@@ -1,6 +1,7 @@
 //! A host whose guests are only records.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,13 +9,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::*;
-use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side};
+use stillpoint_handoff::{AttemptId, GuestId, Mark, Side};
 use stillpoint_host::Uplink;
 use stillpoint_runstate::{Answer, Command, Request};
 use stillpoint_wire::record::{Carried, Holdings, Offer};
 use stillpoint_wire::*;
 use tokio::time::sleep;
 
+use crate::moves::LightPart;
 use crate::report::Sending;
 
 pub struct LightHost {
@@ -34,6 +36,7 @@ pub struct LightHost {
 #[derive(Default)]
 pub struct State {
     pub copies: BTreeMap<GuestId, CopyReport>,
+    pub parts: BTreeMap<AttemptId, LightPart>,
     pub sent: Vec<Sending>,
     /// The address of the controller that it is assigned to.
     pub keeper: Option<String>,
@@ -74,6 +77,10 @@ impl LightHost {
             link: tokio::sync::Mutex::default(),
             state: Mutex::new(State { copies: guests.map(own).collect(), ..State::default() }),
         })
+    }
+
+    pub fn shared(&self) -> Arc<Self> {
+        self.me.upgrade().expect("a host exists only in its Arc")
     }
 
     /// Waits for half to one and a half times `mean`.
@@ -133,35 +140,44 @@ impl HostService for LightHost {
         }
     }
 
-    async fn prepare(&self, _: Context, plan: Plan) -> Result<()> {
-        let Attempt { guest, ticket } = plan.attempt;
+    async fn prepare(&self, _: Context, plan: Plan, mandate: Mandate, _: u64) -> Result<Prepared> {
+        let Attempt { guest, ticket } = plan.attempt.clone();
         let mut state = self.state.lock();
         if state.record.is_cordoned(&self.name) != Some(false)
             || state.copies.contains_key(&guest.id)
         {
             return Err(Problem::new(Code::NoCapacity, "the host cannot take that guest now"));
         }
+        state
+            .parts
+            .insert(ticket.attempt, LightPart::new(plan.attempt, Side::Destination, mandate));
         let copy =
             CopyReport { guest, generation: ticket.generation + 1, role: Role::Incoming(ticket) };
         state.copies.insert(copy.guest.id, copy);
+        Ok(Prepared::Ready)
+    }
+
+    async fn send(&self, _: Context, plan: Plan, mandate: Mandate) -> Result<()> {
+        let (Attempt { guest, ticket }, state) = (&plan.attempt, &mut *self.state.lock());
+        let Some(CopyReport { role: role @ Role::Owner(None), .. }) =
+            state.copies.get_mut(&guest.id)
+        else {
+            return Err(Problem::new(
+                Code::NotHere,
+                "the guest is not here, or is already leaving",
+            ));
+        };
+        if let Entry::Vacant(slot) = state.parts.entry(ticket.attempt) {
+            *role = Role::Owner(Some(ticket.clone()));
+            let part = LightPart::new(plan.attempt.clone(), Side::Source, mandate.clone());
+            slot.insert(part);
+            spawn(self.shared().hand_over(plan, mandate));
+        }
         Ok(())
     }
 
-    async fn send(&self, _: Context, plan: Plan, destination: Peer) -> Result<()> {
-        let Attempt { guest, ticket } = &plan.attempt;
-        match (self.state.lock().copies.get_mut(&guest.id), self.me.upgrade()) {
-            (Some(CopyReport { role: role @ Role::Owner(None), .. }), Some(host)) => {
-                *role = Role::Owner(Some(ticket.clone()));
-                spawn(host.hand_over(plan, destination));
-                Ok(())
-            }
-            _ => Err(Problem::new(Code::NotHere, "the guest is not here, or is already leaving")),
-        }
-    }
-
     async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
-        let takes_part = |copy: &CopyReport| matches!(&copy.role, Role::Owner(Some(ticket)) | Role::Sealed(ticket) | Role::Incoming(ticket) if ticket.attempt == attempt);
-        let known = self.state.lock().copies.values().any(takes_part);
+        let known = self.state.lock().parts.contains_key(&attempt);
         let copying = Progress { phase: Phase::Copying, ..Progress::default() };
         known.then_some(copying).ok_or_else(|| Problem::new(Code::NotFound, "no such attempt"))
     }
@@ -171,9 +187,15 @@ impl HostService for LightHost {
         _: Context,
         attempt: Attempt,
         side: Side,
-        ruling: Ruling,
+        heard: Option<Statement>,
+        call_off: bool,
     ) -> Result<Report> {
-        Ok(self.obey(&attempt, side, ruling))
+        let word = self.answer(attempt.ticket.attempt, heard.map(|heard| heard.word), call_off);
+        let has_guest = self.state.lock().copies.contains_key(&attempt.guest.id);
+        Ok(match (word.mark, side) {
+            (Mark::NoTrace, Side::Source) if has_guest => Report::finished(Mark::Kept),
+            _ => Report::of(word),
+        })
     }
 
     async fn inventory(&self, _: Context, _: bool, _: Vec<GuestId>) -> Result<Inventory> {
@@ -182,6 +204,7 @@ impl HostService for LightHost {
         Ok(Inventory {
             machine_boot: 0,
             copies,
+            attempts: Vec::new(),
             deleted: Vec::new(),
             graves: Vec::new(),
             unfinished_snapshots: 0,

@@ -1,163 +1,187 @@
-//! A lightweight host's two sides of a handoff. It makes the calls that a real host makes, in the
-//! same order, and opens a real stream; but a wait stands in for the pages.
+//! A lightweight host's two sides of a handoff. It follows the real rules, makes the calls that a
+//! real host makes and opens a real stream; but a wait stands in for the pages.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
-use stillpoint_api::{Progress, Result};
-use stillpoint_handoff::{GuestId, Ruling, Side, Testimony, Verdict};
-use stillpoint_wire::{Attempt, ControllerClient, Peer, Plan, Report, Role, Stream};
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::part::{Action, Condition, Part};
+use stillpoint_handoff::{AttemptId, Mark, Side, Word};
+use stillpoint_wire::{Attempt, Mandate, Plan, Report, Role, Stream, spawn};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
-use crate::host::LightHost;
+use crate::host::{LightHost, State};
 use crate::report::{Sending, now_s};
 
-/// How long a sealed source waits for its destination before it asks for an abort.
+/// How long a source waits for its destination on the stream.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
+pub struct LightPart {
+    attempt: Attempt,
+    side: Side,
+    mandate: Mandate,
+    rules: Part,
+    mark: Mark,
+    copy: Condition,
+    born: Instant,
+    is_finished: bool,
+}
+
+impl LightPart {
+    pub fn new(attempt: Attempt, side: Side, mandate: Mandate) -> Self {
+        let (rules, born) = (Part::new(side), Instant::now());
+        let (mark, copy) = (Mark::Open, Condition::Engaged);
+        Self { attempt, side, mandate, rules, mark, copy, born, is_finished: false }
+    }
+
+    fn word(&self) -> Word {
+        Word { mark: self.mark, died: false, finished: self.is_finished }
+    }
+}
+
 impl LightHost {
-    pub(crate) async fn hand_over(self: Arc<Self>, plan: Plan, destination: Peer) {
-        let attempt = &plan.attempt;
+    /// Gives a part news, does at once all that the rules then ask, and returns its word.
+    fn learn(&self, id: AttemptId, news: impl FnOnce(&mut LightPart)) -> Word {
+        let State { parts, copies, .. } = &mut *self.state.lock();
+        let Some(part) = parts.get_mut(&id) else { return Mark::NoTrace.into() };
+        news(part);
+        let guest = part.attempt.guest.id;
+        while !part.is_finished {
+            match part.rules.next(part.copy, part.mark, part.born.elapsed()) {
+                Action::Wait(_) => break,
+                Action::Mark(mark) => part.mark = mark,
+                Action::Save => part.mark = Mark::Saved,
+                Action::Resume | Action::Run(_) => {
+                    part.mark = if part.side == Side::Source { Mark::Kept } else { Mark::Ran };
+                    part.copy = Condition::Free;
+                    copies.entry(guest).and_modify(|copy| copy.role = Role::Owner(None));
+                }
+                Action::End => (_, part.copy) = (copies.remove(&guest), Condition::Gone),
+                Action::Done => {
+                    part.is_finished = true;
+                    let (attempt, signed) = (part.attempt.clone(), part.mandate.signed.clone());
+                    let (host, report) = (self.shared(), Report::of(part.word()));
+                    spawn(async move {
+                        let tell = || {
+                            let (attempt, signed) = (attempt.clone(), Some(signed.clone()));
+                            let report = report.clone();
+                            host.uplink.call(move |to| {
+                                Box::pin(to.report(attempt.clone(), signed.clone(), report.clone()))
+                            })
+                        };
+                        host.insist(tell).await
+                    });
+                }
+            }
+        }
+        part.word()
+    }
+
+    pub(crate) fn answer(&self, id: AttemptId, heard: Option<Word>, call_off: bool) -> Word {
+        self.learn(id, |part| {
+            heard.into_iter().for_each(|word| part.rules.hear(word));
+            if call_off {
+                part.rules.call_off();
+            }
+        })
+    }
+
+    pub(crate) async fn hand_over(self: Arc<Self>, plan: Plan, mandate: Mandate) {
+        let (attempt, id) = (&plan.attempt, plan.attempt.ticket.attempt);
         let turn = if plan.shares_link { None } else { Some(self.link.lock().await) };
         let began_s = now_s();
-        let stream = self.network.open_stream(&destination).await;
+        let stream = self.network.open_stream(&mandate.peer).await;
         self.wait_about(self.copy_time).await;
-        let mut ruling = self.insist(|to| Box::pin(to.probe(attempt.clone()))).await;
+        let cleared = self.insist(|| self.uplink.call(|to| Box::pin(to.clear(attempt.clone()))));
+        let cleared = cleared.await;
         let mut sending =
             Sending { to: attempt.ticket.to.clone(), began_s, ended_s: now_s(), handoff_ms: None };
         drop(turn);
 
-        if let Ok(mut stream) = stream
-            && ruling == Ruling::Undecided
-            && self.seal(attempt)
+        if let (Ok(mut stream), Ok(())) = (stream, cleared)
+            && self.freeze(attempt)
         {
-            let sealed = Instant::now();
-            let announcement = async {
-                stream.write_u128(attempt.guest.id.0).await?;
-                stream.flush().await?;
-                stream.read_u8().await
+            let frozen = Instant::now();
+            let exchange = async {
+                stream.write_u128(id.0).await?;
+                self.converse(id, &mut stream).await
             };
-            ruling = match timeout(PATIENCE, announcement).await {
-                Ok(Ok(_)) => Ruling::Activated,
-                _ => {
-                    self.verdict_on(
-                        attempt,
-                        Verdict::Aborted,
-                        &[Ruling::Undecided, Ruling::Committed],
-                    )
-                    .await
-                }
-            };
-            sending.handoff_ms =
-                (ruling == Ruling::Activated).then(|| sealed.elapsed().as_secs_f64() * 1e3);
+            if let Ok(Ok(Mark::Left)) = timeout(PATIENCE, exchange).await {
+                sending.handoff_ms = Some(frozen.elapsed().as_secs_f64() * 1e3);
+            }
         }
         self.state.lock().sent.push(sending);
-        let report = self.obey(attempt, Side::Source, ruling);
-        self.insist(|to| Box::pin(to.testify(attempt.clone(), Side::Source, report.clone()))).await;
+        self.see_it_out(attempt).await;
     }
 
-    fn seal(&self, attempt: &Attempt) -> bool {
-        let mut state = self.state.lock();
-        let leaving = Role::Owner(Some(attempt.ticket.clone()));
-        let copy = state.copies.get_mut(&attempt.guest.id).filter(|copy| copy.role == leaving);
-        copy.map(|copy| copy.role = Role::Sealed(attempt.ticket.clone())).is_some()
+    fn freeze(&self, attempt: &Attempt) -> bool {
+        let freeze = |part: &mut LightPart| part.mark = part.mark.max(Mark::Frozen);
+        let is_frozen = self.learn(attempt.ticket.attempt, freeze).mark == Mark::Frozen;
+        if let Some(copy) =
+            self.state.lock().copies.get_mut(&attempt.guest.id).filter(|_| is_frozen)
+        {
+            copy.role = Role::Sealed(attempt.ticket.clone());
+        }
+        is_frozen
     }
 
     pub(crate) async fn receive(&self, mut stream: Box<dyn Stream>) -> io::Result<()> {
-        let guest = GuestId(stream.read_u128().await?);
-        let attempt = self.state.lock().copies.get(&guest).and_then(|copy| match &copy.role {
-            Role::Incoming(ticket) => {
-                Some(Attempt { guest: copy.guest.clone(), ticket: ticket.clone() })
-            }
-            _ => None,
+        let id = AttemptId(stream.read_u128().await?);
+        let mut attempt = None;
+        let word = self.learn(id, |part| {
+            attempt = Some(part.attempt.clone());
+            part.copy = if part.mark == Mark::Open { Condition::Verified } else { part.copy };
         });
-        let Some(attempt) = attempt else { return Ok(()) };
-        let mut ruling =
-            self.insist(|to| Box::pin(to.claim(attempt.clone(), Progress::default()))).await;
-        if ruling == Ruling::Undecided {
-            ruling = self.verdict_on(&attempt, Verdict::Committed, &[Ruling::Undecided]).await;
-        }
-        let report = self.obey(&attempt, Side::Destination, ruling);
-        if report.testimony == Testimony::TookOver && stream.write_u8(1).await.is_ok() {
-            let _ = stream.flush().await;
-        }
-        if report.testimony != Testimony::Nothing {
-            self.insist(|to| {
-                Box::pin(to.testify(attempt.clone(), Side::Destination, report.clone()))
-            })
-            .await;
+        let exchange = async {
+            stream.write_u8(word.mark as u8).await?;
+            self.converse(id, &mut stream).await
+        };
+        let _ = timeout(PATIENCE, exchange).await;
+        if let Some(attempt) = attempt {
+            self.see_it_out(&attempt).await;
         }
         Ok(())
     }
 
-    /// Proposes until the ruling is none of `open`.
-    async fn verdict_on(&self, attempt: &Attempt, verdict: Verdict, open: &[Ruling]) -> Ruling {
+    /// Answers each of the other host's marks with this one's, until that is final.
+    async fn converse(&self, id: AttemptId, stream: &mut Box<dyn Stream>) -> io::Result<Mark> {
         loop {
-            let ruling = self
-                .insist(|to| {
-                    Box::pin(to.propose(attempt.clone(), verdict, None, Progress::default()))
-                })
-                .await;
-            if !open.contains(&ruling) {
-                return ruling;
+            stream.flush().await?;
+            let heard = Mark::from_number(stream.read_u8().await?.into());
+            let mark = self.answer(id, heard.map(Word::from), false).mark;
+            if mark == Mark::Left {
+                return Ok(mark);
             }
+            stream.write_u8(mark as u8).await?;
+            if mark.is_final() {
+                return stream.flush().await.map(|()| mark);
+            }
+        }
+    }
+
+    /// Gives up what is still this host's to give up, and asks the other host for the rest.
+    async fn see_it_out(&self, attempt: &Attempt) {
+        let mut word = self.answer(attempt.ticket.attempt, None, true);
+        while !word.finished {
+            let relay = self.uplink.call(|to| Box::pin(to.relay(attempt.clone(), word.into())));
+            let heard = relay.await.ok().map(|report| report.statement.word);
+            word = self.answer(attempt.ticket.attempt, heard, true);
             self.wait_about(RETRY_AFTER).await;
         }
     }
 
-    async fn insist<T>(
-        &self,
-        call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
-    ) -> T {
+    async fn insist<F: Future<Output = Result<()>>>(&self, call: impl Fn() -> F) -> Result<()> {
         loop {
-            match self.uplink.call(&call).await {
-                Ok(answer) => return answer,
-                Err(_) => self.wait_about(RETRY_AFTER).await,
-            }
-        }
-    }
-
-    /// Acts on a ruling, and says what became of this host's part.
-    pub(crate) fn obey(&self, attempt: &Attempt, side: Side, ruling: Ruling) -> Report {
-        let (copies, ticket) = (&mut self.state.lock().copies, &attempt.ticket);
-        let testimony =
-            match copies.get(&attempt.guest.id).map(|copy| (&copy.role, copy.generation)) {
-                Some((Role::Sealed(own), _)) if own == ticket => match ruling {
-                    Ruling::Aborted => Testimony::Kept,
-                    Ruling::Undecided | Ruling::Committed => Testimony::Sealed,
-                    Ruling::Activated | Ruling::Stranded => Testimony::Nothing,
-                },
-                Some((Role::Incoming(own), _)) if own == ticket => match ruling {
-                    Ruling::Committed | Ruling::Activated => Testimony::TookOver,
-                    _ => Testimony::ShutOut,
-                },
-                Some((Role::Owner(Some(own)), _)) if own == ticket => Testimony::Kept,
-                // It has finished its part before.
-                Some((Role::Owner(_) | Role::Sealed(_), generation)) => {
-                    return report(match side {
-                        Side::Source if generation == ticket.generation => Testimony::Kept,
-                        Side::Destination if ruling != Ruling::Aborted => Testimony::TookOver,
-                        _ => Testimony::Nothing,
-                    });
+            match call().await {
+                Err(Problem { code: Code::Unreachable | Code::Overloaded, .. }) => {
+                    self.wait_about(RETRY_AFTER).await;
                 }
-                _ => return report(Testimony::Nothing),
-            };
-        match testimony {
-            Testimony::Kept | Testimony::TookOver => {
-                copies.entry(attempt.guest.id).and_modify(|copy| copy.role = Role::Owner(None));
+                answer => return answer,
             }
-            Testimony::Nothing | Testimony::ShutOut => drop(copies.remove(&attempt.guest.id)),
-            Testimony::Sealed => {}
         }
-        report(testimony)
     }
-}
-
-fn report(testimony: Testimony) -> Report {
-    Report { testimony, reason: None, progress: None }
 }

@@ -144,7 +144,7 @@ impl Trial<'_> {
             Target::Destination => DESTINATION.into(),
             Target::Controller => cluster.controller_of(match case.step {
                 Step::Copying | Step::FinalPause => SOURCE,
-                Step::Sealed | Step::Verified | Step::Committed => DESTINATION,
+                Step::Sealed | Step::Verified | Step::Given | Step::Committed => DESTINATION,
             })?,
             Target::Ledger => ledger,
         };

@@ -8,7 +8,9 @@
 //!                              ◄───────  Landed       once for each cargo, in order
 //!   Ping                       ───────►               between any two frames
 //!                              ◄───────  Alive
-//!                              ◄───────  Runs or Refused, as the last word
+//!                              ◄───────  Ready        the saved state is verified
+//!   Go                         ───────►
+//!                              ◄───────  Ended or Refused, as the last word
 //! ```
 //!
 //! A frame is a 16-bit length and that many bytes in the tagged [`encoding`]. A source that has to
@@ -23,6 +25,7 @@ use std::time::Duration;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use stillpoint_copy::{Batch, Urgency};
+use stillpoint_handoff::Word;
 use stillpoint_machine::encoding::{self, DecodeError};
 use stillpoint_machine::{LANE_PAGES, PAGE_BYTES};
 use stillpoint_runstate::AttemptId;
@@ -52,6 +55,8 @@ pub struct Greeting {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Frame {
     Ping,
+    /// The source's word, once it will not resume the guest by itself.
+    Go(Word),
     /// The cargo's first blocks come packed to these lengths, unless 0. The rest comes plain.
     Cargo {
         cargo: Cargo,
@@ -81,7 +86,9 @@ pub(crate) enum Reply {
     Welcome,
     Alive,
     Landed,
-    Runs,
+    Ready,
+    /// The destination has run the guest, or has renounced.
+    Ended(Word),
     /// Like `Landed`, but held back, since other hosts send to the destination too.
     LandedInTurn,
     /// Names a frame that the destination's release lacks.

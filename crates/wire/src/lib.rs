@@ -3,6 +3,7 @@
 //! Daemons reach the world only through [`Network`], [`spawn`], `tokio::time` and [`Entropy`], so the
 //! simulator runs them unchanged.
 
+mod attempts;
 mod delivery;
 mod entropy;
 mod machine;
@@ -15,6 +16,7 @@ mod signed;
 mod task;
 mod traffic;
 
+pub use attempts::{Mandate, Prepared, Report, Statement};
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver};
 pub use entropy::Entropy;
 pub use machine::MachineFacts;

@@ -111,6 +111,8 @@ pub struct Inventory {
     /// [`MachineFacts::boot`] of the machine that answered, for an address may change hands.
     pub machine_boot: u64,
     pub copies: Vec<CopyReport>,
+    /// Those in which it has a part now.
+    pub attempts: Vec<crate::Signed<Attempt>>,
     /// Guests that were deleted here, until `forget_deleted`.
     pub deleted: Vec<GuestId>,
     /// The same for a ledger that does not know them and, on request, all of the last 12 hours.

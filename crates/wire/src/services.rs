@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     Checksums, Event, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot,
 };
-use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side, Testimony, Verdict};
+use stillpoint_handoff::{AttemptId, GuestId, Side};
 use stillpoint_runstate::{Answer, Request};
 
 use crate::*;
@@ -115,17 +115,16 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn delete_snapshot(id: String) -> ();
 
     /// Makes the destination's empty copy. Sent once, after the attempt is recorded; on any
-    /// failure the attempt is aborted.
-    fn prepare(plan: Plan) -> ();
+    /// failure the attempt is aborted. `boot` names the run of the daemon that it is meant for.
+    fn prepare(plan: Plan, mandate: Mandate, boot: u64) -> Prepared;
     /// Starts the source's copy, and returns at once. Sent once, after `prepare` has succeeded; on
     /// any failure the attempt is aborted.
-    fn send(plan: Plan, destination: Peer) -> ();
+    fn send(plan: Plan, mandate: Mandate) -> ();
     /// The source's figures so far.
     fn progress(attempt: AttemptId) -> Progress;
-    /// Makes the host act on `ruling` and testify. While undecided, that ends its part if it can,
-    /// so ask only when `Decision::may_question` allows. A host that needs longer, for a frozen
-    /// guest or a salvage, answers `unreachable`.
-    fn question(attempt: Attempt, side: Side, ruling: Ruling) -> Report;
+    /// Passes on the other host's word, and asks for this one's. With `call_off` it ends the attempt
+    /// if that is still its to do. It answers `unreachable` while it cannot tell what it has.
+    fn question(attempt: Attempt, side: Side, heard: Option<Statement>, call_off: bool) -> Report;
 
     /// Everything on the host, now. A copy that exists before this call is received and after it
     /// is answered is in the reply. Guests that are `barred`, and not in it, can no longer be created.
@@ -142,29 +141,21 @@ service!(HostService, HostClient, HostCall, serve_host {
 service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     /// A retired host is refused this and every other call with `forbidden`.
     fn heartbeat(beat: Heartbeat) -> Pulse;
-    /// The ruling as the ledger has it now, which also shows that the ledger answers. The source
-    /// asks just before its final pause. `Undecided` comes only if a proposal would be honoured.
-    fn probe(attempt: Attempt) -> Ruling;
-    /// Applies `Decision::claim`, and answers a grant with `Committed`.
-    fn claim(attempt: Attempt, progress: Progress) -> Ruling;
-    /// Applies `Decision::disclaim`. The caller must from then on ignore every answer to `claim`.
-    fn disclaim(attempt: Attempt) -> Ruling;
-    /// Applies `Decision::propose`. For an orphan the controller questions the hosts, and answers
-    /// `Undecided` until that has led to a verdict. A source that is told of a commit is answered
-    /// when the destination has testified, or with `Committed` when half the budget has passed.
-    fn propose(attempt: Attempt, verdict: Verdict, reason: Option<String>, progress: Progress) -> Ruling;
-    /// A host has finished its part. It never volunteers `Sealed`, nor a destination `Nothing`.
-    fn testify(attempt: Attempt, side: Side, report: Report) -> ();
+    /// Lets the source take its final pause. A refusal that is not retryable ends the attempt.
+    fn clear(attempt: Attempt) -> ();
+    /// Records the caller's word. An attempt that the ledger lacks must come `signed`.
+    fn report(attempt: Attempt, signed: Option<Signed<Attempt>>, report: Report) -> ();
+    /// Carries the caller's word to the other host, and brings back that one's.
+    fn relay(attempt: Attempt, statement: Statement) -> Report;
+    /// Those of these attempts whose marks nobody needs any more.
+    fn settled(attempts: Vec<AttemptId>) -> Vec<AttemptId>;
     /// Carries a withdrawal after a guest that has left the caller.
     fn withdraw(guest: GuestId, request: Request) -> Answer;
 });
 
-/// A host's word on an attempt.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report {
-    pub testimony: Testimony,
-    /// Why the attempt failed, if this host knows.
-    pub reason: Option<String>,
-    /// The figures that this host has. A destination has only the checksums.
-    pub progress: Option<Progress>,
-}
+service!(PeerService, PeerClient, PeerCall, serve_peer {
+    /// Does nothing but open a connection.
+    fn greet() -> ();
+    /// The two hosts of an attempt swap their words.
+    fn exchange(attempt: Attempt, statement: Statement) -> Report;
+});

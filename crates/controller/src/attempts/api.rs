@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{
-    Code, Filter, Migration, NewMigration, Outcome, Page, Phase, Problem, Result, Size, word,
+    Code, Filter, Landed, Migration, NewMigration, Outcome, Page, Phase, Problem, Result, Size,
+    word,
 };
-use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side, Verdict};
+use stillpoint_handoff::{AttemptId, GuestId, Landing, Side, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::rules::{Move, check_times, is_movable};
@@ -22,8 +23,8 @@ use crate::view::{Stored, View};
 
 const PROGRESS_BUDGET: Duration = Duration::from_millis(500);
 
-/// How long a look at a migration waits for a grant to turn into its outcome.
-const GRANT_PATIENCE: Duration = Duration::from_millis(100);
+/// How long a look at a migration waits for the outcome of a switch-over.
+const OUTCOME_PATIENCE: Duration = Duration::from_millis(100);
 
 /// How long a call waits for hosts to act on a verdict.
 const SETTLING: Duration = Duration::from_secs(1);
@@ -46,49 +47,47 @@ const STATES: [&str; 8] = [
 /// Whether nothing more can be expected soon: each host has finished its part, or is silent and
 /// does not hold the guest.
 fn is_done(view: &View, record: &AttemptRecord) -> bool {
-    let at_rest = |side| {
-        record.decision.has_finished(side) || !view.host_is(record.host(side), |host| host.is_up())
-    };
-    !matches!(record.decision.ruling(), Ruling::Undecided | Ruling::Committed)
-        && at_rest(Side::Source)
-        && at_rest(Side::Destination)
+    let decision = &record.decision;
+    let is_up = |side| view.host_is(record.host(side), |host| host.is_up());
+    let awaits_audit = decision.is_stranded() && is_up(Side::Source);
+    !(decision.is_in_transit() || awaits_audit)
+        && Side::BOTH.into_iter().all(|side| decision.has_finished(side) || !is_up(side))
+}
+
+/// Why it did not simply move the guest, or what it waits for.
+fn reason(record: &AttemptRecord) -> Option<String> {
+    let (decision, to) = (&record.decision, &record.ticket().to);
+    let after =
+        |news: String| Some(record.reason.iter().fold(news, |it, why| format!("{it}; {why}")));
+    match (decision.verdict(), decision.landed()) {
+        (Some(Verdict::Committed), Some(Landing::Destination)) => None,
+        (Some(Verdict::Aborted), _) => record.reason.clone().or(Some("a host ended it".into())),
+        (_, Some(Landing::Source)) => after(format!("{to} gave the guest back")),
+        _ if !decision.is_in_transit() => {
+            after(format!("{to} has no trace of the guest, which may have run there"))
+        }
+        (Some(_), _) => Some(format!("{to} has not yet reported that it took over")),
+        (None, _) if decision.is_over() => {
+            let waited_for = Side::BOTH.into_iter().filter(|side| !decision.has_finished(*side));
+            let hosts: Vec<_> = waited_for.map(|side| record.host(side)).collect();
+            after(format!("its outcome waits for word from {}", hosts.join(" or ")))
+        }
+        (None, _) => None,
+    }
 }
 
 /// A migration as the ledger knows it.
 pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
-    let (ticket, ruling) = (record.ticket(), record.decision.ruling());
+    let (ticket, decision) = (record.ticket(), &record.decision);
     let mut progress = record.progress.clone().unwrap_or_default();
     if is_done(view, record) {
         progress.phase = Phase::Done;
         (progress.time_left_s, progress.throttle_bytes_s) = (None, None);
-    } else if !record.is_undecided() {
-        progress.phase = match ruling {
-            Ruling::Aborted if progress.phase != Phase::Done => progress.phase,
-            _ => Phase::SwitchingOver,
-        };
-    } else if record.decision.is_granted() {
-        progress.phase = Phase::SwitchingOver;
-    } else {
+    } else if decision.is_in_flight() {
         progress.phase = Phase::Preparing;
+    } else if decision.verdict() != Some(Verdict::Aborted) || progress.phase == Phase::Done {
+        progress.phase = Phase::SwitchingOver;
     }
-    let reason = match ruling {
-        Ruling::Undecided if record.decision.is_orphan(view.incarnation) => {
-            Some("the ledger restarted, so the outcome waits for both hosts' answers".to_owned())
-        }
-        Ruling::Undecided | Ruling::Activated => None,
-        Ruling::Aborted => record.reason.clone().or(Some("the ledger restarted during it".into())),
-        Ruling::Committed => Some(format!("{} has not yet reported that it took over", ticket.to)),
-        Ruling::Stranded if record.decision.verdict() == Some(Verdict::Aborted) => {
-            Some("the ledger restarted, and neither host has a trace of it".to_owned())
-        }
-        Ruling::Stranded => {
-            let sequel = record.reason.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
-            Some(format!(
-                "{} has no trace of the guest, which may have run there{sequel}",
-                ticket.to
-            ))
-        }
-    };
     Migration {
         id: ticket.attempt.to_string(),
         guest: record.attempt.guest.name.clone(),
@@ -102,8 +101,15 @@ pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
             Verdict::Committed => Outcome::Committed,
             Verdict::Aborted => Outcome::Aborted,
         }),
-        reason,
-        activated: ruling == Ruling::Activated,
+        landed: decision.landed().and_then(|landing| match landing {
+            Landing::Source => Some(Landed::Source),
+            Landing::Destination => Some(Landed::Destination),
+            Landing::Saved => Some(Landed::Saved),
+            Landing::Lost => Some(Landed::Lost),
+            Landing::Unknown => None,
+        }),
+        reason: reason(record),
+        activated: record.has_moved(),
         progress,
     }
 }
@@ -113,13 +119,23 @@ impl Controller {
         check_times(order.deadline.map(|span| span.0), order.max_blackout.map(|span| span.0))?;
         self.caught_up().await?;
         let fresh = FreshId::new(order.request_id.as_deref(), &self.entropy);
-        let patience = Instant::now() + SETTLING;
+        let began = Instant::now();
         loop {
-            match self.transact_for_client(|edit| self.record_order(edit, &order, fresh)).await {
+            match self
+                .transact_for_client(|edit| {
+                    self.record_order(
+                        edit,
+                        &order,
+                        fresh,
+                        Instant::now() < began + OUTCOME_PATIENCE,
+                    )
+                })
+                .await
+            {
                 Ok(id) => return self.find(&id.to_string(), describe),
                 // The caller may have seen the last verdict before the hosts have acted on it.
                 Err(problem)
-                    if problem.code == Code::SwitchingOver && Instant::now() < patience =>
+                    if problem.code == Code::SwitchingOver && Instant::now() < began + SETTLING =>
                 {
                     sleep(Duration::from_millis(5)).await;
                 }
@@ -133,6 +149,7 @@ impl Controller {
         edit: &mut Edit,
         order: &NewMigration,
         fresh: FreshId,
+        may_wait: bool,
     ) -> Result<AttemptId> {
         let view = edit.view;
         if let Some((id, first)) = view.attempts.range(fresh.siblings(AttemptId)).next() {
@@ -148,7 +165,8 @@ impl Controller {
             return Err(crate::guests::lost(guest));
         }
         if let Some(other) = view.open_attempts(guest.facts.id).find(|other| other.is_undecided()) {
-            if other.decision.is_granted() {
+            // Its hosts may have finished it, and be about to say so.
+            if other.decision.is_cleared() && may_wait {
                 return Err(Problem::new(
                     Code::SwitchingOver,
                     format!("{name} is finishing a move"),
@@ -225,13 +243,22 @@ impl Controller {
 
     pub(crate) async fn show_migration(&self, id: &str) -> Result<Migration> {
         self.store.sync().await?;
+        let migration = self.with_live_figures(self.find(id, describe)?).await;
+        if migration.outcome.is_some() || migration.progress.phase != Phase::SwitchingOver {
+            return Ok(migration);
+        }
         // The caller may have seen the guest on its destination already.
         let attempt = self.find(id, |_, record| record.ticket().attempt)?;
-        self.outwait_grant(attempt, Instant::now() + GRANT_PATIENCE).await;
-        Ok(self.with_live_figures(self.find(id, describe)?).await)
+        let is_decided =
+            |view: &View| view.attempts.get(&attempt).is_none_or(|it| !it.is_undecided());
+        let until = Instant::now() + OUTCOME_PATIENCE;
+        match self.store.wait_for(Key::Attempt(attempt), until, is_decided).await {
+            true => Ok(self.with_live_figures(self.find(id, describe)?).await),
+            false => Ok(migration),
+        }
     }
 
-    /// The ledger gets figures only with a verdict. Until then the source has them.
+    /// The ledger gets figures only when the source reports. Until then the source has them.
     async fn with_live_figures(&self, mut migration: Migration) -> Migration {
         if migration.progress.phase == Phase::Done {
             return migration;
@@ -262,7 +289,7 @@ impl Controller {
     pub(crate) async fn call_off_migration(&self, id: &str) -> Result<Migration> {
         self.store.sync().await?;
         let attempt = self.find(id, |_, record| record.ticket().attempt)?;
-        self.abort(attempt, &("it was cancelled".to_owned(), None)).await?;
+        self.call_off(attempt, &("it was cancelled".to_owned(), None)).await?;
         let is_over = |view: &View| {
             view.attempts.get(&attempt).is_none_or(|record| {
                 record.decision.verdict() == Some(Verdict::Committed) || is_done(view, record)

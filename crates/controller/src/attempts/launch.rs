@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use stillpoint_api::Problem;
 use stillpoint_handoff::Side;
-use stillpoint_wire::{Peer, Plan, spawn};
+use stillpoint_wire::{Mandate, Peer, Plan, Prepared, spawn};
 use tokio::time::Instant;
 
+use super::TICKETS;
 use super::oversee::{Grounds, RETRY_AFTER};
 use crate::Controller;
 use crate::chores::Chore;
@@ -35,11 +37,12 @@ impl Controller {
             shares_link: terms.shares_link,
         };
         let (controller, id) = (self.shared(), record.ticket().attempt);
+        let boot = terms.destination_boot;
         self.launching.lock().insert(id);
         spawn(async move {
-            if let Err(grounds) = controller.start_copy(plan, from, to, deadline).await {
+            if let Err(grounds) = controller.start_copy(plan, from, to, boot, deadline).await {
                 // Ends with the attempt, which its deadline decides at the latest.
-                while controller.abort(id, &grounds).await.is_err() {
+                while controller.call_off(id, &grounds).await.is_err() {
                     tokio::time::sleep(RETRY_AFTER).await;
                 }
             }
@@ -53,24 +56,40 @@ impl Controller {
         plan: Plan,
         from: Peer,
         to: Peer,
+        boot: u64,
         deadline: Instant,
     ) -> Result<(), Grounds> {
         let ticket = &plan.attempt.ticket;
         let plan_now = || {
             let view = self.store.view();
             let record = view.attempts.get(&ticket.attempt);
-            let wanted =
-                record.is_some_and(|r| r.is_undecided() && !r.decision.is_orphan(view.incarnation));
+            let wanted = record
+                .is_some_and(|r| !r.decision.is_over() && !r.decision.is_orphan(view.incarnation));
             let time_left = deadline.saturating_duration_since(Instant::now());
             (wanted && !time_left.is_zero()).then(|| Plan { time_left, ..plan.clone() })
         };
-        let Some(now) = plan_now() else { return Ok(()) };
+        let signed = self.config.key.sign(TICKETS, &plan.attempt);
+        let mandate = |peer: &Peer| Mandate { signed: signed.clone(), peer: peer.clone() };
         let budget = crate::guests::time_to_fill(plan.attempt.guest.memory_bytes);
-        self.host_client(&to, budget).prepare(now).await.map_err(|problem| {
-            (format!("{} could not take the guest: {problem}", ticket.to), Some(Side::Destination))
-        })?;
+        let prepare = async |boot| match plan_now() {
+            Some(now) => self.host_client(&to, budget).prepare(now, mandate(&from), boot).await,
+            None => Ok(Prepared::Ready),
+        };
+        let prepared = match prepare(boot).await {
+            Ok(Prepared::Restarted { boot }) => prepare(boot).await,
+            prepared => prepared,
+        };
+        let restarted = || Problem::unreachable("its daemon keeps restarting");
+        prepared
+            .and_then(|it| (it == Prepared::Ready).then_some(()).ok_or_else(restarted))
+            .map_err(|problem| {
+                (
+                    format!("{} could not take the guest: {problem}", ticket.to),
+                    Some(Side::Destination),
+                )
+            })?;
         let Some(now) = plan_now() else { return Ok(()) };
-        self.host_client(&from, SEND_BUDGET).send(now, to).await.map_err(|problem| {
+        self.host_client(&from, SEND_BUDGET).send(now, mandate(&to)).await.map_err(|problem| {
             self.suspect(&ticket.from);
             (format!("{} could not send the guest: {problem}", ticket.from), Some(Side::Source))
         })

@@ -1,4 +1,4 @@
-//! Attempts to move a guest, from their recording until both hosts have confirmed the verdict.
+//! Attempts to move a guest, from their recording until both hosts have finished their parts.
 
 mod api;
 mod calls;
@@ -6,8 +6,12 @@ mod launch;
 mod oversee;
 mod question;
 mod rules;
+mod words;
 
 pub use api::describe;
 #[cfg(test)]
 pub use rules::amend;
 pub use rules::{Move, check_times, is_in_transit, is_movable, rebuild, record};
+
+/// What an attempt is signed as.
+pub const TICKETS: &str = "ticket";

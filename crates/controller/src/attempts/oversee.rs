@@ -1,32 +1,37 @@
-//! Watches over an undecided attempt, and aborts it when it cannot succeed.
+//! Watches over an attempt: calls it off when it cannot succeed, gives it an outcome by its
+//! deadline, and closes it if its guest went on at neither host.
 
 use std::time::Duration;
 
 use stillpoint_api::{Code, HostState, Result, Span};
-use stillpoint_handoff::{AttemptId, Side, Verdict};
-use stillpoint_wire::{Attempt, Peer};
+use stillpoint_handoff::{AttemptId, GuestId, Side};
+use stillpoint_wire::Peer;
 use tokio::time::Instant;
 
 use super::rules::amend;
 use crate::Controller;
 use crate::chores::Alarm;
+use crate::key::Key;
 use crate::records::{AttemptRecord, Ending, Life, Terms};
+use crate::store::Edit;
 use crate::view::{Stored, View};
 
 const CHECK_BUDGET: Duration = Duration::from_millis(500);
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-/// A destination that is silent this long after its grant is taken to have heard it.
-const CONFIRM_AFTER: Duration = Duration::from_millis(1200);
-
 /// A destination that has restarted, and has no part in the attempt by then, has lost it.
 const PREPARE_WITHIN: Duration = Duration::from_secs(1);
+
+/// The deadline of an attempt that was rebuilt from a host's word, which does not give one.
+const REBUILT_DEADLINE: Duration = Duration::from_secs(3);
+
+const AUDIT_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Why an attempt must end, and whose fault that is.
 pub(super) type Grounds = (String, Option<Side>);
 
 impl Terms {
-    /// Time for the abort to be written before the deadline.
+    /// Time for the outcome to be written before the deadline.
     pub(super) fn margin(&self) -> Duration {
         (self.deadline / 10).clamp(Duration::from_millis(10), Duration::from_secs(1))
     }
@@ -38,11 +43,15 @@ impl Terms {
     }
 }
 
-fn grounds_for_abort(
-    view: &View,
-    record: &Stored<AttemptRecord>,
-    terms: &Terms,
-) -> Option<Grounds> {
+/// When every controller steps in, in case the one that oversees the attempt is cut off.
+fn overdue_at(record: &Stored<AttemptRecord>) -> Instant {
+    let terms = record.terms.as_ref();
+    terms.map_or(record.since + REBUILT_DEADLINE, |it| it.abort_at(record.since) + it.margin() / 4)
+}
+
+fn grounds_to_call_off(view: &View, record: &Stored<AttemptRecord>) -> Option<Grounds> {
+    let terms = record.terms.as_ref().filter(|_| !record.decision.is_orphan(view.incarnation));
+    let Some(terms) = terms else { return Some(("the ledger restarted during it".into(), None)) };
     for side in [Side::Destination, Side::Source] {
         let host = &view.hosts[record.host(side)];
         let trouble = match host.state() {
@@ -67,8 +76,20 @@ fn grounds_for_abort(
     Some((reason, None))
 }
 
+/// Of a stranded attempt's guest: whether it is lost, with no later move. None until its source has
+/// been audited.
+fn is_lost(view: &View, record: &AttemptRecord) -> Option<bool> {
+    let guest = view.guests.get(&record.attempt.guest.id);
+    let ticket = record.ticket();
+    match guest.filter(|guest| (guest.generation, &guest.host) == (ticket.generation, &ticket.from))
+    {
+        Some(guest) if guest.life == Life::Live => None,
+        guest => Some(guest.is_some_and(|guest| guest.life == Life::Lost)),
+    }
+}
+
 enum Duty {
-    Abort(Grounds),
+    CallOff(Grounds),
     /// Ask this run of the host's daemon whether it has its part. The daemon has restarted, perhaps
     /// before the attempt began; or the starter is gone, and may not have told it.
     Check {
@@ -77,34 +98,42 @@ enum Duty {
         boot: u64,
         abort_at: Instant,
     },
-    FreeSeats(Attempt),
+    Amend(fn(&View, &mut AttemptRecord)),
+    Audit(String, GuestId),
     WaitUntil(Instant),
 }
 
 impl Controller {
-    /// Proposes an abort, or under a grant, when it is too late for that, the commit. The first
-    /// verdict stands, and an orphan's is left to its hosts.
-    pub(super) async fn abort(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
-        let abort = self.store.transact(|edit| {
-            let Some(record) = edit.view.attempts.get(&id).filter(|record| record.is_undecided())
-            else {
-                return Ok(());
-            };
-            let incarnation = edit.view.incarnation;
-            let change = |record: &mut AttemptRecord| {
-                if record.decision.is_granted() {
-                    return record.decision.propose(Verdict::Committed, incarnation);
-                }
-                record.decision.propose(Verdict::Aborted, incarnation);
-                record.explain(Some(reason));
-                record.blame = *blame;
-            };
-            amend(edit, &record.attempt, self.wall_ms(), change).map(drop)
-        });
-        abort.await
+    /// Whether this controller looks after the attempt now.
+    pub(super) fn attends(&self, view: &View, record: &Stored<AttemptRecord>) -> bool {
+        self.oversees(view, record) || record.is_undecided() && overdue_at(record) <= Instant::now()
     }
 
-    /// Watches over an undecided attempt.
+    /// Aborts an attempt that was never cleared. Of any other, the hosts decide.
+    pub(super) async fn call_off(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
+        let call_off = |view: &View, record: &mut AttemptRecord| {
+            if !record.decision.is_over() {
+                record.decision.call_off(view.incarnation);
+                record.explain(Some(reason));
+                record.blame = *blame;
+            }
+        };
+        self.amend_known(id, call_off).await
+    }
+
+    async fn amend_known(
+        &self,
+        id: AttemptId,
+        change: impl Fn(&View, &mut AttemptRecord),
+    ) -> Result<()> {
+        let amend = |edit: &mut Edit| {
+            let view = edit.view;
+            let Some(record) = view.attempts.get(&id) else { return Ok(()) };
+            amend(edit, &record.attempt, self.wall_ms(), |record| change(view, record)).map(drop)
+        };
+        self.store.transact(amend).await
+    }
+
     pub(crate) async fn oversee(&self, id: AttemptId, alarm: &Alarm) {
         let mut checked = Vec::new();
         while let Some(duty) = self.duty(id, &checked) {
@@ -113,12 +142,16 @@ impl Controller {
                     alarm.sleep_until(until).await;
                     continue;
                 }
-                Duty::Abort(grounds) => self.abort(id, &grounds).await,
-                Duty::FreeSeats(attempt) => {
-                    let free = |record: &mut AttemptRecord| record.seats.clear();
-                    self.store
-                        .transact(|edit| amend(edit, &attempt, self.wall_ms(), free).map(drop))
-                        .await
+                Duty::CallOff(grounds) => self.call_off(id, &grounds).await,
+                Duty::Amend(change) => self.amend_known(id, change).await,
+                Duty::Audit(source, guest) => {
+                    self.suspect(&source);
+                    let is_found_out = |view: &View| {
+                        view.attempts.get(&id).is_none_or(|record| is_lost(view, record).is_some())
+                    };
+                    let until = Instant::now() + AUDIT_AGAIN_AFTER;
+                    self.store.wait_for(Key::Guest(guest), until, is_found_out).await;
+                    continue;
                 }
                 Duty::Check { side, peer, boot, abort_at } => {
                     let left = || abort_at.saturating_duration_since(Instant::now());
@@ -128,7 +161,7 @@ impl Controller {
                             let reason = format!(
                                 "its {host} restarted, or its controller stopped before starting it"
                             );
-                            self.abort(id, &(reason, None)).await
+                            self.call_off(id, &(reason, None)).await
                         }
                         Err(_) => {
                             alarm.sleep(RETRY_AFTER.min(left())).await;
@@ -149,32 +182,61 @@ impl Controller {
 
     fn duty(&self, id: AttemptId, checked: &[(Side, u64)]) -> Option<Duty> {
         let view = self.store.view();
-        let record =
-            view.attempts.get(&id).filter(|r| r.is_undecided() && self.oversees(&view, r))?;
-        let source = &view.hosts[&record.ticket().from];
-        let Some(terms) =
-            record.terms.as_ref().filter(|_| !record.decision.is_orphan(view.incarnation))
-        else {
-            // It waits for a source that may never answer, and must not hold up other hosts' moves.
-            let hogs = !source.is_up() && !record.seats.is_empty();
-            return hogs.then(|| Duty::FreeSeats(record.attempt.clone()));
-        };
-        if let Some(grounds) = grounds_for_abort(&view, record, terms) {
-            return Some(Duty::Abort(grounds));
+        let record = view.attempts.get(&id)?;
+        if !self.attends(&view, record) {
+            return record.is_undecided().then(|| Duty::WaitUntil(overdue_at(record)));
         }
-        let abort_at = terms.abort_at(record.since);
-        if record.decision.is_granted() {
-            let due = abort_at.min(record.written + CONFIRM_AFTER);
-            return Some(if Instant::now() < due {
-                Duty::WaitUntil(due)
-            } else {
-                Duty::Abort((
-                    "its destination did not hear the ledger".into(),
-                    Some(Side::Destination),
-                ))
+        if record.decision.is_stranded() {
+            return Some(match is_lost(&view, record) {
+                Some(_) => Duty::Amend(|view, record| {
+                    is_lost(view, record).into_iter().for_each(|lost| record.decision.close(lost));
+                }),
+                None => Duty::Audit(record.ticket().from.clone(), record.attempt.guest.id),
             });
         }
-        let is_launching = self.launching.lock().contains(&id);
+        if !record.is_undecided() {
+            return None;
+        }
+        if record.decision.is_over() {
+            return self.duty_once_called_off(&view, record);
+        }
+        match grounds_to_call_off(&view, record) {
+            Some(grounds) => Some(Duty::CallOff(grounds)),
+            None => Some(self.duty_in_flight(&view, record, record.terms.as_ref()?, checked)),
+        }
+    }
+
+    fn duty_once_called_off(&self, view: &View, record: &Stored<AttemptRecord>) -> Option<Duty> {
+        let mut expires_at = record.since + REBUILT_DEADLINE;
+        if let Some(terms) = &record.terms {
+            expires_at = terms.abort_at(record.since);
+            if record.inherited {
+                // Only the wall clock knows its age. If that is wrong, one host's word counts early.
+                let age = Duration::from_millis(self.wall_ms().saturating_sub(record.recorded_ms));
+                let left = terms.deadline.saturating_sub(terms.margin() + age);
+                expires_at = expires_at.min(Instant::now() + left);
+            }
+        }
+        if Instant::now() < expires_at {
+            return Some(Duty::WaitUntil(expires_at));
+        }
+        if !self.oversees(view, record) {
+            self.wake_questions(view, record);
+        }
+        let mut expired = record.decision.clone();
+        expired.expire();
+        expired.verdict().map(|_| Duty::Amend(|_, record| record.decision.expire()))
+    }
+
+    fn duty_in_flight(
+        &self,
+        view: &View,
+        record: &Stored<AttemptRecord>,
+        terms: &Terms,
+        checked: &[(Side, u64)],
+    ) -> Duty {
+        let abort_at = terms.abort_at(record.since);
+        let is_launching = self.launching.lock().contains(&record.ticket().attempt);
         let launched_here = self.started(record) && !record.inherited;
         let told = [
             (Side::Source, launched_here.then_some(terms.source_boot)),
@@ -192,6 +254,6 @@ impl Controller {
             Some(Duty::Check { side, peer: host.peer()?, boot, abort_at })
         });
         let until = if awaits_prepare { abort_at.min(prepared_by) } else { abort_at };
-        Some(check.unwrap_or(Duty::WaitUntil(until)))
+        check.unwrap_or(Duty::WaitUntil(until))
     }
 }

@@ -3,19 +3,20 @@
 use std::time::Duration;
 
 use stillpoint_api::{HostState, Problem, Result};
-use stillpoint_handoff::{AttemptId, Incarnation, Ruling, Side, Testimony};
-use stillpoint_wire::{Attempt, Peer, Report};
+use stillpoint_handoff::{AttemptId, Landing, Mark, Side};
+use stillpoint_wire::{Attempt, Peer, Report, Statement};
 use tokio::time::Instant;
 
 use super::rules::{amend, cut_short};
 use crate::Controller;
-use crate::chores::Alarm;
+use crate::chores::{Alarm, Chore};
 use crate::records::AttemptRecord;
+use crate::view::{Stored, View};
 
 const QUESTION_BUDGET: Duration = Duration::from_secs(2);
 
-/// After a commit both hosts testify unasked, so questions would only double the calls.
-const COMMIT_GRACE: Duration = Duration::from_millis(500);
+/// After a move both hosts report unasked, so questions would only double the calls.
+const MOVE_GRACE: Duration = Duration::from_millis(500);
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -23,33 +24,48 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A silent host's return wakes its questions, so they are repeated only now and then.
 const SILENT_PAUSE: Duration = Duration::from_secs(30);
 
+struct Question {
+    attempt: Attempt,
+    /// The other host's last word.
+    heard: Option<Statement>,
+    has_moved: bool,
+    state: HostState,
+    peer: Option<Peer>,
+}
+
 impl Controller {
-    /// Questions one host until it has nothing left of the attempt. This is also how an abort
-    /// reaches it.
+    pub(crate) fn wake_questions(&self, view: &View, record: &Stored<AttemptRecord>) {
+        for side in Side::BOTH.into_iter().filter(|side| self.must_question(view, record, *side)) {
+            self.wake(Chore::Question(record.ticket().attempt, side));
+        }
+    }
+
+    fn must_question(&self, view: &View, record: &Stored<AttemptRecord>, side: Side) -> bool {
+        let decision = &record.decision;
+        decision.is_over() && !decision.has_finished(side) && self.attends(view, record)
+    }
+
+    /// Questions one host until it has nothing left of the attempt. This is also how it learns that
+    /// the attempt is called off.
     pub(crate) async fn question(&self, id: AttemptId, side: Side, alarm: &Alarm) {
-        let grace_ends = Instant::now() + COMMIT_GRACE;
+        let grace_ends = Instant::now() + MOVE_GRACE;
         let mut pause = FIRST_PAUSE;
         while let Some(question) = self.next_question(id, side) {
-            let Question { attempt, ruling, incarnation, state, peer } = question;
-            if matches!(ruling, Ruling::Committed | Ruling::Activated)
-                && Instant::now() < grace_ends
-            {
+            let Question { attempt, heard, has_moved, state, peer } = question;
+            if has_moved && Instant::now() < grace_ends {
                 alarm.sleep_until(grace_ends).await;
                 continue;
             }
             let report = match (state, peer) {
-                (HostState::Retired, _) => {
-                    Ok(Report { testimony: Testimony::Nothing, reason: None, progress: None })
-                }
+                (HostState::Retired, _) => Ok(Report::finished(Mark::NoTrace)),
                 (_, Some(peer)) => {
-                    self.host_client(&peer, QUESTION_BUDGET)
-                        .question(attempt.clone(), side, ruling)
-                        .await
+                    let to = self.host_client(&peer, QUESTION_BUDGET);
+                    to.question(attempt.clone(), side, heard, true).await
                 }
                 (_, None) => Err(Problem::unsent("the host has not reported")),
             };
             if let Ok(report) = report {
-                let _ = self.hear(&attempt, side, &report, Some(incarnation)).await;
+                let _ = self.hear(&attempt, side, &report).await;
             }
             alarm.sleep(if state == HostState::Silent { SILENT_PAUSE } else { pause }).await;
             pause = (pause * 2).min(LONGEST_PAUSE);
@@ -58,62 +74,37 @@ impl Controller {
 
     fn next_question(&self, id: AttemptId, side: Side) -> Option<Question> {
         let view = self.store.view();
-        let record = view.attempts.get(&id)?;
-        let due =
-            record.decision.may_question(side, view.incarnation) && self.oversees(&view, record);
-        let host = view.hosts.get(record.host(side)).filter(|_| due)?;
+        let record = view.attempts.get(&id).filter(|it| self.must_question(&view, it, side))?;
+        let host = view.hosts.get(record.host(side))?;
         Some(Question {
             attempt: record.attempt.clone(),
-            ruling: record.decision.ruling(),
-            incarnation: view.incarnation,
+            heard: record.decision.word(side.other()).map(Statement::from),
+            has_moved: record.decision.landed() == Some(Landing::Destination),
             state: host.state(),
             peer: host.peer(),
         })
     }
 
-    /// Records a host's word. An answer counts only in the incarnation in which it was `asked`: the
-    /// record that allowed the question may since have been forgotten.
-    pub(super) async fn hear(
-        &self,
-        attempt: &Attempt,
-        side: Side,
-        report: &Report,
-        asked: Option<Incarnation>,
-    ) -> Result<()> {
+    /// Records a host's word.
+    pub(super) async fn hear(&self, attempt: &Attempt, side: Side, report: &Report) -> Result<()> {
+        let word = report.statement.word;
+        if !word.mark.is_of(side) {
+            return Err(Problem::invalid("that mark is the other side's"));
+        }
         let heard = self.store.transact(|edit| {
-            let is_unknown = !edit.view.attempts.contains_key(&attempt.ticket.attempt);
-            if asked.is_some_and(|asked| asked != edit.view.incarnation)
-                || is_unknown && report.testimony == Testimony::Nothing
-            {
-                return Ok(None);
-            }
             let change = |record: &mut AttemptRecord| {
-                record.decision.hear(side, report.testimony);
+                record.decision.hear(side, word);
                 record.explain(report.reason.as_deref());
-                if side == Side::Source
-                    && report.testimony == Testimony::Nothing
-                    && record.decision.ruling() == Ruling::Stranded
-                {
-                    // It says where its stopped copy went.
-                    record.reason = report.reason.as_deref().map(cut_short);
+                if let (Mark::Saved, Some(reason)) = (word.mark, &report.reason) {
+                    // It says where the copy went.
+                    record.reason = Some(cut_short(reason));
                 }
                 if let Some(figures) = &report.progress {
                     record.absorb(side, figures);
                 }
             };
-            amend(edit, attempt, self.wall_ms(), change).map(Some)
+            amend(edit, attempt, self.wall_ms(), change)
         });
-        if heard.await?.is_some_and(|decision| decision.ruling() == Ruling::Stranded) {
-            self.suspect(&attempt.ticket.to);
-        }
-        Ok(())
+        heard.await.map(drop)
     }
-}
-
-struct Question {
-    attempt: Attempt,
-    ruling: Ruling,
-    incarnation: Incarnation,
-    state: HostState,
-    peer: Option<Peer>,
 }

@@ -4,9 +4,8 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, DEFAULT_MAX_BLACKOUT, Problem, Progress, Result, default_deadline};
-use stillpoint_handoff::ledger::Decision;
-use stillpoint_handoff::{AttemptId, GuestId, Ruling, Side, Ticket, Verdict};
-use stillpoint_wire::Attempt;
+use stillpoint_handoff::{AttemptId, Decision, GuestId, Landing, Mark, Side, Ticket, Verdict};
+use stillpoint_wire::{Attempt, Report};
 
 use crate::key::{Key, Pool, Seat};
 use crate::records::{AttemptRecord, DrainId, GuestRecord, Life, Terms};
@@ -38,16 +37,15 @@ pub fn check_times(deadline: Option<Duration>, max_blackout: Option<Duration>) -
 
 /// Whether an attempt may yet put the guest somewhere else than where the ledger has it.
 pub fn is_in_transit(view: &View, guest: GuestId) -> bool {
-    let mut rulings = view.open_attempts(guest).map(|record| record.decision.ruling());
-    rulings.any(|ruling| matches!(ruling, Ruling::Undecided | Ruling::Committed))
+    view.open_attempts(guest).any(|record| record.decision.is_in_transit())
 }
 
 /// Whether the guest has its right to run back, or has taken it over, after every earlier attempt.
 pub fn is_movable(view: &View, guest: &GuestRecord) -> bool {
     let awaits_return = |record: &AttemptRecord| {
-        record.decision.ruling() == Ruling::Aborted
-            && record.ticket().generation == guest.generation
-            && !record.decision.has_finished(Side::Source)
+        let decision = &record.decision;
+        record.ticket().generation == guest.generation
+            && (!decision.has_finished(Side::Source) || decision.is_stranded())
     };
     guest.life == Life::Live
         && !is_in_transit(view, guest.facts.id)
@@ -144,8 +142,8 @@ pub fn amend(
             _ => Duration::from_millis(wall_ms.saturating_sub(new.recorded_ms)),
         });
     }
-    // No page moves once there is a verdict, or an orphan's source has been questioned.
-    if !new.is_undecided() || new.decision.may_question(Side::Destination, view.incarnation) {
+    // One that waits for a silent host must not hold up other hosts' moves.
+    if !new.decision.is_in_flight() || new.decision.is_over() {
         new.seats.clear();
     }
     let held = old.iter().flat_map(|old| &old.seats);
@@ -154,41 +152,63 @@ pub fn amend(
         edit.touch(Key::HostGuard(attempt.ticket.from.clone()));
         edit.touch(Key::HostGuard(attempt.ticket.to.clone()));
     }
-    if old.is_none_or(|old| old.decision.verdict() != new.decision.verdict()) {
-        place(edit, &new, old.and_then(|old| old.decision.verdict()));
+    if old.is_none_or(|old| old.decision.landed() != new.decision.landed()) {
+        place(edit, &new);
+        if new.has_moved() && new.decision.verdict() == Some(Verdict::Aborted) {
+            record_revival(edit, &mut new, wall_ms);
+        }
     }
     edit.put(Key::Attempt(id), &new);
     Ok(new.decision)
 }
 
-/// Moves the placement with a new verdict. Whether the guest is lost is left to the hosts' reports.
-fn place(edit: &mut Edit, record: &AttemptRecord, was: Option<Verdict>) {
+/// The placement follows where the guest landed. Whether it is lost is left to the hosts' reports.
+fn place(edit: &mut Edit, record: &AttemptRecord) {
     let (ticket, facts) = (record.ticket(), &record.attempt.guest);
     let key = Key::Guest(facts.id);
-    let committed = record.decision.verdict() == Some(Verdict::Committed);
     let moves = match edit.view.guests.get(&facts.id) {
         _ if edit.has_written(&key) => false,
-        None => true,
+        None => {
+            record.decision.landed().is_none_or(|it| it == Landing::Source) || record.has_moved()
+        }
         Some(guest) if guest.life == Life::Deleted => false,
-        Some(guest) if committed => guest.generation <= ticket.generation,
+        Some(guest) if record.has_moved() => guest.generation <= ticket.generation,
+        // Format 1 moved the placement with the outcome.
         Some(guest) => {
-            let overturned = was == Some(Verdict::Committed);
-            overturned && guest.host == ticket.to && guest.generation == ticket.generation + 1
+            record.decision.landed() == Some(Landing::Source)
+                && record.decision.verdict() == Some(Verdict::Committed)
+                && (&guest.host, guest.generation) == (&ticket.to, ticket.generation + 1)
         }
     };
     if moves {
-        let (host, generation) = if committed {
-            (&ticket.to, ticket.generation + 1)
-        } else {
-            (&ticket.from, ticket.generation)
+        let (host, generation) = match record.has_moved() {
+            true => (&ticket.to, ticket.generation + 1),
+            false => (&ticket.from, ticket.generation),
         };
         edit.put(
             key,
             &GuestRecord { facts: facts.clone(), host: host.clone(), generation, life: Life::Live },
         );
-    } else if committed {
+    } else if record.has_moved() {
         edit.require(key);
     }
+}
+
+/// The source's process died stopped after the abort, and the destination's copy went on. The
+/// outcome stands, so that is a move of its own.
+fn record_revival(edit: &mut Edit, aborted: &mut AttemptRecord, wall_ms: u64) {
+    let id = AttemptId(!aborted.ticket().attempt.0);
+    let ticket = Ticket { attempt: id, ..aborted.ticket().clone() };
+    aborted.reason = Some(format!(
+        "after the abort its process on {} died, and the guest went on at {} as migration {id}",
+        ticket.from, ticket.to
+    ));
+    let mut revival = rebuilt(&Attempt { ticket, ..aborted.attempt.clone() }, wall_ms);
+    for (side, mark) in [(Side::Destination, Mark::Ran), (Side::Source, Mark::Left)] {
+        revival.decision.hear(side, Report::finished(mark).statement.word);
+    }
+    (revival.elapsed, revival.progress) = (Some(Duration::ZERO), aborted.progress.clone());
+    edit.put(Key::Attempt(id), &revival);
 }
 
 pub(super) fn cut_short(reason: &str) -> String {
@@ -198,7 +218,7 @@ pub(super) fn cut_short(reason: &str) -> String {
 impl AttemptRecord {
     /// Keeps the first reason: later ones only echo it.
     pub(super) fn explain(&mut self, reason: Option<&str>) {
-        if self.reason.is_none() && self.decision.verdict() != Some(Verdict::Committed) {
+        if self.reason.is_none() {
             self.reason = reason.map(cut_short);
         }
     }
@@ -210,6 +230,7 @@ impl AttemptRecord {
         let (mut kept, other) =
             if is_newer { (figures.clone(), old) } else { (old, figures.clone()) };
         kept.blackout_ms = kept.blackout_ms.or(other.blackout_ms);
+        kept.overran |= other.overran;
         kept.blackout_parts = kept.blackout_parts.or(other.blackout_parts);
         kept.source_checksum = kept.source_checksum.or(other.source_checksum);
         kept.destination_checksum = kept.destination_checksum.or(other.destination_checksum);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost, HostState, LostGuest};
-use stillpoint_handoff::{Ruling, Side};
+use stillpoint_handoff::Side;
 use tokio::time::Instant;
 
 use super::forecast::time_left;
@@ -160,15 +160,11 @@ pub(super) fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blo
 
     let mut stuck = std::collections::BTreeSet::new();
     for record in view.attempts_of(host) {
-        let other = record.host(if record.ticket().from == *name {
-            Side::Destination
-        } else {
-            Side::Source
-        });
-        let needs_other = match record.decision.ruling() {
-            Ruling::Undecided => record.decision.is_orphan(view.incarnation),
-            Ruling::Committed => record.ticket().from == *name,
-            _ => false,
+        let side = if record.ticket().from == *name { Side::Source } else { Side::Destination };
+        let other = record.host(side.other());
+        let needs_other = match record.decision.mark(side) {
+            Some(mark) => stillpoint_handoff::part::Part::depends_on_peer(mark),
+            None => record.is_undecided() && record.decision.is_over(),
         };
         if needs_other && is_silent(other) && stuck.insert(record.attempt.guest.id) {
             block(

@@ -31,12 +31,8 @@ fn as_sent(problem: Problem, has_left: bool) -> Problem {
 
 /// Where the guest most likely is, and the other host of its attempt, if it has one.
 fn hosts_of<'a>(view: &'a View, guest: &'a GuestRecord) -> (&'a str, Option<&'a str>) {
-    match view.open_attempts(guest.facts.id).find(|record| record.is_undecided()) {
-        Some(record) if record.decision.is_granted() && guest.host == record.ticket().from => {
-            (&record.ticket().to, Some(&guest.host))
-        }
-        record => (&guest.host, record.map(|record| &*record.ticket().to)),
-    }
+    let moving = view.open_attempts(guest.facts.id).find(|it| it.decision.is_in_transit());
+    (&guest.host, moving.map(|record| &*record.ticket().to))
 }
 
 impl Controller {
@@ -98,7 +94,7 @@ impl Controller {
         let search_ends = (deadline - LEAST_BUDGET).min(Instant::now() + LONGEST_SEARCH);
         let (mut hint, mut hops, mut pause) = (None, 0, Duration::from_millis(1));
         // The network may serve a refused call a second time, so only a call that never left is unsent.
-        let mut has_left = false;
+        let (mut has_left, mut has_tried_other) = (false, false);
         loop {
             let found = match self.whereabouts(id, has_left) {
                 // Another controller may have just acknowledged its deletion.
@@ -131,6 +127,16 @@ impl Controller {
                     ))
                 }
                 Err(problem) if problem.code == Code::SwitchingOver => problem,
+                // The guest may run on its destination, unknown to a ledger that is away.
+                Err(problem)
+                    if problem.unsent
+                        && host == placed
+                        && !has_tried_other
+                        && heading.is_some() =>
+                {
+                    (hint, has_tried_other) = (heading, true);
+                    problem
+                }
                 Err(problem)
                     if problem.unsent
                         && !self.whereabouts(id, has_left).is_ok_and(|(now, _)| now == host) =>

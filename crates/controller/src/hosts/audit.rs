@@ -64,6 +64,7 @@ impl Controller {
             revision,
             asked,
             barred: &barred,
+            attempts: &self.forgotten_attempts(name, &inventory.attempts),
         };
         self.act_on(&evidence, &peer, unfiled).await.map_err(AuditError::Unfinished)
     }

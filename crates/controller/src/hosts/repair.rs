@@ -28,6 +28,8 @@ pub struct Evidence<'a> {
     pub asked: Instant,
     /// The guests that the host was told not to create any more.
     pub barred: &'a [GuestId],
+    /// The inventory's attempts that the ledger lacks, and whose signed tickets name the host.
+    pub attempts: &'a [Attempt],
 }
 
 /// The order to create these may still be on its way, so the host is told to refuse it.
@@ -48,17 +50,9 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
             adopt(edit, evidence, copy);
         }
     }
-    for copy in &inventory.copies {
-        if let Role::Owner(Some(ticket)) | Role::Sealed(ticket) | Role::Incoming(ticket) =
-            &copy.role
-            && (ticket.from == evidence.host || ticket.to == evidence.host)
-            && !edit.is_full()
-        {
-            let _ = rebuild(
-                edit,
-                &Attempt { guest: copy.guest.clone(), ticket: ticket.clone() },
-                wall_ms,
-            );
+    for attempt in evidence.attempts {
+        if !edit.is_full() {
+            let _ = rebuild(edit, attempt, wall_ms);
         }
     }
     for guest in inventory.deleted.iter().filter_map(|id| view.guests.get(id)) {

@@ -19,20 +19,12 @@ pub struct Edit<'a> {
     claims: &'a BTreeMap<Key, Waiters>,
     pub(super) conditions: BTreeMap<Key, Revision>,
     pub(super) writes: BTreeMap<Key, Option<Bytes>>,
-    pub(super) is_fleeting: bool,
     closed: bool,
 }
 
 impl<'a> Edit<'a> {
     pub fn new(view: &'a View, claims: &'a BTreeMap<Key, Waiters>) -> Self {
-        Self {
-            view,
-            claims,
-            conditions: BTreeMap::new(),
-            writes: BTreeMap::new(),
-            is_fleeting: false,
-            closed: false,
-        }
+        Self { view, claims, conditions: BTreeMap::new(), writes: BTreeMap::new(), closed: false }
     }
 
     pub fn require(&mut self, key: Key) {
@@ -76,11 +68,6 @@ impl<'a> Edit<'a> {
     pub fn is_full(&self) -> bool {
         let bytes: usize = self.writes.values().flatten().map(Bytes::len).sum();
         self.closed || self.conditions.len() + 12 > MAX_OPERATIONS || bytes > BATCH_BYTES
-    }
-
-    /// Lets the ledger lose this edit when its incarnation ends, and so answer sooner.
-    pub fn make_fleeting(&mut self) {
-        self.is_fleeting = true;
     }
 
     /// Ends the batch early.

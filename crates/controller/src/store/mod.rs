@@ -84,7 +84,6 @@ pub struct Pending {
     store: Arc<Store>,
     ledger: Arc<dyn Ledger>,
     transaction: Transaction,
-    is_fleeting: bool,
     claimed: Vec<Key>,
 }
 
@@ -95,10 +94,6 @@ impl Store {
 
     pub fn check_loaded(&self) -> Result<()> {
         self.state.lock().ledger().map(drop)
-    }
-
-    pub fn has_fleeting_writes(&self) -> bool {
-        self.state.lock().ledger().is_ok_and(|ledger| ledger.has_fleeting_writes())
     }
 
     /// Returns when the view has every write that was acknowledged before this call.
@@ -169,19 +164,10 @@ impl Store {
         if let Some(key) = edit.conditions.keys().find(|key| edit.is_claimed(key)).cloned() {
             return Ok((result, Begun::Blocked(enlist(state.claims.entry(key).or_default()))));
         }
-        let (transaction, is_fleeting) = (edit.transaction(), edit.is_fleeting);
+        let transaction = edit.transaction();
         let claimed: Vec<Key> = edit.writes.into_keys().collect();
         state.claims.extend(claimed.iter().map(|key| (key.clone(), Waiters::new())));
-        Ok((
-            result,
-            Begun::Ready(Pending {
-                store: self.clone(),
-                ledger,
-                transaction,
-                is_fleeting,
-                claimed,
-            }),
-        ))
+        Ok((result, Begun::Ready(Pending { store: self.clone(), ledger, transaction, claimed })))
     }
 
     /// Returns once the edit is durable and the view shows it. An edit that writes nothing, or
@@ -193,7 +179,7 @@ impl Store {
         bounded(self.retry(build, true)).await
     }
 
-    /// Returns as soon as the edit is durable, for a caller whose guest is stopped.
+    /// Returns as soon as the edit is durable, without waiting for the view.
     pub async fn transact_urgently<T>(
         self: &Arc<Self>,
         build: impl FnMut(&mut Edit) -> Result<T>,
@@ -243,11 +229,7 @@ impl Pending {
     pub async fn commit(mut self, until_seen: bool) -> Result<bool> {
         bounded(async {
             let transaction = std::mem::take(&mut self.transaction);
-            let commit = match self.is_fleeting {
-                true => self.ledger.commit_fleeting(transaction),
-                false => self.ledger.commit(transaction),
-            };
-            match commit.await.map_err(problem)? {
+            match self.ledger.commit(transaction).await.map_err(problem)? {
                 Some(revision) if until_seen => self.store.reach(&*self.ledger, revision).await,
                 Some(_) => {}
                 None => return self.store.sync().await.map(|()| false),

@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use stillpoint_handoff::{Landing, Verdict};
+
 use super::*;
 use crate::attempts::is_movable;
 use crate::trim::trim;
@@ -25,12 +27,11 @@ fn free_seats(fleet: &Fleet) -> usize {
 fn each_copy_is_counted_until_its_host_says_that_it_is_gone() {
     let (mut fleet, guest, attempt) = under_way();
     assert_eq!((room(&fleet), free_seats(&fleet)), ([(2, 0), (0, 2)], 99));
-    fleet.propose(&attempt, Verdict::Committed);
+    fleet.hear(&attempt, Side::Destination, HostMark::Ran);
     assert_eq!((room(&fleet), free_seats(&fleet)), ([(0, 2), (2, 0)], 100));
     assert_eq!(fleet.placement(guest), ("b", 1, Life::Live));
-    fleet.hear(&attempt, Side::Destination, Testimony::TookOver);
     assert!(!fleet.host("a").is_vacant());
-    fleet.hear(&attempt, Side::Source, Testimony::Nothing);
+    fleet.hear(&attempt, Side::Source, HostMark::Left);
     assert_eq!(room(&fleet), [(0, 0), (2, 0)]);
     assert!(fleet.host("a").is_vacant() && fleet.view.open.is_empty());
 }
@@ -38,22 +39,45 @@ fn each_copy_is_counted_until_its_host_says_that_it_is_gone() {
 #[test]
 fn after_an_abort_the_guest_may_move_again_without_the_destinations_word() {
     let (mut fleet, guest, attempt) = under_way();
-    fleet.propose(&attempt, Verdict::Aborted);
-    fleet.propose(&attempt, Verdict::Committed);
-    assert!(!is_movable(&fleet.view, &fleet.view.guests[&guest]), "it may still be sealed");
-    fleet.hear(&attempt, Side::Source, Testimony::Kept);
+    fleet.abort(&attempt);
+    fleet.decide(&attempt, |decision| assert!(!decision.clear(NOW)));
+    assert!(!is_movable(&fleet.view, &fleet.view.guests[&guest]), "it may still be copied");
+    fleet.hear(&attempt, Side::Source, HostMark::Kept);
     assert!(is_movable(&fleet.view, &fleet.view.guests[&guest]));
     assert_eq!(room(&fleet), [(2, 0), (0, 2)]);
-    fleet.hear(&attempt, Side::Destination, Testimony::ShutOut);
+    fleet.hear(&attempt, Side::Destination, HostMark::Dropped);
     assert_eq!(room(&fleet), [(2, 0), (0, 0)]);
 }
 
 #[test]
-fn an_overturned_commit_takes_the_placement_back() {
+fn the_placement_follows_where_the_guest_landed_and_not_the_outcome() {
     let (mut fleet, guest, attempt) = under_way();
-    fleet.propose(&attempt, Verdict::Committed);
-    fleet.hear(&attempt, Side::Source, Testimony::Kept);
+    fleet.decide(&attempt, |decision| {
+        decision.hear(Side::Source, HostMark::Given.into());
+        decision.expire();
+    });
+    assert_eq!((fleet.placement(guest), free_seats(&fleet)), (("a", 0, Life::Live), 100));
+    assert!(!is_movable(&fleet.view, &fleet.view.guests[&guest]));
+    fleet.hear(&attempt, Side::Source, HostMark::Kept);
+    let decision = &fleet.view.attempts[&attempt.ticket.attempt].decision;
+    assert_eq!(
+        (decision.verdict(), decision.landed()),
+        (Some(Verdict::Committed), Some(Landing::Source))
+    );
     assert_eq!(fleet.placement(guest), ("a", 0, Life::Live));
+}
+
+#[test]
+fn a_copy_that_goes_on_after_an_abort_is_a_move_of_its_own() {
+    let (mut fleet, guest, attempt) = under_way();
+    fleet.decide(&attempt, |decision| {
+        decision.hear(Side::Destination, HostMark::Renounced.into());
+        decision.expire();
+    });
+    fleet.hear(&attempt, Side::Destination, HostMark::Ran);
+    assert_eq!(fleet.placement(guest), ("b", 1, Life::Live));
+    let outcomes = fleet.view.attempts.values().map(|record| record.decision.verdict());
+    assert_eq!(Vec::from_iter(outcomes), [Some(Verdict::Aborted), Some(Verdict::Committed)]);
 }
 
 #[test]
@@ -68,7 +92,7 @@ fn a_late_word_on_a_trimmed_attempt_does_not_move_the_guest_back() {
     assert!(fleet.edit(|edit| trim(edit, hour, Instant::now() + hour)).is_none());
     assert!(fleet.view.attempts.is_empty() && fleet.view.chronicle.is_empty());
 
-    fleet.hear(&first, Side::Destination, Testimony::TookOver);
+    fleet.hear(&first, Side::Destination, HostMark::Ran);
     assert_eq!(fleet.placement(guest), ("c", 2, Life::Live));
 }
 
@@ -76,7 +100,8 @@ fn a_late_word_on_a_trimmed_attempt_does_not_move_the_guest_back() {
 fn an_empty_ledger_rebuilds_an_attempt_and_may_not_choose_its_verdict() {
     let (_, guest, attempt) = under_way();
     let mut fleet = Fleet::new(&[]);
-    fleet.propose(&attempt, Verdict::Committed);
+    fleet.abort(&attempt);
+    fleet.decide(&attempt, |decision| assert!(!decision.clear(NOW)));
     assert!(fleet.view.attempts[&attempt.ticket.attempt].is_undecided());
     assert_eq!(fleet.placement(guest), ("a", 0, Life::Live));
 }

@@ -58,6 +58,7 @@ impl Fleet {
     /// With an empty inventory, from a host that was `told` this mark.
     pub fn judge(&mut self, name: &str, told: Option<Stamp>) {
         let evidence = Evidence {
+            attempts: &[],
             host: name,
             inventory: &super::repair::holding(Vec::new()),
             incarnation: NOW,
@@ -158,8 +159,8 @@ async fn a_guest_that_fails_is_tried_elsewhere_later_and_in_the_end_blocks() {
     let (mut setbacks, mut tried) = (Setbacks::default(), Vec::new());
     for failures in 1..=3 {
         let attempt = fleet.step("a", &setbacks).unwrap();
-        fleet.hear(&attempt, Side::Source, Testimony::Kept);
-        fleet.hear(&attempt, Side::Destination, Testimony::ShutOut);
+        fleet.hear(&attempt, Side::Source, HostMark::Kept);
+        fleet.hear(&attempt, Side::Destination, HostMark::Dropped);
         setbacks.note_abort(
             &fleet.view,
             &fleet.view.attempts[&attempt.ticket.attempt],
@@ -183,8 +184,8 @@ async fn guests_that_ran_out_of_time_together_are_tried_one_at_a_time() {
     let together = [(); 2].map(|()| fleet.step("a", &setbacks).unwrap());
     tokio::time::advance(Duration::from_secs(90)).await;
     for attempt in &together {
-        fleet.hear(attempt, Side::Source, Testimony::Kept);
-        fleet.hear(attempt, Side::Destination, Testimony::ShutOut);
+        fleet.hear(attempt, Side::Source, HostMark::Kept);
+        fleet.hear(attempt, Side::Destination, HostMark::Dropped);
         setbacks.note_abort(
             &fleet.view,
             &fleet.view.attempts[&attempt.ticket.attempt],
@@ -239,7 +240,7 @@ fn a_drain_is_blocked_only_when_nothing_else_can_move() {
     fleet.silence("a");
     assert_eq!((fleet.report(id).state, fleet.report(id).blockers.len()), (DrainState::Running, 1));
     let attempt = fleet.start(of_b, "x");
-    fleet.propose(&attempt, Verdict::Committed);
+    fleet.hear(&attempt, Side::Destination, HostMark::Ran);
     assert_eq!(fleet.report(id).state, DrainState::Running);
     fleet.silence("x");
     let report = fleet.report(id);

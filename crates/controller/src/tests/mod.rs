@@ -8,7 +8,7 @@ mod repair;
 
 use std::collections::BTreeMap;
 
-use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side, Testimony, Verdict};
+use stillpoint_handoff::{AttemptId, Decision, GuestId, Incarnation, Mark as HostMark, Side, Word};
 use stillpoint_ledger::MAX_OPERATIONS;
 use stillpoint_wire::{Attempt, GuestFacts, HostFacts};
 use tokio::time::Instant;
@@ -122,20 +122,22 @@ impl Fleet {
         self.view.attempts[&id].attempt.clone()
     }
 
-    fn propose(&mut self, attempt: &Attempt, verdict: Verdict) {
-        self.edit(|edit| amend(edit, attempt, 0, |record| record.decision.propose(verdict, NOW)))
-            .unwrap();
+    fn decide(&mut self, attempt: &Attempt, change: impl Fn(&mut Decision)) {
+        self.edit(|edit| amend(edit, attempt, 0, |record| change(&mut record.decision))).unwrap();
     }
 
-    fn hear(&mut self, attempt: &Attempt, side: Side, testimony: Testimony) {
-        self.edit(|edit| amend(edit, attempt, 0, |record| record.decision.hear(side, testimony)))
-            .unwrap();
+    fn abort(&mut self, attempt: &Attempt) {
+        self.decide(attempt, |decision| decision.call_off(NOW));
+    }
+
+    /// The host has finished its part.
+    fn hear(&mut self, attempt: &Attempt, side: Side, mark: HostMark) {
+        self.decide(attempt, |it| it.hear(side, Word { finished: true, ..mark.into() }));
     }
 
     fn complete(&mut self, attempt: &Attempt) {
-        self.propose(attempt, Verdict::Committed);
-        self.hear(attempt, Side::Destination, Testimony::TookOver);
-        self.hear(attempt, Side::Source, Testimony::Nothing);
+        self.hear(attempt, Side::Destination, HostMark::Ran);
+        self.hear(attempt, Side::Source, HostMark::Left);
     }
 
     fn drain(&mut self, hosts: &[&str], terms: DrainRecord) -> DrainId {

@@ -7,6 +7,7 @@ use crate::hosts::repair::{Evidence, bury, overdue_creations, repair, set_life};
 
 pub fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
+        attempts: Vec::new(),
         machine_boot: 0,
         copies,
         deleted: Vec::new(),
@@ -31,8 +32,22 @@ impl Fleet {
         trusts_absence: bool,
     ) {
         let barred = &overdue_creations(&self.view, host);
-        let evidence =
-            Evidence { host, inventory, incarnation: NOW, revision, asked: Instant::now(), barred };
+        let attempt_of = |copy: &CopyReport| match &copy.role {
+            Role::Sealed(ticket) => {
+                Some(Attempt { guest: copy.guest.clone(), ticket: ticket.clone() })
+            }
+            _ => None,
+        };
+        let attempts: Vec<_> = inventory.copies.iter().filter_map(attempt_of).collect();
+        let evidence = Evidence {
+            host,
+            inventory,
+            incarnation: NOW,
+            revision,
+            asked: Instant::now(),
+            barred,
+            attempts: &attempts,
+        };
         while self.edit(|edit| {
             repair(edit, &evidence, trusts_absence, 0);
             edit.is_full()
@@ -101,7 +116,7 @@ fn a_guest_in_transit_is_not_given_up_with_its_source() {
     fleet.audit("a", &holding(vec![]));
     fleet.edit(|edit| bury(edit, "a"));
     assert_eq!(fleet.placement(guest).2, Life::Live);
-    fleet.propose(&attempt, Verdict::Aborted);
+    fleet.abort(&attempt);
     fleet.edit(|edit| bury(edit, "a"));
     assert_eq!(fleet.placement(guest).2, Life::Lost);
 }

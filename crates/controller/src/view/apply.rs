@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use stillpoint_api::HostState;
-use stillpoint_handoff::{AttemptId, GuestId, Side, Verdict};
+use stillpoint_handoff::{AttemptId, GuestId, Side};
 use stillpoint_ledger::Revision;
 use stillpoint_wire::digest;
 use tokio::time::Instant;
@@ -251,7 +251,6 @@ impl View {
         let (id, guest) = (record.ticket().attempt, &record.attempt.guest);
         toggle(&mut self.chronicle, (record.recorded_ms, id), add);
         self.losses.count_attempt(record, add);
-        let committed = record.decision.verdict() == Some(Verdict::Committed);
         if let Some(drain) = record.drain().filter(|_| record.has_moved()) {
             let (guests, bytes) = self.moved.entry(drain).or_default();
             shift(guests, 1, add);
@@ -279,8 +278,9 @@ impl View {
             }
         }
         // The guest itself is counted where it is placed. This is its other copy.
-        let spare = if committed { Side::Source } else { Side::Destination };
-        for side in [Side::Source, Side::Destination] {
+        let spare = if record.has_moved() { Side::Source } else { Side::Destination };
+        let is_in_flight = record.decision.is_in_flight();
+        for side in Side::BOTH {
             if !undecided && record.decision.has_finished(side) {
                 continue;
             }
@@ -290,8 +290,8 @@ impl View {
                     shift(&mut host.reserved_bytes, guest.memory_bytes, add);
                 }
                 match side {
-                    Side::Source => shift(&mut host.outbound, undecided.into(), add),
-                    Side::Destination => shift(&mut host.inbound, undecided.into(), add),
+                    Side::Source => shift(&mut host.outbound, is_in_flight.into(), add),
+                    Side::Destination => shift(&mut host.inbound, is_in_flight.into(), add),
                 }
             });
             events.push(Event::Load(record.host(side).to_owned()));

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::{GuestId, Mark};
+use stillpoint_machine::StoredMark;
 use stillpoint_machine::{Origin, Saved, Shape, Start, encoding};
 use stillpoint_process::Badge;
+use stillpoint_process::MarkFile;
 use stillpoint_process::protocol::{Call, Reply};
 use stillpoint_runstate::{Answer, AttemptId, Command, Order, Request, Tenure, Ticket};
 
@@ -23,7 +25,12 @@ fn ticket() -> Ticket {
 fn monitor(origin: Origin) -> Monitor {
     let shape = Shape { id: GuestId(1), name: "g".into(), vcpus: 2, memory_bytes: 1 << 20 };
     let badge = Badge { cluster: "c".into(), host: "a".into(), shape, socket: 0 };
-    Monitor::new(Arc::new(Guest::new(&badge, origin, None).unwrap()))
+    let mark = if matches!(origin, Origin::Incoming(_)) { Mark::Ready } else { Mark::Open };
+    let mut monitor = Monitor::new(Arc::new(Guest::new(&badge, origin, None).unwrap()));
+    let folder = tempfile::tempdir().unwrap();
+    let path = MarkFile::create(folder.path(), 0, b"", mark).unwrap().path().into();
+    monitor.perform(Call::FollowMark { attempt: ATTEMPT, path }).unwrap();
+    monitor
 }
 
 fn source() -> Monitor {

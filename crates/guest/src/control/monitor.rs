@@ -4,13 +4,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
+use stillpoint_handoff::Marker;
 use stillpoint_machine::{MachineError, Result, Saved, SavedAhead, Status};
+use stillpoint_process::MarkFile;
 use stillpoint_process::protocol::{Call, Reply};
-use stillpoint_runstate::{Admission, AttemptId, Authority, Epoch, Order, Refusal, State, Tenure};
+use stillpoint_runstate::{
+    Admission, Answer, AttemptId, Authority, Epoch, Order, Refusal, State, Tenure,
+};
 
 use super::RebootTimer;
 use crate::footprint::drop_startup_pages;
-use crate::guest::Guest;
+use crate::guest::{Guest, cannot};
 use crate::meter::Counts;
 use crate::saved::{Ahead, SavedGuest, SavedVcpus, damaged, decode, encode};
 use crate::vcpu::Vcpu;
@@ -26,6 +30,7 @@ const SETTLING: Duration = Duration::from_millis(100);
 pub struct Monitor {
     pub guest: Arc<Guest>,
     reboot_timer: RebootTimer,
+    marker: Marker,
     /// The attempt that set the dirty limit.
     limited_by: Option<AttemptId>,
     /// On the authority's clock, which starts again when an arrived copy takes over.
@@ -37,7 +42,7 @@ pub struct Needs {
     pub next_timer: Option<Duration>,
     /// The engine has a hold or a dirty limit, which must end if it falls silent.
     pub depends_on_engine: bool,
-    /// This copy does not have the right to run, and is not waiting for a verdict.
+    /// This copy does not have the right to run, and is not a whole one.
     pub is_expendable: bool,
 }
 
@@ -60,12 +65,18 @@ impl Monitor {
             let state = authority.state();
             state.tenure.has_right().then(|| state.clock.saturating_add(SETTLING))
         });
-        Self { guest, reboot_timer: RebootTimer::default(), limited_by: None, settled_at }
+        Self {
+            guest,
+            reboot_timer: RebootTimer::default(),
+            marker: Marker::default(),
+            limited_by: None,
+            settled_at,
+        }
     }
 
     /// Does whatever has fallen due: lapses, the end of a reset or of a limit, the next reboot.
     pub fn upkeep(&mut self) -> Needs {
-        let Self { guest, reboot_timer, limited_by, settled_at } = self;
+        let Self { guest, reboot_timer, marker, limited_by, settled_at } = self;
         // Brings the running time up to date.
         guest.control.settle();
         let (running_ns, is_running) = guest.gauges.running_time();
@@ -86,7 +97,8 @@ impl Monitor {
             Needs {
                 next_timer: timers.into_iter().flatten().min(),
                 depends_on_engine: limited_by.is_some()
-                    || has_engine_hold && state.tenure.has_right(),
+                    || has_engine_hold
+                        && (state.tenure.has_right() || marker.take_back().is_some()),
                 is_expendable: matches!(state.tenure, Tenure::Incoming(_) | Tenure::Ended),
             }
         })
@@ -95,7 +107,16 @@ impl Monitor {
     pub fn engine_gone(&mut self) {
         self.limited_by = None;
         self.guest.dirty_limit.set(None);
-        let _never_refused = self.guest.control.with(|a| a.order(&Order::EngineGone));
+        for order in self.marker.take_back().into_iter().chain([Order::EngineGone]) {
+            // The daemon may have given the guest away just now.
+            let _ = self.obey(&order);
+        }
+    }
+
+    /// Carries out an order that stops no vCPU.
+    fn obey(&self, order: &Order) -> Result<Answer, Refusal> {
+        self.marker.permit(order)?;
+        self.guest.control.with(|authority| authority.order(order))
     }
 
     /// Gives an expendable copy's memory back. Its authority stays, for it may be the only proof
@@ -123,7 +144,12 @@ impl Monitor {
             Call::Order { order, deadline_ns } if Authority::order_stops(&order) => {
                 Reply::Answer(control.order(&order, in_time(deadline_ns)?)?)
             }
-            Call::Order { order, .. } => Reply::Answer(control.with(|a| a.order(&order))?),
+            Call::Order { order, .. } => Reply::Answer(self.obey(&order)?),
+            Call::FollowMark { attempt, path } => {
+                let file = MarkFile::open(path).map_err(cannot("open its handoff's mark"))?;
+                self.marker = Marker::new(attempt, Arc::new(file));
+                Reply::Done
+            }
             Call::Status => Reply::Status(control.with(|authority| {
                 Box::new(Status { state: authority.state().clone(), steps: guest.steps() })
             })),
@@ -179,7 +205,9 @@ impl Monitor {
     fn seal(&self, attempt: AttemptId, hold: Epoch, cursor: u64) -> Result<Saved> {
         let parcel = self.guest.control.with(|authority| {
             if !matches!(&authority.state().tenure, Tenure::Sealed(t) if t.attempt == attempt) {
-                authority.order(&Order::Seal { attempt, hold })?;
+                let seal = Order::Seal { attempt, hold };
+                self.marker.permit(&seal)?;
+                authority.order(&seal)?;
             }
             authority.parcel(cursor)
         })?;

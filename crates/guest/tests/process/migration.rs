@@ -2,8 +2,9 @@
 
 use serde_json::json;
 use stillpoint_guest::Witness;
+use stillpoint_handoff::Mark;
 use stillpoint_machine::{LANE_PAGES, MachineError, Start};
-use stillpoint_runstate::{Command, Order, Refusal};
+use stillpoint_runstate::{Command, Order, Refusal, Tenure};
 
 use crate::rig::*;
 
@@ -137,4 +138,37 @@ async fn the_dirty_limit_slows_only_writes_to_clean_pages_and_ends_with_the_atte
     assert!(meter(&guest, false).await.longest_stall_ms >= 200.0, "naps in a row are one stall");
     order(&guest, Order::Abandon(attempt.attempt)).await.unwrap();
     until("it is free", async || guest.take_dirty().await.unwrap().len() > 2000).await;
+}
+
+#[tokio::test]
+async fn a_frozen_source_takes_its_guest_back_when_its_daemon_dies() {
+    let mut rig = Rig::new();
+    let attempt = rig.begin(&rig.busy().await).await;
+    attempt.seal(attempt.hold().await).await;
+    let mark = attempt.mark.clone();
+    assert_eq!(mark.get(), Mark::Frozen);
+    drop(attempt);
+    rig.restart_daemon();
+    assert_eq!(tenures(&rig).await.iter().filter(|tenure| **tenure == Tenure::Owner).count(), 1);
+    assert_eq!(mark.get(), Mark::Kept);
+}
+
+#[tokio::test]
+async fn a_source_that_has_given_its_guest_away_cannot_be_resumed() {
+    let mut rig = Rig::new();
+    let attempt = rig.begin(&rig.busy().await).await;
+    attempt.seal(attempt.hold().await).await;
+    assert!(attempt.mark.replace(Mark::Frozen, Mark::Given));
+    order(&attempt.source, Order::Unseal(attempt.attempt)).await.unwrap_err();
+    drop(attempt);
+    rig.restart_daemon();
+    assert!(!tenures(&rig).await.contains(&Tenure::Owner));
+}
+
+async fn tenures(rig: &Rig) -> Vec<Tenure> {
+    let mut tenures = Vec::new();
+    for copy in rig.adopt().await {
+        tenures.push(copy.status().await.unwrap().state.tenure);
+    }
+    tenures
 }

@@ -35,6 +35,7 @@ async fn a_guest_sealed_by_version_1_arrives_with_its_holds_and_receipts() {
     let checksum = guest.checksums().await.unwrap().running;
     let bytes = include_bytes!("version_1/guest.bin").into();
     guest.arrive(&Saved { bytes, checksum }).await.unwrap();
+    rig.mark(&guest, attempt, stillpoint_handoff::Mark::Ready).await;
     order(&guest, Order::Activate(attempt)).await.unwrap();
 
     let state = guest.status().await.unwrap().state;

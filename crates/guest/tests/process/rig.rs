@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use stillpoint_guest::Meter;
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_machine::{
     Hypervisor, LANE_PAGES, Machine, Origin, PAGE_BYTES, PageNumber, Result, Saved, Shape, Start,
+    StoredMark,
 };
 use stillpoint_process::{ProcessHypervisor, find_guests, remove_runtime_folders};
 use stillpoint_runstate::{Answer, AttemptId, Command, Epoch, Order, Request, Ticket};
@@ -84,7 +85,15 @@ impl Rig {
         let destination =
             self.launch(source.shape(), Origin::Incoming(ticket.clone())).await.unwrap();
         order(source, Order::Begin(ticket)).await.unwrap();
-        Move { source: source.clone(), destination, attempt }
+        let mark = self.mark(source, attempt, Mark::Open).await;
+        self.mark(&destination, attempt, Mark::Ready).await;
+        Move { source: source.clone(), destination, attempt, mark }
+    }
+
+    pub async fn mark(&self, copy: &Guest, attempt: AttemptId, mark: Mark) -> Arc<dyn StoredMark> {
+        let mark = self.hypervisor.as_ref().unwrap().create_mark(b"", mark).unwrap();
+        copy.follow_mark(attempt, mark.clone()).await.unwrap();
+        mark
     }
 
     /// Begins an attempt, and copies all memory once.
@@ -100,6 +109,8 @@ pub struct Move {
     pub source: Guest,
     pub destination: Guest,
     pub attempt: AttemptId,
+    /// The source's.
+    pub mark: Arc<dyn StoredMark>,
 }
 
 impl Move {

@@ -1,33 +1,47 @@
-//! The destination's part, from making room until it has claimed the right to run.
+//! The destination's pages, from making room until the source has said go.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, checksum_text};
-use stillpoint_handoff::Side;
-use stillpoint_handoff::host::is_party;
+use stillpoint_handoff::part::Condition;
+use stillpoint_handoff::{Mark, Side};
 use stillpoint_machine::{MachineError, Origin};
 use stillpoint_runstate::Tenure;
 use stillpoint_transfer::{Inbound, read_greeting};
-use stillpoint_wire::{CopyReport, Identity, Plan, Role, Stream, spawn};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use stillpoint_wire::{
+    CopyReport, Identity, Mandate, PeerClient, Plan, Prepared, Role, Stream, spawn,
+};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::warn;
 
-use super::conclude::ASK_AGAIN_AFTER;
-use super::{Failure, Part, Step, Word};
+use super::trace::Label;
+use super::{Failure, Part, Step};
 use crate::Host;
-use crate::copy::GuestCopy;
 use crate::registry::Registry;
-
-/// Well before a controller makes a grant final, and before the network gives up the connection,
-/// which a deaf host could not open again.
-const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The source and the controller know better why a deadline passed, so they get to say it first.
 const DEADLINE_GRACE: Duration = Duration::from_millis(500);
 
+/// A process that has not checked its copy by then is taken to be frozen, and is ended.
+const VERIFY_WITHIN: Duration = Duration::from_secs(2);
+
+/// Sooner than the network closes an idle connection.
+const GREET_EVERY: Duration = Duration::from_secs(20);
+
 impl Host {
-    pub(crate) async fn make_room(&self, plan: Plan) -> Result<()> {
+    pub(crate) async fn make_room(
+        &self,
+        plan: Plan,
+        mandate: Mandate,
+        boot: u64,
+    ) -> Result<Prepared> {
+        // One attempt never gets two copies, or the second's word could pass for the first's. This
+        // daemon remembers its own, and may have lost the marks of an earlier one.
+        if boot != self.boot {
+            return Ok(Prepared::Restarted { boot: self.boot });
+        }
         let deadline = Instant::now() + plan.time_left + DEADLINE_GRACE;
         let ticket = &plan.attempt.ticket;
         let launch = CopyReport {
@@ -38,46 +52,38 @@ impl Host {
         // A repeat waits for the first delivery, and has the same answer while the copy is empty.
         let is_launching =
             |registry: &Registry| registry.launching.iter().any(|it| it.role == launch.role);
-        let is_ready = |part: &Arc<Part>| {
-            part.inbound.is_some()
-                && part
-                    .copy
-                    .state()
-                    .is_some_and(|state| matches!(state.tenure, Tenure::Incoming(_)))
-        };
+        let is_empty = |part: &Arc<Part>| part.inbound.is_some() && part.mark() == Mark::Open;
         let is_repeat = |registry: &Registry| {
             (!is_launching(registry))
-                .then(|| registry.parts.get(&ticket.attempt).is_some_and(is_ready))
+                .then(|| registry.attempts.parts.get(&ticket.attempt).is_some_and(is_empty))
         };
         if self.until(is_repeat).await {
-            return Ok(());
+            return Ok(Prepared::Ready);
         }
         self.update(|registry| {
-            // A second copy's shut-out would be taken for the first one's, which may have run.
-            let may_be_party = |copy: &Arc<GuestCopy>| {
-                copy.state().is_none_or(|state| is_party(Side::Destination, ticket, &state))
-            };
-            let seen = registry.parts.contains_key(&ticket.attempt)
-                || registry.copies_of(launch.guest.id).iter().any(may_be_party)
-                || registry.reports.get(&(ticket.attempt, Side::Destination)).is_some()
-                || registry.notes.shut_out.get(&ticket.attempt).is_some()
-                || registry.reports().any(|copy| copy.role == launch.role);
-            match seen {
-                true => Err(Problem::new(
-                    Code::TooLate,
-                    "the destination may have seen this attempt before",
-                )),
-                false => self.reserve(registry, &launch),
+            if registry.attempts.has_seen(ticket.attempt) || is_launching(registry) {
+                let detail = "the destination has seen this attempt before";
+                return Err(Problem::new(Code::TooLate, detail));
             }
+            self.reserve(registry, &launch)
         })?;
         let part = self.launch(&launch, Origin::Incoming(ticket.clone()), |registry, copy| {
+            let label = Label::new(&plan.attempt, mandate, Side::Destination, copy);
+            let trace =
+                self.make_mark(registry, label, Mark::Open).map_err(|e| (e, copy.clone()))?;
             let inbound = Inbound::new(self.config.link.clone(), copy.machine.clone(), &plan);
-            let part = Part::new(plan.attempt.clone(), Side::Destination, copy, Some(inbound));
-            registry.parts.insert(ticket.attempt, part.clone());
-            part
+            Ok(registry.attempts.begin(Part::new(trace, copy, Some(inbound))))
         });
-        spawn(self.shared().play_destination(part.await?, deadline));
-        Ok(())
+        let part = match part.await? {
+            Ok(part) => part,
+            Err((problem, copy)) => {
+                self.discard(&copy).await;
+                return Err(problem);
+            }
+        };
+        let host = self.shared();
+        spawn(async move { host.play(&part, host.receive(&part, deadline)).await });
+        Ok(Prepared::Ready)
     }
 
     /// Takes pages only for a prepared attempt, and only from its source.
@@ -86,8 +92,8 @@ impl Host {
             Ok(greeting) => greeting,
             Err(error) => return warn!(?from, %error, "refused a page stream"),
         };
-        let part = self.registry.lock().parts.get(&greeting.attempt).cloned();
-        let part = part.filter(|part| *from == Identity::Host(part.attempt.ticket.from.clone()));
+        let part = self.registry.lock().attempts.parts.get(&greeting.attempt).cloned();
+        let part = part.filter(|part| *from == Identity::Host(part.attempt().ticket.from.clone()));
         match part.and_then(|part| part.inbound.clone()) {
             Some(inbound) => inbound.serve(greeting, stream).await,
             None => {
@@ -96,61 +102,82 @@ impl Host {
         }
     }
 
-    async fn play_destination(self: Arc<Self>, part: Arc<Part>, deadline: Instant) {
+    async fn receive(&self, part: &Part, deadline: Instant) {
         let inbound = part.inbound.as_deref().expect("a prepared destination receives");
-        let failure = tokio::select! {
-            biased;
-            verified = self.verify(&part, inbound) => verified.err(),
-            failure = self.stopped(&part) => Some(failure),
-            () = part.copy.machine.gone() => Some(MachineError::Gone.into()),
-            () = sleep_until(deadline) => Some(Failure::Deadline),
-        };
-        match &failure {
-            Some(failure) => inbound.announce(Err(failure.to_string())),
-            None => tokio::select! {
+        let receive = async {
+            tokio::select! {
                 biased;
-                () = self.next_word(&part, Word::NONE) => {}
-                () = self.claim(&part) => {}
-            },
-        }
-        self.conclude(&part, failure).await;
-    }
-
-    /// Asks for leave to run. A destination that does not hear the answer, or has no copy left to
-    /// run, says so: its source would otherwise stay stopped for a grant that nobody uses.
-    async fn claim(&self, part: &Part) {
-        let claim =
-            self.uplink.call(|to| Box::pin(to.claim(part.attempt.clone(), part.progress())));
-        let answer = tokio::select! {
-            biased;
-            () = part.copy.machine.gone() => None,
-            answer = timeout(CLAIM_PATIENCE, claim) => answer.ok(),
-        };
-        if let Some(Ok(ruling)) = answer {
-            return self.tell(part, ruling, false);
-        }
-        loop {
-            let disclaim = self.uplink.call(|to| Box::pin(to.disclaim(part.attempt.clone())));
-            match disclaim.await {
-                Ok(ruling) => return self.tell(part, ruling, false),
-                Err(_) => sleep(ASK_AGAIN_AFTER).await,
+                verified = self.verify(part, inbound, deadline) => match verified {
+                    Ok(()) => part.find(Condition::Verified),
+                    Err(failure) => {
+                        part.trace.explain(failure);
+                        part.find(Condition::Broken);
+                    }
+                },
+                () = self.keep_a_way_open(part) => {}
             }
+            if part.mark() == Mark::Ready {
+                part.hear(inbound.ready().await, None);
+            }
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            () = part.until_marked(|mark| !matches!(mark, Mark::Open | Mark::Ready)) => {}
+            () = receive => {}
         }
     }
 
-    async fn verify(&self, part: &Part, inbound: &Inbound) -> Result<(), Failure> {
-        let saved = inbound.saved().await?;
-        let changing = part.copy.changing_tenure.lock().await;
-        let arrived = part.copy.machine.arrive(&saved).await;
+    /// A destination that goes deaf must still renounce. Its stream then has a frame that was never
+    /// acknowledged, and sends no more; nor can it dial. Only an idle connection gets a word out.
+    async fn keep_a_way_open(&self, part: &Part) {
+        while let Some(peer) = &part.trace.label.peer {
+            let _ = PeerClient { network: &*self.network, peer, budget: GREET_EVERY }.greet().await;
+            sleep(GREET_EVERY).await;
+        }
+        pending().await
+    }
+
+    async fn verify(
+        &self,
+        part: &Part,
+        inbound: &Inbound,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        let saved = tokio::select! {
+            biased;
+            saved = async { part.share_mark().await?; inbound.saved().await } => saved?,
+            () = sleep_until(deadline) => return Err(Failure::Deadline),
+        };
+        part.find(Condition::Verifying);
+        let arrived = timeout(VERIFY_WITHIN, part.copy.machine.arrive(&saved)).await;
+        let arrived = arrived.unwrap_or(Err(MachineError::Silent));
         if let Ok(found) | Err(MachineError::Mismatch { found, .. }) = arrived {
-            let mut progress = part.progress.lock();
+            let mut progress = part.trace.progress.lock();
             progress.source_checksum = Some(checksum_text(saved.checksum));
             progress.destination_checksum = Some(checksum_text(found));
         }
         arrived?;
-        self.set_tenure(&part.copy, Tenure::Arrived(part.attempt.ticket.clone()));
-        drop(changing);
-        self.reached(Step::Verified, part).await;
+        self.set_tenure(&part.copy, Tenure::Arrived(part.attempt().ticket.clone()));
+        let has_spoken = |part: &Part| part.peer().filter(|word| word.mark.is_final());
+        tokio::select! {
+            biased;
+            _ = timeout_at(deadline, self.reached(Step::Verified, part)) => {}
+            _ = part.until(has_spoken) => {}
+        }
+        // The copy is whole, so it is given up and not ended.
+        if let Err(problem) = self.check_fit() {
+            part.fail(problem.into());
+        }
         Ok(())
+    }
+
+    /// Finds out whether an adopted copy had been verified.
+    pub(super) async fn examine(&self, part: &Part) {
+        let state = timeout(VERIFY_WITHIN, self.refresh(&part.copy)).await;
+        part.find(match state.map(|state| state.map(|state| state.tenure)) {
+            Ok(Ok(Tenure::Arrived(_))) => Condition::Verified,
+            _ => Condition::Broken,
+        });
     }
 }

@@ -1,6 +1,5 @@
 //! The ledger inside one controller. Reads come from memory. One thread writes whatever
-//! transactions are waiting with a single sync, and only then lets anybody see them. Fleeting
-//! transactions pass it by, and stay in memory.
+//! transactions are waiting with a single sync, and only then lets anybody see them.
 
 mod file;
 
@@ -48,14 +47,7 @@ impl LedgerSource for Embedded {
             *running = None;
             let (file, contents) = LedgerFile::open(path)?;
             let store = Store::new(Incarnation(rand::random()), contents);
-            let syncing = Syncing::default();
-            let scribe = Scribe {
-                file,
-                store: store.clone(),
-                doubtful: BTreeSet::new(),
-                syncing: syncing.clone(),
-            };
-            let writer = Queue { jobs: running.insert(Running::start(scribe)?).jobs(), syncing };
+            let writer = running.insert(Running::start(file, store.clone())?).queue();
             Ok(Arc::new(LocalLedger { store, writer }))
         };
         tokio::task::spawn_blocking(open).await.map_err(unavailable)?
@@ -69,21 +61,19 @@ fn unavailable(cause: impl std::fmt::Display) -> LedgerError {
 type Reply = oneshot::Sender<Result<Option<Revision>>>;
 type Job = (Transaction, Reply);
 
-/// The keys that the batch on its way to the disk tests or writes. It is locked before the store.
-type Syncing = Arc<Mutex<BTreeSet<String>>>;
-
 /// The writing thread, which ends when this is dropped.
 struct Running(Option<(mpsc::Sender<Job>, JoinHandle<()>)>);
 
 impl Running {
-    fn start(scribe: Scribe) -> Result<Self> {
+    fn start(file: LedgerFile, store: Arc<Store>) -> Result<Self> {
         let (queue, jobs) = mpsc::channel(MAX_WAITING);
+        let scribe = Scribe { file, store, doubtful: BTreeSet::new() };
         let thread = thread::Builder::new().name("ledger".into()).spawn(|| scribe.run(jobs));
         Ok(Self(Some((queue, thread.map_err(unavailable)?))))
     }
 
-    fn jobs(&self) -> mpsc::WeakSender<Job> {
-        self.0.as_ref().expect("only drop takes it").0.downgrade()
+    fn queue(&self) -> Queue {
+        Queue(self.0.as_ref().expect("only drop takes it").0.downgrade())
     }
 }
 
@@ -97,36 +87,19 @@ impl Drop for Running {
     }
 }
 
-struct Queue {
-    jobs: mpsc::WeakSender<Job>,
-    syncing: Syncing,
-}
+struct Queue(mpsc::WeakSender<Job>);
 
 #[async_trait]
 impl Writer for Queue {
     async fn write(&self, _: &Store, transaction: Transaction) -> Result<Option<Revision>> {
         let (reply, outcome) = oneshot::channel();
-        match self.jobs.upgrade().map(|queue| queue.try_send((transaction, reply))) {
+        match self.0.upgrade().map(|queue| queue.try_send((transaction, reply))) {
             Some(Ok(())) => outcome.await.map_err(|_| unavailable("its writer has stopped"))?,
             Some(Err(TrySendError::Full(_))) => {
                 Err(unavailable(format!("{MAX_WAITING} transactions are waiting for its disk")))
             }
             Some(Err(TrySendError::Closed(_))) | None => Err(LedgerError::Reincarnated),
         }
-    }
-
-    async fn write_fleeting(
-        &self,
-        store: &Store,
-        transaction: Transaction,
-    ) -> Result<Option<Revision>> {
-        {
-            let syncing = self.syncing.lock();
-            if !transaction.keys().any(|key| syncing.contains(key)) {
-                return store.update(|state| state.commit(transaction));
-            }
-        }
-        self.write(store, transaction).await
     }
 }
 
@@ -136,7 +109,6 @@ struct Scribe {
     /// Keys that a failed write may have left changed in the file. The next write puts them back,
     /// so a full disk costs no incarnation.
     doubtful: BTreeSet<String>,
-    syncing: Syncing,
 }
 
 impl Scribe {
@@ -146,11 +118,7 @@ impl Scribe {
             let wanted = jobs.drain(..).filter(|(_, reply)| !reply.is_closed());
             let (transactions, replies): (Vec<_>, Vec<_>) = wanted.unzip();
             // A failed condition waits for the sync too: it may rest on a write of this batch.
-            let keys = transactions.iter().flat_map(Transaction::keys).chain(&self.doubtful);
-            *self.syncing.lock() = keys.cloned().collect();
             let outcomes = self.commit(transactions);
-            // A write whose sync failed may be in the file, so nothing may pass it by.
-            *self.syncing.lock() = self.doubtful.clone();
             for (index, reply) in replies.into_iter().enumerate() {
                 let _ = reply.send(outcomes.as_ref().map(|all| all[index]).map_err(Clone::clone));
             }
@@ -160,8 +128,7 @@ impl Scribe {
     fn commit(&mut self, transactions: Vec<Transaction>) -> Result<Vec<Option<Revision>>> {
         let state = self.store.read()?;
         let mut batch = state.contents.begin();
-        let outcomes: Vec<_> =
-            transactions.into_iter().map(|t| batch.add(&state.contents, t)).collect();
+        let outcomes = transactions.into_iter().map(|t| batch.add(&state.contents, t)).collect();
         if batch.is_empty() {
             return Ok(outcomes);
         }
@@ -177,8 +144,8 @@ impl Scribe {
             return Err(error);
         }
         self.doubtful.clear();
-        let overtaken_by = self.store.update(|state| state.publish(batch))?;
-        Ok(outcomes.into_iter().map(|outcome| Some(outcome? + overtaken_by)).collect())
+        self.store.update(|state| state.publish(batch))?;
+        Ok(outcomes)
     }
 }
 

@@ -1,9 +1,8 @@
 use std::fs;
-use std::time::Duration;
 
 use stillpoint_ledger::*;
 
-use crate::suite::{self, commit, put, put_if, read};
+use crate::suite::{self, commit, put};
 
 #[tokio::test]
 async fn conforms_and_keeps_everything_through_a_restart() {
@@ -62,52 +61,4 @@ async fn a_foreign_damaged_or_newer_file_is_refused_and_left_alone() {
     transaction.commit().unwrap();
     drop(database);
     assert!(refusal().await.contains("of format 2, and this Stillpoint reads format 1"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn fleeting_writes_race_with_syncs_in_order_and_only_they_are_lost() {
-    const ROUNDS: u32 = 200;
-    let dir = tempfile::tempdir().unwrap();
-    let source = Embedded::at(dir.path().join("ledger.redb"));
-    let ledger = source.open().await.unwrap();
-    commit(&*ledger, put("fleeting", "0")).await;
-    commit(&*ledger, put("durable", "0")).await;
-    let start = commit(&*ledger, put("both", "0")).await;
-    let mut watch = ledger.watch(start);
-    let count = |key: &'static str, is_fleeting: bool| {
-        let ledger = ledger.clone();
-        tokio::spawn(async move {
-            let mut done = 0;
-            while done < ROUNDS {
-                let old = read(&*ledger, key).await.unwrap();
-                let next = str::from_utf8(&old.value).unwrap().parse::<u32>().unwrap() + 1;
-                let swap = put_if(&[(key, old.revision)], key, &next.to_string());
-                let commit =
-                    if is_fleeting { ledger.commit_fleeting(swap) } else { ledger.commit(swap) };
-                if let Some(revision) = commit.await.unwrap() {
-                    assert!(
-                        key == "both" || read(&*ledger, key).await.unwrap().revision == revision
-                    );
-                    done += 1;
-                }
-                tokio::time::sleep(Duration::from_micros(100)).await;
-            }
-        })
-    };
-    for writer in [
-        count("fleeting", true),
-        count("durable", false),
-        count("both", true),
-        count("both", false),
-    ] {
-        writer.await.unwrap();
-    }
-    assert_eq!(read(&*ledger, "both").await.unwrap().value, (2 * ROUNDS).to_string());
-    for revision in start + 1..=start + 4 * u64::from(ROUNDS) {
-        assert_eq!(suite::next(&mut watch).await.unwrap().unwrap().revision, revision);
-    }
-
-    let restarted = source.open().await.unwrap();
-    assert_eq!(read(&*restarted, "fleeting").await.unwrap().value, "0");
-    assert_eq!(read(&*restarted, "durable").await.unwrap().value, ROUNDS.to_string());
 }

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use stillpoint_handoff::Marker;
 use stillpoint_machine::{
     Checksums, Lane, Machine, MachineError, PageNumber, Result, Saved, SavedAhead, Shape, Status,
+    StoredMark,
 };
 use stillpoint_runstate::{Answer, AttemptId, Command, Epoch, Event, Order, Request};
 use tokio::task::JoinHandle;
@@ -30,6 +32,10 @@ const RETURN_TRIP: Duration = Duration::from_millis(100);
 
 pub struct ProcessMachine {
     shape: Shape,
+    instance: u64,
+    /// Set for a process of version 1, which knows no marks. They are made here, before it is told,
+    /// so a mark may say that it ran although it never did.
+    marker: Mutex<Option<Marker>>,
     process: Arc<Process>,
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
@@ -62,14 +68,19 @@ impl ProcessMachine {
         lock: Weak<RuntimeFolder>,
     ) -> Self {
         let (shape, calls) = (badge.shape.clone(), Arc::<Calls>::default());
+        let (instance, marker) = (badge.socket, Mutex::default());
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
         let (old_resumes, reservation) = Default::default();
-        Self { shape, process, calls, connection, old_resumes, reservation }
+        Self { shape, instance, marker, process, calls, connection, old_resumes, reservation }
     }
 
     pub async fn perform(&self, call: Call) -> Result<()> {
         self.calls.call(call, Vec::new()).await.map(drop)
+    }
+
+    fn permit(&self, order: &Order) -> Result<()> {
+        Ok(self.marker.lock().as_ref().map_or(Ok(()), |marker| marker.permit(order))?)
     }
 
     async fn version(&self) -> Result<Version> {
@@ -102,6 +113,18 @@ impl Machine for ProcessMachine {
         Ok(self.version().await? == Version::One)
     }
 
+    fn instance(&self) -> u64 {
+        self.instance
+    }
+
+    async fn follow_mark(&self, attempt: AttemptId, mark: Arc<dyn StoredMark>) -> Result<()> {
+        if self.version().await? != Version::One {
+            return self.perform(Call::FollowMark { attempt, path: mark.path().into() }).await;
+        }
+        *self.marker.lock() = Some(Marker::new(attempt, mark));
+        Ok(())
+    }
+
     async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer> {
         let deadline = Instant::now() + budget;
         let submit = |request| {
@@ -122,6 +145,7 @@ impl Machine for ProcessMachine {
     }
 
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer> {
+        self.permit(order)?;
         self.within(budget, |deadline_ns| Call::Order { order: order.clone(), deadline_ns }).await
     }
 
@@ -166,6 +190,8 @@ impl Machine for ProcessMachine {
     }
 
     async fn seal(&self, attempt: AttemptId, hold: Epoch, cursor: u64) -> Result<Saved> {
+        // A seal gives nothing away, and a copy that is being saved is asked for it again.
+        let _ = self.permit(&Order::Seal { attempt, hold });
         ask!(self, Call::Seal { attempt, hold, cursor }, Reply::Saved)
     }
 

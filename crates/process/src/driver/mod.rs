@@ -20,7 +20,8 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use stillpoint_machine::{Hypervisor, Machine, MachineError, Origin, Result, Shape};
+use stillpoint_handoff::Mark;
+use stillpoint_machine::{Hypervisor, Machine, MachineError, Origin, Result, Shape, StoredMark};
 
 use self::machine::ProcessMachine;
 use self::process::Process;
@@ -28,7 +29,7 @@ use self::room::Room;
 use crate::protocol::Call;
 use crate::runtime_folder::RuntimeFolder;
 use crate::scan::{Found, inspect, own_guests};
-use crate::{Badge, SUBCOMMAND};
+use crate::{Badge, MarkFile, SUBCOMMAND};
 
 /// Runs one host's guests as processes that outlive it.
 pub struct ProcessHypervisor {
@@ -134,6 +135,17 @@ impl Hypervisor for ProcessHypervisor {
         }
         unfinished.0 = None;
         Ok(Arc::new(machine))
+    }
+
+    fn create_mark(&self, label: &[u8], mark: Mark) -> Result<Arc<dyn StoredMark>> {
+        let made = MarkFile::create(self.runtime_folder(), rand::random(), label, mark);
+        Ok(Arc::new(made.map_err(|cause| failed("store a handoff's mark", cause))?))
+    }
+
+    fn marks(&self) -> Result<Vec<Arc<dyn StoredMark>>> {
+        let files = MarkFile::all_in(self.runtime_folder());
+        let files = files.map_err(|cause| failed("read the handoffs' marks", cause))?;
+        Ok(files.into_iter().map(|file| Arc::new(file) as _).collect())
     }
 
     async fn adopt(&self) -> Result<Vec<Arc<dyn Machine>>> {

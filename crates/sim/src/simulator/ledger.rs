@@ -75,23 +75,19 @@ struct Handle {
 
 impl Handle {
     /// A write that was sent goes on after its caller has given up or died.
-    async fn send(&self, transaction: Transaction, is_fleeting: bool) -> Result<Option<Revision>> {
+    async fn send(&self, transaction: Transaction) -> Result<Option<Revision>> {
         let this = self.clone();
-        let write =
-            async move { this.access.round_trip(this.write(transaction, is_fleeting)).await };
+        let write = async move { this.access.round_trip(this.write(transaction)).await };
         self.access.stage.outside.spawn(write).await.unwrap_or(Err(LedgerError::Reincarnated))
     }
 
-    async fn write(&self, transaction: Transaction, is_fleeting: bool) -> Result<Option<Revision>> {
+    async fn write(&self, transaction: Transaction) -> Result<Option<Revision>> {
         let Access { stage, store, .. } = &self.access;
-        if store.troubles.is_full() && !is_fleeting {
+        if store.troubles.is_full() {
             return Err(LedgerError::Unavailable("no space left on device".into()));
         }
         let writes = transaction.writes.clone();
-        let outcome = match is_fleeting {
-            true => self.inner.commit_fleeting(transaction).await,
-            false => self.inner.commit(transaction).await,
-        };
+        let outcome = self.inner.commit(transaction).await;
         match outcome {
             Ok(Some(revision)) => {
                 for (key, value) in writes {
@@ -123,15 +119,7 @@ impl Ledger for Handle {
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>> {
-        self.send(transaction, false).await
-    }
-
-    async fn commit_fleeting(&self, transaction: Transaction) -> Result<Option<Revision>> {
-        self.send(transaction, self.has_fleeting_writes()).await
-    }
-
-    fn has_fleeting_writes(&self) -> bool {
-        self.access.remote.is_none()
+        self.send(transaction).await
     }
 
     fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>> {

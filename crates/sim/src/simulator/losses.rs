@@ -24,7 +24,7 @@ impl Fleet {
         if self.truth.owner_died(client.guest) {
             return Some("its machine died");
         }
-        self.double_fault(&self.truth.departure(client.guest)?)
+        self.saved_in_doubt(&self.truth.departure(client.guest)?)
     }
 
     /// A deletion has two records, in the ledger and on its host's disk.
@@ -76,17 +76,11 @@ impl Fleet {
         notes.is_some_and(|file| file["notes"]["graves"].to_string().contains(&guest.to_string()))
     }
 
-    /// Within one attempt, the ledger restarts and the destination loses all trace of it.
-    fn double_fault(&self, departure: &Departure) -> Option<&'static str> {
-        let (to, salvaged) = (self.host(&departure.ticket.to), departure.salvaged?);
-        let is_within = |at: &Nanos| (departure.began..=salvaged).contains(at);
-        if !self.storm.restarts.lock().iter().any(is_within) {
-            None
-        } else if departure.heir_died || to.is_written_off() {
-            Some("the ledger restarted, and the destination died")
-        } else {
-            let was_wiped = self.was_wiped(&to.name, is_within);
-            was_wiped.then_some("the ledger restarted, and the destination lost its disk")
-        }
+    /// A stopped copy is saved only if the other host cannot say whether the guest ran on.
+    fn saved_in_doubt(&self, departure: &Departure) -> Option<&'static str> {
+        let is_written_off = |name| self.host(name).is_written_off();
+        let Departure { ticket, salvaged, heir_died, .. } = departure;
+        let has_no_trace = *heir_died || is_written_off(&ticket.to) || is_written_off(&ticket.from);
+        (salvaged.is_some() && has_no_trace).then_some("it was saved, since a host had no trace")
     }
 }

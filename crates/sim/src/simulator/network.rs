@@ -236,12 +236,13 @@ fn method(request: &[u8]) -> &str {
     quoted(request).next().unwrap_or_default()
 }
 
-/// Counts the rulings and testimonies that were given.
+/// Counts the marks that were told.
 fn mark_exchange(stage: &Stage, request: &[u8], reply: &[u8]) {
     let method = method(request);
-    if ["claim", "disclaim", "propose", "question"].contains(&method) {
-        let word = quoted(reply).find(|word| !["Ok", "Err", "code", "testimony"].contains(word));
-        stage.mark(format_args!("handoff: {method} is answered {}", word.unwrap_or_default()));
+    if ["clear", "exchange", "question", "relay"].contains(&method) {
+        let word = quoted(reply)
+            .find(|word| !["Ok", "Err", "code", "statement", "word", "mark"].contains(word));
+        stage.mark(format_args!("handoff: {method} is answered {}", word.unwrap_or("yes")));
     }
 }
 

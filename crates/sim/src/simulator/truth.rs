@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use stillpoint_handoff::host::{is_party, was_deleted};
+use stillpoint_handoff::copy::{assumed_mark, was_deleted};
 use stillpoint_handoff::{GuestId, Side, Ticket};
 use stillpoint_history::Nanos;
 use stillpoint_runstate::{Admission, Epoch, HoldKind, Tenure};
@@ -36,7 +36,6 @@ struct Lineage {
 #[derive(Clone)]
 pub struct Departure {
     pub ticket: Ticket,
-    pub began: Nanos,
     /// When its stopped copy was saved as a snapshot.
     pub salvaged: Option<Nanos>,
     /// A fault ended the destination's copy.
@@ -109,9 +108,9 @@ impl Truth {
             (true, true) => {
                 let known = lineage.departure.as_ref().map(|departure| &departure.ticket);
                 if let Some(ticket) = state.tenure.ticket().filter(|it| Some(*it) != known) {
-                    let (ticket, began) = (ticket.clone(), self.stage.now());
+                    let ticket = ticket.clone();
                     lineage.departure =
-                        Some(Departure { ticket, began, salvaged: None, heir_died: false });
+                        Some(Departure { ticket, salvaged: None, heir_died: false });
                 }
             }
             (false, false) => {}
@@ -143,6 +142,8 @@ impl Truth {
     pub fn ended(&self, copy: &Copy, by_fault: bool) {
         if by_fault {
             self.given_up_for_dead(copy);
+        } else if matches!(copy.state().tenure, Tenure::Sealed(_)) {
+            self.relinquished(copy);
         }
         self.with(copy, |lineage| {
             if lineage.owner.take_if(|owner| *owner == copy.pid).is_some() && !by_fault {
@@ -160,7 +161,8 @@ impl Truth {
                 deletion.witness_died |= was_deleted(state);
             }
             if let Some(departure) = &mut lineage.departure {
-                departure.heir_died |= is_party(Side::Destination, &departure.ticket, state)
+                departure.heir_died |= assumed_mark(Side::Destination, &departure.ticket, state)
+                    .is_some()
                     && copy.host == departure.ticket.to;
             }
         });
@@ -179,7 +181,7 @@ impl Truth {
         });
     }
 
-    pub fn relinquished(&self, copy: &Copy) {
+    fn relinquished(&self, copy: &Copy) {
         if self.with(copy, |it| it.generation == copy.state().generation && !it.is_salvaged()) {
             self.stage.fail(format_args!("P5: {copy} is the newest, and is given up unsaved"));
         }

@@ -82,8 +82,13 @@ async fn a_cancel_after_commit_is_too_late() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
     let (id, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
-    refused(lab.api.cancel_migration(&id).await, Code::TooLate);
+    // The guest has moved, and no controller has heard of it.
+    let frozen = lab.fault(FaultKind::Freeze, CONTROLLER).await;
     drop(reached);
+    let there = lab.host_client(B).unwrap();
+    eventually("the guest runs there", async || Ok(there.guest("g").await?)).await;
+    let (cancelled, ()) = tokio::join!(lab.api.cancel_migration(&id), lab.recover(frozen));
+    refused(cancelled, Code::TooLate);
     lab.assert_commits(&id).await;
     refused(lab.api.cancel_migration(&id).await, Code::TooLate);
     lab.assert_at("g", B, GuestState::Running).await;

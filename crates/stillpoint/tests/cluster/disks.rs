@@ -153,7 +153,6 @@ async fn a_ledger_that_cannot_write_stops_no_guest_and_shows_no_outcome() {
         assert_eq!(lab.api.migration(&id).await.unwrap().outcome, None);
 
         if dies {
-            // The grant dies with the controller.
             let outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
             drop(spoilt);
             lab.recover(outage).await;
@@ -167,16 +166,16 @@ async fn a_ledger_that_cannot_write_stops_no_guest_and_shows_no_outcome() {
 }
 
 #[tokio::test]
-async fn a_ledger_that_does_not_answer_lets_neither_copy_run() {
+async fn a_ledger_that_does_not_answer_stops_no_move_that_it_has_cleared() {
     let lab = lab_with_a_guest().await;
     let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
     let frozen = lab.fault(FaultKind::Freeze, CONTROLLER).await;
     drop(reached);
-    for host in [A, B] {
-        lab.host_client(host).unwrap().guest("g").await.unwrap_err();
-    }
+    let there = lab.host_client(B).unwrap();
+    eventually("the guest runs there", async || Ok(there.guest("g").await?)).await;
+    lab.host_client(A).unwrap().guest("g").await.unwrap_err();
     lab.recover(frozen).await;
-    let host = if lab.outcome_of(&id).await.activated { B } else { A };
-    lab.assert_at("g", host, GuestState::Running).await;
+    lab.assert_commits(&id).await;
+    lab.assert_at("g", B, GuestState::Running).await;
     lab.assert_tidy().await;
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_copy::Batch;
+use stillpoint_handoff::Word;
 use stillpoint_machine::{Lane, Machine, Saved};
 use stillpoint_runstate::Ticket;
 use stillpoint_wire::{Plan, Stream};
@@ -33,8 +34,10 @@ pub struct Inbound {
     fence: RwLock<Fence>,
     gives_up_at: Mutex<Instant>,
     saved: watch::Sender<Option<Saved>>,
-    /// The first word counts. `Ok` is that the guest runs.
-    last_word: watch::Sender<Option<Result<()>>>,
+    is_ready: watch::Sender<bool>,
+    go: watch::Sender<Option<Word>>,
+    /// The first word counts.
+    last_word: watch::Sender<Option<Result<Word>>>,
 }
 
 #[derive(Default)]
@@ -61,6 +64,8 @@ impl Inbound {
             fence: RwLock::default(),
             gives_up_at: Mutex::new(Instant::now() + TIME_TO_BEGIN + SOURCE_GONE),
             saved: watch::Sender::default(),
+            is_ready: watch::Sender::default(),
+            go: watch::Sender::default(),
             last_word: watch::Sender::default(),
         })
     }
@@ -94,21 +99,24 @@ impl Inbound {
         }
     }
 
-    /// Tells the source that the guest runs here, or why it will not.
-    pub fn announce(&self, outcome: Result<(), String>) {
+    /// Tells the source that the copy is verified, and returns its go. That may never come.
+    pub async fn ready(&self) -> Word {
+        self.is_ready.send_replace(true);
+        let mut go = self.go.subscribe();
+        let go = go.wait_for(Option::is_some).await.ok().and_then(|go| *go);
+        go.expect("the sender is here, and it was just seen")
+    }
+
+    /// Ends every stream, with this host's word or with why it will not run the guest.
+    pub fn announce(&self, outcome: Result<Word, String>) {
         self.end(outcome.map_err(TransferError::Refused));
     }
 
-    /// Ends every stream. An announcement that was made still reaches the source.
-    pub fn close(&self) {
-        self.announce(Err("it has ended its part in the attempt".into()));
-    }
-
-    fn end(&self, word: Result<()>) {
+    fn end(&self, word: Result<Word>) {
         self.last_word.send_if_modified(|last| last.is_none() && last.replace(word).is_none());
     }
 
-    async fn last_word(&self) -> Result<()> {
+    async fn last_word(&self) -> Result<Word> {
         let mut word = self.last_word.subscribe();
         let word = word.wait_for(Option::is_some).await;
         word.ok().and_then(|word| word.clone()).unwrap_or(Err(TransferError::Stopped))
@@ -180,8 +188,8 @@ impl Writing<'_> {
 
 impl Drop for Writing<'_> {
     fn drop(&mut self) {
-        if self.outcome.is_err() {
-            self.inbound.end(self.outcome.clone());
+        if let Err(cause) = &self.outcome {
+            self.inbound.end(Err(cause.clone()));
         }
     }
 }

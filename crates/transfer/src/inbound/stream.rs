@@ -41,6 +41,7 @@ struct Receiver<'a> {
     alarm: Alarm,
     /// The bytes of the present cargo that have not been read.
     due: usize,
+    has_said_ready: bool,
 }
 
 pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box<dyn Stream>) {
@@ -57,6 +58,7 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box
         replied_at: Instant::now(),
         alarm: inbound.link.alarm(),
         due: 0,
+        has_said_ready: false,
     };
     let word = tokio::select! {
         biased;
@@ -70,7 +72,7 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box
         },
     };
     let reply = match word {
-        Ok(()) => Reply::Runs,
+        Ok(word) => Reply::Ended(word),
         Err(TransferError::Refused(reason)) => Reply::refusal(&reason),
         Err(cause) => Reply::refusal(&cause.to_string()),
     };
@@ -213,7 +215,9 @@ impl Receiver<'_> {
 
     async fn next_cargo(&mut self) -> Result<(Cargo, Urgency, Vec<u16>)> {
         loop {
-            let frame = within(ABANDONED, frame::read(&mut self.stream)).await?;
+            let begun = self.say_ready_unless_spoken_to().await?;
+            let mut stream = begun.as_slice().chain(&mut self.stream);
+            let frame = within(ABANDONED, frame::read(&mut stream)).await?;
             self.answer_if_due().await?;
             let frame = match frame {
                 Ok(frame) => frame,
@@ -224,9 +228,26 @@ impl Receiver<'_> {
             };
             match frame {
                 Frame::Ping => self.inbound.link.note_small_received(self.packets, FRAME_BYTES),
+                Frame::Go(word) => drop(self.inbound.go.send_replace(Some(word))),
                 Frame::Cargo { cargo, urgency, blocks } => return Ok((cargo, urgency, blocks)),
             }
         }
+    }
+
+    /// Between the saved state and `Ready`, both ends may speak next. Returns the first byte of the
+    /// source's frame, if that came first.
+    async fn say_ready_unless_spoken_to(&mut self) -> Result<Option<u8>> {
+        if self.has_said_ready || self.inbound.saved.borrow().is_none() {
+            return Ok(None);
+        }
+        let mut is_ready = self.inbound.is_ready.subscribe();
+        tokio::select! {
+            biased;
+            () = async { drop(is_ready.wait_for(|is_ready| *is_ready).await) } => {}
+            byte = within(ABANDONED, self.stream.read_u8()) => return byte.map(Some),
+        }
+        self.has_said_ready = true;
+        self.reply(&Reply::Ready).await.map(|()| None)
     }
 
     async fn reply(&mut self, reply: &Reply) -> Result<()> {

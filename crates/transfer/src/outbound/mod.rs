@@ -14,6 +14,7 @@ use rounds::{Clearance, Rounds};
 use shared::{Shared, State};
 use stillpoint_api::Progress;
 use stillpoint_copy::{Convergence, Next};
+use stillpoint_handoff::Word;
 use stillpoint_machine::{Machine, Saved};
 use stillpoint_wire::{Network, Peer, Plan};
 use tokio::sync::{Notify, watch};
@@ -28,7 +29,7 @@ const TIME_TO_DECIDE: Duration = Duration::from_millis(200);
 const PARK_AFTER: Duration = Duration::from_millis(250);
 
 /// Sends one attempt's pages. Call [`converge`](Self::converge), then under the guest's hold
-/// [`send_last_pages`](Self::send_last_pages), then [`hand_over`](Self::hand_over).
+/// [`send_last_pages`](Self::send_last_pages), [`hand_over`](Self::hand_over) and [`go`](Self::go).
 ///
 /// A call that fails or is dropped ends the copy, as does dropping this: its tasks stop, and the
 /// link is free.
@@ -121,11 +122,19 @@ impl Outbound {
         self.rounds.as_ref().map_or(0, |rounds| rounds.cursor)
     }
 
-    /// Sends the sealed guest's state, and returns when the destination says that the guest runs.
-    /// A failure says nothing of the verdict.
+    /// Sends the sealed guest's state, and returns when the destination has verified its copy.
     pub async fn hand_over(&mut self, saved: &Saved) -> Result<()> {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
         let told = timeout_at(self.deadline, rounds.hand_over(saved)).await;
+        told.map_err(|_| TransferError::Late("the destination to verify its copy"))??;
+        self.rounds = Some(rounds);
+        Ok(())
+    }
+
+    /// Gives the source's word, and returns the destination's. After a failure it may have arrived.
+    pub async fn go(&mut self, word: Word) -> Result<Word> {
+        let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
+        let told = timeout_at(self.deadline, rounds.go(word)).await;
         told.map_err(|_| TransferError::Late("the destination to take over"))?
     }
 

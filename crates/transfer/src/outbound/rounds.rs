@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stillpoint_api::Progress;
 use stillpoint_copy::{Convergence, Next, RoundEnd, Sample, Urgency};
+use stillpoint_handoff::Word;
 use stillpoint_machine::{MachineError, PAGE_BYTES, Saved, SavedAhead};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
@@ -134,15 +135,21 @@ impl Rounds {
         let cargo = Cargo::Saved { bytes: state_length(&saved.bytes)?, checksum: saved.checksum };
         self.shared.state.lock().post(cargo, saved.bytes.clone().into());
         self.shared.work.notify_one();
-        let outcome = async {
-            self.wait_until(|state| state.is_round_over() || state.runs_there, false).await?;
-            self.shared.leave_the_link();
-            self.wait_until(|state| state.runs_there, false).await
-        }
-        .await;
+        self.wait_until(|state| state.is_round_over() || state.is_ready, false).await?;
+        self.shared.leave_the_link();
+        let ready = self.wait_until(|state| state.is_ready, false).await;
+        self.report();
+        ready
+    }
+
+    pub async fn go(&mut self, word: Word) -> Result<Word> {
+        self.shared.state.lock().go = Some((word, false));
+        self.shared.work.notify_one();
+        let outcome = self.wait_until(|state| state.last_word.is_some(), false).await;
         self.report();
         // The word may have come while the streams were being replaced.
-        if self.shared.state.lock().runs_there { Ok(()) } else { outcome }
+        let last_word = self.shared.state.lock().last_word;
+        last_word.ok_or_else(|| outcome.err().unwrap_or(TransferError::Stopped))
     }
 
     fn begin_round(&mut self, add: impl FnOnce(&mut State)) {

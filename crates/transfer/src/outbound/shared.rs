@@ -7,6 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Phase, Progress};
 use stillpoint_copy::{Backlog, Claim, Layout, Page, Urgency};
+use stillpoint_handoff::Word;
 use stillpoint_machine::{LANE_PAGES, Machine, PAGE_BYTES};
 use stillpoint_runstate::AttemptId;
 use stillpoint_wire::{Network, Peer};
@@ -32,7 +33,7 @@ pub(super) struct Shared {
     /// thus wakes one thread.
     pub work: Notify,
     /// Wakes the copy when a round or a stream has ended, a long first round is about to, or the
-    /// guest runs.
+    /// destination is ready.
     pub news: Notify,
 }
 
@@ -55,7 +56,10 @@ pub(super) struct State {
     pub welcomed: usize,
     /// Why a stream of this generation has ended.
     pub failure: Option<TransferError>,
-    pub runs_there: bool,
+    pub is_ready: bool,
+    /// The source's go, and whether a stream of this generation has taken it.
+    pub go: Option<(Word, bool)>,
+    pub last_word: Option<Word>,
     pub copying: Option<Copying>,
 }
 
@@ -68,6 +72,7 @@ struct Parcel {
 pub(super) enum Work {
     Pages(Vec<Page>),
     Parcel(Cargo, Bytes),
+    Go(Word),
 }
 
 impl Shared {
@@ -215,7 +220,9 @@ impl State {
             round_trip: None,
             welcomed: 0,
             failure: None,
-            runs_there: false,
+            is_ready: false,
+            go: None,
+            last_word: None,
             copying: None,
         }
     }
@@ -249,10 +256,15 @@ impl State {
         if let Some(parcel) = &mut self.parcel {
             parcel.is_in_flight = false;
         }
+        self.go = self.go.map(|(word, _)| (word, false));
         (self.welcomed, self.failure) = (0, None);
     }
 
     fn take_parcel(&mut self) -> Option<Work> {
+        if let Some((word, is_taken @ false)) = &mut self.go {
+            *is_taken = true;
+            return Some(Work::Go(*word));
+        }
         let parcel = self.parcel.as_mut().filter(|parcel| !parcel.is_in_flight)?;
         parcel.is_in_flight = true;
         Some(Work::Parcel(parcel.cargo.clone(), parcel.bytes.clone()))

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Buf;
 use parking_lot::Mutex;
 use stillpoint_copy::{Claim, HANDSHAKE_BYTES, Packets, Urgency};
+use stillpoint_handoff::Word;
 use stillpoint_machine::{Lane, MachineError};
 use stillpoint_wire::{Stream, UNPACED_WRITES, Unsent};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
@@ -48,8 +49,8 @@ struct Sender<'a> {
     unsent: Option<Arc<Unsent>>,
 }
 
-/// Carries work until something fails or the destination says that the guest runs.
-pub(super) async fn run(shared: &Shared, generation: u32) -> Result<()> {
+/// Carries work until something fails or the destination gives its last word.
+pub(super) async fn run(shared: &Shared, generation: u32) -> Result<Word> {
     // A handshake that waited behind whole copies would be taken for a dead link.
     let (claim, alarm) = (shared.claim(HANDSHAKE_BYTES), shared.link.alarm());
     let claim =
@@ -111,7 +112,7 @@ async fn listen(
     packets: Packets,
     window: &Window,
     welcome: &Notify,
-) -> Result<()> {
+) -> Result<Word> {
     let mut is_welcome = false;
     loop {
         let reply = within(SILENCE, frame::read(&mut reader)).await?;
@@ -119,7 +120,11 @@ async fn listen(
         let Ok(reply) = reply else { continue };
         let unexpected = || TransferError::Malformed(format!("the reply {reply:?} is out of turn"));
         match &reply {
-            Reply::Runs => return Ok(()),
+            Reply::Ended(word) => return Ok(*word),
+            Reply::Ready => {
+                shared.state.lock().is_ready = true;
+                shared.news.notify_one();
+            }
             Reply::Refused(reason) => return Err(TransferError::Refused(reason.clone())),
             Reply::Unknown(name) => {
                 return Err(TransferError::Refused(format!("its release does not know `{name}`")));
@@ -171,6 +176,7 @@ impl Sender<'_> {
             self.ping_until(window.room(layout.window_bytes(round_trip))).await?;
             match self.ping_until(shared.next_work(&layout)).await? {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
+                Work::Go(word) => self.send_small(&Frame::Go(word)).await?,
                 Work::Pages(pages) => {
                     // If this stream cannot fill the link, a second would only slow the host further.
                     if self.is_paced() {
@@ -278,10 +284,15 @@ impl Sender<'_> {
     }
 
     async fn ping(&mut self) -> Result<()> {
-        let mut ping = Vec::new();
-        frame::append(&mut ping, &Frame::Ping);
-        self.shared.link.note_small_sent(self.packets, ping.len());
-        self.write(&mut &ping[..]).await
+        self.send_small(&Frame::Ping).await
+    }
+
+    /// It takes no turn at the link.
+    async fn send_small(&mut self, frame: &Frame) -> Result<()> {
+        let mut bytes = Vec::new();
+        frame::append(&mut bytes, frame);
+        self.shared.link.note_small_sent(self.packets, bytes.len());
+        self.write(&mut &bytes[..]).await
     }
 
     /// It needs no time limit: a destination that does not read stops answering too.

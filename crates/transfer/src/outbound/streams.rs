@@ -39,10 +39,10 @@ impl Streams {
             let shared = shared.clone();
             Runner::start(shared.link.has_threads(), async move {
                 match stream::run(&shared, generation).await {
-                    Ok(()) => {
-                        shared.state.lock().runs_there = true;
-                        let early = "the guest runs there before it was sent";
-                        shared.note_failure(TransferError::Malformed(early.into()));
+                    Ok(word) => {
+                        shared.state.lock().last_word = Some(word);
+                        let early = "it has given up its copy";
+                        shared.note_failure(TransferError::Refused(early.into()));
                     }
                     Err(cause) => shared.note_failure(cause),
                 }

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_machine::{
     Checksums, LANE_PAGES, Lane, Machine, MachineError, PAGE_BYTES, PageNumber, Result, Saved,
-    SavedAhead, Shape, Status,
+    SavedAhead, Shape, Status, StoredMark,
 };
 use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Request};
 
@@ -103,6 +103,14 @@ fn unsupported<T>() -> Result<T> {
 impl Machine for MemoryMachine {
     fn shape(&self) -> &Shape {
         &self.shape
+    }
+
+    fn instance(&self) -> u64 {
+        0
+    }
+
+    async fn follow_mark(&self, _: AttemptId, _: Arc<dyn StoredMark>) -> Result<()> {
+        Ok(())
     }
 
     fn pid(&self) -> u32 {

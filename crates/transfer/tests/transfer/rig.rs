@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_api::Progress;
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_machine::{Machine, PAGE_BYTES, Shape};
 use stillpoint_runstate::{AttemptId, Epoch, Ticket};
 use stillpoint_transfer::testing::{MemoryMachine, MemoryNetwork};
@@ -155,6 +155,7 @@ impl Rig {
         let attempt = self.plan.attempt.ticket.attempt;
         let saved = self.source.seal(attempt, Epoch::default(), outbound.cursor()).await?;
         outbound.hand_over(&saved).await?;
+        assert_eq!(outbound.go(Mark::Given.into()).await?, Mark::Ran.into());
         assert_eq!(self.destination.checksum(), self.source.checksum());
         assert_eq!(self.destination.log(), self.source.log());
         Ok(())
@@ -164,9 +165,10 @@ impl Rig {
     pub async fn receive(&self) {
         if let Ok(saved) = self.inbound.saved().await {
             self.destination.arrive(&saved).await.expect("the copy is exact");
-            self.inbound.announce(Ok(()));
+            assert_eq!(self.inbound.ready().await, Mark::Given.into());
+            self.inbound.announce(Ok(Mark::Ran.into()));
         }
-        self.inbound.close();
+        self.inbound.announce(Err("it has ended its part".into()));
         std::future::pending().await
     }
 

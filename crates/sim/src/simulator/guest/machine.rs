@@ -1,10 +1,12 @@
 //! The `Hypervisor` and `Machine` interfaces, over simulated processes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use stillpoint_handoff::{Mark, Marker};
 use stillpoint_history::{Event, Fault, Harm};
 use stillpoint_machine::*;
 use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Refusal, Request};
@@ -12,6 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::lane::PageLane;
+use super::marks::SharedMark;
 use super::process::{Copy, Process, invalid};
 use super::vcpus::{Memory, term};
 use crate::simulator::dice::pass;
@@ -24,11 +27,13 @@ pub struct Computer {
     host: String,
     truth: Arc<Truth>,
     processes: Mutex<Vec<Arc<Process>>>,
+    marks: Mutex<Vec<Arc<SharedMark>>>,
 }
 
 impl Computer {
     pub fn new(host: &str, truth: &Arc<Truth>) -> Arc<Self> {
-        Arc::new(Self { host: host.into(), truth: truth.clone(), processes: Mutex::default() })
+        let (processes, marks) = Default::default();
+        Arc::new(Self { host: host.into(), truth: truth.clone(), processes, marks })
     }
 
     pub fn processes(&self) -> Vec<Arc<Process>> {
@@ -37,14 +42,16 @@ impl Computer {
         processes.clone()
     }
 
+    /// As when the machine loses power.
     pub fn kill_guests(&self) {
+        self.marks.lock().clear();
         self.processes().iter().for_each(|guest| guest.end(true));
     }
 
     /// The guests notice that their daemon has died or gone silent.
     pub fn lose_engine(&self) {
         for process in self.processes() {
-            process.post(|copy| drop(copy.order(&Order::EngineGone, Instant::now())));
+            process.post(Copy::lose_engine);
         }
     }
 }
@@ -80,12 +87,25 @@ impl Driver {
 #[async_trait]
 impl Hypervisor for Driver {
     async fn launch(&self, shape: &Shape, origin: Origin) -> Result<Arc<dyn Machine>> {
-        let Computer { host, truth, processes } = &*self.computer;
+        let Computer { host, truth, processes, .. } = &*self.computer;
         self.delay(50).await;
         self.run_short()?;
         let process = Process::new(truth, host, shape, origin)?;
         processes.lock().push(process.clone());
         Ok(self.handle(process))
+    }
+
+    fn create_mark(&self, label: &[u8], mark: Mark) -> Result<Arc<dyn StoredMark>> {
+        self.run_short()?;
+        let mark = Arc::new(SharedMark::new(label, mark));
+        self.computer.marks.lock().extend((!self.life.is_dead()).then(|| mark.clone()));
+        Ok(mark)
+    }
+
+    fn marks(&self) -> Result<Vec<Arc<dyn StoredMark>>> {
+        let marks = &mut *self.computer.marks.lock();
+        marks.retain(|mark| !mark.is_removed.load(Relaxed));
+        Ok(marks.iter().map(|mark| mark.clone() as _).collect())
     }
 
     async fn adopt(&self) -> Result<Vec<Arc<dyn Machine>>> {
@@ -151,6 +171,18 @@ impl Machine for Handle {
 
     fn pid(&self) -> u32 {
         self.process.pid
+    }
+
+    fn instance(&self) -> u64 {
+        self.process.pid.into()
+    }
+
+    async fn follow_mark(&self, attempt: AttemptId, mark: Arc<dyn StoredMark>) -> Result<()> {
+        self.ask(move |copy| {
+            copy.marker = Marker::new(attempt, mark);
+            Ok(())
+        })
+        .await
     }
 
     async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer> {

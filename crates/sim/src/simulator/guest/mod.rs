@@ -2,6 +2,7 @@
 
 mod lane;
 mod machine;
+mod marks;
 mod process;
 mod vcpus;
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stillpoint_handoff::Marker;
 use stillpoint_history::{Event, Execution, Nanos};
 use stillpoint_machine::{MachineError, Origin, Result, Saved, Shape, Start};
 use stillpoint_runstate::*;
@@ -38,6 +39,7 @@ pub struct Copy {
     pub host: String,
     pub shape: Shape,
     pub authority: Authority,
+    pub marker: Marker,
     pub memory: Memory,
     pub vcpus: Vcpus,
     pub dirty_limit: Option<u32>,
@@ -80,6 +82,7 @@ impl Process {
             host: host.into(),
             shape: shape.clone(),
             authority,
+            marker: Marker::default(),
             memory,
             vcpus,
             dirty_limit: None,
@@ -301,27 +304,31 @@ impl Copy {
         Ok(outcome?)
     }
 
+    pub fn lose_engine(&mut self) {
+        for order in self.marker.take_back().into_iter().chain([Order::EngineGone]) {
+            drop(self.order(&order, Instant::now()));
+        }
+    }
+
     pub fn order(&mut self, order: &Order, deadline: Instant) -> Result<Answer> {
         if Authority::order_stops(order) {
             self.stop_by(deadline)?;
         }
-        let outcome = self.authority.order(order);
+        let outcome = self.marker.permit(order).and_then(|()| self.authority.order(order));
         note!(self.stage, "{self}: {order:?}: {outcome:?}");
         let name = format!("{order:?}");
         let name = name.split([' ', '(']).next().unwrap_or_default();
         let fate = if outcome.is_ok() { "accepted" } else { "refused" };
         self.stage.mark(format_args!("guest: {name} is {fate}"));
-        match (order, &outcome) {
-            (Order::EngineGone, _) => self.dirty_limit = None,
-            (Order::Relinquish(_), Ok(_)) => self.truth.relinquished(self),
-            _ => {}
+        if *order == Order::EngineGone {
+            self.dirty_limit = None;
         }
         Ok(outcome?)
     }
 
     /// Without a parcel, it is for a snapshot.
     pub fn save(&self, parcel: Option<Parcel>) -> Saved {
-        if parcel.is_none() && matches!(self.state().tenure, Tenure::Sealed(_)) {
+        if parcel.is_none() && !self.state().tenure.has_right() {
             self.stage.mark("guest: a sealed copy is salvaged");
             self.truth.salvaging(self);
         }

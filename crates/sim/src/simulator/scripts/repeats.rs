@@ -1,7 +1,9 @@
 //! A controller's calls that reach a host again, and late.
 
 use stillpoint_handoff::{AttemptId, GuestId, Ticket};
-use stillpoint_wire::{Attempt, GuestFacts, HostClient, Identity, Peer, Plan};
+use stillpoint_wire::{
+    Attempt, GuestFacts, HostClient, Identity, Mandate, Peer, Plan, Prepared, SigningKey,
+};
 
 use super::*;
 use crate::simulator::operator::OWNER;
@@ -34,6 +36,19 @@ impl Scene {
             shares_link: false,
         }
     }
+
+    async fn prepare(&self, plan: Plan) -> Result<Prepared> {
+        let prepare = |boot| {
+            let (plan, mandate) = (plan.clone(), mandate(&plan, A));
+            self.as_controller(B, async move |host| host.prepare(plan, mandate, boot).await)
+        };
+        let Prepared::Restarted { boot } = prepare(0).await? else { panic!("any boot will do") };
+        prepare(boot).await
+    }
+}
+
+fn mandate(plan: &Plan, other: &str) -> Mandate {
+    Mandate { signed: SigningKey::insecure(0).sign("ticket", &plan.attempt), peer: peer(other) }
 }
 
 #[test]
@@ -56,7 +71,7 @@ fn a_late_prepare_does_not_replace_a_copy_that_may_have_run() {
         scene.fault(Kind::KillGuest, B, ms(0)).await.await.unwrap();
         sleep(ms(10)).await;
         let plan = scene.plan(id.parse().unwrap());
-        let refusal = scene.as_controller(B, async |host| host.prepare(plan).await).await;
+        let refusal = scene.prepare(plan).await;
         assert_eq!(refusal.unwrap_err().code, Code::TooLate);
         drop(reached);
     });
@@ -67,7 +82,9 @@ fn a_late_send_does_not_start_a_second_copy() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
         let plan = scene.plan(AttemptId(1));
-        let refusal = scene.as_controller(A, async |host| host.send(plan, peer(B)).await).await;
+        let refusal = scene
+            .as_controller(A, async |host| host.send(plan.clone(), mandate(&plan, B)).await)
+            .await;
         assert_eq!(refusal.unwrap_err().code, Code::AlreadyMigrating);
         drop(reached);
         assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
@@ -82,7 +99,9 @@ fn a_late_send_does_not_touch_a_guest_that_has_left_and_come_back() {
             assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
         }
         let plan = scene.plan(AttemptId(1));
-        let refusal = scene.as_controller(A, async |host| host.send(plan, peer(B)).await).await;
+        let refusal = scene
+            .as_controller(A, async |host| host.send(plan.clone(), mandate(&plan, B)).await)
+            .await;
         assert_eq!(refusal.unwrap_err().code, Code::NotHere);
         sleep(ms(1000)).await;
         scene.until_copy(A, runs).await;
@@ -95,7 +114,7 @@ fn a_prepare_that_overtakes_its_twin_does_not_abort_the_move() {
         let cut = scene.cut(Some(CONTROLLER), Some(B), ms(100)).await;
         let id = scene.start(move_to(B)).await;
         let plan = scene.plan(id.parse().unwrap());
-        scene.as_controller(B, async |host| host.prepare(plan).await).await.unwrap();
+        scene.prepare(plan).await.unwrap();
         cut.await.unwrap();
         assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
     });

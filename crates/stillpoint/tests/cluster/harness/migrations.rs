@@ -5,8 +5,8 @@ use stillpoint_lab::Reached;
 
 use super::*;
 
-pub const STEPS: [Step; 5] =
-    [Step::Copying, Step::FinalPause, Step::Sealed, Step::Verified, Step::Committed];
+pub const STEPS: [Step; 6] =
+    [Step::Copying, Step::FinalPause, Step::Sealed, Step::Verified, Step::Given, Step::Committed];
 
 pub fn moving(guest: &str, to: &str) -> NewMigration {
     NewMigration { guest: guest.into(), to: Some(to.into()), ..NewMigration::default() }

@@ -1,0 +1,45 @@
+//! How long an attempt stops its guest, and where the time goes.
+
+use std::time::Duration;
+
+use stillpoint_api::{BlackoutParts, Progress};
+use tokio::time::Instant;
+
+/// A final pause. It begins before the guest stops and ends after it goes on, so its length is
+/// never less than the guest's own figure.
+pub struct Blackout {
+    pub limit: Duration,
+    began: Instant,
+    /// When each of its steps ended.
+    laps: Vec<Instant>,
+}
+
+impl Blackout {
+    pub fn begin(limit: Duration) -> Self {
+        Self { limit, began: Instant::now(), laps: Vec::new() }
+    }
+
+    pub fn lap(&mut self) {
+        self.laps.push(Instant::now());
+    }
+
+    /// The guest went on so long `ago`. An attempt reports the longest of its final pauses.
+    pub fn end(self, ago: Duration, progress: &mut Progress) {
+        let last_lap = self.laps.last().copied().unwrap_or(self.began);
+        let ended = last_lap + last_lap.elapsed().saturating_sub(ago);
+        let ms = |time: Duration| time.as_secs_f64() * 1e3;
+        if progress.blackout_ms > Some(ms(ended - self.began)) {
+            return;
+        }
+        let mut since = self.began;
+        // Steps that were not reached took no time.
+        let [stop_ms, last_pages_ms, seal_ms, handoff_ms] = std::array::from_fn(|step| {
+            let lap = self.laps.get(step).copied().unwrap_or(ended);
+            ms(lap - std::mem::replace(&mut since, lap))
+        });
+        progress.blackout_ms = Some(ms(ended - self.began));
+        progress.blackout_parts =
+            Some(BlackoutParts { stop_ms, last_pages_ms, seal_ms, handoff_ms });
+        progress.overran = ended - self.began > self.limit;
+    }
+}

@@ -1,0 +1,62 @@
+//! What hosts and controllers say to each other about an attempt.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::Progress;
+use stillpoint_handoff::{Mark, Word};
+
+use crate::{Attempt, Peer, Signed};
+
+/// What a host needs to finish its part without the controller that began it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mandate {
+    /// Lets it speak of the attempt to a ledger that has forgotten it.
+    pub signed: Signed<Attempt>,
+    /// The other host.
+    pub peer: Peer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Prepared {
+    Ready,
+    /// The call was meant for an earlier run of the daemon, and did nothing.
+    Restarted {
+        boot: u64,
+    },
+}
+
+/// A host's word, for the other host.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    pub word: Word,
+    /// How long a destination has had the guest, by which its source ends the blackout's clock.
+    pub running_for: Option<Duration>,
+}
+
+impl From<Word> for Statement {
+    fn from(word: Word) -> Self {
+        Self { word, running_for: None }
+    }
+}
+
+/// A host's word, for the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub statement: Statement,
+    /// Why the attempt failed, if this host knows.
+    pub reason: Option<String>,
+    /// The figures that this host has. A destination has only the checksums.
+    pub progress: Option<Progress>,
+}
+
+impl Report {
+    pub fn of(word: Word) -> Self {
+        Self { statement: word.into(), reason: None, progress: None }
+    }
+
+    pub fn finished(mark: Mark) -> Self {
+        Self::of(Word { finished: true, ..mark.into() })
+    }
+}
