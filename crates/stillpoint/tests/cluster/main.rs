@@ -20,6 +20,7 @@ mod labs;
 mod links;
 mod moves;
 mod network;
+mod oom;
 mod power;
 mod restarts;
 mod scenarios;

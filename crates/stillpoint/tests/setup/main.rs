@@ -1,6 +1,9 @@
 //! Tests on clusters that are formed as an operator forms them.
 
+mod isolation;
 mod joining;
+mod machines;
+mod real_limits;
 mod released;
 mod revoking;
 mod site;

@@ -1,0 +1,165 @@
+//! A host is one machine.
+
+use std::fs;
+
+use crate::isolation::{Machine, until};
+use crate::site::Site;
+
+/// Host a on a machine of its own at address 11, with a guest.
+fn site() -> (Site, Machine) {
+    let site = Site::with_controller();
+    site.join("a", "a");
+    let machine = Machine::boot(&site, "first");
+    machine.start(&site, "a", 11, "");
+    site.ok("guest create vm --host a --memory 1MiB");
+    (site, machine)
+}
+
+fn is_lost(site: &Site, guest: &str) -> bool {
+    site.ok("guest list --state lost").contains(guest)
+}
+
+/// For host a, whose daemon is stopped and whose guest runs.
+fn assert_not_safe(site: &Site) {
+    site.ok("host cordon a");
+    site.run("host list --state silent", |hosts| hosts.contains("\na "));
+    assert!(site.host("a")["safe_to_reboot"] == false && !is_lost(site, "vm"));
+}
+
+#[test]
+fn a_clone_gets_the_name_neither_from_a_live_host_nor_from_a_silent_one() {
+    let (site, first) = site();
+    let pid = site.json("guest show vm")["pid"].clone();
+    // It has the first one's key, machine id and the very same data folder.
+    let clone = Machine::boot(&site, "clone");
+    clone.start(&site, "a", 12, "");
+    clone.wait_for_log("a is another machine");
+    site.wait_until_up_at("a", 11);
+
+    first.stop_daemon();
+    assert_not_safe(&site);
+    clone.stop_daemon();
+    clone.start(&site, "a", 12, "");
+    clone.wait_for_log("is silent and may still run guests");
+    assert_not_safe(&site);
+
+    first.start(&site, "a", 11, "");
+    assert_eq!(site.json("guest show vm")["pid"], pid);
+}
+
+#[test]
+fn a_machine_that_takes_over_a_hosts_address_is_not_believed() {
+    let (site, first) = site();
+    first.stop_daemon();
+    site.join("a", "again");
+    let second = Machine::boot(&site, "second");
+    second.start(&site, "again", 11, "");
+    second.wait_for_log("a is another machine");
+    assert_not_safe(&site);
+}
+
+#[test]
+fn a_host_stays_itself_through_restarts_reboots_new_addresses_and_lost_folders() {
+    let (site, mut machine) = site();
+    let pid = site.json("guest show vm")["pid"].clone();
+    machine.stop_daemon();
+    fs::remove_dir_all(site.path("a/host-data")).unwrap();
+    machine.start(&site, "a", 12, "");
+    site.wait_until_up_at("a", 12);
+    assert_eq!(site.json("guest show vm")["pid"], pid);
+
+    for (address, loses_folder) in [(12, false), (12, true), (13, false)] {
+        // Until it is gone its namespace's number is taken, so this one's differs.
+        let rebooted = Machine::boot(&site, "first");
+        drop(std::mem::replace(&mut machine, rebooted));
+        if loses_folder {
+            fs::remove_dir_all(site.path("a/host-data")).unwrap();
+        }
+        machine.start(&site, "a", address, "");
+        until("the guest is lost", || is_lost(&site, "vm"));
+        site.wait_until_up_at("a", address);
+        site.ok("guest delete vm");
+        site.ok("guest create vm --host a --memory 1MiB");
+    }
+}
+
+#[test]
+fn two_machines_with_guests_under_one_name_are_flagged_and_both_drained() {
+    let (mut site, first) = site();
+    first.stop_daemon();
+    site.stop(0);
+    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    site.start("controller --config first/controller.toml");
+    site.join("a", "again");
+    let second = Machine::boot(&site, "second");
+    second.start(&site, "again", 12, "");
+    site.ok("guest create other --host a --memory 1MiB");
+    site.join_and_start("b", "@21");
+
+    first.start(&site, "a", 11, "");
+    until("a is flagged", || site.host("a")["problems"][0]["code"] == "second_machine");
+    assert_eq!(site.host("a")["state"], "up");
+    site.refused("guest create more --host a --memory 1MiB", 3, "second machine");
+
+    // While the first cannot be asked, emptying the second is not enough.
+    first.stop_daemon();
+    site.refused("drain a --wait-blocked 1s", 1, "second machine");
+    assert_eq!(site.json("guest show other")["host"], "b");
+    assert_eq!(site.host("a")["safe_to_reboot"], false);
+
+    first.start(&site, "a", 11, "");
+    until("a is safe", || site.host("a")["safe_to_reboot"] == true);
+    assert_eq!(site.json("guest show vm")["host"], "b");
+    assert_eq!(site.host("a")["problems"], serde_json::json!([]));
+}
+
+#[test]
+fn a_machine_cannot_be_renamed_over_its_guests() {
+    let (site, machine) = site();
+    machine.stop_daemon();
+    site.join("b", "b");
+    site.refused("host --config b/host.toml --data-dir a/host-data", 2, "folder of host a");
+    // A new folder says nothing, and neither does one of 0.2.1.
+    machine.start(&site, "b", 11, "");
+    machine.wait_for_log("has the address of a, whose guests still run");
+    assert!(site.host("b").is_null());
+}
+
+#[test]
+fn a_reinstalled_machine_takes_a_retired_name_and_the_retired_one_stays_out() {
+    let (mut site, retired) = site();
+    site.join_and_start("b", "@21");
+    let early = site.ok("invite a --address @12");
+    retired.stop_daemon();
+    site.ok("host retire a");
+    site.ok(&format!("join {early} --dir early"));
+    assert_eq!(site.host("a")["state"], "retired");
+
+    // A new key alone does not bring back guests that were given up.
+    site.join("a", "new");
+    retired.start(&site, "new", 11, "");
+    retired.wait_for_log("still runs guests from before");
+    retired.stop_daemon();
+    assert!(is_lost(&site, "vm"));
+
+    let reinstalled = Machine::boot(&site, "reinstalled");
+    reinstalled.start(&site, "new", 12, "--data-dir empty");
+    site.wait_until_up_at("a", 12);
+    site.ok("guest create fresh --host a --memory 1MiB");
+    site.ok("migrate fresh --to b");
+
+    for loses_ledger in [false, true] {
+        if loses_ledger {
+            site.stop(0);
+            fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+            site.start("controller --config first/controller.toml");
+            site.wait_until_up_at("a", 12);
+        }
+        fs::write(retired.file("log"), "").unwrap();
+        retired.start(&site, "a", 11, "");
+        retired.wait_for_log("revoked");
+        retired.stop_daemon();
+        site.wait_until_up_at("a", 12);
+    }
+    site.ok("migrate fresh --to a");
+}

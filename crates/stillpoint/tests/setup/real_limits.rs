@@ -1,0 +1,89 @@
+//! A host takes no guest that its machine cannot keep.
+
+use std::fs;
+
+use crate::isolation::{Machine, until};
+use crate::site::Site;
+
+const MIB: u64 = 1 << 20;
+
+/// Host a on a machine of its own, and the ordinary hosts b and c.
+fn site(limit_mib: u64, flags: &str) -> (Site, Machine) {
+    let mut site = Site::with_controller();
+    site.join("a", "a");
+    let machine = Machine::boot(&site, "a");
+    fs::write(machine.file("sys/fs/cgroup/memory.max"), (limit_mib * MIB).to_string()).unwrap();
+    machine.start(&site, "a", 11, flags);
+    site.wait_until_up_at("a", 11);
+    site.join_and_start("b", "@21");
+    site.join_and_start("c", "@22");
+    (site, machine)
+}
+
+#[test]
+fn a_host_offers_most_of_its_cgroup_and_takes_only_what_is_left_of_it() {
+    let (site, machine) = site(1000, "");
+    assert_eq!(site.host("a")["memory_bytes"], 900 * MIB);
+    site.ok("guest create mover --host b --memory 64MiB");
+
+    let use_up = |mib: u64| {
+        fs::write(machine.file("sys/fs/cgroup/memory.current"), (mib * MIB).to_string()).unwrap()
+    };
+    use_up(930);
+    site.refused("guest create new --host a --memory 64MiB", 3, "real memory");
+    site.refused("migrate mover --to a", 1, "real memory");
+    assert_eq!(site.json("guest show mover")["host"], "b");
+
+    use_up(800);
+    site.ok("migrate mover --to a");
+}
+
+#[test]
+fn a_create_goes_on_to_a_host_that_really_has_the_memory() {
+    let (site, _machine) = site(64, "--memory 1TiB");
+    assert_ne!(site.json("guest create vm --memory 64MiB")["host"], "a");
+}
+
+#[test]
+fn memory_that_an_accepted_copy_has_not_touched_is_not_given_twice() {
+    let (site, _machine) = site(64, "--memory 1GiB --link 1Mbit");
+    site.ok("guest create first --host b --memory 16MiB");
+    site.ok("guest create second --host c --memory 16MiB");
+    let id = site.json("migrate first --to a --detach")["id"].as_str().unwrap().to_owned();
+    until("pages flow", || {
+        site.json(&format!("migration show {id}"))["sent_bytes"].as_u64() > Some(0)
+    });
+    site.refused("migrate second --to a", 1, "real memory");
+    site.refused("guest create third --host a --memory 16MiB", 3, "real memory");
+
+    site.ok(&format!("migration cancel {id}"));
+    site.ok("guest create third --host a --memory 16MiB");
+}
+
+#[test]
+fn a_host_whose_shutdown_is_due_takes_no_guests_and_can_be_drained() {
+    let (site, machine) = site(1 << 20, "--memory 1TiB");
+    site.ok("guest create resident --host a --memory 1MiB");
+    site.ok("guest create mover --host b --memory 1MiB");
+    let schedule = machine.file("run/systemd/shutdown/scheduled");
+    fs::write(&schedule, "USEC=1800000000000000\nWARN_WALL=1\nMODE=reboot\n").unwrap();
+
+    // Before the next heartbeat, only the host itself knows.
+    site.refused("guest create new --host a --memory 1MiB", 3, "a reboot is scheduled");
+    until("a is flagged", || site.host("a")["problems"][0]["code"] == "shutdown_due");
+    assert_eq!(site.host("a")["state"], "up");
+    assert!(site.ok("host list").contains("shutdown_due"));
+    site.refused("migrate mover --to a", 3, "a reboot is scheduled");
+
+    // It has by far the most room, and is not even tried.
+    assert_ne!(site.json("guest create new --memory 1MiB")["host"], "a");
+    assert_eq!(site.json("migrate mover")["to"], "c");
+    site.ok("drain c");
+    assert_eq!(site.json("guest show mover")["host"], "b");
+    assert_eq!(site.json("migration list --state aborted")["migrations"], serde_json::json!([]));
+    site.ok("drain a");
+
+    site.ok("host uncordon a");
+    fs::remove_file(schedule).unwrap();
+    site.ok("migrate mover --to a");
+}
