@@ -26,6 +26,10 @@ When both machines have guests, the name passes to the second as soon as the fir
 both. The record is then marked unaudited. Otherwise it would look vacant until the audit, and the first machine
 would take it back.
 
+The rule as first written stranded guests under a ledger restored from before a machine was replaced: the dead
+machine kept the name, and retiring it would not have let the living one in. Only a machine that once had the name can
+have guests, so an unaudited record now yields to one, unless it was seen beside the recorded machine.
+
 ## A retired name
 
 The first plan let a heartbeat end a retirement if its marks differed from the retired machine's. That fails three

@@ -109,29 +109,31 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
     let Some(old) = record_of(view, name).filter(|_| !is_on_record(view, name, new)) else {
         return Ok(());
     };
-    let host = &view.hosts[name];
+    let (host, then) = (&view.hosts[name], &old.facts.machine);
+    let mut record = old.clone();
     if old.was_retired {
-        if has_guests {
+        if has_guests && (then.is_unknown() || then.boot == new.machine.boot) {
             let detail = format!("this machine still runs guests from before {name} was retired");
             return Err(Problem::new(Code::Forbidden, detail + "; reboot it"));
         }
-        let record = HostRecord { facts: new.clone(), was_retired: false, ..old.clone() };
+        (record.facts, record.was_retired) = (new.clone(), false);
         edit.put(Key::Host(name.to_owned()), &record);
         return Ok(());
     }
+    let known = old.rivals.iter().position(|rival| {
+        rival.facts.machine.boot == new.machine.boot || look_alike(&rival.facts, new)
+    });
     let has_stopped = old.silent || old.facts.address == new.address;
     // Where the record says nothing, only guests show that this is the machine that had them.
-    let looks_the_same =
-        if old.facts.machine.is_unknown() { has_guests } else { look_alike(&old.facts, new) };
-    let is_the_same = has_stopped && looks_the_same;
-    // A name that stands for no guests may pass on. One with guests needs it, to be drained.
-    let may_succeed = host.audited && host.is_vacant() && (has_stopped || has_guests);
-
-    let mut record = old.clone();
-    let is_this = |rival: &Rival| {
-        rival.facts.machine.boot == new.machine.boot || look_alike(&rival.facts, new)
+    let is_the_same =
+        has_stopped && if then.is_unknown() { has_guests } else { look_alike(&old.facts, new) };
+    let may_succeed = match host.audited {
+        // A name that stands for no guests may pass on. One with guests needs it, to be drained.
+        true => host.is_vacant() && (has_stopped || has_guests),
+        // Only a machine that had the name can have guests, so this ledger may be from before that.
+        false => has_stopped && has_guests && known.is_none(),
     };
-    let known = record.rivals.iter().position(is_this);
+
     if let Some(known) = known.filter(|_| is_the_same || may_succeed || !has_guests) {
         record.rivals.remove(known);
     }
@@ -145,7 +147,7 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
         edit.put(Key::Host(name.to_owned()), &record);
         return Ok(());
     }
-    if has_guests && known.is_none() && record.rivals.len() < MAX_RIVALS {
+    if has_guests && host.audited && known.is_none() && record.rivals.len() < MAX_RIVALS {
         tracing::warn!(host = name, address = new.address, "a second machine has this name");
         record.rivals.push(Rival { facts: new.clone() });
     }
