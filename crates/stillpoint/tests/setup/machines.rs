@@ -118,7 +118,8 @@ fn a_machine_cannot_be_renamed_over_its_guests() {
     let (site, machine) = site();
     machine.stop_daemon();
     site.join("b", "b");
-    site.refused("host --config b/host.toml --data-dir a/host-data", 2, "folder of host a");
+    machine.start(&site, "b", 12, "--data-dir a/host-data");
+    machine.wait_for_log("is the folder of host a");
     // A new folder says nothing, and neither does one of 0.2.1.
     machine.start(&site, "b", 11, "");
     machine.wait_for_log("has the address of a, whose guests still run");
