@@ -65,9 +65,7 @@ impl Command {
                 let snapshot = client.snapshot(&id).await?;
                 unless_interrupted(fetch(client, &snapshot, &output), "Nothing goes on.")
                     .await
-                    .with_context(|| {
-                        format!("{} was not written", output.display())
-                    })?;
+                    .with_context(|| format!("{} was not written", output.display()))?;
                 if !is_stdout(&output) {
                     let size = bytes(snapshot.file_bytes);
                     session.show(&snapshot, |_| format!("wrote {size} to {}", output.display()));
