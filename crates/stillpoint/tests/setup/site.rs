@@ -31,7 +31,7 @@ impl Site {
     }
 
     /// In `line`, `@N` is the address of machine N.
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_stillpoint"));
         command.args(line.replace('@', &format!("{}.", self.network)).split(' '));
         command.current_dir(&self.root).env("STILLPOINT_CONFIG", "first/client.json");
