@@ -1,5 +1,6 @@
 //! Tests on clusters that are formed as an operator forms them.
 
+mod adoption;
 mod isolation;
 mod joining;
 mod machines;
