@@ -91,6 +91,7 @@ impl Controller {
             has = self.tell_own(name, peer, has).await?;
         }
 
+        let members = self.members_for(name, evidence.asked).await;
         let permit = self.audits.acquire().await;
         let was_up = self.store.view().host_is(name, |host| host.is_up());
         let mut is_stale = false;
@@ -112,7 +113,10 @@ impl Controller {
             match &unfiled {
                 Some((facts, boot)) => self.file(edit, evidence, facts, *boot),
                 None if !view.host_is(name, |host| host.is_one_machine()) => {}
-                None => safety::judge(edit, evidence, inventory.stored_cordon, self.wall_ms()),
+                None => {
+                    let Some(members) = &members else { return };
+                    safety::judge(edit, evidence, inventory.stored_cordon, members, self.wall_ms());
+                }
             }
         });
         repairs.await?;

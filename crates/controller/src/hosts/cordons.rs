@@ -2,8 +2,8 @@
 
 use stillpoint_api::{self as api, Code, Cordoned, Host, NewCordon, Problem, Result, Uncordon};
 
+use super::majority;
 use super::mark::{self, Cordon, CordonId, Mark};
-use super::safety;
 use crate::Controller;
 use crate::key::{Key, hash, hash_with};
 use crate::record::Subject;
@@ -30,7 +30,22 @@ pub fn check_reason(reason: Option<&str>) -> Result<()> {
     }
 }
 
+/// A ledger that has restarted may lack a cordon, and a new mark would then end it for good.
+fn check_known(view: &View, host: &HostEntry) -> Result<()> {
+    let subject = Subject::Host(host.name.clone());
+    let has_answered = |name: &str| view.host_is(name, |host| host.audited);
+    if host.audited || host.mark.retired || view.record.carriers_of(&subject).any(has_answered) {
+        return Ok(());
+    }
+    Err(Problem::unsent(format!(
+        "neither {} nor a host that keeps its cordons has answered since the ledger started",
+        host.name
+    )))
+}
+
+/// Whether the host can be given one more cordon.
 pub fn check_room(view: &View, host: &HostEntry) -> Result<()> {
+    check_known(view, host)?;
     if host.mark.cordons.len() + mark::unwritten_cordons(view, host).count() < MAX_CORDONS {
         return Ok(());
     }
@@ -144,6 +159,7 @@ pub fn end(
         let detail = format!("{MAX_RECEIPTS} uncordons are remembered already");
         return Err(Problem::new(Code::Overloaded, detail));
     }
+    check_known(view, host)?;
     let chosen = choose(view, host, which, request.caller)?;
     let ids: Vec<CordonId> = chosen.iter().map(|cordon| cordon.id).collect();
     let cordoned = request.amend(edit, host, |mark| {
@@ -151,7 +167,7 @@ pub fn end(
         mark.is_cordoned()
     })?;
     if !host.mark.ledger_members.is_empty() {
-        edit.touch(safety::majority_guard());
+        edit.touch(majority::guard());
     }
     let plain = chosen.iter().filter(|cordon| cordon.drain.is_none());
     let ended = plain.map(|cordon| cordon.id).collect();
@@ -261,8 +277,6 @@ impl Controller {
                 tracing::warn!(host = name, by = caller, cordon = %id, owner, "uncordoned by force");
             }
         }
-        // A forgotten uncordon is the safe mistake, and a night has thousands, so the archivists
-        // learn of those with their next heartbeat.
         self.publish([Subject::Host(name.into())]).await;
         let host = self.show_host(name)?;
         Ok(match cordoned {

@@ -6,6 +6,7 @@
 mod edit;
 mod follow;
 mod freshness;
+mod members;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,6 +44,7 @@ pub struct Store {
     state: Mutex<State>,
     /// Apart from the rest, so that it can be read under the view.
     freshness: Mutex<freshness::Freshness>,
+    roster: members::Roster,
     /// Rings whenever claims are released, for the planner, which never waits for one.
     pub released: Alarm,
 }

@@ -66,7 +66,7 @@ impl Fleet {
             asked: Instant::now(),
             barred: &[],
         };
-        self.edit(|edit| safety::judge(edit, &evidence, told, 0));
+        self.edit(|edit| safety::judge(edit, &evidence, told, &Ok(Vec::new()), 0));
     }
 }
 

@@ -1,6 +1,7 @@
 //! The pure parts, on a view that takes each edit as the ledger would.
 
 mod attempts;
+mod cordons;
 mod drains;
 mod placement;
 mod record;
@@ -14,7 +15,7 @@ use stillpoint_wire::{Attempt, GuestFacts, HostFacts};
 use tokio::time::Instant;
 
 use crate::attempts::{Move, amend, record};
-use crate::hosts::cordons::{self, Request};
+use crate::hosts::cordons::{Request, end};
 use crate::key::{Key, Pool};
 use crate::records::*;
 use crate::store::Edit;
@@ -154,6 +155,6 @@ impl Fleet {
     fn uncordon(&mut self, name: &str) {
         let request = Request { caller: "ops", hash: self.view.revision, wall_ms: 0 };
         let which = stillpoint_api::Uncordon::default();
-        self.edit(|edit| cordons::end(edit, &edit.view.hosts[name], &which, request)).unwrap();
+        self.edit(|edit| end(edit, &edit.view.hosts[name], &which, request)).unwrap();
     }
 }

@@ -1,5 +1,9 @@
 //! What a drain says, and how its command exits, when it cannot do all that was asked.
 
+use anyhow::ensure;
+use stillpoint_lab::LedgerKind;
+use tokio::process::{Child, Command};
+
 use crate::harness::*;
 
 fn order(hosts: &[&str]) -> NewDrain {
@@ -83,7 +87,7 @@ async fn a_drain_that_is_done_fails_for_a_host_that_this_run_never_saw_safe() {
     lab.wait_for_drain(&id, DrainState::Done).await;
     let outage = lab.fault(FaultKind::Kill, A).await;
     eventually("the host is silent", async || {
-        anyhow::ensure!(lab.host(A).await.state == HostState::Silent);
+        ensure!(lab.host(A).await.state == HostState::Silent);
         Ok(())
     })
     .await;
@@ -133,4 +137,65 @@ async fn a_selector_that_matches_no_host_or_a_label_given_twice_is_an_error() {
     let twice = serde_json::from_str::<NewDrain>(r#"{"labels": {"rack": "r0", "rack": "r1"}}"#);
     assert!(twice.unwrap_err().to_string().contains("duplicate"));
     assert_eq!(lab.api.drains(Filter::default()).await.unwrap().items, []);
+}
+
+/// Starts the host again at the member's address, as on one machine.
+async fn move_beside(lab: &Lab, host: &str, member: &str) -> Child {
+    let value_of = |argv: &[String], flag| argv.iter().position(|word| word == flag).unwrap() + 1;
+    let theirs = lab.node(member).unwrap().argv;
+    let mut address: std::net::SocketAddr = theirs[value_of(&theirs, "--listen")].parse().unwrap();
+    address.set_port(address.port() + 2);
+    let mut argv = lab.node(host).unwrap().argv;
+    for flag in ["--listen", "--advertise"] {
+        let place = value_of(&argv, flag);
+        argv[place] = address.to_string();
+    }
+    lab.fault(FaultKind::Kill, host).await;
+    let log = std::fs::File::options().append(true).open(lab.log_of(host)).unwrap();
+    let daemon = Command::new(&argv[0]).args(&argv[1..]).stderr(log).kill_on_drop(true).spawn();
+    eventually("it answers there", async || Ok(lab.api.host_stats(host).await?)).await;
+    daemon.unwrap()
+}
+
+/// Waits until the drain calls only so many hosts safe, and each other one is blocked for `cause`.
+async fn wait_for(lab: &Lab, id: &str, safe: usize, cause: &str) -> Vec<String> {
+    eventually("the drain stands so", async || {
+        let drain = lab.api.drain(id).await?;
+        let cordoned = drain.hosts.iter().filter(|host| host.cordoned).count();
+        let blocked = drain.blockers.iter().filter(|it| it.reason.contains(cause)).count();
+        let hosts = drain.hosts.iter().filter(|host| host.safe_to_reboot);
+        let names: Vec<_> = hosts.map(|host| host.name.clone()).collect();
+        assert!(names.len() <= 1, "two members of three may go down: {drain:?}");
+        ensure!(names.len() == safe && blocked == cordoned - safe, "{drain:?}");
+        Ok(names)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn only_as_many_members_are_safe_to_reboot_as_the_ledger_can_spare() {
+    let lab = Lab::with(|config| {
+        (config.ledger, config.controllers, config.hosts) = (LedgerKind::Etcd, 3, 5);
+    })
+    .await;
+    let member_on = |host: &str| host.replace("host", "ledger");
+    let mut daemons = Vec::new();
+    for host in [A, B, C] {
+        daemons.push(move_beside(&lab, host, &member_on(host)).await);
+    }
+    let id = lab.drain(&[A, B, C]).await;
+    let first = wait_for(&lab, &id, 1, "was called safe to reboot").await.remove(0);
+
+    // Its job ends the cordon before its member is back.
+    let reboot = lab.fault(FaultKind::Kill, &member_on(&first)).await;
+    eventually("the ledger writes", async || Ok(lab.api.uncordon(&first).await?)).await;
+    wait_for(&lab, &id, 0, &format!("{} does not serve", member_on(&first))).await;
+    let others = lab.cli("drain host-3 host-4").await;
+    assert_eq!(others.done().lines().count(), 2, "these carry no member");
+    lab.undo(reboot).await.unwrap();
+    wait_for(&lab, &id, 1, "was called safe to reboot").await;
+
+    // A host is safe only while the rest hold.
+    lab.fault(FaultKind::Kill, &member_on(&first)).await;
+    wait_for(&lab, &id, 0, "does not serve").await;
 }
