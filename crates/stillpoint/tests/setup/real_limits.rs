@@ -87,3 +87,16 @@ fn a_host_whose_shutdown_is_due_takes_no_guests_and_can_be_drained() {
     fs::remove_file(schedule).unwrap();
     site.ok("migrate mover --to a");
 }
+
+#[test]
+fn a_copy_under_way_does_not_land_where_a_shutdown_has_become_due() {
+    let (site, machine) = site(1024, "--link 8Mbit");
+    site.ok("guest create mover --host b --memory 4MiB --write-rate 0B/s");
+    let id = site.json("migrate mover --to a --detach")["id"].as_str().unwrap().to_owned();
+    let show = || site.json(&format!("migration show {id}"));
+    until("pages flow", || show()["sent_bytes"].as_u64() > Some(0));
+    fs::write(machine.file("run/systemd/shutdown/scheduled"), "MODE=poweroff\n").unwrap();
+    until("the move ends", || !show()["outcome"].is_null());
+    assert!(show()["reason"].to_string().contains("poweroff is scheduled"), "{}", show());
+    assert_eq!(site.json("guest show mover")["host"], "b");
+}
