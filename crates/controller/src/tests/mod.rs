@@ -3,6 +3,7 @@
 mod attempts;
 mod cordons;
 mod drains;
+mod machines;
 mod placement;
 mod record;
 mod repair;
