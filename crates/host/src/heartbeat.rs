@@ -16,12 +16,13 @@ impl Host {
         loop {
             let beat = self.heartbeat(boot);
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.entropy.draw()).await;
-            match (&pulse, heard.replace(pulse.is_ok())) {
-                (Ok(_), None | Some(false)) => info!("a controller answers"),
-                (Err(problem), None | Some(true)) => {
-                    warn!(%problem, "no controller takes the heartbeat")
+            // A refusal says what to do, so it is logged even after a time without an answer.
+            let news = pulse.as_ref().err().map(|it| (!it.retryable).then(|| it.detail.clone()));
+            if heard.replace(news.clone()) != Some(news) {
+                match &pulse {
+                    Ok(_) => info!("a controller answers"),
+                    Err(problem) => warn!(%problem, "no controller takes the heartbeat"),
                 }
-                _ => {}
             }
             let _ = timeout(rest, self.beat_now.notified()).await;
         }
