@@ -1,6 +1,7 @@
 //! Several real controllers and many lightweight hosts in one thread, on a clock that skips ahead.
 
 mod limits;
+mod lost_ledger;
 mod packing;
 mod rig;
 mod sharing;

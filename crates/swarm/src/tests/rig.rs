@@ -61,11 +61,13 @@ type Node = (Arc<dyn Endpoint>, Arc<Tasks>);
 struct Socket {
     identity: Identity,
     nodes: Arc<Mutex<BTreeMap<String, Node>>>,
+    calls: Arc<AtomicUsize>,
 }
 
 #[async_trait]
 impl Network for Socket {
     async fn call(&self, to: &Peer, request: Bytes, budget: Duration) -> Result<Bytes> {
+        self.calls.fetch_add(1, Relaxed);
         let node = self.nodes.lock().get(&to.address).cloned();
         let ((endpoint, tasks), from) =
             (node.ok_or_else(|| Problem::unsent("refused"))?, self.identity.clone());
@@ -98,13 +100,14 @@ pub struct Writes {
 /// How late one controller's watch brings each change.
 pub type Lag = Arc<Mutex<Duration>>;
 
-#[derive(Clone)]
 struct SlowLedger(Arc<dyn Ledger>, Arc<Writes>, Lag);
 
+struct SlowSource(Arc<Memory>, Arc<Writes>, Lag);
+
 #[async_trait]
-impl LedgerSource for SlowLedger {
+impl LedgerSource for SlowSource {
     async fn open(&self) -> ledger::Result<Arc<dyn Ledger>> {
-        Ok(Arc::new(self.clone()))
+        Ok(Arc::new(SlowLedger(self.0.open().await?, self.1.clone(), self.2.clone())))
     }
 }
 
@@ -150,6 +153,9 @@ pub struct Rig {
     pub controllers: Vec<(Arc<Controller>, Arc<Tasks>)>,
     pub hosts: Vec<(Arc<LightHost>, Arc<Tasks>)>,
     pub writes: Arc<Writes>,
+    pub ledger: Arc<Memory>,
+    /// Between any two nodes.
+    pub calls: Arc<AtomicUsize>,
     /// For each controller.
     pub lags: Vec<Lag>,
 }
@@ -166,12 +172,20 @@ impl Rig {
     pub async fn begin(controllers: usize, limits: Limits, shapes: &[Shape]) -> Self {
         let (nodes, writes) =
             (Arc::<Mutex<BTreeMap<String, Node>>>::default(), Arc::<Writes>::default());
-        let ledger = Memory::new().open().await.unwrap();
-        let socket = |identity| Arc::new(Socket { identity, nodes: nodes.clone() });
+        let (ledger, calls) = (Arc::new(Memory::new()), Arc::<AtomicUsize>::default());
+        let socket =
+            |identity| Arc::new(Socket { identity, nodes: nodes.clone(), calls: calls.clone() });
         let addresses: Vec<String> =
             (0..controllers).map(|number| format!("controller-{number}")).collect();
         let lags = addresses.iter().map(|_| Lag::default()).collect();
-        let mut rig = Self { controllers: Vec::new(), hosts: Vec::new(), writes, lags };
+        let mut rig = Self {
+            controllers: Vec::new(),
+            hosts: Vec::new(),
+            writes,
+            lags,
+            ledger: ledger.clone(),
+            calls: calls.clone(),
+        };
         for (address, seed) in addresses.iter().zip(0..) {
             let (config, tasks) = (
                 ControllerConfig {
@@ -183,7 +197,7 @@ impl Rig {
             let start = Controller::start(
                 config,
                 socket(Identity::Controller),
-                Arc::new(SlowLedger(
+                Arc::new(SlowSource(
                     ledger.clone(),
                     rig.writes.clone(),
                     rig.lags[seed as usize].clone(),
