@@ -88,7 +88,7 @@ impl<'a> Chooser<'a> {
                 continue;
             }
             if !is_movable(view, guest) {
-                let stuck = view.open_attempts(id).find_map(|it| stuck::blocker(it, self.now));
+                let stuck = stuck::of_guest(view, source, id, self.now);
                 blockers.extend(stuck.map(|reason| (id, reason)));
                 continue;
             }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use stillpoint_api::Blocker;
 use stillpoint_handoff::GuestId;
 
 use super::record::Loss;
-use crate::records::{AttemptRecord, DrainId, DrainRecord};
-use crate::view::View;
+use crate::records::{AttemptRecord, DrainId, DrainRecord, GuestRecord};
+use crate::view::{Stored, View};
 
 /// A record's losses may fill it up to this, which leaves a transaction room for the rest.
 const MAX_RECORD_BYTES: usize = 940 << 10;
@@ -17,34 +18,53 @@ pub fn lost_before(view: &View, hosts: &[String]) -> BTreeSet<GuestId> {
     hosts.iter().flat_map(|name| &view.hosts[name].lost).copied().collect()
 }
 
-/// Those in its record, and those that the view shows while it runs.
-pub fn losses(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
-    let mut losses = order.lost.clone();
+/// The guests that have gone missing while it runs, and that its record does not name yet.
+fn missing<'v>(view: &'v View, id: DrainId, order: &DrainRecord) -> Vec<&'v Stored<GuestRecord>> {
     if order.ended.is_some() {
-        return losses;
+        return Vec::new();
     }
-    let named: BTreeSet<GuestId> = losses.iter().map(|loss| loss.id).collect();
+    let named: BTreeSet<GuestId> = order.lost.iter().map(|loss| loss.id).collect();
+    let is_old = |guest| order.lost_before.as_ref().is_some_and(|before| before.contains(&guest));
     let is_drained = |name: &str| view.host_is(name, |host| host.is_drained_by(id));
     let is_concerned = |record: &AttemptRecord| {
         let lasted_ms = record.elapsed.map(|elapsed| elapsed.as_millis() as u64);
         let was_open = lasted_ms.is_none_or(|lasted| record.recorded_ms + lasted >= order.stamp);
         record.drain() == Some(id) || was_open && is_drained(&record.ticket().from)
     };
-    let guests = view.losses.guests().map(|guest| &view.guests[&guest]);
-    for guest in guests.filter(|guest| view.is_lost(guest)) {
-        let guest_id = guest.facts.id;
-        let is_new = order.lost_before.as_ref().map(|before| !before.contains(&guest_id));
-        let attempt = view.losses.last_attempt(guest_id);
-        let was_here = is_new.is_some() && is_drained(&guest.host);
-        if (was_here || attempt.is_some_and(|attempt| is_concerned(&view.attempts[&attempt])))
-            && is_new != Some(false)
-            && !named.contains(&guest_id)
-        {
-            let (name, host) = (guest.facts.name.clone(), guest.host.clone());
-            losses.push(Loss { id: guest_id, name, host, attempt });
-        }
+    let is_ours = |guest: &&Stored<GuestRecord>| {
+        let attempt = view.losses.last_attempt(guest.facts.id);
+        order.lost_before.is_some() && is_drained(&guest.host)
+            || attempt.is_some_and(|attempt| is_concerned(&view.attempts[&attempt]))
+    };
+    let new = view.losses.guests().filter(|guest| !named.contains(guest) && !is_old(*guest));
+    new.map(|guest| &view.guests[&guest]).filter(is_ours).collect()
+}
+
+/// Those in its record, and those that the view shows while it runs.
+pub fn losses(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
+    let new = missing(view, id, order).into_iter().filter(|guest| view.is_lost(guest));
+    let new = new.map(|guest| Loss {
+        id: guest.facts.id,
+        name: guest.facts.name.clone(),
+        host: guest.host.clone(),
+        attempt: view.losses.last_attempt(guest.facts.id),
+    });
+    order.lost.iter().cloned().chain(new).collect()
+}
+
+/// The missing guests that may be on a host that has not answered. The drain cannot end before it
+/// knows, or it might report a success that hides a loss.
+pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
+    if view.has_all_answers() {
+        return Vec::new();
     }
-    losses
+    let doubtful = missing(view, id, order).into_iter().filter(|guest| !view.is_lost(guest));
+    let blocker = |guest: &Stored<GuestRecord>| Blocker {
+        guest: guest.facts.name.clone(),
+        host: guest.host.clone(),
+        reason: view.lost(guest).detail,
+    };
+    doubtful.map(blocker).collect()
 }
 
 /// The same, as far as its record has room. That is for 160 at the least.

@@ -7,7 +7,7 @@ use stillpoint_handoff::Side;
 use tokio::time::Instant;
 
 use super::forecast::time_left;
-use super::losses::losses;
+use super::losses::{doubts, losses};
 use super::stuck;
 use crate::records::{DrainId, DrainRecord, Ending};
 use crate::view::{HostEntry, View};
@@ -45,11 +45,12 @@ fn is_cordoned_by(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
 pub fn ending(view: &View, id: DrainId, order: &DrainRecord) -> Option<Ending> {
     order.ended.or_else(|| {
         let mut stages = order.hosts.iter().map(|name| stage(&view.hosts[name], id, order));
-        stages.try_fold(Ending::Done, |so_far, stage| match stage {
+        let ending = stages.try_fold(Ending::Done, |so_far, stage| match stage {
             Stage::Emptying => None,
             Stage::Released => Some(Ending::Cancelled),
             Stage::Finished => Some(so_far),
-        })
+        });
+        ending.filter(|_| doubts(view, id, order).is_empty())
     })
 }
 
@@ -78,7 +79,7 @@ pub fn describe(
         state: DrainState::Running,
         dry_run: false,
         hosts: Vec::with_capacity(order.hosts.len()),
-        blockers: Vec::new(),
+        blockers: if is_behind { Vec::new() } else { doubts(view, id, order) },
         lost,
         in_flight: view.in_flight.get(&id).map_or(0, |attempts| attempts.len() as u32),
         moved_guests,

@@ -2,13 +2,27 @@
 
 use std::time::Duration;
 
+use stillpoint_handoff::GuestId;
 use tokio::time::Instant;
 
-use crate::records::AttemptRecord;
-use crate::view::Stored;
+use crate::records::{AttemptRecord, Life};
+use crate::view::{HostEntry, Stored, View};
 
 /// Longer than a daemon takes to restart, or to be found silent.
 const PATIENCE: Duration = Duration::from_secs(6);
+
+/// A large guest fills its memory for a while.
+const STARTING: Duration = Duration::from_secs(30);
+
+/// Why a guest that cannot be moved now blocks the drain of its host, if it does.
+pub fn of_guest(view: &View, host: &HostEntry, id: GuestId, now: Instant) -> Option<String> {
+    let guest = &view.guests[&id];
+    if guest.life == Life::Starting {
+        return (now >= guest.since + STARTING).then(|| "it has not finished starting".to_owned());
+    }
+    let mut attempts = view.attempts_of(host).filter(|record| record.attempt.guest.id == id);
+    attempts.find_map(|record| blocker(record, now))
+}
 
 /// Why this attempt, which is not settled, blocks a drain of one of its hosts.
 pub fn blocker(record: &Stored<AttemptRecord>, now: Instant) -> Option<String> {

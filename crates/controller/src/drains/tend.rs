@@ -22,14 +22,16 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 impl Controller {
     pub(crate) async fn tend_drain(&self, id: DrainId, alarm: &Alarm) {
-        let mut hosts = 0;
+        let (mut hosts, mut has_doubts) = (0, false);
         let outcome = self.store.transact_in_batches(|edit| {
             let order = edit.view.drains.get(&id).filter(|order| order.ended.is_none());
             let Some(order) = order else { return };
             hosts = order.hosts.len() as u32;
+            has_doubts = !losses::doubts(edit.view, id, order).is_empty();
             tend(edit, id, order, self.wall_ms());
         });
-        if outcome.await.is_err() {
+        // A doubt ends with news of some other host, which does not wake this chore.
+        if outcome.await.is_err() || has_doubts {
             sleep(RETRY_AFTER).await;
             alarm.ring();
         }

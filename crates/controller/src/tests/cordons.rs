@@ -7,6 +7,7 @@ use crate::drains::overlap::must_follow;
 use crate::drains::tend::tend;
 use crate::hosts::cordons;
 use crate::placement::Selector;
+use crate::recovery::{Stage, set_stage};
 
 impl Fleet {
     fn cordon(&mut self, name: &str, hash: u64, reason: &str) -> stillpoint_api::Result<()> {
@@ -127,6 +128,44 @@ fn a_cordon_and_a_drain_of_format_1_open_and_end() {
     fleet.tend(id);
     assert_eq!(fleet.report(id).state, DrainState::Done);
     assert!(fleet.view.hosts.values().all(HostEntry::takes_guests));
+}
+
+#[test]
+fn a_missing_guest_blocks_until_it_is_known_lost_and_stays_named_after_it_is_deleted() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    let id =
+        fleet.drain(&["a"], DrainRecord { lost_before: Some([].into()), ..Default::default() });
+    let set_life = |fleet: &mut Fleet, life| {
+        let record = GuestRecord { life, ..fleet.view.guests[&guest].record.clone() };
+        fleet.edit(|edit| edit.put(Key::Guest(guest), &record));
+    };
+    set_life(&mut fleet, Life::Lost);
+    fleet.find_empty("a");
+    fleet.tend(id);
+    let doubting = fleet.report(id);
+    assert_eq!((doubting.state, doubting.lost.len()), (DrainState::Blocked, 0));
+    assert!(doubting.hosts[0].safe_to_reboot && doubting.blockers[0].guest == "g1");
+
+    fleet.edit(|edit| set_stage(edit, Stage::Gathered));
+    fleet.tend(id);
+    set_life(&mut fleet, Life::Deleted);
+    let done = fleet.report(id);
+    assert_eq!((done.state, done.lost.len()), (DrainState::Done, 1));
+}
+
+#[test]
+fn no_mark_is_written_over_one_that_only_silent_hosts_have() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    fleet.cordon("a", 1, "").unwrap();
+    let mut set_audited = |name: &str, audited| {
+        let record = fleet.host(name).record.as_ref().unwrap().record.clone();
+        fleet.edit(|edit| edit.put(Key::Host(name.into()), &HostRecord { audited, ..record }));
+        fleet.cordon("a", fleet.view.revision, "").map_err(|problem| problem.code)
+    };
+    assert_eq!(set_audited("a", Incarnation(0)), Ok(()));
+    assert_eq!(set_audited("b", Incarnation(0)), Err(Code::Unreachable));
+    assert_eq!(set_audited("a", NOW), Ok(()));
 }
 
 #[test]
