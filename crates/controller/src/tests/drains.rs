@@ -240,11 +240,11 @@ fn a_drain_is_blocked_only_when_nothing_else_can_move() {
     fleet.silence("a");
     assert_eq!((fleet.report(id).state, fleet.report(id).blockers.len()), (DrainState::Running, 1));
     let attempt = fleet.start(of_b, "x");
-    fleet.hear(&attempt, Side::Destination, HostMark::Ran);
+    fleet.decide(&attempt, |it| it.hear(Side::Source, HostMark::Given.into()));
     assert_eq!(fleet.report(id).state, DrainState::Running);
     fleet.silence("x");
     let report = fleet.report(id);
-    assert_eq!((report.state, report.moved_guests), (DrainState::Blocked, 1));
+    assert_eq!((report.state, report.moved_guests), (DrainState::Blocked, 0));
     assert!(report.blockers[1].reason.contains("stopped copy"), "{report:?}");
 }
 

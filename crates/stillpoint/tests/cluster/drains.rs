@@ -61,12 +61,18 @@ async fn a_host_is_not_safe_to_reboot_while_it_keeps_a_stopped_copy() {
     let trap = lab.trap(Step::Committed, |_| true).unwrap();
     let id = lab.drain(&[A]).await;
     let reached = patiently("the commit", trap.sprung()).await;
+    // A destination that merely waits would give the guest back.
+    let silence = lab.fault(FaultKind::Freeze, &reached.attempt.ticket.to).await;
     for _ in 0..10 {
         assert!(!lab.api.drain(&id).await.unwrap().hosts[0].safe_to_reboot);
         assert_eq!(lab.guest_processes(Some(A)).len(), 1);
         sleep(A_WHILE).await;
     }
+    let blocked = lab.wait_for_drain(&id, DrainState::Blocked).await;
+    assert!(blocked.blockers[0].reason.contains("stopped copy"), "{blocked:?}");
+    assert!(!blocked.hosts[0].safe_to_reboot && blocked.moved_guests == 0, "{blocked:?}");
     drop(reached);
+    lab.recover(silence).await;
     lab.wait_for_drain(&id, DrainState::Done).await;
 }
 
