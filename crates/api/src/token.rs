@@ -1,7 +1,12 @@
 //! The records of tokens. A token itself is signed, and is stored nowhere.
 
+use std::time::Instant;
+
+use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+use crate::{Code, Problem, Result};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Token {
@@ -16,4 +21,29 @@ pub struct Token {
 
 pub fn is_token_id(text: &str) -> bool {
     text.len() == 32 && text.bytes().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
+}
+
+pub fn revoked_token() -> Problem {
+    Problem::new(Code::Unauthorized, "the token has been revoked")
+}
+
+/// What a call is about, which says who can judge its token.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Concern<'a> {
+    /// By name or id. Its host could serve the call alone.
+    Guest(&'a str),
+    /// By id. Its host could serve the call alone.
+    Snapshot(&'a str),
+    Fleet,
+}
+
+/// A controller's word on tokens.
+#[async_trait]
+pub trait TokenCheck: Send + Sync {
+    /// Whether its view of the ledger is current, so that it serves every call.
+    fn is_ready(&self) -> bool;
+
+    /// Refuses a token that is revoked, or may be. Unless the call concerns the fleet, it returns by
+    /// `due` and needs no ledger.
+    async fn check_token(&self, id: &str, concern: Concern<'_>, due: Instant) -> Result<()>;
 }

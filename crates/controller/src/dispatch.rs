@@ -81,6 +81,9 @@ impl Controller {
                         tracing::info!(%id, hosts = drain.hosts.len(), "a drain is {state}");
                     }
                 }
+                Event::Withdrawal(guest, delivery) => {
+                    self.take_up_withdrawal(view, (guest, delivery))
+                }
                 Event::Finished => self.attend_trimming(view),
             }
         }
@@ -93,6 +96,7 @@ impl Controller {
         view.hosts.keys().for_each(|name| self.attend_host(view, name, true));
         view.open.iter().for_each(|(_, id)| self.attend_attempt(view, *id));
         view.running_drains().for_each(|(id, _)| self.attend_drain(view, id));
+        view.withdrawals.keys().for_each(|key| self.take_up_withdrawal(view, *key));
         self.attend_trimming(view);
     }
 

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_runstate::DeliveryId;
 use twox_hash::XxHash3_64;
 
 use crate::records::DrainId;
@@ -28,6 +29,12 @@ pub enum Key {
     Turns(DrainId),
     /// Of an uncordon, by its request.
     Receipt(u64),
+    /// Of a failed pause, until the guest has confirmed it.
+    Withdrawal(GuestId, DeliveryId),
+    /// One bucket of the names that deleted guests had.
+    UsedNames(u16),
+    /// Has no value. The ledger has lost guests, so any name may have been used.
+    NamesLost,
     Seat(Seat),
     /// Has no value. Whatever adds load to the host rewrites it, so two decisions that each counted
     /// the host's room or attempts cannot both be made.
@@ -82,6 +89,12 @@ impl Key {
             "drain" => Self::Drain(rest.parse().ok()?),
             "turns" => Self::Turns(rest.parse().ok()?),
             "receipt" => Self::Receipt(rest.parse().ok()?),
+            "withdrawal" => {
+                let (guest, delivery) = rest.split_once('/')?;
+                Self::Withdrawal(guest.parse().ok()?, delivery.parse().ok()?)
+            }
+            "used-names" => Self::UsedNames(rest.parse().ok()?),
+            "names-lost" => Self::NamesLost,
             "seat" => {
                 let (pool, number) = rest.split_once('/')?;
                 let pool =
@@ -114,6 +127,9 @@ impl fmt::Display for Key {
             Self::Receipt(request) => write!(f, "receipt/{request}"),
             Self::Seat(Seat { pool: Pool::Fleet, number }) => write!(f, "seat/fleet/{number}"),
             Self::Seat(Seat { pool: Pool::Drain(id), number }) => write!(f, "seat/{id}/{number}"),
+            Self::Withdrawal(guest, delivery) => write!(f, "withdrawal/{guest}/{delivery}"),
+            Self::UsedNames(bucket) => write!(f, "used-names/{bucket}"),
+            Self::NamesLost => f.write_str("names-lost"),
             Self::HostGuard(name) => write!(f, "host-guard/{name}"),
             Self::NameGuard(bucket) => write!(f, "name-guard/{bucket}"),
         }

@@ -34,9 +34,11 @@ mod service;
 mod store;
 #[cfg(test)]
 mod tests;
+mod token_check;
 mod tokens;
 mod trim;
 mod view;
+mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -106,11 +108,6 @@ impl Controller {
         spawn(controller.clone().end_gatherings());
         spawn(controller.clone().plan());
         controller
-    }
-
-    /// Whether its view of the ledger is current, so that it serves every call.
-    pub fn is_ready(&self) -> bool {
-        self.store.is_current()
     }
 
     /// Whether hosts should look for another controller.

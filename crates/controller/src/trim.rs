@@ -77,6 +77,11 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         if due > now || edit.is_full() {
             return Some(next.map_or(due, |next| due.min(next)));
         }
+        if let Key::Guest(id) = key
+            && let Some((bucket, names)) = view.used_names.bucket_of(&view.guests[id].facts.name)
+        {
+            edit.put(Key::UsedNames(bucket), names);
+        }
         edit.delete(key.clone());
     }
     next

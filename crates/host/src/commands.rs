@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::MachineError;
-use stillpoint_runstate::{Answer, Command, Refusal, Request};
+use stillpoint_runstate::{Answer, Command, DeliveryId, Refusal, Request};
 use stillpoint_wire::Deliver;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -85,5 +85,13 @@ impl Deliver for Host {
             }
             outcome => outcome,
         }
+    }
+
+    async fn store_withdrawal(&self, guest: GuestId, request: &Request) -> Result<()> {
+        self.write_withdrawal(guest, request).await.map_err(|it| Problem::new(Code::Failed, it))
+    }
+
+    async fn erase_withdrawal(&self, guest: GuestId, delivery: DeliveryId) -> Result<()> {
+        self.remove_withdrawal(guest, delivery).await.map_err(|it| Problem::new(Code::Failed, it))
     }
 }

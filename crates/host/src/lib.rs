@@ -20,6 +20,7 @@ mod registry;
 mod service;
 mod snapshots;
 mod uplink;
+mod withdrawals;
 
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -102,6 +103,7 @@ impl Host {
         });
         host.adopt(adopted, marks)?;
         spawn(host.clone().keep_notes());
+        spawn(host.clone().resume_withdrawals());
         spawn(host.clone().beat());
         Ok(host)
     }

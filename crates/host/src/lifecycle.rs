@@ -18,7 +18,12 @@ use crate::{Host, problem_of};
 
 impl Host {
     /// Starts a new guest, or waits for the one that an earlier call with this id started.
-    pub(crate) async fn create_guest(&self, id: GuestId, mut guest: NewGuest) -> Result<()> {
+    pub(crate) async fn create_guest(
+        &self,
+        id: GuestId,
+        mut guest: NewGuest,
+        first_epoch: u64,
+    ) -> Result<()> {
         // The controller has refused misspelt keys, so these are a later release's.
         guest.unknown.clear();
         guest.check()?;
@@ -31,12 +36,12 @@ impl Host {
             Some(snapshot) => Origin::Snapshot {
                 path: self.snapshots.get(snapshot).await?.path,
                 start,
-                first_epoch: 0,
+                first_epoch,
             },
             None => Origin::New {
                 workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
                 start,
-                first_epoch: 0,
+                first_epoch,
             },
         };
         let facts =

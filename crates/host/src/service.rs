@@ -105,8 +105,14 @@ impl PeerService for Host {
 
 #[async_trait]
 impl HostService for Host {
-    async fn create(&self, _: Context, id: GuestId, guest: NewGuest, _: u64) -> Result<Guest> {
-        self.create_guest(id, guest).await?;
+    async fn create(
+        &self,
+        _: Context,
+        id: GuestId,
+        guest: NewGuest,
+        first_epoch: u64,
+    ) -> Result<Guest> {
+        self.create_guest(id, guest, first_epoch).await?;
         self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
     }
 
@@ -210,7 +216,7 @@ impl HostService for Host {
 
     async fn judge(&self, _: Context, token: Option<String>) -> Result<()> {
         match token.is_some_and(|id| self.is_revoked(&id)) {
-            true => Err(Problem::new(Code::Unauthorized, "the token has been revoked")),
+            true => Err(stillpoint_api::revoked_token()),
             false => Ok(()),
         }
     }

@@ -26,6 +26,8 @@ struct Addresses {
     /// In the order that the controllers asked for.
     live: Vec<String>,
     last_to_answer: Option<String>,
+    /// How many others have been tried in vain since this host's controller became stale.
+    others_tried: usize,
     /// Between heartbeats. It is longer than a second only in a large fleet.
     interval: Duration,
 }
@@ -52,8 +54,7 @@ impl Uplink {
     pub async fn heartbeat(&self, beat: &Heartbeat, jitter: f64) -> (Result<Pulse>, Duration) {
         let slowness = self.addresses.lock().interval.as_secs_f64().max(1.0);
         let (budget, start) = (BUDGET.mul_f64(slowness), Instant::now());
-        let pulse =
-            self.try_each(First::Assigned, budget, |to| Box::pin(to.heartbeat(beat.clone()))).await;
+        let pulse = self.find_pulse(beat, budget).await;
         let mut addresses = self.addresses.lock();
         let rest = match &pulse {
             Ok(pulse) => {
@@ -72,6 +73,29 @@ impl Uplink {
         (pulse, rest)
     }
 
+    /// A stale controller keeps the host unless another one is not. Each heartbeat tries just one
+    /// other, so that a ledger that is down for all only doubles their number.
+    async fn find_pulse(&self, beat: &Heartbeat, budget: Duration) -> Result<Pulse> {
+        let (mut from, mut pulse) = self
+            .try_each(First::Assigned, budget, |to| Box::pin(to.heartbeat(beat.clone())))
+            .await?;
+        let mut others = self.candidates(First::Assigned);
+        others.retain(|other| *other != from);
+        if !pulse.is_stale {
+            self.addresses.lock().others_tried = 0;
+        } else if !others.is_empty() {
+            let address = others.swap_remove(self.addresses.lock().others_tried % others.len());
+            let peer = Peer { identity: Identity::Controller, address };
+            let other = ControllerClient { network: &*self.network, peer: &peer, budget };
+            match other.heartbeat(beat.clone()).await {
+                Ok(better) if !better.is_stale => (from, pulse) = (peer.address, better),
+                _ => self.addresses.lock().others_tried += 1,
+            }
+        }
+        self.addresses.lock().last_to_answer = Some(from);
+        Ok(pulse)
+    }
+
     pub fn has_lone_controller(&self) -> bool {
         self.addresses.lock().live.len() <= 1
     }
@@ -81,7 +105,9 @@ impl Uplink {
         &self,
         call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
     ) -> Result<T> {
-        self.try_each(First::LastToAnswer, BUDGET, call).await
+        let (from, answer) = self.try_each(First::LastToAnswer, BUDGET, call).await?;
+        self.addresses.lock().last_to_answer = Some(from);
+        Ok(answer)
     }
 
     async fn try_each<T>(
@@ -89,17 +115,17 @@ impl Uplink {
         first: First,
         budget: Duration,
         call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
-    ) -> Result<T> {
-        let mut outcome = Err(Problem::unsent("no controller is configured"));
+    ) -> Result<(String, T)> {
+        let mut refusal = Problem::unsent("no controller is configured");
         for address in self.candidates(first) {
             let peer = Peer { identity: Identity::Controller, address };
-            outcome = call(ControllerClient { network: &*self.network, peer: &peer, budget }).await;
-            if !outcome.as_ref().is_err_and(|problem| problem.retryable) {
-                self.addresses.lock().last_to_answer = Some(peer.address);
-                break;
+            match call(ControllerClient { network: &*self.network, peer: &peer, budget }).await {
+                Ok(answer) => return Ok((peer.address, answer)),
+                Err(problem) if problem.retryable => refusal = problem,
+                Err(problem) => return Err(problem),
             }
         }
-        outcome
+        Err(refusal)
     }
 
     fn candidates(&self, first: First) -> Vec<String> {

@@ -1,5 +1,7 @@
 //! Carries a caller's command to its guest's authority, and cleans up after a lost reply.
 
+mod withdrawals;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +11,9 @@ use parking_lot::Mutex;
 use stillpoint_api::{Code, CommandCall, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{Answer, Command, DeliveryId, Epoch, Request};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
+use self::withdrawals::Withdrawals;
 use crate::Entropy;
 use crate::traffic::Traffic;
 
@@ -18,15 +21,8 @@ use crate::traffic::Traffic;
 /// and for threads that wake late on a saturated machine.
 pub const COMMAND_BUDGET: Duration = Duration::from_millis(1200);
 
-/// The most withdrawals that may wait for one guest. Further pauses are refused unsent.
-const MAX_WITHDRAWALS: usize = 1024;
-
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-
-/// A ledger that has forgotten a guest finds it again when its silent host returns, so a withdrawal
-/// does not give up on a missing guest at once.
-const SEARCH_FOR: Duration = Duration::from_secs(24 * 3600);
-const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// How long the error of a pause is held back, so that its withdrawal is stored first.
+const STORE_WITHIN: Duration = Duration::from_millis(200);
 
 /// Guests whose epoch is cached. Only those with a full window of receipts need an entry.
 const MAX_STAMPS: usize = 65_536;
@@ -38,27 +34,29 @@ pub trait Deliver: Send + Sync + 'static {
     /// explicit refusal, never after an unknown outcome.
     async fn deliver(&self, guest: GuestId, request: &Request, deadline: Instant)
     -> Result<Answer>;
-}
 
-#[derive(Default)]
-struct Memory {
-    stamps: BTreeMap<GuestId, Epoch>,
-    withdrawals: BTreeMap<GuestId, Vec<Request>>,
+    /// Puts it where it outlives this daemon, and is given to [`Courier::take_up`].
+    async fn store_withdrawal(&self, guest: GuestId, request: &Request) -> Result<()>;
+
+    /// Succeeds also if it is not there.
+    async fn erase_withdrawal(&self, guest: GuestId, delivery: DeliveryId) -> Result<()>;
 }
 
 pub struct Courier {
     entropy: Arc<Entropy>,
-    memory: Arc<Mutex<Memory>>,
+    stamps: Mutex<BTreeMap<GuestId, Epoch>>,
+    withdrawals: Withdrawals,
     traffic: Traffic<GuestId>,
 }
 
 impl Courier {
     pub fn new(entropy: Arc<Entropy>) -> Self {
-        Self { entropy, memory: Arc::default(), traffic: Traffic::default() }
+        let (stamps, withdrawals, traffic) = Default::default();
+        Self { entropy, stamps, withdrawals, traffic }
     }
 
-    /// Sends one delivery of a command. A pause that fails for a passing cause is withdrawn in the
-    /// background until the authority confirms it or the guest is gone.
+    /// Sends one delivery of a command. A pause that fails is withdrawn in the background until the
+    /// authority confirms it or the guest is gone.
     pub async fn send<D: Deliver>(
         &self,
         route: &Arc<D>,
@@ -71,20 +69,13 @@ impl Courier {
         let is_pause = matches!(command, Command::Pause { .. });
         if is_pause {
             self.traffic.check_pause(&guest)?;
-        }
-        let stamp = {
-            let memory = self.memory.lock();
-            if is_pause
-                && memory.withdrawals.get(&guest).is_some_and(|w| w.len() >= MAX_WITHDRAWALS)
-            {
-                return Err(Problem::new(
-                    Code::Overloaded,
-                    "too many earlier pauses of this guest are still being withdrawn",
-                ));
+            if self.withdrawals.is_full(guest) {
+                let detail = "too many earlier pauses of this guest are still being withdrawn";
+                return Err(Problem::new(Code::Overloaded, detail));
             }
-            // Without a stamp, a delivery that is delayed past the guest's memory could act twice.
-            seen_epoch.or(memory.stamps.get(&guest).copied()).unwrap_or(0)
-        };
+        }
+        // Without a stamp, a delivery that is delayed past the guest's memory could act twice.
+        let stamp = seen_epoch.or(self.stamps.lock().get(&guest).copied()).unwrap_or(0);
         let delivery = DeliveryId(self.entropy.draw());
         let under_way = self.traffic.enter(guest);
         let mut request = Request { id, delivery, seen_epoch: Some(stamp), caller, command };
@@ -97,62 +88,50 @@ impl Courier {
             outcome = route.deliver(guest, &request, deadline).await;
         }
         under_way.finish(&outcome);
-        // A passing refusal leaves no receipt, so a repeated message could still take a hold.
-        if is_pause && outcome.as_ref().is_err_and(|problem| problem.retryable && !problem.unsent) {
-            self.withdraw(route, guest, Request { command: Command::Withdraw, ..request });
+        if let (true, Err(problem)) = (is_pause, &mut outcome) {
+            self.withdraw(route, guest, request, problem).await;
         }
         outcome
     }
 
     fn remember_stamp(&self, guest: GuestId, epoch: Epoch) {
-        let stamps = &mut self.memory.lock().stamps;
+        let stamps = &mut *self.stamps.lock();
         if stamps.len() >= MAX_STAMPS {
             stamps.clear();
         }
         stamps.insert(guest, epoch);
     }
 
-    fn withdraw<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, request: Request) {
-        let mut memory = self.memory.lock();
-        let has_task = memory.withdrawals.contains_key(&guest);
-        memory.withdrawals.entry(guest).or_default().push(request);
-        if !has_task {
-            crate::spawn(keep_withdrawing(route.clone(), self.memory.clone(), guest));
+    /// Sends a withdrawal that some daemon has stored, and erases it when it is confirmed.
+    pub fn take_up<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, stored: Request) {
+        self.withdrawals.take_up(route, guest, stored);
+    }
+
+    async fn withdraw<D: Deliver>(
+        &self,
+        route: &Arc<D>,
+        guest: GuestId,
+        pause: Request,
+        problem: &mut Problem,
+    ) {
+        let request = Request { command: Command::Withdraw, ..pause };
+        if problem.outcome_unknown() || problem.code == Code::Failed {
+            let stored = self.withdrawals.send_and_store(route, guest, request);
+            if timeout(STORE_WITHIN, stored).await.is_err() {
+                problem.detail +=
+                    "; its withdrawal is not stored yet, so withdraw the pause yourself too";
+            }
+        } else if problem.retryable && !problem.unsent {
+            // A passing refusal leaves no receipt, so a repeated message could still take a hold.
+            self.withdrawals.send(route, guest, request);
         }
     }
-}
-
-/// Ends when the guest's list is empty: each confirmation shortens it, and so does each answer once
-/// the guest has been missing for [`SEARCH_FOR`].
-async fn keep_withdrawing<D: Deliver>(route: Arc<D>, memory: Arc<Mutex<Memory>>, guest: GuestId) {
-    let mut missing_since = None;
-    while let Some(request) = next_withdrawal(&memory, guest) {
-        let outcome = route.deliver(guest, &request, Instant::now() + COMMAND_BUDGET).await;
-        let is_missing = outcome.as_ref().is_err_and(|problem| {
-            matches!(problem.code, Code::NotFound | Code::NotHere | Code::Lost)
-        });
-        missing_since = is_missing.then(|| missing_since.unwrap_or_else(Instant::now));
-        if missing_since.is_some_and(|since| since.elapsed() < SEARCH_FOR) {
-            sleep(SEARCH_AGAIN_AFTER).await;
-        } else if outcome.is_err_and(|problem| problem.retryable) {
-            sleep(RETRY_AFTER).await;
-        } else if let Some(waiting) = memory.lock().withdrawals.get_mut(&guest) {
-            waiting.retain(|other| other.delivery != request.delivery);
-        }
-    }
-}
-
-fn next_withdrawal(memory: &Mutex<Memory>, guest: GuestId) -> Option<Request> {
-    let withdrawals = &mut memory.lock().withdrawals;
-    let next = withdrawals.get(&guest).and_then(|waiting| waiting.first().cloned());
-    if next.is_none() {
-        withdrawals.remove(&guest);
-    }
-    next
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
     /// Serves one command at a time, in order, even one whose caller has given up.
@@ -169,6 +148,14 @@ mod tests {
             tokio::time::sleep_until(served.min(deadline)).await;
             let late = || Problem::unreachable("too late");
             (served <= deadline).then_some(Answer::Accepted { epoch: 1 }).ok_or_else(late)
+        }
+
+        async fn store_withdrawal(&self, _: GuestId, _: &Request) -> Result<()> {
+            Ok(())
+        }
+
+        async fn erase_withdrawal(&self, _: GuestId, _: DeliveryId) -> Result<()> {
+            Ok(())
         }
     }
 

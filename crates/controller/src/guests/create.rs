@@ -20,6 +20,10 @@ use crate::view::View;
 /// How many hosts are tried when the caller named none.
 const MAX_HOSTS: usize = 3;
 
+/// Where a guest whose name was used before starts. A guest that starts at zero never gets this
+/// far, and the gate counts to 2^44.
+const LATER_EPOCHS: std::ops::Range<u64> = 1 << 40..1 << 43;
+
 enum Claim {
     Taken(GuestRecord),
     /// An earlier delivery of the request has done so.
@@ -145,6 +149,17 @@ impl Controller {
         Ok(Claim::Taken(record))
     }
 
+    /// Zero, unless an earlier guest may have had the name, and given out stamps under it.
+    fn first_epoch(&self, name: &str) -> u64 {
+        let view = self.store.view();
+        let has_lost_guests = view.revision_of(&Key::NamesLost) != 0
+            || view.unanswered().any(|host| view.host_is(host, |host| host.record.is_none()));
+        if !has_lost_guests && !view.used_names.may_contain(name) {
+            return 0;
+        }
+        LATER_EPOCHS.start + self.entropy.draw::<u64>() % (LATER_EPOCHS.end - LATER_EPOCHS.start)
+    }
+
     /// Sends `create`, once for each id: a second could start a guest again that has since moved on.
     /// If its outcome is unknown, the host's audits settle the record.
     async fn start_on_host(
@@ -156,7 +171,8 @@ impl Controller {
         let (id, peer) = (record.facts.id, self.peer_named(&record.host)?);
         self.spread_name(record, true).await;
         let budget = deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
-        let call = self.host_client(&peer, budget).create(id, new.clone(), 0);
+        let first_epoch = self.first_epoch(&new.name);
+        let call = self.host_client(&peer, budget).create(id, new.clone(), first_epoch);
         let outcome = self.unless_silent(&record.host, budget, call).await;
         if outcome.as_ref().is_err_and(Problem::outcome_unknown) {
             return outcome;

@@ -3,11 +3,9 @@
 
 use std::time::Duration;
 
-use async_trait::async_trait;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_runstate::{Answer, Request};
-use stillpoint_wire::{COMMAND_BUDGET, Deliver, Peer};
+use stillpoint_wire::{COMMAND_BUDGET, Peer};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::DOUBLE_CHECK;
@@ -60,6 +58,10 @@ impl Controller {
         found.ok_or_else(|| self.absent(view, "guest", name))
     }
 
+    pub(crate) fn likeliest_host<'a>(&self, view: &'a View, guest: &str) -> Option<&'a str> {
+        Some(hosts_of(view, self.guest_named(view, guest).ok()?).0)
+    }
+
     fn whereabouts(&self, id: GuestId, has_left: bool) -> Result<(String, Option<String>)> {
         let view = self.store.view();
         match view.guests.get(&id) {
@@ -79,13 +81,13 @@ impl Controller {
     }
 
     /// Brings the view up to date `within` so long, or refuses with `doubt`.
-    pub(super) async fn double_check(&self, within: Duration, doubt: &str) -> Result<()> {
+    pub(crate) async fn double_check(&self, within: Duration, doubt: &str) -> Result<()> {
         timeout(within, self.store.sync()).await.map_err(|_| Problem::unsent(doubt))?
     }
 
     /// Makes `call` on the host that has the guest. It tries again only after an answer that shows
     /// that the call did nothing, and never answers `not_here`.
-    pub(super) async fn follow<T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn follow<T, F: Future<Output = Result<T>>>(
         &self,
         id: GuestId,
         deadline: Instant,
@@ -187,20 +189,5 @@ impl Controller {
             outcome = call => outcome,
             () = silence => Err(Problem::unreachable(format!("{host} is silent"))),
         }
-    }
-}
-
-#[async_trait]
-impl Deliver for Controller {
-    async fn deliver(
-        &self,
-        guest: GuestId,
-        request: &Request,
-        deadline: Instant,
-    ) -> Result<Answer> {
-        let call = |peer, budget| async move {
-            self.host_client(&peer, budget).command(guest, request.clone()).await
-        };
-        self.follow(guest, deadline, call).await
     }
 }

@@ -45,6 +45,7 @@ pub fn overdue_creations(view: &View, name: &str) -> Vec<GuestId> {
 /// made a move that the ledger forgot.
 pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_ms: u64) {
     let (view, inventory) = (edit.view, evidence.inventory);
+    note_lost_names(edit, inventory);
     for copy in &inventory.copies {
         if !edit.is_full() {
             adopt(edit, evidence, copy);
@@ -110,6 +111,18 @@ fn adopt(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
     if wins {
         edit.put(Key::Guest(id), &found);
         edit.touch(Key::HostGuard(found.host));
+    }
+}
+
+/// A ledger that has forgotten one guest may have forgotten others, of which no host knows.
+fn note_lost_names(edit: &mut Edit, inventory: &Inventory) {
+    let view = edit.view;
+    let owned = inventory.copies.iter().filter(|copy| matches!(copy.role, Role::Owner(_)));
+    let mut guests = owned.map(|copy| &copy.guest).chain(&inventory.graves);
+    let has_forgotten = guests
+        .any(|it| !view.guests.contains_key(&it.id) && !view.used_names.may_contain(&it.name));
+    if has_forgotten && view.revision_of(&Key::NamesLost) == 0 {
+        edit.touch(Key::NamesLost);
     }
 }
 

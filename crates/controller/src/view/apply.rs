@@ -6,6 +6,7 @@ use serde::de::DeserializeOwned;
 use stillpoint_api::HostState;
 use stillpoint_handoff::{AttemptId, GuestId, Side};
 use stillpoint_ledger::Revision;
+use stillpoint_runstate::DeliveryId;
 use stillpoint_wire::digest;
 use tokio::time::Instant;
 
@@ -33,6 +34,7 @@ pub enum Event {
     /// An attempt from this host has given back its seats.
     Seats(String, Vec<Seat>),
     Drain(DrainId),
+    Withdrawal(GuestId, DeliveryId),
     /// A record can be trimmed in time.
     Finished,
 }
@@ -155,7 +157,14 @@ impl View {
                 events.push(Event::Finished);
             }
             Key::Seat(seat) => self.seats.set(*seat, write.value.is_some()),
-            Key::HostGuard(_) | Key::NameGuard(_) => {}
+            Key::Withdrawal(guest, delivery) => {
+                write.replace(&mut self.withdrawals, (*guest, *delivery))?;
+                events.push(Event::Withdrawal(*guest, *delivery));
+            }
+            Key::UsedNames(bucket) => {
+                self.used_names.merge(*bucket, write.decode::<Vec<u32>>()?.unwrap_or_default())
+            }
+            Key::HostGuard(_) | Key::NameGuard(_) | Key::NamesLost => {}
         }
         self.index_record(key, write.value);
         if let Key::Host(name) | Key::Mark(name) | Key::Account(name) = key {
@@ -191,6 +200,7 @@ impl View {
         let (id, bytes) = (guest.facts.id, guest.facts.memory_bytes);
         self.record.note_guest(&guest.facts, add);
         if guest.life == Life::Deleted {
+            self.used_names.insert(&guest.facts.name);
             return self.count_finished(Key::Guest(id), guest, add, events);
         }
         toggle(&mut self.names, (guest.facts.name.clone(), id), add);

@@ -7,6 +7,7 @@ mod host;
 mod losses;
 mod receipts;
 mod seats;
+mod used_names;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
@@ -16,6 +17,7 @@ pub use host::HostEntry;
 pub use receipts::Receipt;
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
 use stillpoint_ledger::Revision;
+use stillpoint_runstate::{DeliveryId, Request};
 use tokio::time::Instant;
 
 use crate::key::{Key, hash, hash_with};
@@ -70,6 +72,8 @@ pub struct View {
     pub drains: BTreeMap<DrainId, Stored<DrainRecord>>,
     pub turns: BTreeMap<DrainId, Turns>,
     pub seats: seats::Seats,
+    pub withdrawals: BTreeMap<(GuestId, DeliveryId), Stored<Request>>,
+    pub used_names: used_names::UsedNames,
     pub receipts: receipts::Receipts,
     /// Of every key but those of guests and attempts.
     revisions: BTreeMap<Key, Revision>,

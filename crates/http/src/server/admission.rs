@@ -11,14 +11,14 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use percent_encoding::percent_decode_str;
-use stillpoint_api::{Code, Problem, Size};
+use stillpoint_api::{Code, Concern, Problem, Size, revoked_token};
 
 use super::connections::Visitor;
 use super::exchange::Refusal;
 use super::lobby::Lobby;
 use super::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
 use super::turnstile::Turnstile;
-use super::{Api, Shared};
+use super::{Api, Shared, Side};
 use crate::access::{Claims, Scope};
 use crate::clock::CLOCK;
 
@@ -82,6 +82,11 @@ async fn screen_and_serve(
     };
     let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
+    if let Side::Controller(controller) = &api.side {
+        let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
+        let subject = percent_decode_str(subject).decode_utf8_lossy();
+        controller.tokens.check_token(&claims.id, concern(route, &subject), due.0).await?;
+    }
     parts.extensions.insert(claims);
     parts.extensions.insert(due);
     // After a freeze, a call and its cancellation are read together. This lets the connection
@@ -95,6 +100,15 @@ async fn screen_and_serve(
         next.run(Request::from_parts(parts, body)).await
     });
     call.await.map_err(|_| Problem::unreachable("the server failed while serving the call").into())
+}
+
+fn concern<'a>(route: &str, subject: &'a str) -> Concern<'a> {
+    match route {
+        "/v1/snapshots/{id}" | "/v1/snapshots/{id}/file" => Concern::Snapshot(subject),
+        "/v1/guests/{guest}/recover" => Concern::Fleet,
+        _ if route.starts_with("/v1/guests/{guest}") => Concern::Guest(subject),
+        _ => Concern::Fleet,
+    }
 }
 
 fn check_head(parts: &Parts) -> Result<(), Refusal> {
@@ -129,7 +143,7 @@ async fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims
 fn authenticate(api: &Api, headers: &HeaderMap) -> Result<Arc<Claims>, Problem> {
     let claims = api.checker.check(bearer_token(headers)?)?;
     if api.guests.is_revoked(&claims.id) {
-        return Err(Problem::new(Code::Unauthorized, "the token has been revoked"));
+        return Err(revoked_token());
     }
     Ok(claims)
 }

@@ -30,13 +30,15 @@ async fn alive() -> Json<Health> {
 
 /// Ask whether the daemon serves calls
 ///
-/// A controller does once it has read the ledger, and a host as soon as it listens.
+/// A controller does while the ledger confirms its view, and a host as soon as it listens.
 #[utoipa::path(get, path = "/readyz", responses((status = OK, body = Health)))]
 async fn ready(State(api): Shared) -> Reply<Health> {
     if let Side::Controller(controller) = &api.side {
         // Without the cause, which may name paths and addresses.
-        if !(controller.is_ready)() {
-            return Err(Problem::unreachable("the controller has not read the ledger yet").into());
+        if !controller.tokens.is_ready() {
+            return Err(
+                Problem::unreachable("the controller has no current view of the ledger").into()
+            );
         }
     }
     Ok(alive().await)

@@ -29,7 +29,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
-use stillpoint_api::{Code, Filter, FleetService, GuestService, Host, Problem, Result, Snapshot};
+use stillpoint_api::{
+    Code, Filter, FleetService, GuestService, Host, Problem, Result, Snapshot, TokenCheck,
+};
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 
@@ -45,7 +47,7 @@ use crate::access::{Checker, Signer};
 /// What a controller's server needs.
 pub struct ControllerSide {
     pub fleet: Arc<dyn FleetService>,
-    pub is_ready: Box<dyn Fn() -> bool + Send + Sync>,
+    pub tokens: Arc<dyn TokenCheck>,
     pub signer: Signer,
     /// The cluster's certificate authority, for fetching snapshots from hosts.
     pub ca: PathBuf,

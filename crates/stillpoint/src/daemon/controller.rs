@@ -75,9 +75,8 @@ impl Daemon {
         });
         let registrar = authority.map(|authority| Registrar { authority, controllers });
         let ca = self.node.identity.join(CA_FILE);
-        let this = controller.clone();
-        let is_ready = Box::new(move || this.is_ready());
-        let side = ControllerSide { fleet: controller.clone(), is_ready, signer, ca, registrar };
+        let (fleet, tokens) = (controller.clone(), controller.clone());
+        let side = ControllerSide { fleet, tokens, signer, ca, registrar };
         node.serve(controller, Api::of_controller(side, metrics), &decisions).await
     }
 

@@ -6,18 +6,18 @@ use stillpoint_http::access::Scope;
 use crate::harness::*;
 
 impl Lab {
-    async fn issue(&self, name: &str, scope: Scope) -> IssuedToken {
+    pub async fn issue(&self, name: &str, scope: Scope) -> IssuedToken {
         let new = NewToken { name: name.into(), scope, ttl: None, request_id: None };
         self.api.create_token(new).await.unwrap()
     }
 
-    fn bearing(&self, issued: &IssuedToken, node: &str) -> Client {
+    pub fn bearing(&self, issued: &IssuedToken, node: &str) -> Client {
         let (api, token) = (vec![self.node(node).unwrap().api], issued.token.clone());
         Client::new(&ClientConfig { api, token, ..self.client_config().clone() }).unwrap()
     }
 }
 
-async fn assert_comes_to_refuse(client: &Client) {
+pub async fn assert_comes_to_refuse(client: &Client) {
     eventually("the token is refused as revoked", async || {
         let outcome = client.own_token().await;
         anyhow::ensure!(

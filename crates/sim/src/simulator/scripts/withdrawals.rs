@@ -32,6 +32,29 @@ impl Scene {
 }
 
 #[test]
+fn a_hosts_withdrawal_outlives_its_daemon() {
+    play(|scene| async move {
+        let death = async {
+            sleep(ms(1500)).await;
+            scene.fault(Kind::KillHost, A, ms(4000)).await.await.unwrap();
+        };
+        tokio::join!(biased; scene.lose_answer(A, pause(), is_paused, ms(4000)), death);
+        scene.until_copy(A, runs).await;
+    });
+}
+
+#[test]
+fn a_controllers_withdrawal_outlives_it() {
+    play(|scene| async move {
+        let frozen = scene.lose_pause_in_the_daemon(ms(8000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await.await.unwrap();
+        assert!(scene.process().inspect(is_paused));
+        frozen.await.unwrap();
+        scene.until_copy(A, runs).await;
+    });
+}
+
+#[test]
 fn a_hosts_withdrawal_follows_a_guest_that_has_left() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::FinalPause, unhurried(B)).await;

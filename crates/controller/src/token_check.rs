@@ -1,0 +1,70 @@
+//! Decides whether a token has been revoked, and never on a view that may be old.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stillpoint_api::{Concern, Problem, Result, TokenCheck, revoked_token, snapshot_host};
+use tokio::time::{Instant, timeout};
+
+use crate::Controller;
+
+/// A ledger that has been away for longer is holding no election, and is not waited for.
+const GONE_AFTER: Duration = Duration::from_secs(3);
+const BRIEFLY: Duration = Duration::from_millis(400);
+
+#[async_trait]
+impl TokenCheck for Controller {
+    fn is_ready(&self) -> bool {
+        self.store.is_current()
+    }
+
+    async fn check_token(
+        &self,
+        id: &str,
+        concern: Concern<'_>,
+        due: std::time::Instant,
+    ) -> Result<()> {
+        let due = Instant::from(due);
+        self.store.check_loaded()?;
+        if concern == Concern::Fleet {
+            if !self.store.was_confirmed_within(GONE_AFTER) {
+                self.double_check(BRIEFLY, CUT_OFF).await?;
+            }
+            self.caught_up().await?;
+        } else if !self.store.is_current() || self.is_behind(&self.store.view()) {
+            let refusal = match self.ask_host(id, concern, due).await {
+                Some(Err(refusal)) if refusal.retryable => refusal,
+                Some(verdict) => return verdict,
+                None => Problem::unsent(CUT_OFF),
+            };
+            let patience = BRIEFLY.min(due.saturating_duration_since(Instant::now()));
+            timeout(patience, self.caught_up()).await.map_err(|_| Problem::unsent(refusal))??;
+        }
+        if self.store.view().tokens.is_revoked(id) { Err(revoked_token()) } else { Ok(()) }
+    }
+}
+
+const CUT_OFF: &str =
+    "this controller cannot get a current answer from the ledger, and so cannot check the token";
+
+impl Controller {
+    /// None if the view names no host that could judge.
+    async fn ask_host(
+        &self,
+        token: &str,
+        concern: Concern<'_>,
+        due: Instant,
+    ) -> Option<Result<()>> {
+        let peer = {
+            let view = self.store.view();
+            let host = match concern {
+                Concern::Guest(name) => self.likeliest_host(&view, name)?,
+                Concern::Snapshot(id) => snapshot_host(id)?,
+                Concern::Fleet => return None,
+            };
+            view.hosts.get(host).filter(|host| !host.mark.retired)?.peer()?
+        };
+        let left = due.saturating_duration_since(Instant::now());
+        Some(self.host_client(&peer, left).judge(Some(token.into())).await)
+    }
+}

@@ -1,0 +1,64 @@
+//! The names that deleted guests had, for ever and in bounded room.
+//!
+//! A guest that takes such a name starts at a random epoch, so that no stamp of an earlier guest
+//! matches on it. That is always safe, so any doubt counts as use.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::key::hash;
+
+/// Together, room for about a million names.
+const BUCKETS: u64 = 4096;
+const NAMES_PER_BUCKET: usize = 256;
+
+/// Hashes of names, by bucket.
+#[derive(Default)]
+pub struct UsedNames(BTreeMap<u16, BTreeSet<u32>>);
+
+fn place_of(name: &str) -> (u16, u32) {
+    let hash = hash(name);
+    ((hash % BUCKETS) as u16, (hash >> 32) as u32)
+}
+
+impl UsedNames {
+    pub fn may_contain(&self, name: &str) -> bool {
+        let (bucket, hash) = place_of(name);
+        self.0.get(&bucket).is_some_and(|all| all.len() == NAMES_PER_BUCKET || all.contains(&hash))
+    }
+
+    pub fn insert(&mut self, name: &str) {
+        let (bucket, hash) = place_of(name);
+        self.merge(bucket, [hash]);
+    }
+
+    pub fn merge(&mut self, bucket: u16, hashes: impl IntoIterator<Item = u32>) {
+        let all = self.0.entry(bucket).or_default();
+        for hash in hashes {
+            if all.len() < NAMES_PER_BUCKET {
+                all.insert(hash);
+            }
+        }
+    }
+
+    /// What the ledger must keep once the record of a deleted guest of this name is gone.
+    pub fn bucket_of(&self, name: &str) -> Option<(u16, &BTreeSet<u32>)> {
+        let bucket = place_of(name).0;
+        Some((bucket, self.0.get(&bucket)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_name_is_forgotten_however_many_there_are() {
+        let (mut used, names) = (UsedNames::default(), (0..1_200_000).map(|n| format!("vm-{n}")));
+        for (count, name) in names.clone().enumerate() {
+            assert!(count > 700_000 || !used.may_contain(&name), "{name} is new");
+            used.insert(&name);
+        }
+        assert!(names.clone().all(|name| used.may_contain(&name)));
+        assert!(used.0.values().all(|bucket| bucket.len() <= NAMES_PER_BUCKET));
+    }
+}
