@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use stillpoint_machine::{MachineError, Origin, Saved, encoding};
 use stillpoint_process::Badge;
 use stillpoint_process::frame::{Frame, Inbox};
-use stillpoint_process::protocol::{Hello, Numbered, Outcome, Reply};
+use stillpoint_process::protocol::{Call, Hello, Numbered, Outcome, Reply};
 use stillpoint_runstate::{Answer, AttemptId, Command, Order, Refusal, Request, Ticket};
 
 use crate::rig::*;
@@ -21,6 +21,9 @@ pub fn connect(guest: &Guest) -> (UnixStream, Inbox) {
     let mut inbox = Inbox::default();
     Hello::OURS.frame().send(&socket).unwrap();
     assert_eq!(Hello::parse(inbox.next(&socket).unwrap()).unwrap(), Hello::OURS);
+    // The guest says hello just before it closes its last connection, and answers a call after.
+    Frame::new(&Numbered { number: 0, body: Call::Ping }).unwrap().send(&socket).unwrap();
+    inbox.next(&socket).unwrap();
     (socket, inbox)
 }
 
