@@ -1,5 +1,7 @@
 # Telling when etcd may have lost a write
 
+The trial of disks below has been deleted, and the hole in the last line narrowed: see [etcd-supervisor.md](etcd-supervisor.md).
+
 ## The problem
 
 Only the incarnation that recorded an attempt may choose its verdict, so the incarnation must change

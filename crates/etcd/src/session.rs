@@ -15,6 +15,8 @@ use crate::shunning::Comparison;
 use crate::trust::{self, Doubt};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// A follower gets no requests while the leader serves, so it is checked this much later.
+const FOLLOWERS_REST: Duration = Duration::from_millis(400);
 /// A member that says nothing for this long gets no more requests.
 const CHECK_TIME: Duration = Duration::from_millis(500);
 /// Its connection is kept for this many times as long, because trust is lost with it.
@@ -154,6 +156,11 @@ impl Session {
                 continue;
             }
             sleep(CHECK_EVERY).await;
+            let is_needed = |seats: &Vec<Result<Seat>>| {
+                let leads = |seat: &Seat| seat.health.is_leader;
+                seats[member].as_ref().map_or(true, leads) || !best(seats).is_some_and(leads)
+            };
+            let _ = timeout(FOLLOWERS_REST, self.seats.subscribe().wait_for(is_needed)).await;
         }
     }
 

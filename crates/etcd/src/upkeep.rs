@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use stillpoint_ledger::{Result, Revision};
 use tokio::time::{sleep, timeout};
 
 use crate::connection::Connection;
-use crate::proto::{Compact, Txn};
+use crate::layout::{DOUBT, Layout};
+use crate::proto::{Compact, Txn, Watch, WatchFrom};
 use crate::session::{Session, failure};
 use crate::trust;
 
-const ANSWER_EVERY: Duration = Duration::from_millis(100);
+const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const NEWS_AT_ONCE: usize = 64;
 
 /// A chore that takes longer is left for the next round.
 const CHORE_TIME: Duration = Duration::from_secs(10);
@@ -23,12 +26,24 @@ async fn chore<T>(
     timeout(CHORE_TIME, session.while_seated(&seat, work(&seat.connection))).await.ok()?.ok()
 }
 
-/// Vouches for new connections, this controller's and the others'.
+/// Vouches for new connections, this controller's and the others', and answers doubts.
 pub(crate) async fn answer_knocks(session: &Session) {
     loop {
-        chore(session, async |connection| trust::answer(connection, &session.layout).await).await;
-        sleep(ANSWER_EVERY).await;
+        chore(session, async |connection| listen(connection, &session.layout).await).await;
+        sleep(LISTEN_AGAIN_AFTER).await;
     }
+}
+
+async fn listen(connection: &Connection, layout: &Layout) -> Result<()> {
+    let watch = |key: &[u8]| Watch { create: WatchFrom { key: key.into(), ..Default::default() } };
+    let knocks = connection.watch(watch(&layout.knock)).await.map_err(failure)?;
+    let doubts = connection.watch(watch(DOUBT)).await.map_err(failure)?;
+    // Each watch begins with a reply, so nothing that came before it is missed.
+    let mut news = stream::select(knocks, doubts).ready_chunks(NEWS_AT_ONCE);
+    while news.next().await.is_some() {
+        trust::answer(connection, layout).await?;
+    }
+    Ok(())
 }
 
 /// etcd keeps every old value until it is told otherwise, and stops taking writes when it is full.

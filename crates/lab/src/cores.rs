@@ -24,6 +24,9 @@ const ONE_CORE_FILLS: Rate = Rate(125_000_000);
 const HOSTS_PER_SWITCH_CORE: usize = 8;
 /// The switch takes at most one core of so many.
 const CORES_PER_SWITCH_CORE: usize = 4;
+/// Without cores of its own, the switch has a thread for each port, up to this many. A busy core is
+/// shared by thread, and one thread's share does not carry what all the nodes' threads send.
+const MOST_SHARING_SWITCH_THREADS: usize = 16;
 
 /// Where a node's daemon runs, and with it the guests that it starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -98,9 +101,10 @@ impl Berths {
     }
 
     /// One for each of its threads.
-    pub fn of_switch(&self) -> Vec<Berth> {
+    pub fn of_switch(&self, ports: usize) -> Vec<Berth> {
         let own = self.for_switch.iter().map(|core| Berth { niceness: 0, cores: vec![*core] });
-        if self.for_switch.is_empty() { vec![Berth::default()] } else { own.collect() }
+        let shared = vec![Berth::default(); ports.min(MOST_SHARING_SWITCH_THREADS)];
+        if self.for_switch.is_empty() { shared } else { own.collect() }
     }
 
     fn berth(&self, niceness: i32, cores: Vec<usize>) -> Berth {

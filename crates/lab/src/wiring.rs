@@ -45,7 +45,8 @@ impl Wiring {
         if let Some(traps) = traps {
             listeners.into_iter().try_for_each(|listener| traps.serve(listener))?;
         }
-        let switch = Switch::start(network, ports, berths.of_switch())?;
+        let threads = berths.of_switch(ports.len());
+        let switch = Switch::start(network, ports, threads)?;
         Ok(Self { switch, clients, entrances, _gateway: gateway })
     }
 }

@@ -18,8 +18,10 @@ const ANSWER_TIME: Duration = Duration::from_secs(2);
 /// While it does not vote yet.
 const HURRY: Duration = Duration::from_millis(50);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// Once it has served the same store as the others. Each check makes a connection to every member.
+const CHECK_WHEN_WELL: Duration = Duration::from_secs(5);
 /// Stores are hashed at the 1st, 2nd, 4th check and so on, and then once in this many.
-const CHECKS_FOR_A_HASH: u32 = 1024;
+const CHECKS_FOR_A_HASH: u32 = 256;
 /// A member that refuses the leader's entries writes nothing. One that is only slow does.
 const STUCK_TIME: Duration = Duration::from_secs(10);
 
@@ -94,6 +96,7 @@ pub(super) async fn watch(plan: &Plan<'_>) -> Finding {
                 if holds_another_store(&own, &others, depth).await {
                     return Finding::AnotherStore;
                 }
+                pause = CHECK_WHEN_WELL;
             }
             (Some(me), None) => {
                 stillness = Stillness::observe(plan, me, &others, was_still).await;

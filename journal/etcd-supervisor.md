@@ -1,0 +1,61 @@
+# An etcd supervisor that cannot harm its member
+
+## The problem
+
+`etcd-member` tried every rejoining disk on a copy, and erased it unless it was shown to lie in the others' past.
+So any doubt cost a disk. After a power cut it erased the third member's in 3 of 3 runs, and a wrong etcd
+program did the same. With five members and one machine dead, etcd's strict check then refused the learner.
+
+The trial kept two stores from deciding one handoff twice. The hosts now decide, so a wrong store can only
+make a report untrue. The burden of proof can turn round: a disk is good until it is shown to be of no use.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Keep the trial, and erase only when every voter answers | It still counts Raft entries that etcd does not promise, and still erases after a power cut. |
+| Become etcd, with its own corruption checks | The first check only ends the member, and the periodic one raises an alarm that stops all writes. Nothing would mend a disk. |
+| Run etcd as a child until it proves sound, then become it | After a power cut each member would be stopped again just as the ledger came back. |
+| Become etcd, and let only a bare majority start from disks, as before | A frozen member counts towards that majority, and keeps the ledger away for 20 s. |
+| **Stay etcd's parent** | Chosen. The price: whoever freezes a member or counts its CPU must include the child. |
+
+## The choice
+
+A member starts from its disk. The supervisor compares it with the others by revisions and by etcd's `HashKV`.
+It gives a disk up only on evidence, only while a majority serves without it, and only by renaming it. When etcd
+will not start, the same program is run on an empty folder, which tells a bad disk from a bad program or machine.
+
+A member whose log does not fit the leader's never serves, so it cannot be compared. A time limit alone would also
+catch one that is slow or cut off. So it must reach its peers, answer them, and write nothing for 10 s. The term in
+which a disk last served is noted beside it, since a disk with a later term could unseat the others' leader.
+
+Controllers do not rely on the supervisor: they compare the members themselves at every new connection.
+
+The knock stays, since it is the only thing that notices a restore under an etcd of the user's own. A member that
+had to vote with an unvouched disk now writes a doubt, which ends the incarnation. Before, the loss of a few writes
+could go unnoticed for good. It also spares the knock's 3 s after a power cut.
+
+| Three members and a controller, killed and started together; three runs | 0.2.1 | Now |
+| --- | --- | --- |
+| Until `host list` answers | 4.6 to 5.0 s | 0.3 to 0.4 s |
+| Disks erased in each run | 1 | 0 |
+
+That is etcd 3.4.23 with an empty fleet, on loopback and a busy machine.
+
+What is left: members that were restored from copies with elections between them, and that start within a second
+of each other, could in theory leave no majority that serves. The operator then begins an empty ledger.
+
+## A test on two cores
+
+`etcds_leader_fails_just_before_commit` failed on two cores in two ways. One was a stall of over 2 s, from an
+election inside the blackout. The other came with the lab's real network: in 10 of 12 runs the move aborted before
+its step, most often with a copy at about 1 MiB/s.
+
+My first guess was the copy's thread priorities. `ss` showed a round trip of 120 to 180 ms through an unlimited
+switch instead: its one thread had one thread's share of the cores. etcd took half of all CPU time, and each
+controller asked it 40 questions a second to no purpose but watching it.
+
+The switch now has a thread for each port where it has no cores of its own. Controllers watch for knocks instead of
+polling, and check followers a fifth as often. With both, no move aborted in 6 runs. I did not try them apart.
