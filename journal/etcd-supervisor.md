@@ -44,8 +44,12 @@ could go unnoticed for good. It also spares the knock's 3 s after a power cut.
 
 That is etcd 3.4.23 with an empty fleet, on loopback and a busy machine.
 
-What is left: members that were restored from copies with elections between them, and that start within a second
-of each other, could in theory leave no majority that serves. The operator then begins an empty ledger.
+I first thought that a member which is ahead would always lose to the others. A test froze one with a later term
+while the other two were restored. In 1 of 3 runs it won the election, the others panicked, and nobody served for
+the test's 60 s. With no majority that serves, no supervisor had evidence against any disk. Now the leader of members that
+run, but cannot serve together, stands aside for 3 s, and then each other in turn. That costs no disk, and no service,
+since there is none. Turns by rank alone were too slow: 4 of 10 runs still had no majority after 60 s. With the
+leader first, none of 10 failed.
 
 ## A test on two cores
 

@@ -32,6 +32,7 @@ const GRACE: Duration = Duration::from_millis(100);
 
 /// How long a member that holds another store is left alone, before it is compared again.
 const SHUNNING_TIME: Duration = Duration::from_secs(10);
+const UNVOUCHED: &str = "no controller has vouched for it yet";
 const ANOTHER_STORE: &str = "it holds another store than other members do";
 
 /// A trusted connection to a member that can serve.
@@ -51,6 +52,10 @@ pub(crate) struct Session {
 /// The leader of the newest term if it can be had, since that saves a hop.
 fn best(seats: &[Result<Seat>]) -> Option<&Seat> {
     seats.iter().flatten().max_by_key(|seat| (seat.health.term, seat.health.is_leader))
+}
+
+fn is_unvouched(seat: &Result<Seat>) -> bool {
+    matches!(seat, Err(LedgerError::Unavailable(reason)) if reason.ends_with(UNVOUCHED))
 }
 
 impl Session {
@@ -77,11 +82,12 @@ impl Session {
         self.seats.borrow().iter().flatten().cloned().collect()
     }
 
-    /// Gives a majority of the connections a moment to be trusted. While only one is, the loss of
-    /// that member alone would end the incarnation.
+    /// Gives a majority of the connections a moment to be trusted, and any other that is about to be.
+    /// The incarnation ends when the trusted ones have all been lost.
     pub async fn spread_trust(&self) {
-        let is_spread =
-            |seats: &Vec<Result<Seat>>| seats.iter().flatten().count() * 2 > seats.len();
+        let is_spread = |seats: &Vec<Result<Seat>>| {
+            seats.iter().flatten().count() * 2 > seats.len() && !seats.iter().any(is_unvouched)
+        };
         let _ = timeout(SPREAD_TIME, self.seats.subscribe().wait_for(is_spread)).await;
     }
 
@@ -148,7 +154,7 @@ impl Session {
             } else if is_trusted {
                 publish(Ok(Seat { connection: connection.clone(), health }));
             } else {
-                publish(Err(unavailable("no controller has vouched for it yet")));
+                publish(Err(unavailable(UNVOUCHED)));
                 match self.admit(member, &connection, health).await {
                     Ok(is_admitted) => is_trusted = is_admitted,
                     Err(error) => return error,
@@ -200,7 +206,7 @@ impl Session {
                     true
                 }
                 (Err(_), Ok(_) | Err(LedgerError::Invalid(_))) => true,
-                (Err(_), Err(_)) => false,
+                (Err(_), Err(_)) => is_unvouched(&old),
             }
         });
     }

@@ -44,7 +44,7 @@ impl Etcd {
         Ok(self.0.wait().await?)
     }
 
-    pub async fn kill(mut self) -> Result<()> {
+    pub async fn kill(&mut self) -> Result<()> {
         Ok(self.0.kill().await?)
     }
 

@@ -9,6 +9,7 @@
 //! the others serve without it. It comes back as a learner, which has no vote until it has caught up.
 
 mod disk;
+mod jam;
 mod launch;
 mod monitor;
 mod others;
@@ -28,13 +29,13 @@ use stillpoint_net::pki::write_private;
 use tokio::time::{Instant, sleep};
 
 use self::disk::Disk;
+use self::jam::Jam;
 use self::launch::Etcd;
 use self::monitor::Finding;
 use self::rejoin::Start;
 use self::version::Version;
 use crate::connection::Route;
 use crate::program::installed_program;
-use crate::proto;
 use crate::trust::Doubt;
 
 /// In a member's identity folder once it has run. It keeps a member that lost its disk from
@@ -118,6 +119,7 @@ pub async fn run(args: Args, stop: impl Future<Output = ()>) -> Result<()> {
 #[derive(Default)]
 struct Supervisor {
     failed_starts: u32,
+    has_stood_aside: bool,
     /// What is wrong with the disk, if etcd works without it.
     suspicion: Option<&'static str>,
     /// To tell the controllers, once the member serves.
@@ -146,6 +148,7 @@ impl Supervisor {
     /// Returns when etcd has ended, or must end.
     async fn attend(&mut self, plan: &Plan<'_>, etcd: &mut Etcd) -> Result<()> {
         let mut has_served = false;
+        let jam = Jam::new(plan, self.has_stood_aside);
         let serve = async {
             monitor::first_service(plan, self.doubt).await;
             (has_served, self.failed_starts, self.doubt) = (true, 0, None);
@@ -153,10 +156,17 @@ impl Supervisor {
         };
         let ending = tokio::select! {
             status = etcd.exit() => Err(status?),
-            finding = monitor::watch(plan) => Ok(finding),
+            finding = monitor::watch(plan, jam) => Ok(finding),
             never = serve => never,
         };
+        self.has_stood_aside = matches!(ending, Ok(Finding::Jammed));
         self.suspicion = match ending {
+            Ok(Finding::Jammed) => {
+                tracing::warn!("no majority serves: stopping, to see if the others can alone");
+                etcd.kill().await?;
+                sleep(jam::ASIDE_TIME).await;
+                None
+            }
             Ok(Finding::NotListed) => None,
             Ok(Finding::AnotherStore) => {
                 self.doubt = Some(Doubt::Divergence);
@@ -221,11 +231,15 @@ impl<'a> Plan<'a> {
         Ok(self.route(&self.me.client_url)?.at((ip, self.args.listen.port()).into()))
     }
 
-    /// Whether that member's etcd runs, and would hear this one's, which dials from any address.
-    async fn reaches(&self, member: &proto::Member) -> bool {
-        let Some(url) = member.peer_urls.first() else { return false };
+    /// Whether the etcd at these URLs runs, and would hear this one's, which dials from any address.
+    async fn reaches(&self, peer_urls: &[String]) -> bool {
+        let Some(url) = peer_urls.first() else { return false };
         let Ok(route) = Route::new(url, &self.args.identity, None) else { return false };
         route.answers_peers().await
+    }
+
+    fn is_majority(&self, members: usize) -> bool {
+        2 * members > self.args.members.len()
     }
 
     fn formed_file(&self) -> PathBuf {

@@ -7,6 +7,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::disk::Note;
+use super::jam::Jam;
 use super::others::{Majority, Others};
 use super::{History, Plan, Reporter};
 use crate::compare::{self, Depth};
@@ -30,6 +31,8 @@ pub(super) enum Finding {
     NotListed,
     AnotherStore,
     Stuck,
+    /// No majority serves, although enough of the others run.
+    Jammed,
 }
 
 /// A connection to this member, if it serves a linearizable read. A learner serves none.
@@ -67,7 +70,7 @@ fn note(plan: &Plan<'_>, header: &Header) -> Result<()> {
     if plan.disk.note() == Some(note) { Ok(()) } else { plan.disk.write_note(note) }
 }
 
-pub(super) async fn watch(plan: &Plan<'_>) -> Finding {
+pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
     let (mut comparisons, mut stillness, mut reporter) = (0u32, None, Reporter::default());
     let mut pause = HURRY;
     loop {
@@ -77,6 +80,15 @@ pub(super) async fn watch(plan: &Plan<'_>) -> Finding {
             note(plan, header).unwrap_or_else(|error| reporter.say(format_args!("{error:#}")));
         }
         let was_still = stillness.take();
+        if let Others::Short { serving, .. } = others
+            && !plan.is_majority(serving + usize::from(own.is_some()))
+        {
+            if jam.is_own_turn(plan).await {
+                return Finding::Jammed;
+            }
+            continue;
+        }
+        jam.end();
         let Others::Serving(others) = others else { continue };
         match (others.seat_of(plan), own) {
             (None, _) => return Finding::NotListed,
@@ -130,7 +142,7 @@ impl Stillness {
     ) -> Option<Self> {
         let serves = |member: &&Member| others.voters.iter().any(|voter| voter.id() == member.id);
         let peers = others.members.iter().filter(serves).chain([me]);
-        let reached = join_all(peers.map(|member| plan.reaches(member))).await;
+        let reached = join_all(peers.map(|member| plan.reaches(&member.peer_urls))).await;
         let hears_leader = others.voters.iter().any(|voter| voter.is_leader());
         let last_written = plan.disk.last_written();
         let unchanged = earlier.filter(|earlier| earlier.last_written == last_written);

@@ -17,9 +17,11 @@ const CHANGE_TIME: Duration = Duration::from_secs(5);
 
 pub(super) enum Others {
     Serving(Majority),
-    /// Enough of them are up for a majority, and they have no leader yet.
-    Electing,
-    TooFew,
+    /// No majority without this member. Those that are up answer, and may yet elect a leader.
+    Short {
+        up: usize,
+        serving: usize,
+    },
 }
 
 /// More than half of the voters, without this member. Each has just served a linearizable read, and
@@ -78,8 +80,7 @@ impl Others {
                 voters.retain(|voter| voter.lists(&members));
                 Self::Serving(Majority { voters, members })
             }
-            None if 2 * up > plan.args.members.len() => Self::Electing,
-            None => Self::TooFew,
+            None => Self::Short { up, serving: voters.len() },
         }
     }
 }

@@ -65,7 +65,7 @@ pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>
                 }
                 asked_since = Instant::now();
             }
-            Others::Electing if asked_since.elapsed() < ELECTION_TIME => {}
+            Others::Short { up, .. } if plan.is_majority(up) && asked_since.elapsed() < ELECTION_TIME => {}
             _ if has_log => return Ok(Start::Needed),
             // etcd itself refuses to found a cluster in which this member has run before.
             _ if is_new => return Ok(Start::Founder),
@@ -136,7 +136,7 @@ async fn become_learner(plan: &Plan<'_>, others: &Majority) -> Result<Vec<String
     if let Some(predecessor) = predecessor {
         let at = predecessor.peer_urls.join(", ");
         ensure!(
-            !plan.reaches(predecessor).await,
+            !plan.reaches(&predecessor.peer_urls).await,
             "stop the member at {at}, which this one replaces"
         );
         tracing::warn!("replacing the member at {at}");
@@ -146,7 +146,7 @@ async fn become_learner(plan: &Plan<'_>, others: &Majority) -> Result<Vec<String
     if let Some(learner) = others.members.iter().filter(is_another).find(|it| it.is_learner) {
         for wait in [Duration::ZERO, SECOND_LOOK] {
             sleep(wait).await;
-            ensure!(!plan.reaches(learner).await, "another member is catching up");
+            ensure!(!plan.reaches(&learner.peer_urls).await, "another member is catching up");
         }
         others.change(RemoveMember { id: learner.id }).await?;
     }

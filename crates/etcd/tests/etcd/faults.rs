@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use stillpoint_etcd::{Etcd, EtcdConfig, FORMED_FILE};
-use stillpoint_ledger::{Ledger, LedgerError, Revision};
+use stillpoint_ledger::{Ledger, LedgerError, LedgerSource, Revision};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -210,10 +210,12 @@ async fn restore_disks_of_three_ages(cluster: &mut Cluster, oldest_first: [usize
     ALL.into_iter().for_each(|member| copy_folder(&backups[member], &disks[member]));
 }
 
+/// Goes on across a new incarnation, which the mending of a member begins.
 async fn write_thirty(cluster: &Cluster) {
-    let ledger = cluster.open().await;
+    let source = Etcd::connect(&cluster.config()).unwrap();
     for number in 0..30 {
-        eventually(async || ledger.commit(put(&format!("after-{number}"), "")).await.ok()).await;
+        let write = || put(&format!("after-{number}"), "");
+        eventually(async || source.open().await.ok()?.commit(write()).await.ok()).await;
     }
 }
 
@@ -290,5 +292,69 @@ async fn a_disk_that_is_only_behind_is_kept_even_past_a_compaction() {
         cluster.run(0).await;
         assert_one_store(&cluster).await;
         assert!(mark.exists(), "{history:?}");
+    }
+}
+
+/// Its later term lets it unseat their leader, and no start of its own comes in between.
+#[tokio::test]
+async fn a_member_that_runs_on_while_the_others_are_restored_ends_with_their_store() {
+    for elections in [0, 3] {
+        let mut cluster = Cluster::start().await;
+        let disks = cluster.members.clone().map(|member| member.data_dir);
+        let backups = [0, 1].map(|member| cluster.scratch(&format!("backup-{member}")));
+        write_thirty(&cluster).await;
+        for member in [0, 1] {
+            cluster.signal(member, Signal::STOP);
+            copy_folder(&disks[member], &backups[member]);
+            cluster.signal(member, Signal::CONT);
+        }
+        for _ in 0..elections {
+            cluster.kill(0);
+            cluster.run(0).await;
+            cluster.leader().await;
+        }
+        write_thirty(&cluster).await;
+        cluster.signal(2, Signal::STOP);
+        for member in [0, 1] {
+            cluster.kill(member);
+            copy_folder(&backups[member], &disks[member]);
+        }
+        (0..2).for_each(|member| cluster.supervise(member));
+        let ledger = cluster.open().await;
+        eventually(async || ledger.commit(put("restored", "")).await.ok()).await;
+        cluster.signal(2, Signal::CONT);
+        sleep(Duration::from_secs(2)).await;
+        write_thirty(&cluster).await;
+        assert_one_store(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn no_member_is_suspected_under_writes_and_compactions() {
+    let mut cluster = Cluster::start().await;
+    let config = EtcdConfig { history: Duration::from_millis(100), ..cluster.config() };
+    let source = Etcd::connect(&config).unwrap();
+    let ledger = open(&source).await;
+    let marks = ALL.map(|member| cluster.mark_disk(member));
+    let churn = async |writer: u32| {
+        for number in 0u32.. {
+            let mut write = put(&format!("key-{writer}-{}", number % 7), "value");
+            write.writes[0].1.take_if(|_| number % 3 == 0);
+            assert!(!matches!(ledger.commit(write).await, Err(LedgerError::Reincarnated)));
+        }
+    };
+    // Each restart has the member's supervisor and this controller hash every store.
+    let restarts = async {
+        for member in ALL.repeat(4) {
+            cluster.kill(member);
+            cluster.run(member).await;
+            let all_serve =
+                async || ledger.members().await.ok()?.iter().all(|it| it.is_serving).then_some(());
+            eventually(all_serve).await;
+        }
+    };
+    tokio::select! {
+        _ = futures_util::future::join_all((0..16).map(churn)) => unreachable!(),
+        () = restarts => assert!(marks.iter().all(|mark| mark.exists())),
     }
 }
