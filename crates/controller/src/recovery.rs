@@ -218,7 +218,7 @@ impl Controller {
     /// Whether a ledger that has restarted may have cordons wrong. A new cluster has none.
     pub(crate) fn may_lack_cordons(&self) -> bool {
         let view = self.store.view();
-        view.is_gathering() && (view.recovery.has_hosts || view.recovery.stage.is_some())
+        view.is_gathering() && (!view.hosts.is_empty() || view.recovery.stage.is_some())
     }
 
     /// Returns when the view is current, and the ledger has heard from the hosts that are alive.
