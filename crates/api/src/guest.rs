@@ -188,6 +188,9 @@ pub struct Guest {
     pub reboots: u64,
     /// How many times it has moved.
     pub moves: u64,
+    /// For a lost guest, the snapshot of its last copy, from which it can be recovered.
+    #[serde(default)]
+    pub rescued: Option<String>,
 }
 
 /// A guest as the ledger knows it. Listing asks no host.
@@ -199,6 +202,9 @@ pub struct GuestSummary {
     pub vcpus: u16,
     pub memory_bytes: u64,
     pub lost: bool,
+    /// For a lost guest, the snapshot of its last copy.
+    #[serde(default)]
+    pub rescued: Option<String>,
     /// The migration that is under way, if any.
     pub migration: Option<String>,
 }

@@ -25,7 +25,7 @@ pub enum GuestCall {
     /// Answered with [`GuestReply::History`].
     History,
     /// Answered with [`GuestReply::Snapshot`].
-    Snapshot { request_id: String },
+    Snapshot { request_id: String, caller: Option<String>, max_hold: std::time::Duration },
 }
 
 /// A command, before a daemon has made a delivery of it. Most fields are those of a `Request`.
@@ -116,6 +116,8 @@ pub trait FleetService: GuestService {
         state: Option<GuestState>,
         request_id: String,
     ) -> Result<Guest>;
+    /// `guest` is a name or an id.
+    async fn recover_guest(&self, guest: &str, order: Recover) -> Result<Guest>;
     async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>>;
 
     async fn migrate(&self, migration: NewMigration) -> Result<Migration>;
@@ -137,7 +139,7 @@ pub trait FleetService: GuestService {
     async fn reinstate(&self, host: &str) -> Result<()>;
     async fn host_stats(&self, host: &str) -> Result<HostStats>;
 
-    async fn snapshots(&self, filter: Filter) -> Result<Page<Snapshot>>;
+    async fn snapshots(&self, filter: Filter) -> Result<SnapshotList>;
     async fn snapshot(&self, id: &str) -> Result<Snapshot>;
     async fn delete_snapshot(&self, id: &str) -> Result<()>;
 

@@ -87,6 +87,15 @@ pub struct GuestRecord {
     pub host: String,
     pub generation: u64,
     pub life: Life,
+    /// For a lost guest, the snapshot of its last copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rescued: Option<String>,
+}
+
+impl GuestRecord {
+    pub fn new(facts: GuestFacts, host: String, generation: u64, life: Life) -> Self {
+        Self { facts, host, generation, life, rescued: None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -47,6 +47,10 @@ impl FleetService for Controller {
         self.admitted(self.restore(snapshot, name, state, request_id)).await
     }
 
+    async fn recover_guest(&self, guest: &str, order: Recover) -> Result<Guest> {
+        self.admitted(self.recover(guest, order)).await
+    }
+
     async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
         self.admitted(self.list_guests(filter)).await
     }
@@ -107,7 +111,7 @@ impl FleetService for Controller {
         self.admitted(self.stats_of(host)).await
     }
 
-    async fn snapshots(&self, filter: Filter) -> Result<Page<Snapshot>> {
+    async fn snapshots(&self, filter: Filter) -> Result<SnapshotList> {
         self.admitted(self.list_snapshots(filter)).await
     }
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_api::{Checksums, Code, Problem, Result, checksum_text, snapshot_id};
+use stillpoint_api::{Checksums, Code, Problem, Result, checksum_text};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::{Machine, MachineError};
-use stillpoint_runstate::{Answer, Command, Epoch, Order, Refusal, Request};
-use stillpoint_wire::{COMMAND_BUDGET, SnapshotTaken, spawn};
+use stillpoint_runstate::{Answer, Epoch, Order, Refusal};
+use stillpoint_wire::{COMMAND_BUDGET, spawn};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -21,15 +21,15 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(20);
 const SUM_TIME_A_GIB: Duration = Duration::from_secs(5);
 
 /// A capture's hold, and its turn in the guest's queue. Dropping it ends both.
-struct Turn {
-    machine: Arc<dyn Machine>,
-    hold: Epoch,
+pub struct Turn {
+    pub machine: Arc<dyn Machine>,
+    pub hold: Epoch,
     queue: Option<OwnedMutexGuard<()>>,
 }
 
 impl Turn {
     /// Fails unless the hold lasted until now.
-    async fn release(mut self) -> Result<(), MachineError> {
+    pub async fn release(mut self) -> Result<(), MachineError> {
         let _queue = self.queue.take();
         self.machine.order(&Order::Release(self.hold), COMMAND_BUDGET).await.map(drop)
     }
@@ -52,7 +52,7 @@ impl Drop for Turn {
     }
 }
 
-fn failure_of_capture(error: MachineError) -> Problem {
+pub fn failure_of_capture(error: MachineError) -> Problem {
     match error {
         MachineError::Refused(Refusal::HoldLapsed(_)) => Problem::new(
             Code::HoldLapsed,
@@ -65,14 +65,14 @@ fn failure_of_capture(error: MachineError) -> Problem {
     }
 }
 
-fn took_no_hold() -> Problem {
+pub fn took_no_hold() -> Problem {
     Problem::new(Code::Failed, "the guest took no hold")
 }
 
 impl Host {
     /// Waits for a turn, and then for `hold` to stop the guest. The inner error is its answer if
     /// that took no hold.
-    async fn stop_for_capture<F: Future<Output = Result<Answer, MachineError>>>(
+    pub(crate) async fn stop_for_capture<F: Future<Output = Result<Answer, MachineError>>>(
         &self,
         guest: GuestId,
         deadline: Instant,
@@ -110,46 +110,5 @@ impl Host {
             memory: checksum_text(sums.memory),
             epoch,
         })
-    }
-
-    pub(crate) async fn snapshot_guest(
-        &self,
-        guest: GuestId,
-        request_id: String,
-        deadline: Instant,
-    ) -> Result<SnapshotTaken> {
-        let slot = self.snapshots.reserve()?;
-        let request =
-            &Request::new(request_id, Command::Snapshot { host: self.config.name.clone() });
-        let hold = |copy: Arc<GuestCopy>| async move {
-            copy.machine.submit(request, COMMAND_BUDGET).await
-        };
-        match self.stop_for_capture(guest, deadline, hold).await? {
-            Ok(turn) => {
-                let epoch = turn.hold;
-                let mut draft =
-                    slot.begin(snapshot_id(&self.config.name, &guest.to_string(), epoch));
-                if let Err(error) = draft.capture(&*turn.machine, epoch).await {
-                    // The hold ends before the refusal is given, unless the guest is slow to answer.
-                    let _ = turn.machine.order(&Order::Release(epoch), COMMAND_BUDGET).await;
-                    return Err(error.into_problem(failure_of_capture));
-                }
-                turn.release().await.map_err(failure_of_capture)?;
-                draft.finish().await.map(SnapshotTaken::Here)
-            }
-            Err(Answer::CapturedBefore { epoch, host }) => {
-                drop(slot);
-                let id = snapshot_id(&host, &guest.to_string(), epoch);
-                if *host != *self.config.name {
-                    return Ok(SnapshotTaken::Elsewhere(id));
-                }
-                self.snapshots
-                    .get(&id)
-                    .await
-                    .map(SnapshotTaken::Here)
-                    .map_err(|_| SnapshotTaken::gone())
-            }
-            Err(_) => Err(took_no_hold()),
-        }
     }
 }

@@ -54,6 +54,9 @@ impl Host {
         request: &Request,
         deadline: Instant,
     ) -> Result<Answer> {
+        if let Some(called_off) = self.call_off_snapshot(guest, request, deadline).await {
+            return called_off;
+        }
         self.at_owner(guest, deadline, |copy| async move {
             copy.machine.submit(request, deadline.saturating_duration_since(Instant::now())).await
         })

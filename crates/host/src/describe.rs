@@ -94,7 +94,8 @@ fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status
         suspended_at: state.suspended_at,
         steps,
         reboots: state.reboots,
-        moves: state.generation,
+        moves: runstate::moves_of(state.generation),
+        rescued: None,
     }
 }
 

@@ -46,7 +46,8 @@ pub trait NewFile: Send {
     async fn commit(self: Box<Self>) -> io::Result<()>;
 }
 
-const PARTIAL: &str = ".partial";
+/// Ends the name of a file that the next daemon clears.
+pub(crate) const PARTIAL: &str = ".partial";
 
 /// One long flush would hold up a ledger on the same disk, and with it other guests' blackouts.
 const FLUSH_EVERY: usize = 4 << 20;

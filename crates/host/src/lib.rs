@@ -104,6 +104,7 @@ impl Host {
         host.adopt(adopted, marks)?;
         spawn(host.clone().keep_notes());
         spawn(host.clone().resume_withdrawals());
+        spawn(host.clone().watch_rescues());
         spawn(host.clone().beat());
         Ok(host)
     }

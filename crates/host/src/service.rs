@@ -12,8 +12,9 @@ use stillpoint_handoff::{AttemptId, GuestId, Side};
 use stillpoint_runstate::{Answer, Request};
 use stillpoint_wire::record::{Holdings, Offer};
 use stillpoint_wire::{
-    Attempt, COMMAND_BUDGET, Context, Endpoint, HostService, Identity, Inventory, Mandate,
-    PeerService, Plan, Prepared, Report, SnapshotTaken, Statement, Stream, serve_host, serve_peer,
+    Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, HostService, Identity, Inventory, Mandate,
+    PeerService, Plan, Prepared, Recovery, Report, SnapshotBatch, SnapshotTaken, SnapshotTry,
+    Statement, Stream, Traces, serve_host, serve_peer,
 };
 use tokio::time::Instant;
 
@@ -25,6 +26,13 @@ const CAPTURE_BUDGET: Duration = Duration::from_secs(20);
 /// A little before the caller gives up, so that it gets an answer and not a timeout.
 fn deadline(context: &Context) -> Instant {
     Instant::now() + context.budget.min(Duration::from_secs(3600)).mul_f64(0.9)
+}
+
+fn calling_host(context: &Context) -> Result<&str> {
+    match &context.from {
+        Identity::Host(name) => Ok(name),
+        Identity::Controller => Err(Problem::new(Code::Forbidden, "only a host makes this call")),
+    }
 }
 
 #[async_trait]
@@ -42,9 +50,8 @@ impl Endpoint for Host {
     }
 }
 
-#[async_trait]
-impl GuestService for Host {
-    async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
+impl Host {
+    async fn call_guest(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
         let id = guest.parse().ok().or_else(|| self.registry.lock().guest_named(guest));
         let id = id.ok_or_else(|| {
             Problem::new(
@@ -65,17 +72,26 @@ impl GuestService for Host {
                 let answer = self.courier.send(&self.shared(), id, call, soon).await?;
                 GuestReply::Answer { guest_id: id.to_string(), answer }
             }
-            GuestCall::Snapshot { request_id } => {
-                match self.snapshot_guest(id, request_id, in_turn).await? {
-                    SnapshotTaken::Here(snapshot) => GuestReply::Snapshot(snapshot),
-                    SnapshotTaken::Elsewhere(snapshot) => {
-                        let detail =
-                            format!("another host served this request, as snapshot {snapshot}");
-                        return Err(Problem::new(Code::NotHere, detail));
-                    }
-                }
+            GuestCall::Snapshot { request_id, caller, max_hold } => {
+                let first = SnapshotTry { request_id, caller, max_hold, after: None };
+                GuestReply::Snapshot(self.snapshot_for_client(id, first, in_turn).await?)
             }
         })
+    }
+}
+
+#[async_trait]
+impl GuestService for Host {
+    async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
+        let GuestCall::Snapshot { request_id, .. } = &call else {
+            return self.call_guest(guest, call).await;
+        };
+        match self.call_guest(guest, call.clone()).await {
+            Err(left) if left.code == Code::NotHere => {
+                self.snapshot_for(guest, request_id).await?.map(GuestReply::Snapshot).ok_or(left)
+            }
+            outcome => outcome,
+        }
     }
 
     fn is_revoked(&self, token_id: &str) -> bool {
@@ -85,6 +101,18 @@ impl GuestService for Host {
 
 #[async_trait]
 impl PeerService for Host {
+    async fn claim_rescue(&self, context: Context, recovery: Recovery) -> Result<()> {
+        self.snapshots.claim(calling_host(&context)?, &recovery).await
+    }
+
+    async fn read_rescue(&self, context: Context, guest: GuestId, offset: u64) -> Result<Chunk> {
+        self.snapshots.read_lent(calling_host(&context)?, guest, offset).await
+    }
+
+    async fn use_up_rescue(&self, context: Context, recovery: Recovery) -> Result<()> {
+        self.snapshots.use_up(calling_host(&context)?, &recovery).await
+    }
+
     async fn greet(&self, _: Context) -> Result<()> {
         Ok(())
     }
@@ -149,13 +177,19 @@ impl HostService for Host {
         &self,
         context: Context,
         guest: GuestId,
-        request_id: String,
+        current: SnapshotTry,
     ) -> Result<SnapshotTaken> {
-        self.snapshot_guest(guest, request_id, deadline(&context)).await
+        self.snapshot_guest(guest, current, deadline(&context)).await
     }
 
-    async fn snapshots(&self, _: Context) -> Result<Vec<Snapshot>> {
-        self.snapshots.list().await
+    async fn snapshots(
+        &self,
+        _: Context,
+        after: Option<String>,
+        limit: u64,
+        guest: Option<String>,
+    ) -> Result<SnapshotBatch> {
+        self.snapshots.list(after.as_deref(), limit, guest.as_deref()).await
     }
 
     async fn snapshot(&self, _: Context, id: String) -> Result<Snapshot> {
@@ -164,6 +198,23 @@ impl HostService for Host {
 
     async fn delete_snapshot(&self, _: Context, id: String) -> Result<()> {
         self.snapshots.delete(&id).await
+    }
+
+    async fn traces(&self, _: Context, guest: GuestId) -> Result<Traces> {
+        self.traces_of(guest).await
+    }
+
+    async fn lend_rescue(&self, _: Context, recovery: Recovery) -> Result<()> {
+        self.snapshots.lend(recovery).await
+    }
+
+    async fn recover(&self, _: Context, recovery: Recovery) -> Result<Guest> {
+        self.recover_guest(&recovery).await?;
+        self.show_guest(recovery.rescue.guest.id, Instant::now() + COMMAND_BUDGET).await
+    }
+
+    async fn outdate_rescues(&self, _: Context, guest: GuestId, below: u64) -> Result<()> {
+        self.snapshots.outdate(guest, below, None).await
     }
 
     async fn prepare(
@@ -202,6 +253,7 @@ impl HostService for Host {
         barred: Vec<GuestId>,
     ) -> Result<Inventory> {
         barred.into_iter().for_each(|guest| self.registry.lock().created.insert(guest, ()));
+        self.snapshots.await_first_look().await;
         Ok(self.take_inventory(with_graves))
     }
 

@@ -2,20 +2,29 @@
 //! and a file that cannot be read is never taken for one that is not there.
 
 mod draft;
+mod keeper;
+mod recovery;
 mod rescue;
+mod take;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Problem, Result, Snapshot, checksum_text, snapshot_host};
+use stillpoint_handoff::GuestId;
 use stillpoint_machine::snapshot::Header;
-use stillpoint_runstate::AttemptId;
+use stillpoint_runstate::{AttemptId, Epoch};
+use stillpoint_wire::{Recovery, RescueReport, SnapshotBatch};
 use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
 
 use self::draft::Slot;
+use self::take::Taking;
 use crate::Disk;
+use crate::recent::Recent;
 
 const MAX_UNFINISHED: usize = 32;
 /// Captured chunks, of a MiB at most, that may wait for the disk. Up to here a slow disk does not
@@ -25,6 +34,9 @@ const BUFFERED_CHUNKS: usize = 512;
 const FIRST_READ_BYTES: usize = 4096;
 /// So that a file's name stays within the usual 255 bytes.
 const MAX_ID_BYTES: usize = 246;
+/// A batch of a list ends after so many files, or so long.
+const BATCH_FILES: usize = 1000;
+const BATCH_TIME: Duration = Duration::from_secs(1);
 
 pub struct SnapshotStore {
     disk: Arc<dyn Disk>,
@@ -33,8 +45,17 @@ pub struct SnapshotStore {
     finished: Notify,
     slots: Semaphore,
     buffer: Arc<Semaphore>,
-    /// Held while a rescue is saved, claimed or given up.
+    /// By guest and hold.
+    takings: Mutex<BTreeMap<(GuestId, Epoch), Taking>>,
+    /// Held while a rescue is saved or discarded.
     rescuing: tokio::sync::Mutex<()>,
+    /// Held while the record of a guest's recoveries changes.
+    amending: tokio::sync::Mutex<()>,
+    /// Held while `rescues` is read afresh, so that an older reading never replaces a newer.
+    looking: tokio::sync::Mutex<()>,
+    rescues: Mutex<Option<Vec<RescueReport>>>,
+    /// By guest, and the host that may start it.
+    lent: Mutex<Recent<(GuestId, String), (Recovery, FileName)>>,
 }
 
 /// `ID.snapshot`, or `ID.ATTEMPT.rescue` for the last copy that an attempt left.
@@ -68,6 +89,10 @@ fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+fn is_of(snapshot: &Snapshot, guest: &str) -> bool {
+    guest == snapshot.guest || guest == snapshot.guest_id
+}
+
 fn missing(id: &str) -> Problem {
     Problem::new(Code::NotFound, format!("no snapshot has the id {id:?}"))
 }
@@ -80,7 +105,12 @@ impl SnapshotStore {
             finished: Notify::new(),
             slots: Semaphore::new(MAX_UNFINISHED),
             buffer: Arc::new(Semaphore::new(BUFFERED_CHUNKS)),
+            takings: Default::default(),
             rescuing: Default::default(),
+            amending: Default::default(),
+            looking: Default::default(),
+            rescues: Default::default(),
+            lent: Default::default(),
         }
     }
 
@@ -131,14 +161,35 @@ impl SnapshotStore {
         unless_absent(read.await).map_err(|error| self.unreadable(&name, error))
     }
 
-    pub async fn list(&self) -> Result<Vec<Snapshot>> {
-        let mut snapshots = Vec::new();
-        for file in self.files().await? {
-            if !self.unfinished.lock().contains(&file.id) {
-                snapshots.extend(self.open(&file).await?.map(|(snapshot, _)| snapshot));
+    /// `guest` is a name or an id.
+    pub async fn list(
+        &self,
+        after: Option<&str>,
+        limit: u64,
+        guest: Option<&str>,
+    ) -> Result<SnapshotBatch> {
+        let files = self.files().await?;
+        let (mut batch, began) = (SnapshotBatch::default(), Instant::now());
+        for (read, file) in (1..).zip(files.into_iter().filter(|file| Some(&*file.id) > after)) {
+            match self.open(&file).await {
+                Ok(Some((it, _)))
+                    if guest.is_none_or(|guest| is_of(&it, guest))
+                        && !self.unfinished.lock().contains(&it.id) =>
+                {
+                    batch.snapshots.push(it)
+                }
+                Ok(_) => {}
+                Err(problem) => batch.unreadable.push(problem.detail),
+            }
+            if batch.snapshots.len() as u64 >= limit
+                || read == BATCH_FILES
+                || began.elapsed() >= BATCH_TIME
+            {
+                batch.next = Some(file.id);
+                break;
             }
         }
-        Ok(snapshots)
+        Ok(batch)
     }
 
     /// Waits for a snapshot that is still being written.
@@ -171,7 +222,11 @@ impl SnapshotStore {
     }
 
     async fn remove(&self, file: &FileName) -> Result<()> {
-        unless_absent(self.disk.remove(&file.text()).await).map(drop).map_err(|error| {
+        let removed = unless_absent(self.disk.remove(&file.text()).await);
+        if file.attempt.is_some() {
+            self.look_for_rescues().await;
+        }
+        removed.map(drop).map_err(|error| {
             Problem::new(Code::Failed, format!("the snapshot could not be deleted: {error}"))
         })
     }

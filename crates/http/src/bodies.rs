@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{
-    Drain, Event, GuestState, GuestSummary, Host, Limit, Migration, Page, Snapshot, Span, Token,
+    Drain, Event, GuestState, GuestSummary, Host, Limit, Migration, NewSnapshot, Page, Span, Token,
 };
 use utoipa::ToSchema;
 
@@ -221,7 +221,6 @@ lists! {
     HostList { hosts: Host }
     MigrationList { migrations: Migration }
     DrainList { drains: Drain }
-    SnapshotList { snapshots: Snapshot }
 }
 
 /// Asks for an invitation.
@@ -286,4 +285,10 @@ pub struct Revoke {
     /// The host's generation now. A repeat therefore cannot hit the next.
     pub generation: u32,
     pub request_id: Option<String>,
+}
+
+impl From<Once> for NewSnapshot {
+    fn from(Once { request_id }: Once) -> Self {
+        Self { request_id, max_hold: None }
+    }
 }

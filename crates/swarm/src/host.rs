@@ -97,6 +97,7 @@ impl LightHost {
                     facts: self.facts.clone(),
                     boot,
                     digest: digest(state.owned().map(|copy| (copy.guest.id, copy.generation))),
+                    rescues: None,
                     has_deleted: false,
                     record: state.record.digests(&self.name),
                     oldest_hold: None,
@@ -208,6 +209,7 @@ impl HostService for LightHost {
             deleted: Vec::new(),
             graves: Vec::new(),
             unfinished_snapshots: 0,
+            rescues: None,
             record: state.record.digests(&self.name),
             stored_cordon: state.record.cordon_stamp(&self.name),
         })
@@ -245,15 +247,37 @@ impl HostService for LightHost {
         not_simulated()
     }
 
-    async fn take_snapshot(&self, _: Context, _: GuestId, _: String) -> Result<SnapshotTaken> {
+    async fn take_snapshot(&self, _: Context, _: GuestId, _: SnapshotTry) -> Result<SnapshotTaken> {
         not_simulated()
     }
 
-    async fn snapshots(&self, _: Context) -> Result<Vec<Snapshot>> {
+    async fn snapshots(
+        &self,
+        _: Context,
+        _: Option<String>,
+        _: u64,
+        _: Option<String>,
+    ) -> Result<SnapshotBatch> {
         not_simulated()
     }
 
     async fn snapshot(&self, _: Context, _: String) -> Result<Snapshot> {
+        not_simulated()
+    }
+
+    async fn traces(&self, _: Context, _: GuestId) -> Result<Traces> {
+        not_simulated()
+    }
+
+    async fn lend_rescue(&self, _: Context, _: Recovery) -> Result<()> {
+        not_simulated()
+    }
+
+    async fn recover(&self, _: Context, _: Recovery) -> Result<Guest> {
+        not_simulated()
+    }
+
+    async fn outdate_rescues(&self, _: Context, _: GuestId, _: u64) -> Result<()> {
         not_simulated()
     }
 

@@ -13,6 +13,7 @@ mod peer_clock;
 pub mod record;
 mod services;
 mod signed;
+mod snapshots;
 mod task;
 mod traffic;
 
@@ -25,5 +26,6 @@ pub use network::{Endpoint, Identity, Network, Peer, Stream, UNPACED_WRITES, Uns
 pub use peer_clock::{BEGIN_WITHIN, PeerClock};
 pub use services::*;
 pub use signed::{Signed, SigningKey};
+pub use snapshots::*;
 pub use task::{Scope, spawn, spawn_in};
 pub use traffic::Traffic;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, HostProblem, OldestHold, Problem, Snapshot};
+use stillpoint_api::{HostProblem, OldestHold};
 use stillpoint_handoff::{GuestId, Ticket};
 
 use crate::MachineFacts;
@@ -39,23 +39,6 @@ pub struct Plan {
     pub shares_link: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SnapshotTaken {
-    Here(Snapshot),
-    /// A repeat of a request that another host served. This is the snapshot's id.
-    Elsewhere(String),
-}
-
-impl SnapshotTaken {
-    /// The answer to a repeat whose file no longer exists.
-    pub fn gone() -> Problem {
-        Problem::new(
-            Code::TooLate,
-            "this request's snapshot failed or was deleted; use a new request id",
-        )
-    }
-}
-
 /// How a host describes itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostFacts {
@@ -84,6 +67,9 @@ pub struct Heartbeat {
     pub digest: u64,
     /// Whether the inventory has deletions to report.
     pub has_deleted: bool,
+    /// As in the inventory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rescues: Option<Vec<crate::RescueReport>>,
     pub record: Digests,
     pub oldest_hold: Option<OldestHold>,
 }
@@ -118,6 +104,9 @@ pub struct Inventory {
     /// The same for a ledger that does not know them and, on request, all of the last 12 hours.
     pub graves: Vec<GuestFacts>,
     pub unfinished_snapshots: u32,
+    /// None if the folder could not be read.
+    #[serde(default)]
+    pub rescues: Option<Vec<crate::RescueReport>>,
     pub record: Digests,
     /// The stamp of its own entry, if that cordons it and is on its disk.
     pub stored_cordon: Option<u64>,

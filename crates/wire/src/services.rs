@@ -107,12 +107,21 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn checksum(guest: GuestId) -> Checksums;
     fn meter(guest: GuestId, restart: bool) -> serde_json::Value;
     /// Returns once the file is safe on disk.
-    fn take_snapshot(guest: GuestId, request_id: String) -> SnapshotTaken;
+    fn take_snapshot(guest: GuestId, current: SnapshotTry) -> SnapshotTaken;
 
-    fn snapshots() -> Vec<Snapshot>;
+    /// At most `limit` of those whose ids follow `after`. `guest` is a name or an id.
+    fn snapshots(after: Option<String>, limit: u64, guest: Option<String>) -> SnapshotBatch;
     /// Waits for one that is still being written.
     fn snapshot(id: String) -> Snapshot;
     fn delete_snapshot(id: String) -> ();
+
+    fn traces(guest: GuestId) -> Traces;
+    /// Tells the keeper of a saved copy which host may claim and read it.
+    fn lend_rescue(recovery: Recovery) -> ();
+    /// Returns once the guest runs here, and its saved copy is used up.
+    fn recover(recovery: Recovery) -> Guest;
+    /// The guest's saved copies of lower generations become ordinary snapshots.
+    fn outdate_rescues(guest: GuestId, below: u64) -> ();
 
     /// Makes the destination's empty copy. Sent once, after the attempt is recorded; on any
     /// failure the attempt is aborted. `boot` names the run of the daemon that it is meant for.
@@ -154,6 +163,12 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
 });
 
 service!(PeerService, PeerClient, PeerCall, serve_peer {
+    /// Fails unless the saved copy was lent for this recovery, and no other has claimed it since.
+    fn claim_rescue(recovery: Recovery) -> ();
+    /// Empty at the end of the file.
+    fn read_rescue(guest: GuestId, offset: u64) -> Chunk;
+    /// The recovery has started the guest.
+    fn use_up_rescue(recovery: Recovery) -> ();
     /// Does nothing but open a connection.
     fn greet() -> ();
     /// The two hosts of an attempt swap their words.

@@ -185,10 +185,7 @@ fn place(edit: &mut Edit, record: &AttemptRecord) {
             true => (&ticket.to, ticket.generation + 1),
             false => (&ticket.from, ticket.generation),
         };
-        edit.put(
-            key,
-            &GuestRecord { facts: facts.clone(), host: host.clone(), generation, life: Life::Live },
-        );
+        edit.put(key, &GuestRecord::new(facts.clone(), host.clone(), generation, Life::Live));
     } else if record.has_moved() {
         edit.require(key);
     }

@@ -5,12 +5,13 @@ use stillpoint_api::{
     Code, Guest, GuestCall, GuestReply, GuestService, GuestState, Problem, Result,
 };
 use stillpoint_handoff::GuestId;
-use stillpoint_wire::{COMMAND_BUDGET, GuestFacts, SnapshotTaken};
+use stillpoint_wire::{COMMAND_BUDGET, GuestFacts, SnapshotTry};
 use tokio::time::Instant;
 
 use super::{DOUBLE_CHECK, time_to_fill};
 use crate::Controller;
 use crate::hosts::repair::set_life;
+use crate::hosts::rescues::rescued;
 use crate::records::Life;
 
 #[async_trait]
@@ -89,21 +90,9 @@ impl Controller {
                 };
                 GuestReply::Meter(self.follow(id, deadline, call).await?)
             }
-            GuestCall::Snapshot { request_id } => {
-                let request_id = &request_id;
-                let call = |peer, budget| async move {
-                    self.host_client(&peer, budget).take_snapshot(id, request_id.clone()).await
-                };
-                GuestReply::Snapshot(match self.follow(id, long, call).await? {
-                    SnapshotTaken::Here(snapshot) => snapshot,
-                    SnapshotTaken::Elsewhere(snapshot) => match self.show_snapshot(&snapshot).await
-                    {
-                        Err(gone) if gone.code == Code::NotFound => {
-                            return Err(SnapshotTaken::gone());
-                        }
-                        found => found?,
-                    },
-                })
+            GuestCall::Snapshot { request_id, caller, max_hold } => {
+                let first = SnapshotTry { request_id, caller, max_hold, after: None };
+                GuestReply::Snapshot(self.snapshot_guest(guest, first).await?)
             }
         })
     }
@@ -130,7 +119,8 @@ impl Controller {
             suspended_at: None,
             steps: Vec::new(),
             reboots: 0,
-            moves: guest.generation,
+            moves: stillpoint_runstate::moves_of(guest.generation),
+            rescued: rescued(&view, guest),
         })
     }
 
@@ -151,6 +141,10 @@ impl Controller {
             Ok(())
         });
         // A host reports its deletions until the ledger has noted them.
-        noted.await.or_else(|problem| if was_lost { Err(problem) } else { Ok(()) })
+        noted.await.or_else(|problem| if was_lost { Err(problem) } else { Ok(()) })?;
+        if was_lost {
+            self.outdate_rescue(id).await;
+        }
+        Ok(())
     }
 }

@@ -139,8 +139,7 @@ impl Controller {
         let id = GuestId(fresh.value);
         let facts =
             GuestFacts { id, name: new.name.clone(), vcpus: new.vcpus, memory_bytes: new.memory.0 };
-        let record =
-            GuestRecord { facts, host: host.name.clone(), generation: 0, life: Life::Starting };
+        let record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
         fresh.guard(edit);
         edit.touch(Key::name_guard(hash(&new.name)));
         edit.touch(Key::HostGuard(host.name.clone()));

@@ -22,6 +22,7 @@ fn summarize(view: &View, guest: &Stored<GuestRecord>) -> GuestSummary {
         vcpus: guest.facts.vcpus,
         memory_bytes: guest.facts.memory_bytes,
         lost: view.is_lost(guest),
+        rescued: crate::hosts::rescues::rescued(view, guest),
         migration: under_way.map(|record| record.ticket().attempt.to_string()),
     }
 }

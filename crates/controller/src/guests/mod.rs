@@ -3,6 +3,7 @@
 mod calls;
 mod create;
 mod list;
+mod recover;
 mod route;
 mod snapshots;
 

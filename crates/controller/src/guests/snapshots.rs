@@ -3,18 +3,24 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use stillpoint_api::{Code, Filter, Page, Problem, Result, Snapshot, snapshot_host};
+use stillpoint_api::{
+    Code, Filter, Problem, Result, Snapshot, SnapshotList, Unlisted, snapshot_host,
+};
+use stillpoint_wire::{
+    COMMAND_BUDGET, Deliver, GuestFacts, Peer, SnapshotBatch, SnapshotTaken, SnapshotTry,
+};
 use tokio::time::Instant;
 
+use super::time_to_fill;
 use crate::Controller;
 
-const LIST_BUDGET: Duration = Duration::from_secs(2);
+const LIST_BUDGET: Duration = Duration::from_secs(4);
 
 /// A snapshot that is still being written is waited for.
 const FILE_BUDGET: Duration = Duration::from_secs(600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(20);
 
-const HOSTS_AT_ONCE: usize = 256;
+pub(super) const HOSTS_AT_ONCE: usize = 256;
 
 fn host_of(id: &str) -> Result<&str> {
     snapshot_host(id)
@@ -58,40 +64,115 @@ impl Controller {
         })
     }
 
-    /// By host, and then by id. Retired hosts are left out, and silent ones unless the filter names one.
-    pub(crate) async fn list_snapshots(&self, filter: Filter) -> Result<Page<Snapshot>> {
+    /// The hosts that are not retired, from the name `first` on, and whether each is up.
+    pub(super) fn hosts_after(
+        &self,
+        first: &str,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Vec<(String, Option<Peer>, bool)> {
+        let view = self.store.view();
+        let hosts = view.hosts.range(first.to_owned()..).filter(|(name, host)| {
+            !host.mark.retired
+                && (host.record.is_some() || view.record.has_joined(name))
+                && is_wanted(name)
+        });
+        hosts.map(|(name, host)| (name.clone(), host.peer(), host.is_up())).collect()
+    }
+
+    /// By host, and then by id. A host that is silent is asked only if the filter names it.
+    pub(crate) async fn list_snapshots(&self, filter: Filter) -> Result<SnapshotList> {
         let limit = crate::paging::limit_of(&filter)?;
         self.caught_up().await?;
-        let after = filter.after.as_deref().map(|id| (snapshot_host(id).unwrap_or(id), id));
-        let peers: Vec<_> = match &filter.host {
-            Some(host) if self.store.view().host_is(host, |host| host.mark.retired) => Vec::new(),
-            Some(host) => vec![self.peer_named(host)?],
-            None => {
-                let view = self.store.view();
-                let rest = view.hosts.range(after.map_or("", |(host, _)| host).to_owned()..);
-                rest.filter(|(_, host)| host.is_up()).filter_map(|(_, host)| host.peer()).collect()
-            }
-        };
-        let ask = |peer| async move { self.host_client(&peer, LIST_BUDGET).snapshots().await };
-        let mut answers = stream::iter(peers).map(ask).buffered(HOSTS_AT_ONCE);
-        let mut items = Vec::new();
-        while items.len() <= limit
-            && let Some(answer) = answers.next().await
-        {
-            let mut found = answer?;
-            found.retain(|snapshot| {
-                filter
-                    .guest
-                    .as_ref()
-                    .is_none_or(|guest| *guest == snapshot.guest || *guest == snapshot.guest_id)
-                    && after
-                        .is_none_or(|after| (snapshot.host.as_str(), snapshot.id.as_str()) > after)
-            });
-            found.sort_by(|a, b| a.id.cmp(&b.id));
-            items.extend(found);
+        let (after, only) = (filter.after.as_deref(), filter.host.as_deref());
+        let first = after.map_or("", |id| snapshot_host(id).unwrap_or(id));
+        if let Some(host) = only {
+            self.host_named(&self.store.view(), host)?;
         }
-        let has_more = items.len() > limit;
-        items.truncate(limit);
-        Ok(Page { next: items.last().filter(|_| has_more).map(|last| last.id.clone()), items })
+        let hosts = self.hosts_after(first, |name| only.is_none_or(|only| only == name));
+        let guest = &filter.guest;
+        let ask = |(host, peer, is_up): (String, Option<Peer>, bool)| async move {
+            let after = after.filter(|_| host == first).map(str::to_owned);
+            let found = match peer.filter(|_| is_up || only.is_some()) {
+                Some(peer) => self.snapshots_on(&peer, after, limit, guest).await,
+                None => Err(Problem::unsent(format!("{host} is silent"))),
+            };
+            (host, found)
+        };
+        let mut answers = stream::iter(hosts).map(ask).buffered(HOSTS_AT_ONCE);
+        let mut list = SnapshotList::default();
+        while list.items.len() <= limit
+            && let Some((host, found)) = answers.next().await
+        {
+            let details = match found {
+                Ok(found) => {
+                    list.items.extend(found.snapshots);
+                    found.unreadable
+                }
+                Err(problem) if only.is_some() => return Err(problem),
+                Err(problem) => vec![problem.detail],
+            };
+            let unlisted =
+                details.into_iter().map(|detail| Unlisted { host: host.clone(), detail });
+            list.unlisted.extend(unlisted);
+        }
+        if list.items.len() > limit {
+            list.items.truncate(limit);
+            list.next = list.items.last().map(|last| last.id.clone());
+        }
+        Ok(list)
+    }
+
+    /// More than `limit`, if the host has so many. Ends because each batch has later ids.
+    async fn snapshots_on(
+        &self,
+        peer: &Peer,
+        after: Option<String>,
+        limit: usize,
+        guest: &Option<String>,
+    ) -> Result<SnapshotBatch> {
+        let mut all = SnapshotBatch { next: after, ..SnapshotBatch::default() };
+        loop {
+            let wanted = (limit - all.snapshots.len()).saturating_add(1) as u64;
+            let client = self.host_client(peer, LIST_BUDGET);
+            let batch = client.snapshots(all.next.clone(), wanted, guest.clone()).await?;
+            all.snapshots.extend(batch.snapshots);
+            all.unreadable.extend(batch.unreadable);
+            if batch.next <= all.next || all.snapshots.len() > limit {
+                return Ok(all);
+            }
+            all.next = batch.next;
+        }
+    }
+
+    /// Takes a snapshot, or finds the one that an earlier delivery of the request took.
+    pub(super) async fn snapshot_guest(
+        &self,
+        guest: &GuestFacts,
+        mut current: SnapshotTry,
+    ) -> Result<Snapshot> {
+        let id = guest.id;
+        let deadline = Instant::now() + time_to_fill(guest.memory_bytes) + current.max_hold;
+        // Ends because each turn goes on to a later try, and the guest remembers only so many.
+        loop {
+            let this = &current;
+            let call = |peer, budget| async move {
+                self.host_client(&peer, budget).take_snapshot(id, this.clone()).await
+            };
+            let snapshot = match self.follow(id, deadline, call).await? {
+                SnapshotTaken::Here(snapshot) => return Ok(snapshot),
+                SnapshotTaken::Unclosed(snapshot) => snapshot,
+                SnapshotTaken::Elsewhere { id, hold } => match self.show_snapshot(&id).await {
+                    Err(gone) if gone.code == Code::NotFound => {
+                        current = current.following(hold);
+                        continue;
+                    }
+                    found => found?,
+                },
+            };
+            // At worst, a repeat after the file's deletion takes another snapshot.
+            let closing = current.closing(snapshot.epoch);
+            let _ = self.deliver(id, &closing, Instant::now() + COMMAND_BUDGET).await;
+            return Ok(snapshot);
+        }
     }
 }

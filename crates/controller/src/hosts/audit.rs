@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::machine;
 use super::repair::{self, Evidence};
-use super::safety;
+use super::{rescues, safety};
 use crate::Controller;
 use crate::key::Key;
 use crate::record::{Index, Subject};
@@ -107,6 +107,7 @@ impl Controller {
                 note_agreement(edit, name);
             }
             repair::repair(edit, evidence, !view.is_gathering(), self.wall_ms());
+            rescues::repair(edit, evidence);
             if edit.is_full() {
                 return;
             }
@@ -126,6 +127,11 @@ impl Controller {
         }
         if !was_up && unfiled.is_some() {
             tracing::info!(host = name, guests = inventory.copies.len(), "the host is up");
+        }
+        let outdated = rescues::outdated(&self.store.view(), inventory.rescues.as_deref());
+        for (guest, below) in outdated {
+            // The next heartbeat asks for this again, so a full disk need not fail the audit.
+            let _ = self.host_client(peer, CALL_BUDGET).outdate_rescues(guest, below).await;
         }
         let noted = repair::noted_deletions(&self.store.view(), &inventory.deleted);
         if !noted.is_empty() {

@@ -13,6 +13,7 @@ mod presence;
 mod problems;
 mod reinstate;
 pub(crate) mod repair;
+pub(crate) mod rescues;
 pub(crate) mod safety;
 mod tend;
 

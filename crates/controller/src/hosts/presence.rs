@@ -70,9 +70,11 @@ impl Controller {
         let is_busy = host.is_some_and(|host| !host.attempts.is_empty() || host.starting > 0);
         let is_told = view.is_told(name, beat.record);
 
+        let rescues_differ = super::rescues::differ(&view, name, beat.rescues.as_deref());
+
         let has_work = self.with_presence(name, |presence| {
             let differs = !agrees && (presence.differed || !is_busy);
-            presence.wants_audit |= !is_filed || differs || beat.has_deleted;
+            presence.wants_audit |= !is_filed || differs || beat.has_deleted || rescues_differ;
             presence.wants_record = is_filed && !is_told;
             presence.differed = !agrees;
             presence.heard = Some(Instant::now());

@@ -68,7 +68,7 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
             let generation = known.map_or(0, |known| known.generation);
             edit.put(
                 Key::Guest(facts.id),
-                &GuestRecord { facts, host, generation, life: Life::Deleted },
+                &GuestRecord::new(facts, host, generation, Life::Deleted),
             );
         }
     }
@@ -98,6 +98,7 @@ fn adopt(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
         host: evidence.host.to_owned(),
         generation: copy.generation,
         life: Life::Live,
+        rescued: None,
     };
     let wins = match (&copy.role, view.guests.get(&id)) {
         (Role::Owner(_) | Role::Starting, None) => true,

@@ -7,6 +7,7 @@ use crate::hosts::repair::{Evidence, bury, overdue_creations, repair, set_life};
 
 pub fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
+        rescues: None,
         attempts: Vec::new(),
         machine_boot: 0,
         copies,

@@ -73,6 +73,7 @@ impl Host {
             let detail = format!("{} did not read back as it was written: {error}", snapshot.path);
             return Err(Problem::new(Code::Failed, detail));
         }
+        store.look_for_rescues().await;
         warn!(guest = snapshot.guest, snapshot = snapshot.id, "saved the last copy of a guest");
         Ok(snapshot)
     }

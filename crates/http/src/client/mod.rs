@@ -18,8 +18,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     Census, Checksums, Cordoned, Drain, Event, Filter, Guest, GuestSummary, Host, HostStats,
-    Migration, NewCordon, NewDrain, NewGuest, NewMigration, Page, Problem, Result, Snapshot, Token,
-    Uncordon,
+    Migration, NewCordon, NewDrain, NewGuest, NewMigration, NewSnapshot, Page, Problem, Recover,
+    Recovered, Result, Snapshot, SnapshotList, Token, Uncordon,
 };
 use stillpoint_handoff::GuestId;
 
@@ -65,6 +65,11 @@ pub struct Client {
 pub type Download = BoxStream<'static, Result<Bytes>>;
 
 /// `/v1/{collection}/{name}{rest}`, in which the name stays one segment whatever it holds.
+fn list_path(collection: &str, filter: &Filter) -> Result<String> {
+    let query = serde_urlencoded::to_string(filter).map_err(Problem::invalid)?;
+    Ok(format!("/v1/{collection}?{query}"))
+}
+
 fn path(collection: &str, name: &str, rest: &str) -> String {
     const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
     format!("/v1/{collection}/{}{rest}", utf8_percent_encode(name, RESERVED))
@@ -120,8 +125,7 @@ impl Client {
         collection: &str,
         filter: &Filter,
     ) -> Result<Page<T>> {
-        let query = serde_urlencoded::to_string(filter).map_err(Problem::invalid)?;
-        self.get::<L>(Pace::Ordinary, format!("/v1/{collection}?{query}")).await.map(L::into)
+        self.get::<L>(Pace::Ordinary, list_path(collection, filter)?).await.map(L::into)
     }
 
     pub async fn census(&self) -> Result<Census> {
@@ -248,13 +252,24 @@ impl Client {
     }
 
     /// Returns once the file is safe on disk.
-    pub async fn take_snapshot(&self, guest: &str, mut once: Once) -> Result<Snapshot> {
-        stamp(&mut once.request_id);
-        self.post(Pace::Lengthy, path("guests", guest, "/snapshots"), &once).await
+    pub async fn take_snapshot(
+        &self,
+        guest: &str,
+        new: impl Into<NewSnapshot>,
+    ) -> Result<Snapshot> {
+        let mut new = new.into();
+        stamp(&mut new.request_id);
+        self.post(Pace::Lengthy, path("guests", guest, "/snapshots"), &new).await
     }
 
-    pub async fn snapshots(&self, filter: Filter) -> Result<Page<Snapshot>> {
-        self.list::<SnapshotList, _>("snapshots", &filter).await
+    /// Brings a lost guest back from its saved copy.
+    pub async fn recover(&self, guest: &str, mut order: Recover) -> Result<Recovered> {
+        stamp(&mut order.request_id);
+        self.post(Pace::Lengthy, path("guests", guest, "/recover"), &order).await
+    }
+
+    pub async fn snapshots(&self, filter: Filter) -> Result<SnapshotList> {
+        self.get(Pace::Ordinary, list_path("snapshots", &filter)?).await
     }
 
     pub async fn snapshot(&self, id: &str) -> Result<Snapshot> {

@@ -49,9 +49,18 @@ impl Bulk {
         page: impl Future<Output = Result<Page<T>>>,
     ) -> Bulky
     where
-        L: From<Page<T>> + Serialize,
-        T: Send + 'static,
+        L: From<Page<T>> + Serialize + Send + 'static,
     {
+        let counted = async { page.await.map(|page| (page.items.len(), L::from(page))) };
+        self.reply(limit, counted).await
+    }
+
+    /// `list` gives the number of items, and their JSON form.
+    pub async fn reply<L: Serialize + Send + 'static>(
+        &self,
+        limit: Option<u32>,
+        list: impl Future<Output = Result<(usize, L)>>,
+    ) -> Bulky {
         let _turn = match limit {
             Some(limit) if limit as usize <= SHORT_LIST => None,
             _ => {
@@ -62,11 +71,11 @@ impl Bulk {
                 Some(turn.map_err(|_| overloaded())?)
             }
         };
-        let page = page.await?;
-        if page.items.len() <= SHORT_LIST {
-            return Ok(axum::Json(L::from(page)).into_response());
+        let (items, list) = list.await?;
+        if items <= SHORT_LIST {
+            return Ok(axum::Json(list).into_response());
         }
-        let json = tokio::task::spawn_blocking(|| serde_json::to_vec(&L::from(page))).await;
+        let json = tokio::task::spawn_blocking(move || serde_json::to_vec(&list)).await;
         let json = json.expect("encoding does not panic").expect("lists have only string keys");
         let length = json.len();
         // Copies, so that a stalled connection keeps one chunk alive rather than the whole list.

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
-use stillpoint_api::{Checksums, Guest, GuestCall, GuestReply, Problem, Snapshot};
+use axum::{Extension, Json};
+use stillpoint_api::{Checksums, Guest, GuestCall, GuestReply, NewSnapshot, Problem, Snapshot};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::exchange::{Body, Name, Reply, request_id};
 use super::{Api, Shared};
+use crate::access::Claims;
 use crate::{Deleted, History, Once};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
@@ -83,14 +84,17 @@ async fn restart_meter(
 
 /// Take a snapshot
 ///
-/// Answers once the file is safe on disk. The hold covers the capture only.
-#[utoipa::path(post, path = "/v1/guests/{guest}/snapshots", request_body = Option<Once>,
+/// Answers once the file is safe on disk. The hold covers the capture only. A resume that names the
+/// hold's epoch, or this request's id, calls the snapshot off.
+#[utoipa::path(post, path = "/v1/guests/{guest}/snapshots", request_body = Option<NewSnapshot>,
     responses((status = OK, body = Snapshot)))]
 async fn take_snapshot(
     State(api): Shared,
+    Extension(claims): Extension<Arc<Claims>>,
     Name(guest): Name,
-    Body(once): Body<Once>,
+    Body(new): Body<NewSnapshot>,
 ) -> Reply<Snapshot> {
-    let call = GuestCall::Snapshot { request_id: request_id(once.request_id)? };
+    let (max_hold, caller) = (new.max_hold()?, Some(claims.name.clone()));
+    let call = GuestCall::Snapshot { request_id: request_id(new.request_id)?, caller, max_hold };
     ask!(api, guest, call, GuestReply::Snapshot(snapshot) => snapshot)
 }

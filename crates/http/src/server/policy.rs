@@ -33,7 +33,7 @@ impl Policy {
                 (Scope::Read, Lane::List)
             }
             _ if reads => (Scope::Read, Lane::Other),
-            "/v1/guests" | "/v1/snapshots/{id}/restore" => (Scope::Admin, Lane::Memory),
+            "/v1/guests" | "/v1/snapshots/{id}/restore" | "recover" => (Scope::Admin, Lane::Memory),
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),
             _ => (Scope::Admin, Lane::Other),
         };

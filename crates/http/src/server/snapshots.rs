@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use futures_util::{StreamExt, TryStreamExt};
-use stillpoint_api::{Filter, Guest, Result, Snapshot};
+use stillpoint_api::{Filter, Guest, Recover, Recovered, Result, Snapshot, SnapshotList};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -26,13 +26,15 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(show_snapshot, delete_snapshot))
         .routes(routes!(fetch_snapshot))
         .routes(routes!(restore_snapshot))
+        .routes(routes!(recover_guest))
 }
 
 /// List snapshots
 #[utoipa::path(get, path = "/v1/snapshots", params(Filter),
     responses((status = OK, body = SnapshotList)))]
 async fn list_snapshots(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
-    api.bulk.list::<SnapshotList, _>(filter.limit, api.fleet()?.snapshots(filter)).await
+    let (limit, list) = (filter.limit, api.fleet()?.snapshots(filter));
+    api.bulk.reply(limit, async { list.await.map(|list| (list.items.len(), list)) }).await
 }
 
 /// Show a snapshot
@@ -81,6 +83,21 @@ async fn restore_snapshot(
 ) -> Reply<Guest> {
     let (fleet, request_id) = (api.fleet()?, request_id(restore.request_id)?);
     Ok(Json(fleet.restore_guest(&id, restore.name, restore.state, request_id).await?))
+}
+
+/// Recover a lost guest
+///
+/// Starts it from the copy that `rescued` names, with its id, holds and run state. Every host is
+/// asked first whether it has the guest.
+#[utoipa::path(post, path = "/v1/guests/{guest}/recover", request_body = Option<Recover>,
+    responses((status = OK, body = Recovered)))]
+async fn recover_guest(
+    State(api): Shared,
+    Name(guest): Name,
+    Body(mut order): Body<Recover>,
+) -> Reply<Recovered> {
+    order.request_id = Some(request_id(order.request_id)?);
+    Ok(Json(api.fleet()?.recover_guest(&guest, order).await?.into()))
 }
 
 impl Api {

@@ -275,7 +275,8 @@ impl Client {
     }
 
     async fn try_snapshot(&self, request: &str, sent: Nanos) {
-        let (stage, call) = (&self.fleet.stage, GuestCall::Snapshot { request_id: request.into() });
+        let (stage, max_hold) = (&self.fleet.stage, stillpoint_api::DEFAULT_MAX_HOLD);
+        let call = GuestCall::Snapshot { request_id: request.into(), caller: None, max_hold };
         let Ok(GuestReply::Snapshot(taken)) =
             self.record(request, history::Command::Snapshot, call).await
         else {

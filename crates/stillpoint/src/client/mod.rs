@@ -76,8 +76,18 @@ impl Session {
         headings: &str,
         add_row: impl Fn(&mut Table, &T),
     ) {
+        self.show_page(page, L::from, headings, add_row);
+    }
+
+    fn show_page<L: Serialize, T>(
+        &self,
+        page: Page<T>,
+        to_json: impl FnOnce(Page<T>) -> L,
+        headings: &str,
+        add_row: impl Fn(&mut Table, &T),
+    ) {
         if self.json {
-            return terminal::print_json(&L::from(page));
+            return terminal::print_json(&to_json(page));
         }
         let headings: Vec<_> = headings.split(' ').collect();
         let mut table = Table::default();

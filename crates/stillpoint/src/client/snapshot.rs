@@ -7,15 +7,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Subcommand;
 use futures_util::StreamExt;
-use stillpoint_api::{GuestState, Snapshot, variant};
-use stillpoint_http::{Client, Deleted, Restore, SnapshotList};
+use stillpoint_api::{GuestState, NewSnapshot, Page, Snapshot, Span, Unlisted, variant};
+use stillpoint_http::{Client, Deleted, Restore, Resume, new_request_id};
 use stillpoint_machine::snapshot::Verifier;
 
 use self::output::{Output, is_stdout};
 use super::guest::describe::created;
 use super::waiting::{start, unless_interrupted};
 use super::{Narrowing, Repeatable, Session};
-use crate::terminal::{Progress, Table, Tame, bytes};
+use crate::terminal::{Progress, Table, Tame, bytes, note};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -51,9 +51,14 @@ impl Command {
         let client = &session.client;
         match self {
             Self::List(narrowing) => {
-                let page = client.snapshots(narrowing.into()).await?;
-                session.show_list::<SnapshotList, _>(
+                let list = client.snapshots(narrowing.into()).await?;
+                for Unlisted { host, detail } in &list.unlisted {
+                    note(format!("Snapshots on {} may be missing: {}", Tame(host), Tame(detail)));
+                }
+                let page = Page { items: list.items.clone(), next: list.next.clone() };
+                session.show_page(
                     page,
+                    |_| list,
                     "ID GUEST SIZE CHECKSUM",
                     |table, it| {
                         table.row(&[&it.id, &it.guest, &bytes(it.file_bytes), &it.checksum]);
@@ -82,6 +87,25 @@ impl Command {
             }
         }
         Ok(())
+    }
+}
+
+/// An interruption calls the snapshot off, so that the guest is not held for nobody.
+pub async fn take(
+    client: &Client,
+    guest: &str,
+    request_id: Option<String>,
+    max_hold: Option<Span>,
+) -> Result<Snapshot> {
+    let request_id = Some(request_id.unwrap_or_else(new_request_id));
+    let interruption = stillpoint_os::interrupted();
+    tokio::select! {
+        taken = client.take_snapshot(guest, NewSnapshot { max_hold, request_id: request_id.clone() }) => Ok(taken?),
+        () = interruption => {
+            let call_off = Resume { pause_request_id: request_id, ..Resume::default() };
+            client.resume(guest, call_off).await.context("interrupted, and the snapshot may go on")?;
+            anyhow::bail!("interrupted. The snapshot was called off, unless it was done already.")
+        }
     }
 }
 

@@ -6,18 +6,19 @@ use std::path::PathBuf;
 use crate::harness::*;
 use crate::snapshots::assert_whole;
 
-async fn lab_with_a_guest() -> Lab {
-    let lab = Lab::with(|config| {
-        preload(config, "bad_disk");
-        config.env.push(("BAD_DISK_ROOT", config.dir.canonicalize().unwrap().join("data").into()));
-    })
-    .await;
+pub fn with_bad_disks(config: &mut LabConfig) {
+    preload(config, "bad_disk");
+    config.env.push(("BAD_DISK_ROOT", config.dir.canonicalize().unwrap().join("data").into()));
+}
+
+pub async fn lab_with_a_guest() -> Lab {
+    let lab = Lab::with(with_bad_disks).await;
     lab.create(small("g")).await;
     lab
 }
 
 /// The disk is well again when this is dropped.
-struct Spoilt(PathBuf);
+pub struct Spoilt(PathBuf);
 
 impl Drop for Spoilt {
     fn drop(&mut self) {
@@ -25,7 +26,7 @@ impl Drop for Spoilt {
     }
 }
 
-fn spoil(lab: &Lab, node: &str, how: &str) -> Spoilt {
+pub fn spoil(lab: &Lab, node: &str, how: &str) -> Spoilt {
     let mark = lab.node(node).unwrap().data_dir.with_extension(how);
     File::create(&mark).unwrap();
     Spoilt(mark)

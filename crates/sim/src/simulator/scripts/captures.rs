@@ -5,7 +5,7 @@ use stillpoint_runstate::HoldKind;
 use super::*;
 
 fn snapshot() -> GuestCall {
-    GuestCall::Snapshot { request_id: "snapshot".into() }
+    GuestCall::Snapshot { request_id: "snapshot".into(), caller: None, max_hold: ms(30_000) }
 }
 
 fn is_captured(copy: &Copy) -> bool {

@@ -1,6 +1,6 @@
 //! Guests, in words.
 
-use stillpoint_api::{Guest, GuestState, GuestSummary};
+use stillpoint_api::{Guest, GuestState, GuestSummary, Recovered};
 use stillpoint_http::{History, Released};
 
 use crate::client::or_dash;
@@ -8,6 +8,11 @@ use crate::terminal::{Table, Tame, bytes, seconds, word};
 
 pub fn created(guest: &Guest) -> Tame<String> {
     Tame(format!("created {} on {}, with id {}", guest.name, guest.host, guest.id))
+}
+
+pub fn recovered(Recovered { guest, warning }: &Recovered) -> String {
+    let (name, host, state) = (Tame(&guest.name), Tame(&guest.host), word(&guest.state));
+    format!("recovered {name} on {host}, {state}\n{}", Tame(warning))
 }
 
 pub fn released(released: &Released) -> String {
@@ -20,7 +25,9 @@ pub fn released(released: &Released) -> String {
 
 pub fn add_row(table: &mut Table, guest: &GuestSummary, state: Option<&str>) {
     let moving = guest.migration.as_ref().map(|_| "moving");
-    let words: Vec<_> = state.or(guest.lost.then_some("lost")).into_iter().chain(moving).collect();
+    let saved = guest.rescued.as_ref().map(|_| "saved");
+    let words: Vec<_> =
+        [state.or(guest.lost.then_some("lost")), saved, moving].into_iter().flatten().collect();
     let (state, memory) = (words.join(", "), bytes(guest.memory_bytes));
     let state = if state.is_empty() { "-" } else { &state };
     table.row(&[&guest.name, &guest.host, &state, &guest.vcpus, &memory, &guest.id]);
@@ -51,6 +58,10 @@ fn why_not_running(guest: &Guest) -> Vec<String> {
     if guest.state == GuestState::Lost {
         reasons.push("its process is gone".into());
     }
+    if let Some(snapshot) = &guest.rescued {
+        reasons.push(format!("its last copy was saved as the snapshot {}", Tame(snapshot)));
+        reasons.push(format!("  to bring it back: stillpoint guest recover {name}"));
+    }
     if let Some(epoch) = guest.suspended_at {
         reasons.push(format!("it was suspended at epoch {epoch}"));
         reasons.push(format!("  to end that: stillpoint guest wake {name} --epoch {epoch}"));
@@ -65,7 +76,7 @@ fn why_not_running(guest: &Guest) -> Vec<String> {
         };
         let age = seconds(hold.age_s);
         reasons.push(format!("{holder} took a {kind} hold at epoch {epoch}, {age} ago; {until}"));
-        if kind == "pause" {
+        if kind == "pause" || kind == "snapshot" {
             reasons.push(format!("  to end that: stillpoint guest resume {name} --epoch {epoch}"));
         }
     }

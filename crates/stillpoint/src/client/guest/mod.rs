@@ -9,11 +9,11 @@ use std::collections::HashMap;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use futures_util::future::join_all;
-use stillpoint_api::{Filter, Limit, Span};
-use stillpoint_http::{Deleted, GuestList, History, Once, Plain, Renew, Resume, Wake};
+use stillpoint_api::{Filter, Limit, Recover, Span};
+use stillpoint_http::{Deleted, GuestList, History, Plain, Renew, Resume, Wake};
 
 use self::create::Create;
-use self::describe::{add_row, chronicle, created, describe, released};
+use self::describe::{add_row, chronicle, created, describe, recovered, released};
 use super::waiting::start;
 use super::{Narrowing, Repeatable, Session, snapshot};
 use crate::exit::Unfinished;
@@ -71,7 +71,24 @@ pub enum Command {
     /// Reset a guest, as soon as it could otherwise run
     Reboot(Target),
     /// Save a guest's memory to a file on its host
-    Snapshot(Target),
+    Snapshot {
+        #[command(flatten)]
+        target: Target,
+        /// Give up rather than hold the guest for longer [default: 30s]
+        #[arg(long, value_name = "DURATION")]
+        max_hold: Option<Span>,
+    },
+    /// Bring a lost guest back from its saved copy, with its id, holds and run state
+    Recover {
+        #[command(flatten)]
+        target: Target,
+        /// Where to start it [default: any host that can take it]
+        #[arg(long)]
+        host: Option<String>,
+        /// Go on if this host does not answer. If it has the guest, the guest will run twice
+        #[arg(long, value_name = "HOST", value_delimiter = ',')]
+        excuse: Vec<String>,
+    },
     /// Check a guest's running checksum against all of its memory
     Checksum { guest: String },
 }
@@ -137,12 +154,14 @@ impl Command {
                 let accepted = client.reboot(&target.guest, target.plain()).await?;
                 session.show(&accepted, |it| format!("reboot accepted at epoch {}", it.epoch));
             }
-            Self::Snapshot(target) => {
-                let once = Once { request_id: target.request_id() };
-                session.show(
-                    &start("snapshot", client.take_snapshot(&target.guest, once)).await?,
-                    snapshot::describe,
-                );
+            Self::Snapshot { target, max_hold } => {
+                let taken = snapshot::take(client, &target.guest, target.request_id(), max_hold);
+                session.show(&taken.await?, snapshot::describe);
+            }
+            Self::Recover { target, host, excuse } => {
+                let order = Recover { host, excuse, request_id: target.request_id() };
+                session
+                    .show(&start("guest", client.recover(&target.guest, order)).await?, recovered);
             }
             Self::Checksum { guest } => {
                 let sums = client.checksum(&guest).await?;

@@ -1,0 +1,130 @@
+//! The arguments and replies of the calls about snapshots and saved last copies.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Code, Problem, Snapshot};
+use stillpoint_runstate::{Command, Epoch, Request};
+
+use crate::{GuestFacts, Peer};
+
+/// One try at a caller's snapshot.
+///
+/// A guest takes one hold for each request id. So a try that left no file is followed by one under
+/// a derived id, and a request that has been answered has the guest refuse that id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotTry {
+    pub request_id: String,
+    /// The name of the caller's token.
+    pub caller: Option<String>,
+    pub max_hold: Duration,
+    /// The hold of the try before this one.
+    pub after: Option<Epoch>,
+}
+
+impl SnapshotTry {
+    /// The request id that the guest sees.
+    pub fn id(&self) -> String {
+        match self.after {
+            None => self.request_id.clone(),
+            Some(epoch) => format!("{}, after epoch {epoch}", self.request_id),
+        }
+    }
+
+    pub fn following(&self, hold: Epoch) -> Self {
+        Self { after: Some(hold), ..self.clone() }
+    }
+
+    /// Makes the try that took `hold` the last.
+    pub fn closing(&self, hold: Epoch) -> Request {
+        let request_id = self.following(hold).id();
+        Request::new(format!("no {request_id}"), Command::CancelPause { request_id })
+    }
+
+    /// The answer to a repeat after that, if there is no file.
+    pub fn closed() -> Problem {
+        Problem::new(
+            Code::TooLate,
+            "this request's snapshot was deleted or called off; use a new request id",
+        )
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotTaken {
+    Here(Snapshot),
+    /// The same, but the guest has not heard [`SnapshotTry::closing`], as when it has left.
+    Unclosed(Snapshot),
+    /// An earlier try took this hold on another host, and would have made this snapshot.
+    Elsewhere {
+        id: String,
+        hold: Epoch,
+    },
+}
+
+/// As many of a host's snapshots as it could read in a moment, by id.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SnapshotBatch {
+    pub snapshots: Vec<Snapshot>,
+    /// What was wrong with each file that is left out.
+    pub unreadable: Vec<String>,
+    /// The id after which to go on.
+    pub next: Option<String>,
+}
+
+/// A guest's last copy, saved on a host and not yet used up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RescueReport {
+    pub snapshot: String,
+    pub guest: GuestFacts,
+    /// Of its attempt's source. The destination may have run as the next.
+    pub generation: u64,
+    pub epoch: Epoch,
+}
+
+/// All that one host knows of a guest, read afresh and without an error.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traces {
+    /// In any role, or about to start.
+    pub has_process: bool,
+    pub rescues: Vec<RescueReport>,
+    /// The guest has gone on since any rescue of a lower generation.
+    pub outdated_below: u64,
+    /// The generation of the latest recovery that claimed a rescue here, or 0.
+    pub claimed: u64,
+    /// The request of the latest recovery that is known to have started the guest.
+    pub recovered_by: Option<String>,
+}
+
+/// An order to start a lost guest from its saved copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub rescue: RescueReport,
+    /// The host that has the file.
+    pub keeper: Peer,
+    /// The host that starts the guest.
+    pub to: String,
+    /// The keeper's [`Traces::claimed`]. The order is void once that has changed.
+    pub claimed: u64,
+    pub generation: u64,
+    pub request_id: String,
+}
+
+/// Part of a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk(#[serde(with = "base64_text")] pub Vec<u8>);
+
+/// JSON would write bytes as an array of numbers.
+mod base64_text {
+    use base64::Engine;
+    use base64::engine::general_purpose::STANDARD;
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&STANDARD.encode(bytes))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+        STANDARD.decode(String::deserialize(from)?).map_err(de::Error::custom)
+    }
+}
