@@ -1,4 +1,4 @@
-//! Keeps a guest small, although it shares one large program with the daemons.
+//! Keeps a guest or a host daemon small, although they share one large program.
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};

@@ -26,6 +26,7 @@ mod witness;
 mod workload;
 
 pub use clock::boot_id;
+pub use footprint::drop_startup_pages;
 pub use meter::{Meter, PROGRESS_WINDOW};
 pub use startup::main;
 pub use stillpoint_process::protocol::monotonic_ns;

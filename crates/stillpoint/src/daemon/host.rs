@@ -118,6 +118,7 @@ impl Daemon {
             Host::start(config, network, Arc::new(hypervisor), Arc::new(disk), entropy).await?;
         tokio::spawn(survey_holds(host.clone()));
         let api = Api::of_host(host.clone(), Arc::new(Local(host.clone())), checker);
+        stillpoint_guest::drop_startup_pages();
         node.serve(host, api, &tokio::runtime::Handle::current()).await
     }
 }
