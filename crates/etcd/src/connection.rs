@@ -28,6 +28,10 @@ use crate::proto::{self, Call, StatusReply, Watch, WatchReply};
 
 const CONNECT_TIME: Duration = Duration::from_secs(2);
 
+/// etcd knows no deadlines on its own clock. Without this limit, the kernel would deliver a write
+/// when a partition heals, even minutes after its connection was closed.
+const LATEST_ARRIVAL: Duration = Duration::from_secs(6);
+
 const HTTP_1: &[u8] = b"http/1.1";
 const HTTP_2: &[u8] = b"h2";
 
@@ -86,6 +90,7 @@ impl Route {
         let turn = rand::random::<u8>().into();
         let tcp = stillpoint_net::connect_tcp(self.from, &self.address, turn).await?;
         tcp.set_nodelay(true)?;
+        rustix::net::sockopt::set_tcp_user_timeout(&tcp, LATEST_ARRIVAL.as_millis() as u32)?;
         Ok(identity::connector(&self.identity, protocol)?.connect(self.name.clone(), tcp).await?)
     }
 

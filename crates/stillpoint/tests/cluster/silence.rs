@@ -24,12 +24,17 @@ async fn a_partitioned_hosts_guests_keep_running_and_start_nowhere_else() {
         lab.create(small("g")).await;
         let partition = lab.fault(kind, A).await;
         let (outcome, took) = timed(lab.api.pause("g", forever())).await;
-        assert!(refused(outcome, Code::Unreachable).outcome_unknown() && took < PAUSE_LIMIT);
+        refused(outcome, Code::Unreachable);
+        assert!(took < PAUSE_LIMIT, "{took:?}");
+        assert_eq!(
+            lab.host_client(A).unwrap().guest("g").await.unwrap().epoch,
+            0,
+            "it took a hold"
+        );
         let drain = lab.drain(&[A]).await;
         assert_ne!(lab.host_client(A).unwrap().guest("g").await.unwrap().state, GuestState::Lost);
         assert!(!lab.api.drain(&drain).await.unwrap().hosts[0].safe_to_reboot);
 
-        // The pause arrives now, if it has not yet, and so does its withdrawal.
         lab.recover(partition).await;
         lab.wait_for_drain(&drain, DrainState::Done).await;
         assert_eq!(lab.assert_runs("g").await.moves, 1);
