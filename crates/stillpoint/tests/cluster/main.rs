@@ -2,6 +2,7 @@
 
 mod aborts;
 mod access;
+mod backup_faults;
 mod backups;
 mod bad_input;
 mod cli;
@@ -24,6 +25,7 @@ mod moves;
 mod network;
 mod oom;
 mod power;
+mod recovery;
 mod restarts;
 mod scenarios;
 mod settings;

@@ -1,0 +1,208 @@
+//! A guest's last copy is saved, and `guest recover` starts it once.
+
+use std::fs;
+
+use futures_util::future::join_all;
+
+use crate::harness::*;
+
+const D: &str = "host-3";
+
+async fn four_hosts() -> Lab {
+    Lab::with(|config| config.hosts = 4).await
+}
+
+/// Moves `g` from A to B, whose machine dies when it may run the guest, and is retired.
+async fn lose_in_a_move(lab: &Lab) -> Snapshot {
+    let (_, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
+    lab.fault(FaultKind::PowerOff, B).await;
+    drop(reached);
+    eventually("the host is retired", async || Ok(lab.api.retire(B).await?)).await;
+    let rescued = rescued(lab).await;
+    eventually("the last copy has ended", async || {
+        anyhow::ensure!(lab.guest_processes(Some(A)).is_empty());
+        Ok(())
+    })
+    .await;
+    lab.api.snapshot(&rescued).await.unwrap()
+}
+
+async fn rescued(lab: &Lab) -> String {
+    eventually("the guest is lost, and has a saved copy", async || {
+        let now = lab.api.guest("g").await?;
+        anyhow::ensure!(now.state == GuestState::Lost, "{now:?}");
+        now.rescued.ok_or_else(|| anyhow::anyhow!("it has none"))
+    })
+    .await
+}
+
+async fn lab_with_a_lost_guest() -> (Lab, Snapshot) {
+    let lab = four_hosts().await;
+    lab.create(small("g")).await;
+    let saved = lose_in_a_move(&lab).await;
+    (lab, saved)
+}
+
+fn on(host: &str) -> Recover {
+    Recover { host: Some(host.into()), ..Recover::default() }
+}
+
+/// Waits out refusals that may pass.
+async fn recover(lab: &Lab, order: Recover) -> Result<Guest> {
+    eventually("the recovery is answered", async || {
+        match lab.api.recover("g", order.clone()).await {
+            Err(problem) if problem.retryable => Err(problem.into()),
+            outcome => Ok(outcome.map(|recovered| recovered.guest)),
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_lost_guest_comes_back_on_another_host_with_its_id_holds_receipts_and_run_state() {
+    let lab = four_hosts().await;
+    lab.create(small("g")).await;
+    let pause = || Pause { request_id: Some("job".into()), ..forever() };
+    let (hold, asleep) = (lab.api.pause("g", pause()).await.unwrap(), lab.suspend("g").await);
+    let (sum, before) = (lab.checksum("g").await, lab.show("g").await);
+    let saved = lose_in_a_move(&lab).await;
+    assert!(lab.cli("snapshot list").await.done().contains(&saved.id));
+    assert!(lab.cli("guest show g").await.done().contains("guest recover g"));
+    let listed = lab.api.guests(Filter::default()).await.unwrap().items;
+    assert_eq!(listed[0].rescued.as_ref(), Some(&saved.id));
+    lab.api.cordon(A).await.unwrap();
+
+    let recovered = lab.cli("guest recover g").await;
+    assert!(recovered.done().contains("later writes"), "{recovered:?}");
+    let after = lab.assert_still("g").await;
+    assert!([C, D].contains(&&*after.host) && after.epoch > before.epoch + (1 << 30), "{after:?}");
+    assert_eq!((&after.id, &after.steps, after.moves), (&before.id, &before.steps, 0));
+    assert_eq!((after.state, after.rescued), (GuestState::Suspended, None));
+    assert_eq!(Vec::from_iter(after.holds.iter().map(|it| it.epoch)), [hold.epoch]);
+    assert_eq!(lab.checksum("g").await, sum);
+    assert_eq!(lab.api.pause("g", pause()).await.unwrap(), hold);
+    assert_eq!(lab.api.snapshots(Filter::default()).await.unwrap().items, []);
+
+    lab.wake("g", asleep).await;
+    lab.resume("g", hold.epoch).await;
+    lab.api.uncordon(A).await.unwrap();
+    lab.move_to("g", A).await;
+    assert_eq!(lab.assert_at("g", A, GuestState::Running).await.moves, 1);
+    lab.assert_tidy().await;
+}
+
+#[tokio::test]
+async fn of_many_recoveries_at_once_one_starts_the_guest_and_its_repeat_finds_it() {
+    let (lab, _) = lab_with_a_lost_guest().await;
+    let orders: Vec<_> = (0..9)
+        .map(|n| Recover { request_id: Some(format!("try-{n}")), ..on([A, C, D][n % 3]) })
+        .collect();
+    let outcomes = join_all(orders.iter().map(|order| recover(&lab, order.clone()))).await;
+    let won: Vec<_> =
+        orders.iter().zip(outcomes).filter_map(|(it, guest)| Some((it, guest.ok()?))).collect();
+    let [(order, guest)] = &*won else { panic!("{won:?}") };
+    assert_eq!(lab.guest_processes(None).len(), 1);
+    assert_eq!(recover(&lab, (*order).clone()).await.unwrap().pid, guest.pid);
+    lab.assert_at("g", &guest.host, GuestState::Running).await;
+}
+
+#[tokio::test]
+async fn no_old_disk_of_the_ledger_or_of_the_keeper_starts_a_guest_again() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    let (ledger, keeper) =
+        (lab.copy_disk(CONTROLLER).await.unwrap(), lab.copy_disk(A).await.unwrap());
+    recover(&lab, on(C)).await.unwrap();
+    let roll_back = async || {
+        let outage = lab.roll_back(&ledger).await.unwrap();
+        lab.undo(lab.roll_back(&keeper).await.unwrap()).await.unwrap();
+        lab.undo(outage).await.unwrap();
+    };
+    roll_back().await;
+    refused(recover(&lab, on(D)).await, Code::TooLate);
+    lab.assert_at("g", C, GuestState::Running).await;
+
+    lab.fault(FaultKind::KillGuest, C).await;
+    lab.assert_lost("g").await;
+    roll_back().await;
+    assert!(refused(recover(&lab, on(D)).await, Code::TooLate).detail.contains(&saved.id));
+    assert_eq!(lab.guest_processes(None).len(), 0);
+}
+
+#[tokio::test]
+async fn a_saved_copy_outlives_the_ledger_and_a_host_that_does_not_answer_is_named() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    assert_eq!(rescued(&lab).await, saved.id);
+
+    let _down = lab.fault(FaultKind::Kill, D).await;
+    let problem = refused(lab.api.recover("g", on(C)).await, Code::Unreachable);
+    assert!(problem.detail.contains(D), "{problem}");
+    assert_ne!(lab.cli(&format!("guest recover g --excuse {C}")).await.code, 0);
+    assert_eq!(lab.guest_processes(None).len(), 0);
+    lab.cli(&format!("guest recover g --excuse {D}")).await.done();
+    assert_eq!(lab.assert_at("g", A, GuestState::Running).await.id, saved.guest_id);
+}
+
+#[tokio::test]
+async fn a_recovery_that_fails_half_way_leaves_the_saved_copy_for_the_next() {
+    let lab = Lab::with(|config| {
+        config.hosts = 4;
+        crate::disks::with_bad_disks(config);
+    })
+    .await;
+    lab.create(small("g")).await;
+    let saved = lose_in_a_move(&lab).await;
+
+    let whole = fs::read(&saved.path).unwrap();
+    fs::write(&saved.path, &whole[..whole.len() - 1]).unwrap();
+    for host in [A, C] {
+        assert!(refused(recover(&lab, on(host)).await, Code::Invalid).detail.contains("cut short"));
+    }
+    fs::write(&saved.path, whole).unwrap();
+
+    // The host dies with the claim made and the file half copied.
+    let stalled = crate::disks::spoil(&lab, C, "stalled");
+    let api = lab.client();
+    let first = tokio::spawn(async move { api.recover("g", on(C)).await });
+    eventually("the copying has begun", async || {
+        let mut names = fs::read_dir(lab.node(C)?.data_dir)?.flatten().map(|it| it.file_name());
+        anyhow::ensure!(names.any(|name| name.to_string_lossy().starts_with(&saved.guest_id)));
+        Ok(())
+    })
+    .await;
+    assert!(refused(lab.api.recover("g", on(D)).await, Code::Unreachable).detail.contains(C));
+    first.abort();
+    let outage = lab.fault(FaultKind::PowerOff, C).await;
+    drop(stalled);
+    lab.undo(outage).await.unwrap();
+
+    assert_eq!(rescued(&lab).await, saved.id);
+    recover(&lab, on(D)).await.unwrap();
+    lab.assert_at("g", D, GuestState::Running).await;
+    assert_eq!(lab.guest_processes(None).len(), 1);
+}
+
+#[tokio::test]
+async fn only_a_lost_guest_with_a_saved_copy_is_recovered() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    lab.create(NewGuest { host: Some(C.into()), ..small("h") }).await;
+    assert!(refused(lab.api.recover("h", on(D)).await, Code::TooLate).detail.contains("not lost"));
+    refused(lab.api.recover("nobody", on(D)).await, Code::NotFound);
+
+    lab.api.delete_snapshot(&saved.id).await.unwrap();
+    refused(recover(&lab, on(D)).await, Code::Lost);
+    eventually("the guest has no saved copy", async || {
+        anyhow::ensure!(lab.show("g").await.rescued.is_none());
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn deleting_a_lost_guest_leaves_an_ordinary_snapshot_that_no_new_ledger_brings_back() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    lab.api.delete_guest("g").await.unwrap();
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    refused(recover(&lab, on(C)).await, Code::NotFound);
+    lab.cli(&format!("snapshot restore {} --name twin", saved.id)).await.done();
+}
