@@ -31,6 +31,13 @@ key of its own for 12 hours, with the cordons that it ended. A cordon needs none
 request's hash: the repeat finds it standing, or in such a receipt. That also makes the 12 hours run from
 the cordon's end. Ended drains are no longer trimmed early, and new ones are refused at a limit instead.
 
+## Losses
+
+A drain names a lost guest from the guest's record, and keeps the name in its own, since the guest may be
+recovered or deleted a moment later. The first version missed one case. After the ledger restarts, a guest
+that is missing from its host is not called lost until every host has answered, and the drain ended
+meanwhile as a success. It now stays open, with that guest as a blocker.
+
 ## Two drains of one host
 
 | Option | Trouble |
