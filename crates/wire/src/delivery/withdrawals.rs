@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_api::Code;
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::Request;
 use tokio::sync::oneshot;
@@ -20,7 +19,8 @@ const MAX_OWED: usize = 1024;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-/// A guest that is missing may be found on a host that returns, or be recovered with its holds.
+/// After a final refusal. A guest that is missing may be found on a host that returns, or be
+/// recovered with its holds.
 const SEARCH_FOR: Duration = Duration::from_secs(24 * 3600);
 const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -94,9 +94,7 @@ impl Withdrawals {
         let mut missing_since = None;
         while let Some(request) = self.oldest(guest) {
             let outcome = route.deliver(guest, &request, Instant::now() + COMMAND_BUDGET).await;
-            let is_missing = outcome.as_ref().is_err_and(|problem| {
-                matches!(problem.code, Code::NotFound | Code::NotHere | Code::Lost)
-            });
+            let is_missing = outcome.as_ref().is_err_and(|problem| !problem.retryable);
             missing_since = is_missing.then(|| missing_since.unwrap_or_else(Instant::now));
             if missing_since.is_some_and(|since| since.elapsed() < SEARCH_FOR) {
                 sleep(SEARCH_AGAIN_AFTER).await;
