@@ -63,3 +63,6 @@ controller asked it 40 questions a second to no purpose but watching it.
 
 The switch now has a thread for each port where it has no cores of its own. Controllers watch for knocks instead of
 polling, and check followers a fifth as often. With both, no move aborted in 6 runs. I did not try them apart.
+
+With the hosts' handoff, the longest stall in six runs was 306 ms. But 3 of 10 runs failed because a final pause
+overran its 300 ms. Other work shared those two cores, and left the test about one. It was not run on two idle cores.
