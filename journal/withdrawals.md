@@ -42,6 +42,22 @@ withdrawal that is sent hours later, or by every controller, ends no hold that w
 So a hold is orphaned only by three faults together: the path to the guest fails during the pause, the
 store fails from then on, and the daemon dies before either mends.
 
+## Measured
+
+Three controllers on etcd, 12 guests, and 24 callers that pause for ever and withdraw only when no answer comes. Twelve
+times, all that the hosts sent to one controller was dropped for 1.7 s, and that controller was then killed. One run
+each, side by side on a busy machine; the new build is unoptimised.
+
+| | 0.2.1 | Now |
+| --- | --- | --- |
+| Pauses granted | 8,557 | 7,899 |
+| Answered with an unknown outcome | 136 | 0 |
+| Holds left behind | 136 | 0 |
+| Granted holds that were gone at their resume | 0 | 0 |
+| Median pause and resume beforehand, one at a time, on loopback | 0.60, 0.60 ms | 0.55, 0.48 ms |
+
+So the first round trip stopped all of these, and tests stage the stored withdrawal apart.
+
 ## Wrong guesses
 
 - *Start the write early, when the answer is merely slow.* If the answer then comes and is passed on,
