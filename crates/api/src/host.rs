@@ -19,6 +19,9 @@ pub enum HostState {
 pub struct Host {
     pub name: String,
     pub state: HostState,
+    /// It has not answered since the ledger started, so `not_found` and `lost` wait for it.
+    #[serde(default)]
+    pub awaited: bool,
     /// Whether it has a cordon.
     pub cordoned: bool,
     pub cordons: Vec<Cordon>,

@@ -101,6 +101,8 @@ pub struct Filter {
 pub struct Page<T> {
     pub items: Vec<T>,
     pub next: Option<String>,
+    /// The first 100 hosts that have not answered since the ledger started, and may know of more.
+    pub awaited: Vec<String>,
 }
 
 #[async_trait]
@@ -134,7 +136,9 @@ pub trait FleetService: GuestService {
     async fn hosts(&self, filter: Filter) -> Result<Page<Host>>;
     async fn cordon(&self, host: &str, new: NewCordon, caller: &str) -> Result<Cordoned>;
     async fn uncordon(&self, host: &str, which: Uncordon, caller: &str) -> Result<Host>;
-    async fn retire(&self, host: &str) -> Result<Host>;
+    async fn host(&self, host: &str) -> Result<Host>;
+    async fn retire(&self, host: &str) -> Result<Retirement>;
+    async fn excuse(&self, host: &str) -> Result<Host>;
     /// Ends a retirement. Revoke the retired machine's certificates first.
     async fn reinstate(&self, host: &str) -> Result<()>;
     async fn host_stats(&self, host: &str) -> Result<HostStats>;

@@ -1,5 +1,6 @@
 //! What a controller is started with.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -10,6 +11,9 @@ use stillpoint_wire::SigningKey;
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
 pub type MigrationObserver = Arc<dyn Fn(&Migration) + Send + Sync>;
+
+/// Stores the ids of all revoked tokens. It must not block.
+pub type RevocationObserver = Arc<dyn Fn(&BTreeSet<String>) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct ControllerConfig {
@@ -24,6 +28,9 @@ pub struct ControllerConfig {
     /// Called by one controller when both hosts have confirmed a migration's outcome. It must be
     /// quick, and must not call the controller.
     pub on_migration_end: Option<MigrationObserver>,
+    /// What `on_revocation` was last given. An empty ledger that no host reaches has nothing else.
+    pub revoked: BTreeSet<String>,
+    pub on_revocation: Option<RevocationObserver>,
 }
 
 /// The most undecided migrations, whoever asked for them. Give every controller the same.
@@ -52,6 +59,8 @@ impl ControllerConfig {
             limits: Limits::default(),
             keep_finished: Self::KEEP_FINISHED,
             on_migration_end: None,
+            revoked: BTreeSet::new(),
+            on_revocation: None,
         }
     }
 }

@@ -106,6 +106,7 @@ impl Controller {
         spawn(controller.clone().keep_vigil());
         spawn(controller.clone().stay_a_member());
         spawn(controller.clone().end_gatherings());
+        spawn(controller.clone().remember_revocations());
         spawn(controller.clone().plan());
         controller
     }

@@ -8,6 +8,8 @@ use crate::view::View;
 /// How many entries are looked at under one hold of the view.
 const SLICE: usize = 2000;
 
+const MAX_AWAITED: usize = 100;
+
 pub struct Pager<T> {
     items: Vec<T>,
     limit: usize,
@@ -52,7 +54,9 @@ impl Controller {
             slice(&self.store.view(), after.as_deref(), &mut pager)?;
             after = pager.stopped_at.take();
             if after.is_none() || pager.items.len() == limit {
-                return Ok(Page { items: pager.items, next: after });
+                let awaited =
+                    self.store.view().unanswered().take(MAX_AWAITED).map(Into::into).collect();
+                return Ok(Page { items: pager.items, next: after, awaited });
             }
             tokio::task::yield_now().await;
         }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::Incarnation;
 use stillpoint_ledger::Revision;
+use stillpoint_wire::{CopyReport, Inventory, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::Controller;
@@ -53,6 +54,8 @@ pub struct Account {
     pub incarnation: Incarnation,
     /// An administrator has said not to wait for it.
     pub excused: bool,
+    /// It has answered, but with a guest's process that has not, and that the ledger does not expect.
+    pub is_unsure: bool,
     /// By this revision it had been seen with exactly the guests that the ledger gave it.
     pub agreed_at: Option<Revision>,
 }
@@ -63,6 +66,7 @@ pub struct Recovery {
     stage: Option<Stage>,
     /// The hosts that have joined, and have neither answered, nor been retired or excused.
     unanswered: BTreeSet<String>,
+    /// Not counting those that are known only from a retirement.
     has_hosts: bool,
     /// When this controller last saw a host answer for the first time, or learned of one.
     last_news: Option<Instant>,
@@ -84,6 +88,10 @@ impl View {
 
     pub fn unanswered(&self) -> impl ExactSizeIterator<Item = &str> {
         self.recovery.unanswered.iter().map(String::as_str)
+    }
+
+    pub fn awaits(&self, host: &str) -> bool {
+        self.recovery.unanswered.contains(host)
     }
 
     /// An empty ledger that no host has reached cannot tell a new cluster from a lost one.
@@ -137,12 +145,13 @@ impl View {
     pub fn index_recovery(&mut self, name: &str, now: Instant) {
         let (host, recovery) = (&self.hosts[name], &mut self.recovery);
         let has_joined = self.record.has_joined(name);
-        let is_settled = host.audited || host.mark.retired || host.account.excused;
+        let has_answered = host.audited && !host.account.is_unsure;
+        let is_settled = has_answered || host.mark.retired || host.account.excused;
         let has_changed = match has_joined && !is_settled {
             true => recovery.unanswered.insert(name.to_owned()),
             false => recovery.unanswered.remove(name),
         };
-        recovery.has_hosts |= has_joined;
+        recovery.has_hosts |= host.record.is_some() || has_joined && !host.mark.retired;
         if has_changed || host.record.as_ref().is_some_and(|record| record.since == now) {
             recovery.last_news = Some(now);
         }
@@ -170,6 +179,23 @@ pub fn note_agreement(edit: &mut Edit, name: &str) {
     if host.account.agreed_at.is_none() {
         let (incarnation, agreed_at) = (view.incarnation, Some(view.revision));
         edit.put(Key::Account(name.into()), &Account { incarnation, agreed_at, ..host.account });
+    }
+}
+
+/// A host's first answer is not whole until each of its guests' processes has said what it is.
+pub fn note_unknown_copies(edit: &mut Edit, name: &str, inventory: &Inventory) {
+    let (view, key) = (edit.view, Key::Account(name.into()));
+    let is_unexpected = |copy: &CopyReport| {
+        let known = view.guests.get(&copy.guest.id);
+        copy.role == Role::Unknown
+            && known.is_none_or(|it| it.host != name || it.life == Life::Lost)
+    };
+    let host = view.hosts.get(name);
+    let old = host.map(|host| host.account).unwrap_or_default();
+    let is_first = old.is_unsure || host.is_none_or(|host| !host.audited);
+    let is_unsure = is_first && inventory.copies.iter().any(is_unexpected);
+    if is_unsure != old.is_unsure && !edit.has_written(&key) {
+        edit.put(key, &Account { incarnation: view.incarnation, is_unsure, ..old });
     }
 }
 

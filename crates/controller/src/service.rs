@@ -99,7 +99,15 @@ impl FleetService for Controller {
         self.admitted(self.end_cordons(host, which, caller)).await
     }
 
-    async fn retire(&self, host: &str) -> Result<Host> {
+    async fn host(&self, host: &str) -> Result<Host> {
+        self.admitted(async { self.caught_up().await.and_then(|()| self.show_host(host)) }).await
+    }
+
+    async fn excuse(&self, host: &str) -> Result<Host> {
+        self.admitted(self.excuse_host(host)).await
+    }
+
+    async fn retire(&self, host: &str) -> Result<Retirement> {
         self.admitted(self.retire_host(host)).await
     }
 

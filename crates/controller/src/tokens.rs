@@ -5,13 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result, Token};
+use tokio::time::{Instant, sleep};
 
 use crate::Controller;
 use crate::key::Key;
 use crate::record::Subject;
+use crate::view::View;
 
 /// Together these keep the record under a transaction's limit of a MiB.
 const MAX_ISSUED: usize = 2048;
@@ -20,6 +23,8 @@ const MAX_REVOKED: usize = 10_000;
 const MAX_RESTORED: usize = 15_000;
 /// After this, a repeat of the request makes an expired token anew.
 const KEEP_EXPIRED_S: u64 = 12 * 3600;
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct TokenBook {
@@ -127,6 +132,33 @@ impl Controller {
         let book = &self.store.view().tokens;
         let ids: BTreeSet<_> = book.issued.keys().chain(book.revoked.iter()).collect();
         Ok(ids.into_iter().map(|id| book.describe(id)).collect())
+    }
+
+    /// Keeps every revocation that this controller has seen, and gives a ledger those that it lacks.
+    pub(crate) async fn remember_revocations(self: Arc<Self>) {
+        let mut known = self.config.revoked.clone();
+        loop {
+            let (differs, far) = (|view: &View| *view.tokens.revoked != known, RETRY_AFTER * 300);
+            if !self.store.wait_for(Key::Tokens, Instant::now() + far, differs).await {
+                continue;
+            }
+            let recorded = self.store.view().tokens.revoked.clone();
+            if !recorded.is_subset(&known) {
+                known.extend(recorded.iter().cloned());
+                self.config.on_revocation.iter().for_each(|observer| observer(&known));
+            }
+            let missing: Vec<_> = known.difference(&recorded).map(String::as_str).collect();
+            if !missing.is_empty() {
+                let restored = self.edit_tokens(|book| {
+                    book.with_restored(Vec::new(), &missing)
+                        .into_iter()
+                        .for_each(|new| *book = new);
+                    Ok(())
+                });
+                _ = restored.await;
+                sleep(RETRY_AFTER).await;
+            }
+        }
     }
 
     async fn edit_tokens<T>(&self, change: impl Fn(&mut TokenBook) -> Result<T>) -> Result<T> {

@@ -11,6 +11,7 @@ use crate::Host;
 
 impl Host {
     pub(crate) async fn beat(self: Arc<Self>) {
+        stillpoint_wire::spawn(self.clone().summarize_snapshots());
         let boot = self.boot;
         let mut heard = None;
         loop {
@@ -45,6 +46,7 @@ impl Host {
             rescues: self.snapshots.rescues(),
             has_deleted: !registry.notes.deleted.is_empty(),
             record: registry.notes.record.digests(&self.config.name),
+            snapshots: self.snapshots.summary().as_ref().map(stillpoint_wire::snapshots_digest),
             oldest_hold: self.oldest_hold.lock().clone(),
         }
     }
@@ -60,6 +62,7 @@ impl Host {
             deleted: registry.notes.deleted.iter().copied().collect(),
             graves: registry.notes.graves(with_graves).cloned().collect(),
             rescues: self.snapshots.rescues(),
+            snapshots: self.snapshots.summary(),
             unfinished_snapshots: self.snapshots.unfinished(),
             record: registry.notes.record.digests(name),
             stored_cordon: stored.cordon_stamp(name).filter(|_| is_current),

@@ -267,6 +267,10 @@ impl HostService for Host {
     }
 
     async fn judge(&self, _: Context, token: Option<String>) -> Result<()> {
+        // Only a controller whose ledger is old still sends it calls.
+        if self.registry.lock().notes.record.is_retired(&self.config.name) {
+            return Err(Problem::unsent(format!("{} has been retired", self.config.name)));
+        }
         match token.is_some_and(|id| self.is_revoked(&id)) {
             true => Err(stillpoint_api::revoked_token()),
             false => Ok(()),

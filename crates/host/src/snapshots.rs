@@ -5,6 +5,7 @@ mod draft;
 mod keeper;
 mod recovery;
 mod rescue;
+mod summary;
 mod take;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +44,7 @@ pub struct SnapshotStore {
     /// The ids of those that are being written.
     unfinished: Mutex<BTreeSet<String>>,
     finished: Notify,
+    summary: summary::Summary,
     slots: Semaphore,
     buffer: Arc<Semaphore>,
     /// By guest and hold.
@@ -103,6 +105,7 @@ impl SnapshotStore {
             disk,
             unfinished: Mutex::default(),
             finished: Notify::new(),
+            summary: Default::default(),
             slots: Semaphore::new(MAX_UNFINISHED),
             buffer: Arc::new(Semaphore::new(BUFFERED_CHUNKS)),
             takings: Default::default(),
@@ -223,6 +226,7 @@ impl SnapshotStore {
 
     async fn remove(&self, file: &FileName) -> Result<()> {
         let removed = unless_absent(self.disk.remove(&file.text()).await);
+        self.summary.outdate();
         if file.attempt.is_some() {
             self.look_for_rescues().await;
         }

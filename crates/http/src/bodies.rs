@@ -200,17 +200,21 @@ macro_rules! lists {
             pub $key: Vec<$item>,
             /// Pass this as `after` to get the next page. Null on the last page.
             pub next: Option<String>,
+            /// Hosts that have not answered since the ledger started, so that the list may lack
+            /// something. At most 100.
+            #[serde(default, skip_serializing_if = "Vec::is_empty")]
+            pub awaited: Vec<String>,
         }
 
         impl From<Page<$item>> for $name {
             fn from(page: Page<$item>) -> Self {
-                Self { $key: page.items, next: page.next }
+                Self { $key: page.items, next: page.next, awaited: page.awaited }
             }
         }
 
         impl From<$name> for Page<$item> {
             fn from(list: $name) -> Self {
-                Self { items: list.$key, next: list.next }
+                Self { items: list.$key, next: list.next, awaited: list.awaited }
             }
         }
     )*};
@@ -284,6 +288,9 @@ pub struct Certification {
 pub struct Revoke {
     /// The host's generation now. A repeat therefore cannot hit the next.
     pub generation: u32,
+    /// Also if no such host has ever reported, as one that has joined and was never started.
+    #[serde(default)]
+    pub unlisted: bool,
     pub request_id: Option<String>,
 }
 

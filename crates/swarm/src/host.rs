@@ -100,6 +100,7 @@ impl LightHost {
                     rescues: None,
                     has_deleted: false,
                     record: state.record.digests(&self.name),
+                    snapshots: None,
                     oldest_hold: None,
                 }
             };
@@ -209,6 +210,7 @@ impl HostService for LightHost {
             deleted: Vec::new(),
             graves: Vec::new(),
             unfinished_snapshots: 0,
+            snapshots: None,
             rescues: None,
             record: state.record.digests(&self.name),
             stored_cordon: state.record.cordon_stamp(&self.name),

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{HostProblem, OldestHold};
+use stillpoint_api::{HostProblem, OldestHold, SnapshotsKept};
 use stillpoint_handoff::{GuestId, Ticket};
+use twox_hash::XxHash3_64;
 
 use crate::MachineFacts;
 use crate::record::Digests;
@@ -71,7 +72,15 @@ pub struct Heartbeat {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescues: Option<Vec<crate::RescueReport>>,
     pub record: Digests,
+    /// [`snapshots_digest`], once the host has read its folder.
+    pub snapshots: Option<u64>,
     pub oldest_hold: Option<OldestHold>,
+}
+
+/// Zero if there are none.
+pub fn snapshots_digest(kept: &SnapshotsKept) -> u64 {
+    let mix = |sum, id: &String| XxHash3_64::oneshot_with_seed(sum, id.as_bytes());
+    kept.snapshots.iter().fold(kept.snapshot_count as u64, mix)
 }
 
 /// Sums guests and their generations, in any order.
@@ -104,6 +113,7 @@ pub struct Inventory {
     /// The same for a ledger that does not know them and, on request, all of the last 12 hours.
     pub graves: Vec<GuestFacts>,
     pub unfinished_snapshots: u32,
+    pub snapshots: Option<SnapshotsKept>,
     /// None if the folder could not be read.
     #[serde(default)]
     pub rescues: Option<Vec<crate::RescueReport>>,

@@ -20,7 +20,7 @@ pub fn host_subject(name: &str) -> String {
     format!("host/{name}")
 }
 
-/// An entry of a higher rank wins, whatever its stamp.
+/// An entry of a higher rank wins, whatever its stamp. A host's rank is odd while it is retired.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {
     pub rank: u64,
@@ -186,6 +186,10 @@ impl Carried {
     pub fn cordon_stamp(&self, host: &str) -> Option<u64> {
         let own = self.entries.get(&host_subject(host))?;
         own.cordoned.then_some(own.label.version.stamp)
+    }
+
+    pub fn is_retired(&self, host: &str) -> bool {
+        self.entries.get(&host_subject(host)).is_some_and(|own| own.label.version.rank % 2 == 1)
     }
 
     pub fn is_revoked(&self, token_id: &str) -> bool {

@@ -162,7 +162,7 @@ impl Controller {
         let (name, bytes, from) =
             (&guest.facts.name, guest.facts.memory_bytes, &view.hosts[&guest.host]);
         if guest.life == Life::Lost {
-            return Err(crate::guests::lost(guest));
+            return Err(view.lost(guest));
         }
         if let Some(other) = view.open_attempts(guest.facts.id).find(|other| other.is_undecided()) {
             // Its hosts may have finished it, and be about to say so.

@@ -37,7 +37,9 @@ impl ControllerService for Controller {
             self.store.wait_for(Key::Format, Instant::now() + context.budget / 2, |_| true).await;
             self.store.check_loaded()?;
         }
-        self.take_heartbeat(self.caller(&context)?, beat, context.budget).await
+        let name =
+            self.caller(&context).inspect_err(|_| self.tell_retired(&context.from, &beat))?;
+        self.take_heartbeat(name, beat, context.budget).await
     }
 
     async fn clear(&self, context: Context, attempt: Attempt) -> Result<()> {

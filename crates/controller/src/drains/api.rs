@@ -149,10 +149,8 @@ impl Controller {
             });
             hosts.extend(labelled.map(|host| host.name.clone()));
             if hosts.len() == new.hosts.len() {
-                return Err(Problem::new(
-                    Code::NotFound,
-                    format!("no host has the labels {:?}", new.labels),
-                ));
+                let detail = format!("no host has the labels {:?}", new.labels);
+                return Err(view.all_answered(&detail)?.not_found(detail));
             }
         }
         let mut seen = BTreeSet::new();

@@ -34,14 +34,13 @@ impl Controller {
     pub(crate) async fn create(&self, new: NewGuest) -> Result<Guest> {
         new.check()?;
         self.caught_up().await?;
-        let ids = FreshId::new(new.request_id.as_deref(), &self.entropy).siblings(GuestId);
-        if self.store.view().guests.range(ids).next().is_none() {
-            self.check_not_forgotten(&new.name).await?;
-        }
         let deadline = Instant::now() + time_to_fill(new.memory.0);
         let mut refusers = Vec::new();
         loop {
             let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
+            if self.store.view().guests.range(fresh.siblings(GuestId)).next().is_none() {
+                self.check_not_forgotten(&new.name).await?;
+            }
             let record = match self
                 .transact_for_client(|edit| self.claim(edit, &new, fresh, &refusers))
                 .await?

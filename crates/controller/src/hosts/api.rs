@@ -5,21 +5,21 @@ use std::time::Duration;
 
 use stillpoint_api::{Filter, Host, HostStats, Page, Problem, Result, word};
 
-use super::{cordons, mark};
+use super::cordons;
 use crate::Controller;
 use crate::paging::wanted_state;
-use crate::record::Subject;
 use crate::view::{HostEntry, View};
 
 const CALL_BUDGET: Duration = Duration::from_millis(1500);
 
-const STATES: [&str; 5] = ["up", "silent", "retired", "cordoned", "safe_to_reboot"];
+const STATES: [&str; 6] = ["up", "silent", "retired", "awaited", "cordoned", "safe_to_reboot"];
 
 fn describe(view: &View, host: &HostEntry) -> Host {
     let facts = host.record.as_ref().map(|record| &record.facts);
     Host {
         name: host.name.clone(),
         state: host.state(),
+        awaited: view.awaits(&host.name),
         cordoned: host.is_cordoned(),
         cordons: cordons::describe(view, host),
         safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
@@ -39,7 +39,7 @@ impl Controller {
         view.hosts.get(name).ok_or_else(|| self.absent(view, "host", name))
     }
 
-    pub(super) fn show_host(&self, name: &str) -> Result<Host> {
+    pub(crate) fn show_host(&self, name: &str) -> Result<Host> {
         let view = self.store.view();
         Ok(describe(&view, self.host_named(&view, name)?))
     }
@@ -48,6 +48,7 @@ impl Controller {
         let state = wanted_state(&filter, &STATES)?;
         let has_state = |view: &View, host: &HostEntry| match state {
             None => true,
+            Some("awaited") => view.awaits(&host.name),
             Some("cordoned") => host.is_cordoned(),
             Some("safe_to_reboot") => host.is_safe_to_reboot(view.incarnation),
             Some(state) => word(&host.state()) == state,
@@ -74,32 +75,6 @@ impl Controller {
         }
         self.caught_up().await?;
         page().await
-    }
-
-    pub(crate) async fn retire_host(&self, name: &str) -> Result<Host> {
-        self.caught_up().await?;
-        let peer = {
-            let view = self.store.view();
-            let host = self.host_named(&view, name)?;
-            host.peer().filter(|_| !host.mark.retired)
-        };
-        if let Some(peer) = peer
-            && self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new()).await.is_ok()
-        {
-            return Err(Problem::invalid(format!("{name} is alive; drain it and stop it first")));
-        }
-        let write = self.store.transact(|edit| {
-            let host = self.host_named(edit.view, name)?;
-            if !host.mark.retired {
-                mark::amend(edit, host, self.wall_ms(), |mark| mark.retired = true);
-            }
-            Ok(())
-        });
-        write.await?;
-        tracing::warn!(host = name, "the host is retired");
-        self.store.transact_in_batches(|edit| super::repair::bury(edit, name)).await?;
-        self.publish([Subject::Host(name.into())]).await;
-        self.show_host(name)
     }
 
     pub(crate) async fn stats_of(&self, name: &str) -> Result<HostStats> {

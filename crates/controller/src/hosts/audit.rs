@@ -13,7 +13,7 @@ use crate::Controller;
 use crate::key::Key;
 use crate::record::{Index, Subject};
 use crate::records::HostRecord;
-use crate::recovery::{note_agreement, note_first_answer};
+use crate::recovery::{note_agreement, note_first_answer, note_unknown_copies};
 use crate::store::Edit;
 
 const CALL_BUDGET: Duration = Duration::from_millis(1500);
@@ -106,11 +106,15 @@ impl Controller {
             if self.with_presence(name, |presence| presence.agreed == Some(view.incarnation)) {
                 note_agreement(edit, name);
             }
+            if let Some(kept) = &inventory.snapshots {
+                super::Snapshots::note(edit, name, kept);
+            }
             repair::repair(edit, evidence, !view.is_gathering(), self.wall_ms());
             rescues::repair(edit, evidence);
             if edit.is_full() {
                 return;
             }
+            note_unknown_copies(edit, name, inventory);
             match &unfiled {
                 Some((facts, boot)) => self.file(edit, evidence, facts, *boot),
                 None if !view.host_is(name, |host| host.is_one_machine()) => {}

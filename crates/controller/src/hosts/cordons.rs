@@ -181,7 +181,12 @@ fn is_own(cordon: &Cordon, caller: &str) -> bool {
 
 fn choose(view: &View, host: &HostEntry, which: &Uncordon, caller: &str) -> Result<Vec<Cordon>> {
     let (name, mut all) = (&host.name, mark::cordons(view, host));
-    let missing = |what| Problem::new(Code::NotFound, format!("{name} has no cordon {what}"));
+    let missing = |what| {
+        let detail = format!("{name} has no cordon {what}");
+        // A host that has answered has given back its own cordons.
+        let doubt = view.all_answered(&detail).err().filter(|_| view.awaits(name));
+        doubt.unwrap_or_else(|| Problem::new(Code::NotFound, detail))
+    };
     let named = match (&which.id, &which.drain) {
         (Some(_), Some(_)) => return Err(Problem::invalid("give id or drain, not both")),
         (None, None) if which.force => return Ok(all.collect()),

@@ -14,7 +14,9 @@ mod problems;
 mod reinstate;
 pub(crate) mod repair;
 pub(crate) mod rescues;
+mod retire;
 pub(crate) mod safety;
 mod tend;
 
 pub use presence::{Presence, heartbeat_interval};
+pub use retire::Snapshots;

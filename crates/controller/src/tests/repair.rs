@@ -16,6 +16,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         unfinished_snapshots: 0,
         record: Default::default(),
         stored_cordon: None,
+        snapshots: None,
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::host::Listing;
 use super::{HostEntry, Shelf, Stored, View};
+use crate::hosts::Snapshots;
 use crate::key::{Key, Seat, hash};
 use crate::records::*;
 use crate::recovery::Account;
@@ -113,6 +114,10 @@ impl View {
                 let new = write.decode()?.unwrap_or_default();
                 self.record.note_tokens(&self.tokens, &new);
                 self.tokens = new;
+            }
+            Key::Snapshots(name) => {
+                let snapshots = Snapshots::new(write.decode()?.unwrap_or_default());
+                self.change_host(name, |host| host.snapshots = snapshots);
             }
             Key::Account(name) => {
                 let account = write.decode::<Account>()?;

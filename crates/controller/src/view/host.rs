@@ -7,6 +7,7 @@ use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
 use stillpoint_wire::{Identity, Peer};
 
 use super::Stored;
+use crate::hosts::Snapshots;
 use crate::records::{DrainId, DrainRecord, HostRecord, Mark, Stamp, Status};
 use crate::recovery::Account;
 
@@ -21,6 +22,7 @@ pub struct HostEntry {
     pub status: Status,
     /// Of the view's incarnation.
     pub account: Account,
+    pub snapshots: Snapshots,
     /// Its starting and live guests, by memory.
     pub guests: BTreeSet<(u64, GuestId)>,
     pub lost: BTreeSet<GuestId>,

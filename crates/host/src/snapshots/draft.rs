@@ -190,5 +190,6 @@ impl Drop for Draft<'_> {
         self.writer.iter().for_each(JoinHandle::abort);
         self.slot.store.unfinished.lock().remove(&self.id);
         self.slot.store.finished.notify_waiters();
+        self.slot.store.summary.outdate();
     }
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     Census, Checksums, Cordoned, Drain, Event, Filter, Guest, GuestSummary, Host, HostStats,
     Migration, NewCordon, NewDrain, NewGuest, NewMigration, NewSnapshot, Page, Problem, Recover,
-    Recovered, Result, Snapshot, SnapshotList, Token, Uncordon,
+    Recovered, Result, Retirement, Snapshot, SnapshotList, Token, Uncordon,
 };
 use stillpoint_handoff::GuestId;
 
@@ -361,7 +361,11 @@ impl Client {
         self.post(Pace::Ordinary, path("hosts", host, "/uncordon"), &which).await
     }
 
-    pub async fn retire(&self, host: &str) -> Result<Host> {
+    pub async fn excuse(&self, host: &str) -> Result<Host> {
+        self.post_once(path("hosts", host, "/excuse")).await
+    }
+
+    pub async fn retire(&self, host: &str) -> Result<Retirement> {
         self.post_once(path("hosts", host, "/retire")).await
     }
 
@@ -369,8 +373,7 @@ impl Client {
         self.get(Pace::Ordinary, path("hosts", host, "/certificate")).await
     }
 
-    pub async fn revoke_host(&self, host: &str, generation: u32) -> Result<Certification> {
-        let revoke = Revoke { generation, request_id: None };
+    pub async fn revoke_host(&self, host: &str, revoke: Revoke) -> Result<Certification> {
         self.post(Pace::Ordinary, path("hosts", host, "/revoke"), &revoke).await
     }
 

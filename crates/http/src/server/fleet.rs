@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use stillpoint_api::{
     Census, Cordoned, Drain, Filter, Guest, Host, HostStats, Migration, NewCordon, NewDrain,
-    NewGuest, NewMigration, Problem, Uncordon,
+    NewGuest, NewMigration, Problem, Retirement, Uncordon,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -33,6 +33,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(cordon))
         .routes(routes!(uncordon))
         .routes(routes!(retire))
+        .routes(routes!(excuse))
         .routes(routes!(host_stats))
 }
 
@@ -173,11 +174,23 @@ async fn uncordon(
 }
 
 /// Declare a host dead for good
+///
+/// Refused while any controller hears it. The reply names what is given up with it.
 #[utoipa::path(post, path = "/v1/hosts/{host}/retire", request_body = Option<Once>,
-    responses((status = OK, body = Host)))]
-async fn retire(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Host> {
+    responses((status = OK, body = Retirement)))]
+async fn retire(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Retirement> {
     request_id(once.request_id)?;
     Ok(Json(api.fleet()?.retire(&host).await?))
+}
+
+/// Stop waiting for a host that has not answered since the ledger started
+///
+/// Whatever only it knows of is then `not_found` or `lost`, until it returns.
+#[utoipa::path(post, path = "/v1/hosts/{host}/excuse", request_body = Option<Once>,
+    responses((status = OK, body = Host)))]
+async fn excuse(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Host> {
+    request_id(once.request_id)?;
+    Ok(Json(api.fleet()?.excuse(&host).await?))
 }
 
 /// Read what a host's daemon has counted

@@ -59,15 +59,18 @@ impl Api {
 
     async fn revoke_generation(&self, host: &str, generation: u32) -> Result<(), Problem> {
         let id = Subject::host(host, generation).revocation_id();
-        self.fleet()?.revoke_token(&id).await?;
-        // Only so that the list of tokens can say what this id is.
+        // Says what this id is, to the list of tokens and to the choice of a host that stores it.
         let (name, scope) = (Some(host.into()), Some("certificate".into()));
-        _ = self.fleet()?.record_token(Token { id, name, scope, ..Token::default() }).await;
+        let token = Token { id: id.clone(), name, scope, ..Token::default() };
+        _ = self.fleet()?.record_token(token).await;
+        self.fleet()?.revoke_token(&id).await?;
         Ok(())
     }
 
     async fn certification(&self, host: String) -> Result<Certification, Problem> {
-        self.controller()?.host_named(&host).await?;
+        check_name("host", &host)?;
+        // Waits until a ledger that has restarted has its revocations back.
+        self.fleet()?.tokens().await?;
         Ok(Certification { generation: self.generation(&host), host })
     }
 }
@@ -163,6 +166,14 @@ async fn revoke_host(
 ) -> Reply<Certification> {
     request_id(revoke.request_id)?;
     let Certification { host, generation } = api.certification(host).await?;
+    // Any other error means that the host may exist.
+    if let Err(unknown) = api.fleet()?.host(&host).await
+        && unknown.code == Code::NotFound
+        && !revoke.unlisted
+    {
+        let detail = format!("{unknown}; if it has joined and never started, use --unlisted");
+        Err(Problem::new(Code::NotFound, detail))?;
+    }
     if revoke.generation > generation {
         Err(Problem::invalid(format!("{host} has only reached generation {generation}")))?;
     }

@@ -30,7 +30,7 @@ use async_trait::async_trait;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
 use stillpoint_api::{
-    Code, Filter, FleetService, GuestService, Host, Problem, Result, Snapshot, TokenCheck,
+    Code, FleetService, GuestService, Host, Problem, Result, Snapshot, TokenCheck,
 };
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
@@ -153,9 +153,7 @@ impl Api {
 impl ControllerSide {
     /// Reads the ledger, so afterwards this controller is not behind.
     async fn host_named(&self, name: &str) -> Result<Host> {
-        let filter = Filter { host: Some(name.into()), ..Filter::default() };
-        let host = self.fleet.hosts(filter).await?.items.pop();
-        host.ok_or_else(|| Problem::new(Code::NotFound, format!("there is no host {name:?}")))
+        self.fleet.host(name).await
     }
 }
 

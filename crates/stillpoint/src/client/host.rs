@@ -4,8 +4,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use clap::Subcommand;
-use stillpoint_api::{Code, Cordon, Filter, Host, Limit, NewCordon, Problem, Rate, Uncordon};
-use stillpoint_http::{Certification, HostList};
+use stillpoint_api::{
+    Code, Cordon, Filter, Host, Limit, NewCordon, Problem, Rate, Retirement, Uncordon,
+};
+use stillpoint_http::{Certification, HostList, Revoke};
 
 use super::{Narrowing, Repeatable, Session, or_dash};
 use crate::terminal::{Table, Tame, bytes, note, word};
@@ -42,8 +44,15 @@ pub enum Command {
     },
     /// Declare a dead host dead for good. Its guests are lost, and it can never come back
     Retire { host: String },
+    /// Stop waiting for a host that has not answered since the ledger started. It may still return
+    Excuse { host: String },
     /// Shut out whoever has a host's key. Its guests run on, out of reach until `join --replace`
-    Revoke { host: String },
+    Revoke {
+        host: String,
+        /// Also if it has never reported, as a machine that has joined and was never started
+        #[arg(long)]
+        unlisted: bool,
+    },
 }
 
 impl Command {
@@ -80,10 +89,15 @@ impl Command {
                 let now = if host.cordoned { "has other cordons" } else { "takes guests again" };
                 (host, now)
             }
-            Self::Retire { host } => (client.retire(&host).await?, "is retired"),
-            Self::Revoke { host } => {
+            Self::Retire { host } => {
+                session.show(&client.retire(&host).await?, describe_retirement);
+                return Ok(());
+            }
+            Self::Excuse { host } => (client.excuse(&host).await?, "is not waited for"),
+            Self::Revoke { host, unlisted } => {
                 let Certification { generation, .. } = client.certification(&host).await?;
-                let revoked = client.revoke_host(&host, generation).await?;
+                let revoke = Revoke { generation, unlisted, request_id: None };
+                let revoked = client.revoke_host(&host, revoke).await?;
                 session.show(&revoked, |it| format!("{} is shut out", Tame(&it.host)));
                 note(
                     "To let it back in: `stillpoint invite`, and on it `stillpoint join --replace`",
@@ -123,6 +137,23 @@ fn add_cordons(table: &mut Table, host: &Host) {
     }
 }
 
+fn describe_retirement(Retirement { host, gave_up }: &Retirement) -> String {
+    let mut text = format!("{} is retired", Tame(&host.name));
+    let Some(gave_up) = gave_up else {
+        return text + ". It has not reported since the ledger was lost, so what it had is unknown";
+    };
+    for guest in &gave_up.guests {
+        text += &format!("\ngave up guest {}", Tame(guest));
+    }
+    for id in &gave_up.snapshots.snapshots {
+        text += &format!("\ngave up snapshot {}", Tame(id));
+    }
+    match gave_up.snapshots.snapshot_count.saturating_sub(gave_up.snapshots.snapshots.len()) {
+        0 => text,
+        more => format!("{text}\ngave up {more} more snapshots"),
+    }
+}
+
 fn describe_problems(host: &Host) -> impl Iterator<Item = String> {
     let name = Tame(&host.name);
     host.problems.iter().map(move |it| format!("{name} takes no guests: {}", Tame(&it.detail)))
@@ -136,9 +167,10 @@ fn add_row(table: &mut Table, host: &Host) {
         (false, false) => "",
     };
     let problems: String = host.problems.iter().map(|it| format!(", {}", it.code)).collect();
+    let awaited = if host.awaited { ", awaited" } else { "" };
     table.row(&[
         &host.name,
-        &(word(&host.state) + standing + &problems),
+        &(word(&host.state) + awaited + standing + &problems),
         &host.guests,
         &bytes(host.used_bytes),
         &bytes(host.reserved_bytes),

@@ -89,6 +89,10 @@ impl Session {
         if self.json {
             return terminal::print_json(&to_json(page));
         }
+        if !page.awaited.is_empty() {
+            let hosts = terminal::Tame(page.awaited.join(", "));
+            terminal::note(format!("The list may be short: the ledger has not heard from {hosts}"));
+        }
         let headings: Vec<_> = headings.split(' ').collect();
         let mut table = Table::default();
         table.row(&headings.iter().map(|heading| heading as &dyn Display).collect::<Vec<_>>());

@@ -55,7 +55,11 @@ impl Command {
                 for Unlisted { host, detail } in &list.unlisted {
                     note(format!("Snapshots on {} may be missing: {}", Tame(host), Tame(detail)));
                 }
-                let page = Page { items: list.items.clone(), next: list.next.clone() };
+                let page = Page {
+                    items: list.items.clone(),
+                    next: list.next.clone(),
+                    awaited: Vec::new(),
+                };
                 session.show_page(
                     page,
                     |_| list,

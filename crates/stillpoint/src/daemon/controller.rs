@@ -60,8 +60,9 @@ impl Daemon {
             let _there = decisions.enter();
             self.ledger(node.credentials.cluster_id())?
         };
+        let config = self.config(&node.address, &signer, metrics.clone());
         let start = Controller::start(
-            self.config(&node.address, &signer, metrics.clone()),
+            super::revocations::keep_in(&self.node.identity, config)?,
             node.network.clone(),
             ledger,
             Arc::new(Entropy::from_os()),

@@ -5,6 +5,7 @@ pub mod etcd_member;
 pub mod host;
 mod local;
 pub mod machine;
+mod revocations;
 pub mod settings;
 mod user;
 

@@ -14,7 +14,7 @@ async fn wait_for_state(lab: &Lab, host: &str, state: HostState) {
 
 async fn retire(lab: &Lab, host: &str) {
     wait_for_state(lab, host, HostState::Silent).await;
-    assert_eq!(lab.api.retire(host).await.unwrap().state, HostState::Retired);
+    assert_eq!(lab.api.retire(host).await.unwrap().host.state, HostState::Retired);
 }
 
 #[tokio::test]
