@@ -4,15 +4,15 @@ use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use stillpoint_etcd::FORMED_FILE;
 use stillpoint_host::Step;
-use stillpoint_os::copy_folder;
 use stillpoint_process::{Badge, remove_runtime_folders};
 use stillpoint_wire::Attempt;
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
 use crate::daemon::Daemon;
-use crate::folder::remove_folder;
+use crate::folder::{copy_sparsely, remove_folder};
 use crate::network::Way;
 use crate::{Cluster, Process, Role, Trap, processes};
 
@@ -78,11 +78,14 @@ pub struct Aim<'a> {
     pub guest: Option<&'a str>,
     /// The other end of a path.
     pub peer: Option<&'a str>,
+    /// All of the host's guest processes, if they are known. On a busy machine a search for them
+    /// can take longer than a handoff waits.
+    pub copies: Option<&'a [Process]>,
 }
 
 impl<'a> Aim<'a> {
     pub fn node(node: &'a str) -> Self {
-        Self { node, guest: None, peer: None }
+        Self { node, guest: None, peer: None, copies: None }
     }
 }
 
@@ -151,14 +154,10 @@ impl Cluster {
         self.count_on_network(&fault, 1);
         match kind {
             FaultKind::Kill | FaultKind::Wipe => kill(daemon.take_processes()).await?,
-            FaultKind::PowerOff | FaultKind::Reimage => self.power_off(daemon).await?,
-            FaultKind::Freeze => fault.frozen = self.freeze(daemon).await?,
+            FaultKind::PowerOff | FaultKind::Reimage => self.power_off(daemon, aim).await?,
+            FaultKind::Freeze => fault.frozen = self.freeze(daemon, aim).await?,
             FaultKind::KillGuest => kill(self.copies(aim).await?).await?,
-            FaultKind::FreezeGuest => {
-                let copies = self.copies(aim).await?;
-                fault.frozen = copies.clone();
-                spawn_blocking(move || Process::freeze_all(&copies)).await??;
-            }
+            FaultKind::FreezeGuest => fault.frozen = stop(self.copies(aim).await?).await?,
             FaultKind::FailSyncs => daemon.syncs()?.set_failing(true),
             FaultKind::LinkReset => {
                 let wiring = self.wiring()?;
@@ -174,7 +173,8 @@ impl Cluster {
         afflictions.frozen.extend(&fault.frozen);
         afflictions.needs_restart |= kind.kills_daemon() || kind == FaultKind::FailSyncs;
         if matches!(kind, FaultKind::Wipe | FaultKind::Reimage) {
-            remove_folder(&daemon.node.data_dir)?;
+            let data = daemon.node.data_dir.clone();
+            spawn_blocking(move || remove_folder(&data)).await??;
         }
         Ok(fault)
     }
@@ -211,7 +211,7 @@ impl Cluster {
         let data = self.member(node)?.daemon.node.data_dir.clone();
         let copy = TempDir::with_prefix_in("old-disk-", self.folder.all_data())?;
         let stillness = self.inject(FaultKind::Freeze, node).await?;
-        let copied = copy_folder(&data, copy.path());
+        let copied = copy_sparsely(&data, copy.path()).await;
         self.undo(stillness).await?;
         copied.with_context(|| format!("cannot copy {}", data.display()))?;
         Ok(OldDisk { node: node.into(), copy })
@@ -220,8 +220,16 @@ impl Cluster {
     /// Kills the disk's node and puts that disk back. Undoing the fault restarts the node.
     pub async fn roll_back(&self, disk: &OldDisk) -> Result<Fault> {
         let fault = self.inject(FaultKind::Wipe, &disk.node).await?;
-        copy_folder(disk.copy.path(), &self.member(&disk.node)?.daemon.node.data_dir)?;
+        copy_sparsely(disk.copy.path(), &self.member(&disk.node)?.daemon.node.data_dir).await?;
         Ok(fault)
+    }
+
+    /// Lets etcd's members start anew after all have lost their disks, as its operator would.
+    pub fn let_etcd_form_again(&self) -> Result<()> {
+        for member in &self.plan.ledger {
+            std::fs::remove_file(self.plan.identity(&member.name).join(FORMED_FILE))?;
+        }
+        Ok(())
     }
 
     /// Catches the next `wanted` attempt that reaches `step`.
@@ -233,18 +241,18 @@ impl Cluster {
         Ok(self.traps.as_ref().context("this lab was started without `steps`")?.arm(step, wanted))
     }
 
-    /// The hosts that share a rack with this one, itself included.
-    pub fn rack_mates(&self, host: &str) -> Result<Vec<String>> {
-        let rack = self.member(host)?.daemon.rack;
+    /// The node, or for a cut around its rack, all the hosts in that.
+    pub fn nodes_hit(&self, kind: FaultKind, node: &str) -> Result<Vec<String>> {
+        if kind != FaultKind::CutRack {
+            return Ok(vec![node.into()]);
+        }
+        let rack = self.member(node)?.daemon.rack;
         let mates = self.daemons(Role::Host).filter(|other| other.rack == rack);
         Ok(mates.map(|mate| mate.node.name.clone()).collect())
     }
 
     fn ways_hit(&self, kind: FaultKind, aim: Aim) -> Result<Vec<Way>> {
-        let inside = match kind {
-            FaultKind::CutRack => self.rack_mates(aim.node)?,
-            _ => vec![aim.node.into()],
-        };
+        let inside = self.nodes_hit(kind, aim.node)?;
         let inside = inside.iter().map(|node| self.ip_of(node)).collect::<Result<Vec<_>>>()?;
         let all = self.members.iter().map(|member| member.daemon.address.ip());
         let mut outside: Vec<_> = match kind {
@@ -275,9 +283,9 @@ impl Cluster {
         }
     }
 
-    async fn power_off(&self, daemon: &Daemon) -> Result<()> {
+    async fn power_off(&self, daemon: &Daemon, aim: Aim<'_>) -> Result<()> {
         // Frozen first, so that neither the daemon nor its guests see the others die.
-        let guests = self.freeze(daemon).await?;
+        let guests = self.freeze(daemon, aim).await?;
         kill(daemon.take_processes().into_iter().chain(guests)).await?;
         remove_runtime_folders(&self.cluster_id, Some(&daemon.node.name))?;
         if let Some(wiring) = &self.wiring {
@@ -288,24 +296,22 @@ impl Cluster {
     }
 
     /// Returns all that it stopped, the daemon first.
-    async fn freeze(&self, daemon: &Daemon) -> Result<Vec<Process>> {
-        let mut stopped = Vec::from_iter(daemon.process());
-        let (cluster_id, node) = (self.cluster_id.clone(), daemon.node.clone());
-        let freezing = spawn_blocking(move || {
-            Process::freeze_all(&stopped)?;
-            stopped.extend(match node.role {
-                Role::Host => processes::guests(&cluster_id, Some(&node.name)),
-                _ => stopped.iter().flat_map(|daemon| daemon.children()).collect(),
-            });
-            Process::freeze_all(&stopped).map(|()| stopped)
-        });
-        freezing.await?
+    async fn freeze(&self, daemon: &Daemon, aim: Aim<'_>) -> Result<Vec<Process>> {
+        let own = stop(Vec::from_iter(daemon.process())).await?;
+        let others = match daemon.node.role {
+            Role::Host => self.copies(Aim { guest: None, ..aim }).await?,
+            _ => own.iter().flat_map(|daemon| daemon.children()).collect(),
+        };
+        Ok([own, stop(others).await?].concat())
     }
 
-    async fn copies(&self, aim: Aim<'_>) -> Result<Vec<Process>> {
+    /// The guest processes that a fault with this aim would hit.
+    pub async fn copies(&self, aim: Aim<'_>) -> Result<Vec<Process>> {
         let (cluster_id, host) = (self.cluster_id.clone(), aim.node.to_owned());
-        let mut copies =
-            spawn_blocking(move || processes::guests(&cluster_id, Some(&host))).await?;
+        let mut copies = match aim.copies {
+            Some(known) => known.to_vec(),
+            None => spawn_blocking(move || processes::guests(&cluster_id, Some(&host))).await?,
+        };
         if let Some(guest) = aim.guest {
             let is_it = |Badge { shape, .. }| shape.name == guest || shape.id.to_string() == guest;
             copies.retain(|copy| Badge::of_process(copy.pid()).is_some_and(is_it));
@@ -320,6 +326,10 @@ fn ways(from: &[Ipv4Addr], to: &[Ipv4Addr]) -> Vec<Way> {
 
 fn remove_one<T: PartialEq>(list: &mut Vec<T>, item: T) -> Option<T> {
     Some(list.remove(list.iter().position(|other| *other == item)?))
+}
+
+async fn stop(processes: Vec<Process>) -> Result<Vec<Process>> {
+    spawn_blocking(move || Process::freeze_all(&processes).map(|()| processes)).await?
 }
 
 async fn kill(processes: impl IntoIterator<Item = Process>) -> Result<()> {

@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use stillpoint_api::Problem;
 
 use crate::LabFile;
@@ -136,6 +136,14 @@ impl Folder {
 /// Removes `lab.json`, which would tell a script that the next lab in this folder is ready.
 pub fn unpublish(all_data: &Path) -> io::Result<()> {
     unless_missing(fs::remove_file(all_data.with_file_name(LAB_FILE)))
+}
+
+/// Most of an etcd member's disk is 128 MiB of zeros.
+pub async fn copy_sparsely(from: &Path, to: &Path) -> Result<()> {
+    let mut copy = tokio::process::Command::new("cp");
+    let output = copy.args(["-aT", "--sparse=always"]).args([from, to]).output().await?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
 }
 
 pub fn remove_folder(folder: &Path) -> io::Result<()> {

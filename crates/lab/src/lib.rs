@@ -33,7 +33,7 @@ pub use config::{LabConfig, LedgerKind, Share};
 pub use faults::{Aim, Fault, FaultKind, OldDisk};
 pub use hook::StepArgs;
 pub use layout::host_name;
-pub use network::{Cut, Network, SwitchStats};
+pub use network::{Cut, Network, NoNetwork, SwitchStats};
 pub use node::{LabFile, Node, Role};
 pub use processes::Process;
 pub use stillpoint_host::Step;

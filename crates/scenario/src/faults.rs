@@ -101,13 +101,11 @@ impl Saboteur<'_> {
             Harm::LedgerForgot if on_etcd => Harm::ControlDisturbed,
             harm => harm,
         };
-        let hit = match fault.kind {
-            FaultKind::CutRack => self.cluster.rack_mates(&node)?,
-            _ => vec![node.clone()],
-        };
+        let hit = self.cluster.nodes_hit(fault.kind, &node)?;
         let marks: Vec<_> = hit.iter().map(|node| self.recorder.fault_begins(node, harm)).collect();
         let aim = Aim {
             node: &node,
+            copies: None,
             guest: meeting.as_ref().map(|it| &*it.guest),
             peer: meeting.as_ref().map(|it| if it.from == node { &*it.to } else { &*it.from }),
         };

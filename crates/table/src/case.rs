@@ -2,25 +2,52 @@
 
 use std::fmt;
 
-use serde::Serialize;
-use stillpoint_api::{GuestState, Limit, NewGuest, Rate, Size, Span, Workload, word};
-use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Step};
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{GuestState, Limit, NewGuest, Rate, Size, Span, Workload, variant, word};
+use stillpoint_lab::{FaultKind, Step};
 
 pub const SOURCE: &str = "host-0";
 pub const DESTINATION: &str = "host-1";
+pub const MOVER: &str = "mover";
 
-pub const STEPS: [Step; 5] =
-    [Step::Copying, Step::FinalPause, Step::Sealed, Step::Verified, Step::Committed];
+pub const STEPS: [Step; 6] =
+    [Step::Copying, Step::FinalPause, Step::Sealed, Step::Verified, Step::Given, Step::Committed];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
 pub enum Target {
     Source,
     Destination,
-    /// The one that the source last called; from the seal on, the destination.
+    /// The one that the source last called.
     Controller,
-    /// etcd's leader, or the controller that embeds it.
+    /// etcd's leader, or the controller that embeds the ledger.
     Ledger,
+    /// All of etcd's members.
+    WholeLedger,
+}
+
+/// The lab's kinds of fault, and those that take several moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// The machine loses power for good, and is retired.
+    Retire,
+    /// The host is half a second late at its step.
+    Delay,
+    /// The node restarts with its disk as it was when the move began.
+    RollBack,
+    /// The node goes on, but its syncs keep nothing. At the end it loses all that it wrote meanwhile.
+    FakeSyncs,
+    #[serde(untagged)]
+    Lab(FaultKind),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Fault {
+    pub node: Target,
+    #[serde(rename = "fault")]
+    pub kind: Kind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -34,25 +61,109 @@ pub enum RunState {
     Stormed,
 }
 
+/// One fault, or two that land together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Row {
+    #[serde(flatten)]
+    pub first: Fault,
+    pub with: Option<Fault>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Case {
     pub step: Step,
-    pub node: Target,
-    pub fault: FaultKind,
+    #[serde(flatten)]
+    pub row: Row,
     pub state: RunState,
 }
 
+impl Target {
+    pub fn is_host(self) -> bool {
+        matches!(self, Self::Source | Self::Destination)
+    }
+
+    /// The host that waits at this step.
+    pub fn waiting_at(step: Step) -> Self {
+        match step {
+            Step::Verified | Step::Committed => Self::Destination,
+            _ => Self::Source,
+        }
+    }
+}
+
+impl Kind {
+    pub fn parse(text: &str) -> Result<Self, String> {
+        variant(text).map_err(|_| {
+            let lab =
+                <FaultKind as clap::ValueEnum>::value_variants().iter().map(|it| Self::Lab(*it));
+            let own = [Self::Retire, Self::Delay, Self::RollBack, Self::FakeSyncs];
+            let all: Vec<_> = lab.chain(own).map(|kind| word(&kind)).collect();
+            format!("the faults are {}", all.join(", "))
+        })
+    }
+
+    pub fn cuts_power(self) -> bool {
+        self == Self::Retire || matches!(self, Self::Lab(kind) if kind.cuts_power())
+    }
+
+    /// Whether a ledger loses writes that it had acknowledged.
+    pub fn forgets(self) -> bool {
+        use FaultKind::{Reimage, Wipe};
+        matches!(self, Self::RollBack | Self::FakeSyncs | Self::Lab(Wipe | Reimage))
+    }
+}
+
+impl Fault {
+    /// `NODE:FAULT`
+    pub fn parse(text: &str) -> Result<Self, String> {
+        let (node, kind) = text.split_once(':').ok_or("write NODE:FAULT, such as ledger:wipe")?;
+        Ok(Self { node: variant(node).map_err(|it| it.to_string())?, kind: Kind::parse(kind)? })
+    }
+
+    pub fn makes_sense_at(self, step: Step) -> bool {
+        match self.kind {
+            Kind::Delay => self.node == Target::waiting_at(step),
+            Kind::Retire | Kind::Lab(FaultKind::CutPath) => self.node.is_host(),
+            Kind::RollBack | Kind::FakeSyncs => !self.node.is_host(),
+            Kind::Lab(kind) => self.node.is_host() || !kind.needs_host(),
+        }
+    }
+}
+
+impl Row {
+    pub fn faults(self) -> impl Iterator<Item = Fault> + Clone {
+        [self.first].into_iter().chain(self.with)
+    }
+
+    pub fn has(self, kind: Kind) -> bool {
+        self.faults().any(|fault| fault.kind == kind)
+    }
+
+    pub fn kinds_on(self, node: Target) -> impl Iterator<Item = Kind> {
+        self.faults().filter(move |fault| fault.node == node).map(|fault| fault.kind)
+    }
+
+    pub fn cuts_power_of(self, host: Target) -> bool {
+        self.kinds_on(host).any(Kind::cuts_power)
+    }
+
+    pub fn ends_copy_on(self, host: Target) -> bool {
+        self.cuts_power_of(host)
+            || self.kinds_on(host).any(|it| it == Kind::Lab(FaultKind::KillGuest))
+    }
+}
+
 impl Case {
-    /// Whether the fault comes before commit and leaves the source a working ledger, or stops the
-    /// source from sealing and so from needing one. The guest may then stall for 2 s at most.
-    pub fn has_stall_limit(&self, lab: &LabConfig) -> bool {
-        let is_spared = match self.node {
-            Target::Source => self.step < Step::Sealed && self.fault != FaultKind::Freeze,
-            Target::Destination => true,
-            Target::Controller => lab.controllers > 1 || self.step < Step::Sealed,
-            Target::Ledger => lab.ledger == LedgerKind::Etcd || self.step < Step::Sealed,
-        };
-        is_spared && self.step != Step::Committed
+    /// The options that play it alone.
+    pub fn options(&self) -> String {
+        let Row { first, with } = self.row;
+        let with = with.map(|it| format!(" --with {}:{}", word(&it.node), word(&it.kind)));
+        let [step, node, fault, state] =
+            [word(&self.step), word(&first.node), word(&first.kind), word(&self.state)];
+        format!(
+            "--step {step} --node {node} --fault {fault}{} --state {state}",
+            with.unwrap_or_default()
+        )
     }
 }
 
@@ -80,9 +191,15 @@ impl RunState {
     }
 }
 
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let faults = self.faults().map(|it| format!("{}-{}", word(&it.node), word(&it.kind)));
+        f.pad(&faults.collect::<Vec<_>>().join("+"))
+    }
+}
+
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { step, node, fault, state } = self;
-        write!(f, "{}-{}-{}-{}", word(step), word(node), word(fault), word(state))
+        write!(f, "{}-{}-{}", word(&self.step), self.row, word(&self.state))
     }
 }

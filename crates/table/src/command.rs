@@ -5,33 +5,41 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use itertools::iproduct;
-use stillpoint_api::Span;
+use itertools::{Itertools, iproduct};
+use stillpoint_api::{Problem, Span};
 use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Needs, Step};
 use stillpoint_os::interrupted;
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::case::{Case, RunState, STEPS, Target};
+use crate::case::{Case, Fault, Kind, Row, RunState, STEPS, Target};
+use crate::finding::Finding;
 use crate::report::Report;
-use crate::trial::{self, Finding, Timing};
+use crate::rows;
+use crate::trial::{self, Timing};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct TableArgs {
-    /// Only these steps: copying, final_pause, sealed, verified, committed
+    /// Only these steps: copying, final_pause, sealed, verified, given, committed
     #[arg(long, value_delimiter = ',', value_parser = stillpoint_api::variant::<Step>)]
     step: Vec<Step>,
-    /// Only these nodes
+    /// Only single faults, on these nodes
     #[arg(long, value_delimiter = ',')]
     node: Vec<Target>,
-    /// The faults to play
-    #[arg(long, value_delimiter = ',', default_value = "kill,power_off,freeze,partition")]
-    fault: Vec<FaultKind>,
-    /// Only these run states
+    /// Only single faults, of these kinds
+    #[arg(long, value_delimiter = ',', value_parser = Kind::parse)]
+    fault: Vec<Kind>,
+    /// Pair each single fault with each of these
+    #[arg(long, value_name = "NODE:FAULT", value_delimiter = ',', value_parser = Fault::parse)]
+    with: Vec<Fault>,
+    /// Only the table's own pairs of faults
+    #[arg(long, conflicts_with_all = ["node", "fault", "with"])]
+    pairs: bool,
+    /// Only these run states [default: all for single faults, and running for pairs]
     #[arg(long, value_delimiter = ',')]
     state: Vec<RunState>,
     /// How long each fault lasts
@@ -46,7 +54,7 @@ pub struct TableArgs {
     /// How many controllers each lab has; more than one needs etcd
     #[arg(long, value_name = "N", default_value_t = 1)]
     controllers: usize,
-    /// How many cases to play at once [default: half the cores, and at least 2]
+    /// How many cases to play at once [default: two a core, or one on etcd]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
     /// Where to keep the logs and history of failed cases [default: the temporary folder]
@@ -75,23 +83,55 @@ impl TableArgs {
         Ok(if report.failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
+    fn rows(&self) -> Vec<Row> {
+        let mut singles = rows::singles(self.ledger);
+        if !self.fault.is_empty() {
+            let usual = singles.iter().map(|fault| fault.node).dedup().collect_vec();
+            let chosen = iproduct!(chosen_or(&self.node, &usual), &self.fault);
+            singles = chosen.map(|(&node, &kind)| Fault { node, kind }).collect();
+        }
+        singles.retain(|fault| self.node.is_empty() || self.node.contains(&fault.node));
+        let alone = singles.iter().map(|&first| Row { first, with: None });
+        if self.pairs {
+            rows::pairs(self.ledger)
+        } else if !self.with.is_empty() {
+            let paired = iproduct!(&singles, &self.with).filter(|(first, with)| first != with);
+            paired.map(|(&first, &with)| Row { first, with: Some(with) }).collect()
+        } else if self.node.is_empty() && self.fault.is_empty() {
+            alone.chain(rows::pairs(self.ledger)).collect()
+        } else {
+            alone.collect()
+        }
+    }
+
     fn cases(&self) -> Vec<Case> {
-        iproduct!(
-            chosen_or(&self.node, Target::value_variants()),
-            &self.fault,
-            chosen_or(&self.step, &STEPS),
-            chosen_or(&self.state, RunState::value_variants())
-        )
-        .map(|(&node, &fault, &step, &state)| Case { step, node, fault, state })
-        .collect()
+        let mut cases = Vec::new();
+        for (row, &step) in iproduct!(self.rows(), chosen_or(&self.step, &STEPS)) {
+            let usual =
+                if row.with.is_some() { &[RunState::Running] } else { RunState::value_variants() };
+            if row.faults().all(|fault| fault.makes_sense_at(step)) {
+                cases.extend(chosen_or(&self.state, usual).iter().map(|&state| Case {
+                    step,
+                    row,
+                    state,
+                }));
+            }
+        }
+        cases
     }
 
     async fn play_all(&self, trials: &TaskTracker) -> Result<Vec<Finding>> {
         let cores = std::thread::available_parallelism()?.get();
-        let jobs = self.jobs.map_or((cores / 2).max(2), NonZeroUsize::get);
+        let jobs = self
+            .jobs
+            .map_or(cores * if self.ledger == LedgerKind::Etcd { 1 } else { 2 }, NonZeroUsize::get);
         let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
         std::fs::create_dir_all(&parent)?;
         let cases = self.cases();
+        ensure!(
+            !cases.is_empty(),
+            Problem::invalid("no such fault can hit that node at that step")
+        );
         eprintln!("Playing {} cases, {jobs} at a time", cases.len());
         let played = stream::iter(cases).enumerate().map(async |(index, case)| {
             self.play(case, &parent, trials).await.map(|finding| (index, finding))
@@ -107,16 +147,18 @@ impl TableArgs {
             ledger: self.ledger,
             controllers: self.controllers,
             network: Some(Default::default()),
+            fallible_syncs: case.row.has(Kind::Lab(FaultKind::FailSyncs)),
             steps: true,
             witness: true,
             guests: Needs::guest(2, 8 << 20) * 4,
             ..LabConfig::new(dir.path(), std::env::current_exe()?)
         };
         let timing = Timing { duration: self.duration.0, deadline: self.deadline.0 };
-        let trial = async move {
+        let trial = async move || {
             let finding = trial::play(case, config, timing).await?;
             if let Some(failure) = finding.failures.first() {
-                eprintln!("FAILED {case}: {failure}\n  Its logs are in {}", dir.keep().display());
+                let (options, logs) = (case.options(), dir.keep());
+                eprintln!("FAILED {options}: {failure}\n  Its logs are in {}", logs.display());
             }
             Ok(finding)
         };
@@ -125,7 +167,7 @@ impl TableArgs {
         let abandoned = CancellationToken::new();
         let _ends_the_trial = abandoned.clone().drop_guard();
         let played =
-            trials.spawn_blocking(move || runtime.block_on(abandoned.run_until_cancelled(trial)));
+            trials.spawn_blocking(move || runtime.block_on(abandoned.run_until_cancelled(trial())));
         played.await?.context("interrupted")?
     }
 }

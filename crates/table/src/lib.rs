@@ -1,12 +1,18 @@
-//! The fault table: each step of a handoff, times each node, times each fault, times each run state.
+//! The fault table: each step of a handoff, times each fault or pair of faults, times each run state.
 //!
-//! Every case gets a lab of its own. A trap holds the move at its step while the fault lands,
+//! Every case gets a lab of its own. A trap holds the move at its step while the faults land,
 //! callers keep pausing guests meanwhile, and the history checker judges what they and the vCPUs saw.
 
 mod callers;
 mod case;
 mod command;
+mod expectation;
+mod finding;
+mod recovery;
 mod report;
+mod rows;
+mod saboteur;
 mod trial;
+mod watch;
 
 pub use command::TableArgs;

@@ -1,31 +1,39 @@
 //! Plays one case on a lab of its own.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io::BufWriter;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
-use serde::Serialize;
-use stillpoint_api::{Filter, GuestState, Migration, NewMigration, Outcome, Problem, Span};
-use stillpoint_guest::{Meter, Witness};
+use stillpoint_api::{
+    Code, DEFAULT_MAX_BLACKOUT, Guest, GuestState, Migration, NewMigration, Outcome, Problem, Span,
+};
+use stillpoint_guest::{Meter, Witness, monotonic_ns};
+use stillpoint_history::Landed;
 use stillpoint_http::new_request_id;
-use stillpoint_lab::{Cluster, LabConfig, Reached, Step};
-use stillpoint_scenario::{Recorder, harm_of, persist_for};
+use stillpoint_lab::{Cluster, LabConfig, Reached, Step, Trap};
+use stillpoint_scenario::{Recorder, persist_for};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::callers::Callers;
-use crate::case::{Case, DESTINATION, RunState, SOURCE, Target};
+use crate::case::{Case, DESTINATION, Kind, MOVER, RunState, SOURCE, Target};
+use crate::expectation::{Cost, Expectation};
+use crate::finding::{Finding, longest_gap_ms};
+use crate::recovery;
+use crate::saboteur::Saboteur;
+use crate::watch::{Sightings, watch};
 
-const MOVER: &str = "mover";
-const BYSTANDERS: [(&str, &str); 2] = [("on-source", SOURCE), ("on-destination", DESTINATION)];
-
-const STALL_LIMIT_MS: f64 = 2000.0;
+const BYSTANDERS: [(&str, &str, Target); 2] =
+    [("on-source", SOURCE, Target::Source), ("on-destination", DESTINATION, Target::Destination)];
 
 /// How long a healed cluster may take to finish what the fault interrupted.
-const PATIENCE: Duration = Duration::from_secs(30);
-const POLL_EVERY: Duration = Duration::from_millis(25);
+pub const PATIENCE: Duration = Duration::from_secs(30);
+/// A host reports a saved copy with its next heartbeat.
+const RESCUE_SHOWS_WITHIN: Duration = Duration::from_secs(5);
+const POLL_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub struct Timing {
@@ -35,73 +43,79 @@ pub struct Timing {
     pub deadline: Duration,
 }
 
-#[derive(Clone, Debug, Serialize)]
-pub struct Finding {
-    #[serde(flatten)]
-    pub case: Case,
-    /// Of the move that met the fault. Absent if the ledger forgot it.
-    pub outcome: Option<Outcome>,
-    pub lost: bool,
-    /// The longest that the engine kept a vCPU back, by the guest's own meter, if it was running.
-    pub stall_ms: Option<f64>,
-    pub has_stall_limit: bool,
-    /// From the end of the fault until nothing was left of the attempt.
-    pub recovery_ms: Option<f64>,
-    /// Empty in a good case.
-    pub failures: Vec<String>,
-}
-
 /// Fails only if no case could be played on this machine, or with this build.
 pub async fn play(case: Case, config: LabConfig, timing: Timing) -> Result<Finding> {
-    let mut finding = Finding {
-        case,
-        outcome: None,
-        lost: false,
-        stall_ms: None,
-        has_stall_limit: case.has_stall_limit(&config),
-        recovery_ms: None,
-        failures: Vec::new(),
-    };
-    let history_file = config.dir.join("history.jsonl");
+    let mut finding = Finding::new(case);
     config.check()?;
     let cluster = match Cluster::start(config.clone()).await {
         Ok(cluster) => cluster,
-        Err(error) if error.is::<Problem>() => return Err(error),
+        Err(error) if error.is::<Problem>() || error.is::<stillpoint_lab::NoNetwork>() => {
+            return Err(error);
+        }
         Err(error) => return Ok(Finding { failures: vec![format!("{error:#}")], ..finding }),
     };
     let recorder = Recorder::new(cluster.client());
-    let trial = Trial { case, timing, cluster: &cluster, recorder: &recorder };
-    if let Err(error) = trial.run(&mut finding).await {
-        finding.failures.push(format!("{error:#}"));
-    }
-    cluster.shutdown().await?;
+    let expected = Expectation { case, ledger: config.ledger, is_overdue: false };
+    let trial = Trial {
+        case,
+        expected,
+        timing,
+        cluster: &cluster,
+        recorder: &recorder,
+        seen: RefCell::default(),
+    };
+    let mover = trial.run(&mut finding).await;
     let history = recorder.finish(Witness::read_all(&cluster.witness_dir())?);
     finding.failures.extend(history.check().iter().map(ToString::to_string));
-    if let Some(ms) = finding.stall_ms.filter(|ms| finding.has_stall_limit && *ms > STALL_LIMIT_MS)
-    {
-        finding.failures.push(format!("the guest stalled for {ms:.0} ms"));
-    }
-    history.write(BufWriter::new(File::create(history_file)?))?;
+    let ending = match mover {
+        Ok(mover) if finding.cost() == Cost::Saved => {
+            recovery::bring_back(&cluster, &mover, case.state, expected.ledger_forgets()).await
+        }
+        other => other.map(drop),
+    };
+    finding.failures.extend(ending.err().map(|error| format!("{error:#}")));
+    finding.switch = cluster.take_switch_stats();
+    cluster.shutdown().await?;
+    history.write(BufWriter::new(File::create(config.dir.join("history.jsonl"))?))?;
     Ok(finding)
+}
+
+/// Tries until it succeeds, or fails with the last error.
+pub async fn eventually<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let give_up = Instant::now() + PATIENCE;
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < give_up => sleep(POLL_EVERY).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+fn ms(time: Duration) -> f64 {
+    time.as_secs_f64() * 1e3
 }
 
 struct Trial<'a> {
     case: Case,
+    expected: Expectation,
     timing: Timing,
     cluster: &'a Cluster,
     recorder: &'a Recorder,
+    seen: RefCell<Sightings>,
 }
 
 impl Trial<'_> {
-    async fn run(&self, finding: &mut Finding) -> Result<()> {
+    /// Returns the moving guest as it was made.
+    async fn run(&self, finding: &mut Finding) -> Result<Guest> {
         let Self { case, cluster, recorder, .. } = *self;
-        let bystanders = BYSTANDERS.map(|(name, host)| RunState::Stormed.guest(name, host));
-        let guests: Vec<_> =
-            bystanders.into_iter().chain([case.state.guest(MOVER, SOURCE)]).collect();
-        for guest in &guests {
-            recorder.create(guest.clone()).await?;
-            recorder.sum(&guest.name).await?;
+        let create = async |state: RunState, name, host| {
+            let guest = recorder.create(state.guest(name, host)).await?;
+            recorder.sum(name).await.map(|()| guest)
+        };
+        for (name, host, _) in BYSTANDERS {
+            create(RunState::Stormed, name, host).await?;
         }
+        let mover = create(case.state, MOVER, SOURCE).await?;
         if !case.state.runs() {
             // Beside its first stop, which never lapses, one with a time to live must travel too.
             recorder.pause(MOVER, &new_request_id(), Some(Duration::from_secs(3600))).await?;
@@ -113,83 +127,170 @@ impl Trial<'_> {
         }
         let (patience, stop) = (self.timing.duration + PATIENCE, CancellationToken::new());
         let callers = Callers { recorder, routes, patience, stop: stop.clone() };
-        let names = || guests.iter().map(|guest| guest.name.as_str());
-        let pestered = names().filter(|name| *name != MOVER || case.state != RunState::Running);
+        let bystanders = BYSTANDERS.map(|(name, _, host)| (name, case.row.cuts_power_of(host)));
+        let moving = (case.state != RunState::Running).then_some((MOVER, self.may_vanish()));
+        let pestered = bystanders.into_iter().chain(moving);
+        let forgets = self.expected.ledger_forgets();
         let disturbed = async {
             let _stops_the_others = stop.drop_guard_ref();
-            self.disturb_a_move(finding).await
+            self.disturb_a_move(&mover, finding).await
         };
-        let (disturbed, pestered, ()) = tokio::join!(
+        let (disturbed, pestered, _) = tokio::join!(
             disturbed,
-            try_join_all(pestered.map(|guest| callers.pester(guest))),
-            self.watch_migrations(&stop),
+            try_join_all(
+                pestered.map(|(guest, may_die)| callers.pester(guest, may_die && forgets))
+            ),
+            stop.run_until_cancelled(watch(recorder, &self.seen)),
         );
         disturbed.and(pestered)?;
 
-        let subjects: Vec<_> = names().map(|name| (name, true)).collect();
-        for guest in recorder.inspect(&subjects).await.into_iter().flatten() {
-            let first = guests.iter().find(|first| first.name == guest.name);
-            let state = first.and_then(|first| first.state);
-            ensure!(Some(guest.state) == state, "{} ended {:?}", guest.name, guest.state);
+        let living = bystanders.into_iter().chain([(MOVER, finding.cost() > Cost::Kept)]);
+        let subjects: Vec<_> =
+            living.filter(|(_, is_dead)| !is_dead).map(|(name, _)| (name, true)).collect();
+        for (guest, (name, _)) in recorder.inspect(&subjects).await.into_iter().zip(&subjects) {
+            let first =
+                if *name == MOVER { case.state } else { RunState::Stormed }.guest(name, "").state;
+            let last = guest.map(|guest| guest.state);
+            ensure!(last == first, "{name} ended {:?}", last.unwrap_or(GuestState::Lost));
         }
-        Ok(())
+        Ok(mover)
     }
 
-    async fn disturb_a_move(&self, finding: &mut Finding) -> Result<()> {
-        let Self { case, cluster, recorder, timing } = *self;
-        let ledger = cluster.ledger_node().await?;
-        let (id, reached) = self.hold_a_move().await?;
-        let node = match case.node {
-            Target::Source => SOURCE.into(),
-            Target::Destination => DESTINATION.into(),
-            Target::Controller => cluster.controller_of(match case.step {
-                Step::Copying | Step::FinalPause => SOURCE,
-                Step::Sealed | Step::Verified | Step::Given | Step::Committed => DESTINATION,
-            })?,
-            Target::Ledger => ledger,
-        };
-        let mark = recorder.fault_begins(&node, harm_of(case.fault, cluster.node(&node)?.role));
-        let fault = cluster.inject(case.fault, &node).await?;
+    fn may_vanish(&self) -> bool {
+        let at_worst = Expectation { is_overdue: true, ..self.expected };
+        self.expected.ledger_forgets() && at_worst.may_cost().is_some()
+    }
+
+    async fn disturb_a_move(&self, mover: &Guest, finding: &mut Finding) -> Result<()> {
+        let Self { case, cluster, recorder, timing, .. } = *self;
+        let mut saboteurs = Saboteur::all(cluster, recorder, &self.expected).await?;
+        let since_ns = monotonic_ns();
+        let (due, reached) = self.hold_a_move(&mut saboteurs).await?;
+        let at_step = Instant::now();
+        try_join_all(saboteurs.iter_mut().map(Saboteur::begin)).await?;
         drop(reached);
+        let held = at_step.elapsed();
+        finding.held_ms = ms(held);
+        let expected = Expectation { is_overdue: held > DEFAULT_MAX_BLACKOUT / 2, ..self.expected };
         sleep(timing.duration).await;
-        cluster.undo(fault).await?;
-        recorder.fault_ended(mark);
+        Saboteur::end(saboteurs).await?;
 
         let healed = Instant::now();
         cluster.ready().await?;
         self.until_tidy().await?;
-        finding.recovery_ms = Some(healed.elapsed().as_secs_f64() * 1e3);
-        finding.outcome = recorder.migration(&id).await.ok().and_then(|it| it.outcome);
-        let mover = persist_for(PATIENCE, || recorder.look(MOVER)).await?;
-        finding.lost = mover.state == GuestState::Lost;
-        if finding.lost {
-            return Ok(());
-        }
-        if case.state.runs() {
+        finding.recovery_ms = Some(ms(healed.elapsed()));
+        let is_recorded = self.await_record().await;
+        finding.landed = Some(self.whereabouts(&expected).await?);
+        if case.state.runs() && finding.cost() == Cost::Kept {
             let meter: Meter = persist_for(PATIENCE, || recorder.client().meter(MOVER)).await?;
             finding.stall_ms = Some(meter.longest_stall_ms);
         }
-        self.move_again().await.context("the guest cannot move after the fault")
+        let copies = Witness::read_guest(
+            &cluster.witness_dir(),
+            mover.id.parse().ok().context("a bad id")?,
+        )?;
+        if case.state == RunState::Running {
+            finding.stall_ms = finding.stall_ms.map(|ms| ms.max(longest_gap_ms(&copies, since_ns)));
+        }
+        self.note_times(finding, at_step, due);
+        finding.judge_costs(&expected);
+        finding.judge_reports(&self.seen.borrow(), &copies);
+        is_recorded?;
+        if finding.cost() != Cost::Saved {
+            ensure!(
+                recorder.client().recover(MOVER, Default::default()).await.is_err(),
+                "a guest that was not saved was recovered"
+            );
+        }
+        if finding.cost() == Cost::Kept && !case.row.has(Kind::Retire) {
+            self.move_again().await.context("the guest cannot move after the fault")?;
+        }
+        Ok(())
     }
 
-    async fn hold_a_move(&self) -> Result<(String, Reached)> {
-        let trap = self.cluster.trap(self.case.step, |_| true)?;
-        let id = self.start_move(Some(Span(self.timing.deadline))).await?;
-        let aborted = async {
-            loop {
-                let now = self.recorder.migration(&id).await;
-                if now.as_ref().is_ok_and(|now| now.outcome == Some(Outcome::Aborted)) {
-                    break now.ok().and_then(|now| now.reason).unwrap_or_default();
-                }
-                sleep(POLL_EVERY).await;
+    fn note_times(&self, finding: &mut Finding, at_step: Instant, due: Instant) {
+        let seen = self.seen.borrow();
+        finding.outcome = seen.migration.as_ref().and_then(|migration| migration.outcome);
+        let Some((decided, elapsed_s)) = seen.decided else { return };
+        finding.open_ms = Some(ms(decided - at_step));
+        // Each is a lower bound. A ledger that is out of reach cannot be seen to be undecided.
+        let admitted = Duration::from_secs_f64(elapsed_s).saturating_sub(self.timing.deadline);
+        let late = admitted.max(seen.last_undecided.map_or(Duration::ZERO, |time| time - due));
+        finding.late_ms = (!late.is_zero()).then(|| ms(late));
+    }
+
+    async fn whereabouts(&self, expected: &Expectation) -> Result<Landed> {
+        let (since, said_lost) = (Instant::now(), self.seen.borrow().landings == [Landed::Lost]);
+        let may_be_lost = matches!(expected.may_cost(), Some((Cost::Lost, _)));
+        let look = async || match self.recorder.look(MOVER).await {
+            Ok(guest) if guest.state != GuestState::Lost && guest.host == SOURCE => {
+                Ok(Landed::Source)
             }
+            Ok(guest) if guest.state != GuestState::Lost => Ok(Landed::Destination),
+            Ok(guest) if guest.rescued.is_some() => Ok(Landed::Saved),
+            Ok(_) if said_lost || since.elapsed() > RESCUE_SHOWS_WITHIN => Ok(Landed::Lost),
+            Ok(_) => bail!("it is lost, and may yet be shown as saved"),
+            Err(problem) if problem.code == Code::NotFound && may_be_lost && self.may_vanish() => {
+                Ok(Landed::Lost)
+            }
+            Err(problem) => Err(problem.into()),
         };
-        let reached = tokio::select! {
-            reached = trap.sprung() => reached,
-            reason = aborted => bail!("the move aborted before its step: {reason}"),
-            () = sleep(self.timing.deadline + PATIENCE) => bail!("the move never reached its step"),
+        eventually(look).await.context("the guest cannot be found")
+    }
+
+    /// Only a ledger that forgot may never say where the guest landed.
+    async fn await_record(&self) -> Result<()> {
+        let id = self.seen.borrow().id.clone();
+        let look = async || match (Instant::now(), self.recorder.migration(&id).await) {
+            (asked, Ok(migration)) => {
+                let (landed, reason) = (migration.landed, migration.reason.clone());
+                self.seen.borrow_mut().note(migration, asked);
+                ensure!(landed.is_some(), "the move never says where its guest landed: {reason:?}");
+                Ok(())
+            }
+            (_, Err(problem))
+                if problem.code == Code::NotFound && self.expected.ledger_forgets() =>
+            {
+                Ok(())
+            }
+            (_, Err(problem)) => Err(problem.into()),
         };
-        Ok((id, reached))
+        eventually(look).await
+    }
+
+    /// Returns with a time by which the move's deadline has passed.
+    async fn hold_a_move(&self, saboteurs: &mut [Saboteur<'_>]) -> Result<(Instant, Reached)> {
+        let first = self.cluster.trap(Step::Copying, |_| true)?;
+        let is_first = self.case.step == Step::Copying;
+        if is_first {
+            try_join_all(saboteurs.iter_mut().map(Saboteur::keep_disk)).await?;
+        }
+        let id = self.start_move(Some(Span(self.timing.deadline))).await?;
+        let due = Instant::now() + self.timing.deadline;
+        self.seen.borrow_mut().id = id.clone();
+        let copying = self.spring(first, &id).await?;
+        try_join_all(saboteurs.iter_mut().map(Saboteur::find_copies)).await?;
+        if is_first {
+            return Ok((due, copying));
+        }
+        // An old disk does the most harm if it has the attempt, and not yet its clearance.
+        try_join_all(saboteurs.iter_mut().map(Saboteur::keep_disk)).await?;
+        let trap = self.cluster.trap(self.case.step, |_| true)?;
+        drop(copying);
+        Ok((due, self.spring(trap, &id).await?))
+    }
+
+    async fn spring(&self, trap: Trap, id: &str) -> Result<Reached> {
+        let aborted = eventually(async || match self.recorder.migration(id).await? {
+            Migration { outcome: Some(Outcome::Aborted), reason, .. } => {
+                Ok(reason.unwrap_or_default())
+            }
+            _ => bail!("the move never reached its step"),
+        });
+        tokio::select! {
+            reached = trap.sprung() => Ok(reached),
+            reason = aborted => bail!("the move aborted before its step: {}", reason?),
+        }
     }
 
     async fn start_move(&self, deadline: Option<Span>) -> Result<String> {
@@ -203,25 +304,13 @@ impl Trial<'_> {
     async fn move_again(&self) -> Result<()> {
         let id = self.start_move(None).await?;
         self.until_tidy().await?;
-        let Migration { activated, reason, .. } = self.recorder.migration(&id).await?;
+        let Migration { activated, reason, .. } =
+            persist_for(PATIENCE, || self.recorder.migration(&id)).await?;
         ensure!(activated, "{}", reason.unwrap_or_default());
         Ok(())
     }
 
-    async fn watch_migrations(&self, stop: &CancellationToken) {
-        while !stop.is_cancelled() {
-            let _ = self.recorder.migrations(Filter::default()).await;
-            sleep(POLL_EVERY).await;
-        }
-    }
-
     async fn until_tidy(&self) -> Result<()> {
-        let give_up = Instant::now() + self.timing.deadline + PATIENCE;
-        loop {
-            match self.cluster.check_tidy().await {
-                Err(_) if Instant::now() < give_up => sleep(POLL_EVERY).await,
-                outcome => return outcome.context("the attempt never ends"),
-            }
-        }
+        eventually(async || self.cluster.check_tidy().await).await.context("the attempt never ends")
     }
 }

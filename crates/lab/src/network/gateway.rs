@@ -24,12 +24,17 @@ use tokio::net::{TcpListener, TcpStream};
 use super::namespaces::{Namespace, Spec};
 use super::port::Port;
 
-const NEEDS: &str = "this machine cannot give a lab a network of its own, which faults of the \
-    network and a [network] table need. That takes unshare and nsenter (util-linux), ip (iproute2), \
-    and user namespaces, which sysctl user.max_user_namespaces, AppArmor or a container may forbid";
-
 const PATIENCE: Duration = Duration::from_secs(60);
 const SOCKETS_SPACE: usize = rustix::cmsg_space!(ScmRights(2));
+
+/// Why a lab did not start, if it is this machine that stands in the way.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this machine cannot give a lab a network of its own, which faults of the network and a \
+     [network] table need. That takes unshare and nsenter (util-linux), ip (iproute2), and user \
+     namespaces, which sysctl user.max_user_namespaces, AppArmor or a container may forbid"
+)]
+pub struct NoNetwork;
 
 /// The lab's side. The process ends when this is dropped, or the lab dies.
 pub struct Gateway {
@@ -59,11 +64,11 @@ impl Gateway {
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
             .spawn();
-        let process = process.context("cannot run unshare").context(NEEDS)?;
+        let process = process.context("cannot run unshare").context(NoNetwork)?;
         let mut gateway = Self { process, control };
         match gateway.ask_for(spec) {
             Ok(attachments) => Ok((gateway, attachments)),
-            Err(error) => Err(gateway.complaint().unwrap_or(error).context(NEEDS)),
+            Err(error) => Err(gateway.complaint().unwrap_or(error).context(NoNetwork)),
         }
     }
 

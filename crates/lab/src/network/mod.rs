@@ -15,7 +15,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 pub use connections::Cut;
-pub use gateway::{Gateway, serve as serve_gateway};
+pub use gateway::{Gateway, NoNetwork, serve as serve_gateway};
 pub use namespaces::Spec;
 use serde::Deserialize;
 use stillpoint_api::{Limit, Problem, Rate, Span};

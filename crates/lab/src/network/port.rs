@@ -2,7 +2,9 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::{Duration, UNIX_EPOCH};
 
+use rustix::ioctl::{Getter, Opcode, ioctl, opcode};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, netdevice, socket_with, sockopt};
 
 use super::frame::Frame;
@@ -46,6 +48,16 @@ impl Port {
                 return Some(frame);
             }
         }
+    }
+
+    /// For how long the frame that was last received had waited to be read.
+    pub fn last_wait(&self) -> Option<Duration> {
+        /// `SIOCGSTAMPNS_NEW`, which gives seconds and nanoseconds since 1970.
+        const STAMP: Opcode = opcode::read::<[u64; 2]>(0x89, 0x07);
+        #[allow(unsafe_code)]
+        // SAFETY: the opcode names the type that the kernel writes.
+        let [seconds, nanos] = unsafe { ioctl(&self.0, Getter::<STAMP, [u64; 2]>::new()) }.ok()?;
+        (UNIX_EPOCH + Duration::new(seconds, nanos as u32)).elapsed().ok()
     }
 
     /// Whether the node's kernel took it.

@@ -30,7 +30,7 @@ const STOP: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 /// How true the switch was to the network that it was asked for.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct SwitchStats {
-    /// 99% of frames were delivered at most this late.
+    /// 99% of frames were read and delivered at most this late.
     pub late_p99_ms: f64,
     pub late_max_ms: f64,
     /// Frames that were dropped because the switch was behind.
@@ -127,6 +127,12 @@ impl Drop for Switch {
     }
 }
 
+impl State {
+    fn note_lateness(&mut self, late: Duration) {
+        *self.lateness.entry(late.as_nanos() / GRAIN.as_nanos()).or_default() += 1;
+    }
+}
+
 impl Shared {
     fn deliver(&self, frame: &Frame, due: Instant) {
         let Some(port) = self.ports.get(&frame.way().1) else { return };
@@ -134,7 +140,7 @@ impl Shared {
         if state.connections.drops(frame.way()) {
             return;
         }
-        *state.lateness.entry(due.elapsed().as_nanos() / GRAIN.as_nanos()).or_default() += 1;
+        state.note_lateness(due.elapsed());
         // The receiver's TCP runs inside the write.
         drop(state);
         if !port.deliver(frame) {
@@ -161,9 +167,12 @@ impl Carrier<'_> {
             for event in events.drain(..) {
                 let address = Ipv4Addr::from_bits(event.data.u64() as u32);
                 let Some(port) = self.shared.ports.get(&address) else { return };
-                for frame in std::iter::from_fn(|| port.receive(&mut scratch)).take(BATCH) {
-                    self.take_in(frame);
+                let mut frames = std::iter::from_fn(|| port.receive(&mut scratch)).take(BATCH);
+                let first = frames.next();
+                if let Some(wait) = first.as_ref().and_then(|_| port.last_wait()) {
+                    self.shared.state.lock().note_lateness(wait);
                 }
+                first.into_iter().chain(frames).for_each(|frame| self.take_in(frame));
                 self.do_what_is_due();
             }
         }
