@@ -13,7 +13,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::fixture::*;
 
-const HELLO: &[u8] = b"STLP\0\x02\x01";
+const HELLO: &[u8] = b"STLP\0\x03\x01";
 const REQUEST: &[u8] = b"\x01\0\0\0\0\0\0\0\x07\0\0\x01\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\x02hi";
 
 /// Sends `bytes` inside TLS, and returns what the node says before it hangs up.
@@ -106,11 +106,11 @@ async fn another_cluster_is_refused_both_ways() {
 #[tokio::test]
 async fn another_version_is_named_on_both_sides() {
     let (controller, node, _) = pair().await;
-    let newer = impostor(&controller, b"STLP\0\x03\x01".to_vec()).await;
+    let newer = impostor(&controller, b"STLP\0\x04\x01".to_vec()).await;
     let problem = node.call(&newer, "hello").await.unwrap_err();
-    assert!(problem.unsent && problem.detail.contains("version 3 and this node speaks 2"));
+    assert!(problem.unsent && problem.detail.contains("version 4 and this node speaks 3"));
 
-    let bytes = [b"STLP\0\x03\x01", REQUEST].concat();
+    let bytes = [b"STLP\0\x04\x01", REQUEST].concat();
     assert_eq!(say(controller.credentials.node_client_config(), &node.peer, &bytes).await, HELLO);
     assert!(node.requests().is_empty());
 }
@@ -121,7 +121,7 @@ async fn a_malformed_frame_ends_only_its_connection() {
     let too_long = [&REQUEST[..25], b"\x01\0\0\x01"].concat();
     for bytes in [
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
-        [b"STLP\0\x02\x09", REQUEST].concat(),
+        [b"STLP\0\x03\x09", REQUEST].concat(),
         [HELLO, b"\0", REQUEST].concat(),
         [HELLO, b"\x04", REQUEST].concat(),
         [HELLO, &too_long].concat(),
