@@ -87,6 +87,9 @@ pub struct LostGuest {
     pub guest_id: String,
     /// Where it was last placed.
     pub host: String,
+    /// The snapshot of its last copy, while it can be recovered from that.
+    #[serde(default)]
+    pub rescued: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

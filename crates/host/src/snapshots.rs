@@ -50,7 +50,7 @@ pub struct SnapshotStore {
     /// By guest and hold.
     takings: Mutex<BTreeMap<(GuestId, Epoch), Taking>>,
     /// Held while a rescue is saved or discarded.
-    rescuing: tokio::sync::Mutex<()>,
+    rescuing: Arc<tokio::sync::Mutex<()>>,
     /// Held while the record of a guest's recoveries changes.
     amending: tokio::sync::Mutex<()>,
     /// Held while `rescues` is read afresh, so that an older reading never replaces a newer.

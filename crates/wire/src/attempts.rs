@@ -49,11 +49,14 @@ pub struct Report {
     pub reason: Option<String>,
     /// The figures that this host has. A destination has only the checksums.
     pub progress: Option<Progress>,
+    /// The snapshot in which this host has saved its copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rescued: Option<String>,
 }
 
 impl Report {
     pub fn of(word: Word) -> Self {
-        Self { statement: word.into(), reason: None, progress: None }
+        Self { statement: word.into(), reason: None, progress: None, rescued: None }
     }
 
     pub fn finished(mark: Mark) -> Self {

@@ -103,7 +103,11 @@ impl Controller {
                     record.absorb(side, figures);
                 }
             };
-            amend(edit, attempt, self.wall_ms(), change)
+            let decision = amend(edit, attempt, self.wall_ms(), change)?;
+            if let (Mark::Saved, Some(snapshot)) = (word.mark, &report.rescued) {
+                crate::hosts::rescues::note(edit, attempt, snapshot);
+            }
+            Ok(decision)
         });
         heard.await.map(drop)
     }

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::forecast::time_left;
 use super::losses::{doubts, losses};
 use super::stuck;
+use crate::hosts::rescues::rescued;
 use crate::records::{DrainId, DrainRecord, Ending};
 use crate::view::{HostEntry, View};
 
@@ -71,7 +72,13 @@ pub fn describe(
             moved_guests = moved_guests.saturating_sub(1);
             moved_bytes = moved_bytes.saturating_sub(counted.attempt.guest.memory_bytes);
         }
-        lost.push(LostGuest { guest: loss.name, guest_id: loss.id.to_string(), host: loss.host });
+        let rescued = view.guests.get(&loss.id).and_then(|guest| rescued(view, guest));
+        lost.push(LostGuest {
+            guest: loss.name,
+            guest_id: loss.id.to_string(),
+            host: loss.host,
+            rescued,
+        });
     }
     let until = if order.ended.is_some() { order.version } else { wall_ms };
     let mut drain = Drain {

@@ -2,7 +2,7 @@
 
 use stillpoint_api::snapshot_host;
 use stillpoint_handoff::GuestId;
-use stillpoint_wire::RescueReport;
+use stillpoint_wire::{Attempt, RescueReport};
 
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
@@ -40,10 +40,13 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
         let generation = match view.guests.get(&rescue.guest.id) {
             None => rescue.generation,
             Some(known) => {
-                let is_newer = known.rescued.as_deref().and_then(epoch_of) < Some(rescue.epoch);
+                let is_news = match known.rescued.as_deref() {
+                    Some(noted) if noted == rescue.snapshot => known.host != host,
+                    noted => noted.and_then(epoch_of) < Some(rescue.epoch),
+                };
                 let is_wanted =
                     known.life == Life::Lost && outdated_below(known) <= rescue.generation;
-                (is_newer && is_wanted).then_some(known.generation)?
+                (is_news && is_wanted).then_some(known.generation)?
             }
         };
         let lost = GuestRecord::new(rescue.guest.clone(), host.into(), generation, Life::Lost);
@@ -73,6 +76,18 @@ pub fn repair(edit: &mut Edit, evidence: &super::repair::Evidence) {
         if is_fresh && !has_process && !edit.is_full() && !edit.has_written(&key) {
             edit.put(key, &record);
         }
+    }
+}
+
+/// Notes an attempt's saved copy before its guest is called lost, so that callers learn both at once.
+pub fn note(edit: &mut Edit, attempt: &Attempt, snapshot: &str) {
+    let (key, ticket) = (Key::Guest(attempt.guest.id), &attempt.ticket);
+    let Some(guest) = edit.view.guests.get(&attempt.guest.id) else { return };
+    let is_a_partys =
+        snapshot_host(snapshot).is_some_and(|it| it == ticket.from || it == ticket.to);
+    let is_wanted = guest.rescued.is_none() && outdated_below(guest) <= ticket.generation;
+    if is_a_partys && is_wanted && !edit.has_written(&key) {
+        edit.put(key, &GuestRecord { rescued: Some(snapshot.into()), ..guest.record.clone() });
     }
 }
 

@@ -300,6 +300,7 @@ impl Host {
 
     pub(super) fn report_of(&self, trace: &Trace) -> Report {
         Report {
+            rescued: self.snapshots.rescue_from(&trace.label.attempt),
             statement: self.statement(trace),
             reason: trace.reason(),
             progress: trace.figures(),

@@ -1,6 +1,7 @@
 //! Reads a stopped guest into a new snapshot file.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
@@ -13,7 +14,7 @@ use stillpoint_machine::snapshot::{
 use stillpoint_machine::{LANE_PAGES, Lane, Machine, MachineError, PAGE_BYTES, PageNumber};
 use stillpoint_runstate::Epoch;
 use stillpoint_wire::spawn;
-use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit, mpsc};
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, SemaphorePermit, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -55,7 +56,7 @@ pub struct Slot<'a> {
 impl<'a> Slot<'a> {
     pub fn begin(self, id: String) -> Draft<'a> {
         self.store.unfinished.lock().insert(id.clone());
-        Draft { slot: self, id, request_id: None, rescue: None, writer: None }
+        Draft { slot: self, id, request_id: None, rescue: None, guard: None, writer: None }
     }
 }
 
@@ -65,6 +66,8 @@ pub struct Draft<'a> {
     id: String,
     pub request_id: Option<String>,
     pub rescue: Option<Rescue>,
+    /// Kept until the file has its name, even if the draft is dropped, so that no discard comes first.
+    pub guard: Option<Arc<OwnedMutexGuard<()>>>,
     writer: Option<JoinHandle<Result<Written, CaptureError>>>,
 }
 
@@ -174,7 +177,9 @@ impl Draft<'_> {
         let store = self.slot.store;
         let committed = async {
             let Written { file, name, header, bytes } = self.written().await?;
-            if let Err(error) = file.commit().await {
+            let guard = self.guard.take();
+            let commit = spawn(async move { (file.commit().await, guard).0 });
+            if let Err(error) = commit.await.map_err(io::Error::from).flatten() {
                 // It may have its name already, and would be taken for durable.
                 let _ = store.remove(&name).await;
                 return Err(error.into());

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_wire::{Chunk, Recovery, RescueReport, Traces};
+use stillpoint_wire::{Attempt, Chunk, Recovery, RescueReport, Traces};
 use tokio::time::{sleep, timeout};
 
 use super::{FileName, SnapshotStore, missing, unless_absent};
@@ -101,6 +101,15 @@ impl SnapshotStore {
     /// As last read. None if that failed, or has not ended yet.
     pub fn rescues(&self) -> Option<Vec<RescueReport>> {
         self.rescues.lock().clone()
+    }
+
+    /// Like [`Host::rescue_of`], as last read.
+    pub fn rescue_from(&self, attempt: &Attempt) -> Option<String> {
+        let rescues = self.rescues.lock();
+        let its = rescues.iter().flatten().filter(|rescue| {
+            (rescue.guest.id, rescue.generation) == (attempt.guest.id, attempt.ticket.generation)
+        });
+        its.max_by_key(|rescue| rescue.epoch).map(|rescue| rescue.snapshot.clone())
     }
 
     /// So that a new daemon's first inventory has its rescues, unless the disk is slow.

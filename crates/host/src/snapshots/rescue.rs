@@ -1,6 +1,7 @@
 //! Saves the last whole copy of a guest, so that its process can be ended.
 
 use std::io;
+use std::sync::Arc;
 
 use stillpoint_api::{Code, Problem, Result, Snapshot, snapshot_id};
 use stillpoint_machine::snapshot::{Rescue, Verifier};
@@ -49,7 +50,7 @@ impl Host {
     /// been read back and verified. A repeat verifies the same file again.
     pub async fn rescue(&self, machine: &dyn Machine, ticket: &Ticket) -> Result<Snapshot> {
         let store = &self.snapshots;
-        let _alone = store.rescuing.lock().await;
+        let alone = Arc::new(store.rescuing.clone().lock_owned().await);
         let rescue = unless_stalled(read_state(machine, ticket)).await.map_err(problem_of)?;
         let epoch = rescue.state.epoch;
         let id = snapshot_id(&self.config.name, &machine.shape().id.to_string(), epoch);
@@ -65,7 +66,7 @@ impl Host {
         }
 
         let mut draft = store.reserve()?.begin(file.id.clone());
-        draft.rescue = Some(rescue);
+        (draft.rescue, draft.guard) = (Some(rescue), Some(alone.clone()));
         draft.capture(machine, epoch).await.map_err(|error| error.into_problem(problem_of))?;
         let snapshot = draft.finish().await?;
         if let Err(error) = store.verify(&file.text()).await {

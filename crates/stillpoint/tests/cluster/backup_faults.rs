@@ -270,3 +270,21 @@ async fn only_its_caller_or_an_administrator_calls_a_snapshot_off() {
     drop(stalled);
     assert_eq!(list(&lab).await.items, []);
 }
+
+#[tokio::test]
+async fn a_new_ledger_denies_no_snapshot_of_a_host_that_it_has_not_heard_from() {
+    let (lab, snapshot) = lab_with_a_snapshot().await;
+    lab.move_to("g", B).await;
+    let away = lab.fault(FaultKind::Kill, A).await;
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    lab.assert_runs("g").await;
+    let restore = Restore { name: "twin".into(), ..Restore::default() };
+    refused(lab.api.snapshot(&snapshot.id).await, Code::Unreachable);
+    refused(lab.api.delete_snapshot(&snapshot.id).await, Code::Unreachable);
+    refused(lab.api.restore(&snapshot.id, restore).await, Code::Unreachable);
+    refused(lab.api.take_snapshot("g", under("backup")).await, Code::Unreachable);
+    assert_eq!(Vec::from_iter(list(&lab).await.unlisted.into_iter().map(|it| it.host)), [A]);
+
+    lab.recover(away).await;
+    assert_eq!(lab.api.take_snapshot("g", under("backup")).await.unwrap(), snapshot);
+}

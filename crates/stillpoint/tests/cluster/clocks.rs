@@ -32,6 +32,15 @@ async fn a_jump_at_any_step_aborts_no_move_and_lapses_no_hold() {
 }
 
 #[tokio::test]
+async fn a_snapshot_is_fetched_from_a_host_whose_clock_is_far_ahead() {
+    let lab = start().await;
+    lab.create(small("g")).await;
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    set_clock(&lab, A, 1000 * HOUR);
+    lab.cli(&format!("snapshot fetch {} --output /dev/null", snapshot.id)).await.done();
+}
+
+#[tokio::test]
 async fn the_later_word_on_a_cordon_wins_even_if_the_clock_went_back_and_the_ledger_forgot() {
     let lab = start().await;
     set_clock(&lab, CONTROLLER, 1000 * HOUR);

@@ -104,3 +104,18 @@ async fn a_snapshot_and_a_deletion_that_were_acknowledged_outlive_the_hosts_powe
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_deleted_snapshot_stays_deleted_when_its_host_loses_power() {
+    let lab = lab_that_tracks_syncs().await;
+    lab.create(small("g")).await;
+    // Whatever a controller has the host write would sync the folder too.
+    let _away = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    let direct = lab.host_client(A).unwrap();
+    let take = async || direct.take_snapshot("g", Once::default()).await.unwrap();
+    let (deleted, kept) = (take().await, take().await);
+    direct.delete_snapshot(&deleted.id).await.unwrap();
+    let _outage = cut_power(&lab, A).await;
+    assert_whole(&kept);
+    assert!(!Path::new(&deleted.path).exists());
+}

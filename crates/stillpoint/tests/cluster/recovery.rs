@@ -18,7 +18,8 @@ async fn lose_in_a_move(lab: &Lab) -> Snapshot {
     lab.fault(FaultKind::PowerOff, B).await;
     drop(reached);
     eventually("the host is retired", async || Ok(lab.api.retire(B).await?)).await;
-    let rescued = rescued(lab).await;
+    lab.assert_lost("g").await;
+    let rescued = lab.show("g").await.rescued.expect("a loss and its saved copy show together");
     eventually("the last copy has ended", async || {
         anyhow::ensure!(lab.guest_processes(Some(A)).is_empty());
         Ok(())
@@ -205,4 +206,79 @@ async fn deleting_a_lost_guest_leaves_an_ordinary_snapshot_that_no_new_ledger_br
     lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
     refused(recover(&lab, on(C)).await, Code::NotFound);
     lab.cli(&format!("snapshot restore {} --name twin", saved.id)).await.done();
+}
+
+#[tokio::test]
+async fn a_destinations_copy_is_recovered_too_and_so_is_a_guest_that_is_lost_twice() {
+    let lab = four_hosts().await;
+    lab.create_in(GuestState::Paused, "g").await;
+    let (sum, hold) = (lab.checksum("g").await, lab.show("g").await.holds[0].epoch);
+    let (_, reached) = lab.hold_at(Step::Verified, unhurried("g", C)).await;
+    let outage = lab.fault(FaultKind::Reimage, A).await;
+    drop(reached);
+    lab.undo(outage).await.unwrap();
+    assert_eq!(snapshot_host(&rescued(&lab).await), Some(C));
+    let first = Recover { request_id: Some("first".into()), ..on(A) };
+    let epoch = recover(&lab, first.clone()).await.unwrap().epoch;
+
+    lose_in_a_move(&lab).await;
+    assert_eq!(recover(&lab, first).await.unwrap().state, GuestState::Lost, "a repeat acted");
+    assert!(recover(&lab, on(D)).await.unwrap().epoch > epoch + (1 << 30));
+    assert_eq!(lab.checksum("g").await, sum);
+    lab.resume("g", hold).await;
+    lab.assert_at("g", D, GuestState::Running).await;
+}
+
+#[tokio::test]
+async fn a_drain_names_the_saved_copy_and_the_guest_is_recovered_off_its_cordoned_host() {
+    let lab = Lab::start().await;
+    lab.create_in(GuestState::Suspended, "g").await;
+    lab.api.cordon(C).await.unwrap();
+    let trap = lab.trap(Step::Committed, |_| true).unwrap();
+    let drain = lab.command(&format!("drain {A} --max-blackout 20s")).spawn().unwrap();
+    let reached = patiently("the move", trap.sprung()).await;
+    let outage = lab.fault(FaultKind::Reimage, B).await;
+    drop(reached);
+    lab.undo(outage).await.unwrap();
+    let (drained, saved) = (finish(drain).await, rescued(&lab).await);
+    assert!(drained.code != 0 && drained.stderr.contains(&saved), "{drained:?}");
+
+    // The emptied host may be patched first.
+    lab.bounce(FaultKind::PowerOff, A).await;
+    recover(&lab, Recover::default()).await.unwrap();
+    lab.assert_at("g", B, GuestState::Suspended).await;
+}
+
+#[tokio::test]
+async fn recoveries_under_load_and_dying_daemons_start_the_guest_once() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    lab.create(NewGuest { host: Some(C.into()), ..small("busy") }).await;
+    let is_over = std::cell::Cell::new(false);
+    let load = async {
+        while !is_over.get() {
+            let _ = lab.api.take_snapshot("busy", Once::default()).await;
+            let _ = lab.api.migrate(NewMigration { to: None, ..moving("busy", A) }).await;
+            sleep(A_WHILE).await;
+        }
+    };
+    let faults = async {
+        for node in [D, A, C, CONTROLLER, D, A] {
+            let tries = join_all([A, C, D].map(|host| lab.api.recover("g", on(host))));
+            let (_, outage) = tokio::join!(tries, async {
+                sleep(std::time::Duration::from_millis(15)).await;
+                let outage = lab.fault(FaultKind::Kill, node).await;
+                lab.undo(outage).await
+            });
+            outage.unwrap();
+            lab.ready().await.unwrap();
+        }
+        is_over.set(true);
+    };
+    tokio::join!(load, faults);
+    if let Err(problem) = recover(&lab, Recover::default()).await {
+        assert!(problem.detail.contains("not lost"), "{problem}");
+    }
+    assert_eq!(lab.assert_runs("g").await.id, saved.guest_id);
+    lab.assert_tidy().await;
+    assert_eq!(lab.guest_processes(None).len(), 2);
 }

@@ -36,9 +36,10 @@ pub fn blockers(drain: &Drain) -> Table {
 
 pub fn losses<'a>(lost: impl Iterator<Item = &'a LostGuest>) -> Table {
     let mut table = Table::default();
-    table.row(&[&"LOST GUEST", &"ID", &"LAST HOST"]);
+    table.row(&[&"LOST GUEST", &"ID", &"LAST HOST", &"SAVED COPY, FOR `guest recover`"]);
     for loss in lost {
-        table.row(&[&loss.guest, &loss.guest_id, &loss.host]);
+        let rescued = crate::client::or_dash(loss.rescued.as_ref());
+        table.row(&[&loss.guest, &loss.guest_id, &loss.host, &rescued]);
     }
     table
 }
