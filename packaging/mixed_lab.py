@@ -69,6 +69,15 @@ class Lab:
         require(select.select([process], [], [], PATIENCE_S)[0], f"{name} does not stop")
         os.close(process)
 
+    def power_off(self, host: str, guest_id: str) -> None:
+        """Ends the host's daemon, and its copy of that guest."""
+        self.stop(host)
+        for record in (self.folder / "witness" / guest_id).iterdir():
+            pid = int(record.name.split(".")[1])
+            words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+            if host in words and guest_id in words:
+                os.kill(pid, signal.SIGKILL)
+
     def start(self, name: str, program: str, flags: Sequence[str] = ()) -> None:
         command = [program, *self.nodes[name]["argv"][1:], *flags]
         with self.log(name).open("ab") as log:
