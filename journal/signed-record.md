@@ -30,6 +30,14 @@ signature. A heartbeat carries four digests, and a difference starts an exchange
 versions the ledger wins. A retirement outranks every later stamp, since a cordon that was ordered in ignorance of it
 would otherwise undo it; taking the name again raises the rank further.
 
+With 40,000 lightweight hosts, 120,000 guests and three controllers on a simulated clock (1 ms a call, 3 ms a write), a
+ledger that was lost with 2,000 of the hosts took changes again after 13.5 s, 55,287 writes and 269,800 calls. It listed every host
+and all 4,000 cordons (`the_same_with_40000_hosts`). With 500 hosts it took 3.9 s.
+
+An empty ledger that no host has reached looks like a new cluster's, and must take tokens so that the first host can be invited.
+A mark that hosts had once joined would lock the administrator out if all were gone. Controllers keep the revoked ids beside their
+key instead.
+
 A bare floor for ended drains would also bury a drain that is older than the floor and still runs. The floor
 therefore lists those.
 
@@ -61,7 +69,9 @@ tell them apart, and the server gives every create a request id.
 | A signed entry for each guest | 600,000 more signatures, checks and writes in each rebuild. |
 | **Hosts carry hashes of the names in their sectors, and are asked** | A create takes one more round trip. |
 
-The hashes never enter the ledger and can only make a create wait, so they need no signature.
+The hashes never enter the ledger and can only make a create wait, so they need no signature. At first only a ledger
+with every answer handed them out. A cluster that was upgraded with one host down then never had any, and after a loss every
+create waited; the test on 0.1.0's data showed that. A host without names now gets them from any ledger that was not lost.
 
 ## What no design avoids
 

@@ -204,7 +204,11 @@ impl Carried {
             }
         }
         offer.put.into_iter().for_each(|signed| self.put(signed));
-        if let Some(names) = offer.names {
+        if let Some(mut names) = offer.names {
+            // Its first sector may come from a ledger that lacks some.
+            if self.names.sector.is_none() {
+                names.guests.append(&mut self.names.guests);
+            }
             self.names = names;
         }
         self.names.guests.extend(offer.add_name);

@@ -43,7 +43,8 @@ impl View {
     /// What a host that `has` this should have. While the ledger may lack guests, it keeps its names.
     fn digests_for(&self, host: &str, has: Digests) -> Digests {
         let all = self.record.digests(host);
-        Digests { names: if self.has_all_answers() { all.names } else { has.names }, ..all }
+        let is_given = self.has_all_answers() || has.names == 0 && self.remembers_the_unanswered();
+        Digests { names: if is_given { all.names } else { has.names }, ..all }
     }
 
     pub fn is_told(&self, host: &str, has: Digests) -> bool {

@@ -17,9 +17,17 @@ use super::index::guest_name;
 use crate::Controller;
 use crate::key::hash;
 use crate::records::GuestRecord;
+use crate::view::View;
 
 /// How long a create waits for the carriers of its name.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+impl View {
+    /// Whether the ledger has kept its own records of those hosts, and so was not lost.
+    pub(super) fn remembers_the_unanswered(&self) -> bool {
+        self.unanswered().all(|name| self.host_is(name, |host| host.record.is_some()))
+    }
+}
 
 impl Controller {
     fn carriers_of_name(&self, name: u64) -> Vec<(String, Peer)> {
@@ -42,9 +50,9 @@ impl Controller {
         let view = self.store.view();
         let is_forgotten =
             answers.iter().flat_map(|held| &held.named).any(|it| !view.record.has_name(it));
-        // Just after an upgrade no host has names yet, but the ledger has every host's own record.
-        let would_know = answers.iter().any(|held| held.knows_name)
-            || view.unanswered().all(|name| view.host_is(name, |host| host.record.is_some()));
+        // Just after an upgrade no host has names yet.
+        let would_know =
+            answers.iter().any(|held| held.knows_name) || view.remembers_the_unanswered();
         if is_forgotten || !would_know {
             view.all_answered(format_args!("a guest named {name:?} may exist"))?;
         }

@@ -187,7 +187,8 @@ async fn a_host_that_alters_its_notes_changes_nothing_about_another() {
     let body = json!({"subject": format!("host/{A}"), "version": {"rank": 1, "stamp": 1_u64 << 42},
         "value": retired.to_string()});
     entries.push(json!({"body": body.to_string(), "signature": entries[0]["signature"]}));
-    notes["notes"]["standing"] = json!({"version": 1, "memo": {"format": 1, "marks": {A: retired}}});
+    notes["notes"]["standing"] =
+        json!({"version": 1, "memo": {"format": 1, "marks": {A: retired}}});
     std::fs::write(lab.notes_of(B), notes.to_string()).unwrap();
 
     let lost = lab.fault(FaultKind::Wipe, CONTROLLER).await;
@@ -206,10 +207,12 @@ async fn a_host_that_alters_its_notes_changes_nothing_about_another() {
 async fn a_cordon_in_notes_of_0_2_holds_on_its_own_host_alone() {
     let lab = Lab::start().await;
     let down = lab.fault(FaultKind::Kill, B).await;
-    let mark = json!({"stamp": 1000, "cordoned": true, "retired": false, "lifted": 0, "emptied": 0});
+    let mark =
+        json!({"stamp": 1000, "cordoned": true, "retired": false, "lifted": 0, "emptied": 0});
     let memo = json!({"format": 1, "marks": {B: mark, C: mark}, "drains": {}});
     let standing = json!({"version": 1_048_576_001, "cordoned": true, "memo": memo});
-    let notes = json!({"version": 1, "notes": {"standing": standing, "revoked": [], "deleted": []}});
+    let notes =
+        json!({"version": 1, "notes": {"standing": standing, "revoked": [], "deleted": []}});
     std::fs::write(lab.notes_of(B), notes.to_string()).unwrap();
     let lost = lab.fault(FaultKind::Wipe, CONTROLLER).await;
     lab.undo(down).await.unwrap();

@@ -21,6 +21,7 @@ mod holds;
 mod labs;
 mod late_commands;
 mod links;
+mod lost_ledger;
 mod moves;
 mod network;
 mod oom;

@@ -86,9 +86,27 @@ fn the_ledger_has_every_record() {
 }
 
 #[test]
-fn a_hosts_notes_refill_an_empty_ledger_and_its_snapshot_runs() {
+fn a_hosts_unsigned_notes_give_an_empty_ledger_only_its_own_cordon() {
     let mut site = restored_site();
     site.stop_daemons();
+    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    site.start("host --config first/host.toml");
+    site.start("controller --config first/controller.toml");
+    site.run("host list --state up", |hosts| hosts.contains("host-3"));
+    let hosts = site.json("host list")["hosts"].clone();
+    assert_eq!((hosts.as_array().unwrap().len(), &hosts[0]["cordoned"]), (1, &true.into()));
+    assert_eq!(site.json("drain list")["drains"], Value::Array(Vec::new()));
+}
+
+#[test]
+fn once_upgraded_a_hosts_notes_refill_an_empty_ledger_and_its_snapshot_runs() {
+    let mut site = restored_site();
+    site.join_and_start("b", "@12");
+    let notes = site.path("b/host-data/notes.json");
+    site.run("host list", |_| fs::read_to_string(&notes).is_ok_and(|it| it.contains("revoked/")));
+    site.stop_daemons();
+    fs::remove_file(site.path("first/controller/revoked")).unwrap();
+    site.start("host --config b/host.toml");
     fs::remove_dir_all(site.path("first/controller-data")).unwrap();
     site.start("host --config first/host.toml");
     site.start("controller --config first/controller.toml");
