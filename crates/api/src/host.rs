@@ -83,7 +83,7 @@ pub struct Uncordon {
 /// A reason why a host takes no guests.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostProblem {
-    /// `shutdown_due` or `second_machine`. Later versions may add others.
+    /// `shutdown_due`, `second_machine` or `second_copy`. Later versions may add others.
     pub code: String,
     pub detail: String,
 }

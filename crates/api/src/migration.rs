@@ -115,3 +115,26 @@ pub struct Migration {
     #[serde(flatten)]
     pub progress: Progress,
 }
+
+/// What one host has done in a migration. It can say so while no controller knows the outcome.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Handoff {
+    pub migration: String,
+    pub guest: String,
+    pub guest_id: String,
+    pub from: String,
+    pub to: String,
+    /// On a source: `open`, `frozen`, `given`, `recalled`, `kept`, `left` or `saved`. On a
+    /// destination: `open`, `ready`, `renounced`, `revived`, `ran`, `dropped` or `saved`.
+    pub mark: String,
+    /// Whether the guest's process on this host has died.
+    pub died: bool,
+    /// Whether this host has nothing left to do.
+    pub finished: bool,
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HandoffList {
+    pub handoffs: Vec<Handoff>,
+}

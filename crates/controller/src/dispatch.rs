@@ -41,6 +41,8 @@ impl Controller {
                     host.attempts.iter().for_each(|id| self.attend_attempt(view, *id));
                     self.attend_host(view, &name, true);
                 }
+                Event::Dispute(name) if self.keeps_host(view, &name) => self.suspect(&name),
+                Event::Dispute(_) => {}
                 Event::Load(name) => self.attend_host(view, &name, false),
                 Event::Attempt { id, recorded, decided, settled } => {
                     let Some(record) = view.attempts.get(&id) else { continue };

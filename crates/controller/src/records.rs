@@ -10,6 +10,7 @@ use stillpoint_wire::{Attempt, GuestFacts, HostFacts};
 
 pub use crate::drains::record::{DrainRecord, Ending, Turns};
 pub use crate::hosts::mark::Mark;
+use crate::hosts::ownership::Dispute;
 use crate::key::Seat;
 
 /// The version of everything in this file. A controller refuses a ledger with a higher one, and
@@ -87,6 +88,8 @@ pub struct GuestRecord {
     pub host: String,
     pub generation: u64,
     pub life: Life,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dispute: Option<Dispute>,
     /// For a lost guest, the snapshot of its last copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,
@@ -94,7 +97,7 @@ pub struct GuestRecord {
 
 impl GuestRecord {
     pub fn new(facts: GuestFacts, host: String, generation: u64, life: Life) -> Self {
-        Self { facts, host, generation, life, rescued: None }
+        Self { facts, host, generation, life, dispute: None, rescued: None }
     }
 }
 

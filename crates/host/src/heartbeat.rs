@@ -59,6 +59,7 @@ impl Host {
             machine_boot: self.config.facts.machine.boot,
             copies: registry.reports().collect(),
             attempts: registry.attempts.under_way(),
+            arrivals: registry.arrivals(),
             deleted: registry.notes.deleted.iter().copied().collect(),
             graves: registry.notes.graves(with_graves).cloned().collect(),
             rescues: self.snapshots.rescues(),

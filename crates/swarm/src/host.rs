@@ -207,6 +207,7 @@ impl HostService for LightHost {
             machine_boot: 0,
             copies,
             attempts: Vec::new(),
+            arrivals: Vec::new(),
             deleted: Vec::new(),
             graves: Vec::new(),
             unfinished_snapshots: 0,

@@ -108,6 +108,8 @@ pub struct Inventory {
     pub copies: Vec<CopyReport>,
     /// Those in which it has a part now.
     pub attempts: Vec<crate::Signed<Attempt>>,
+    /// Those that brought its guests.
+    pub arrivals: Vec<crate::Signed<Attempt>>,
     /// Guests that were deleted here, until `forget_deleted`.
     pub deleted: Vec<GuestId>,
     /// The same for a ledger that does not know them and, on request, all of the last 12 hours.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_handoff::{AttemptId, Mark, Side};
-use stillpoint_wire::{Attempt, Report, Signed, Statement};
+use stillpoint_handoff::{AttemptId, GuestId, Mark, Side};
+use stillpoint_wire::{Attempt, CopyReport, Inventory, Report, Signed, Statement};
 use tokio::time::Instant;
 
 use super::TICKETS;
@@ -86,6 +86,21 @@ impl Controller {
         let new = all.iter().filter(|signed| signed.unverified().is_some_and(is_new));
         let signed = new.filter_map(|signed| self.config.key.verify(TICKETS, signed));
         signed.filter(|attempt| side_of(host, attempt).is_ok()).collect()
+    }
+
+    /// Those of a host's guests that the ledger has elsewhere, and whose ticket shows how they came.
+    pub(crate) fn proven_arrivals(&self, host: &str, inventory: &Inventory) -> Vec<GuestId> {
+        let is_news = |Attempt { guest, ticket }: Attempt| {
+            let has = |copy: &CopyReport| {
+                (copy.guest.id, copy.generation) == (guest.id, ticket.generation + 1)
+            };
+            let is_elsewhere =
+                self.store.view().guests.get(&guest.id).is_some_and(|it| it.host != host);
+            is_elsewhere && ticket.to == host && inventory.copies.iter().any(has)
+        };
+        let news =
+            inventory.arrivals.iter().filter(|signed| signed.unverified().is_some_and(is_news));
+        news.filter_map(|signed| Some(self.config.key.verify(TICKETS, signed)?.guest.id)).collect()
     }
 
     /// Carries a host's word to the other, and brings the answer back. It needs no ledger.

@@ -65,6 +65,7 @@ impl Controller {
             asked,
             barred: &barred,
             attempts: &self.forgotten_attempts(name, &inventory.attempts),
+            arrived: &self.proven_arrivals(name, &inventory),
         };
         self.act_on(&evidence, &peer, unfiled).await.map_err(AuditError::Unfinished)
     }

@@ -9,6 +9,7 @@ pub(crate) mod cordons;
 pub(crate) mod machine;
 mod majority;
 pub(crate) mod mark;
+pub mod ownership;
 mod presence;
 mod problems;
 mod reinstate;

@@ -9,7 +9,9 @@ use crate::view::HostEntry;
 impl HostEntry {
     pub fn problems(&self) -> impl Iterator<Item = HostProblem> {
         let own = self.record.iter().flat_map(|record| &record.facts.problems);
-        own.cloned().chain(self.second_machines())
+        let alarms = self.disputed.values().flatten();
+        let second_copies = alarms.map(|alarm| HostProblem::new("second_copy", alarm));
+        own.cloned().chain(self.second_machines()).chain(second_copies)
     }
 
     /// If not, it is never safe to reboot, since its name also stands for the other's guests.

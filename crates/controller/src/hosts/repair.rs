@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_ledger::Revision;
-use stillpoint_wire::{Attempt, CopyReport, Inventory, Role};
+use stillpoint_wire::{Attempt, Inventory, Role};
 use tokio::time::Instant;
 
+use super::ownership;
 use crate::attempts::{is_in_transit, rebuild};
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
@@ -30,6 +31,8 @@ pub struct Evidence<'a> {
     pub barred: &'a [GuestId],
     /// The inventory's attempts that the ledger lacks, and whose signed tickets name the host.
     pub attempts: &'a [Attempt],
+    /// Guests that the ledger has elsewhere, and that came to the host by a signed ticket.
+    pub arrived: &'a [GuestId],
 }
 
 /// The order to create these may still be on its way, so the host is told to refuse it.
@@ -48,7 +51,7 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
     note_lost_names(edit, inventory);
     for copy in &inventory.copies {
         if !edit.is_full() {
-            adopt(edit, evidence, copy);
+            ownership::note_copy(edit, evidence, copy);
         }
     }
     for attempt in evidence.attempts {
@@ -56,22 +59,13 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
             let _ = rebuild(edit, attempt, wall_ms);
         }
     }
-    for guest in inventory.deleted.iter().filter_map(|id| view.guests.get(id)) {
-        if guest.life != Life::Deleted && !edit.is_full() {
-            set_life(edit, guest, Life::Deleted);
+    let graves = inventory.graves.iter().map(|facts| (facts.id, Some(facts)));
+    for (id, facts) in graves.chain(inventory.deleted.iter().map(|id| (*id, None))) {
+        if !edit.is_full() {
+            ownership::note_deletion(edit, evidence.host, id, facts);
         }
     }
-    for facts in &inventory.graves {
-        let known = view.guests.get(&facts.id);
-        if known.is_none_or(|known| known.life != Life::Deleted) && !edit.is_full() {
-            let (facts, host) = (facts.clone(), evidence.host.to_owned());
-            let generation = known.map_or(0, |known| known.generation);
-            edit.put(
-                Key::Guest(facts.id),
-                &GuestRecord::new(facts, host, generation, Life::Deleted),
-            );
-        }
-    }
+    ownership::drop_disputes(edit, evidence);
 
     let present: BTreeSet<GuestId> = inventory.copies.iter().map(|copy| copy.guest.id).collect();
     let placed = view.hosts.get(evidence.host).into_iter().flat_map(|host| &host.guests);
@@ -87,31 +81,6 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
         if guest.life == Life::Live || evidence.barred.contains(id) {
             give_up(edit, guest);
         }
-    }
-}
-
-/// A copy that has the right to run is where the guest is, whatever the ledger says.
-fn adopt(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
-    let (view, id) = (edit.view, copy.guest.id);
-    let found = GuestRecord {
-        facts: copy.guest.clone(),
-        host: evidence.host.to_owned(),
-        generation: copy.generation,
-        life: Life::Live,
-        rescued: None,
-    };
-    let wins = match (&copy.role, view.guests.get(&id)) {
-        (Role::Owner(_) | Role::Starting, None) => true,
-        (Role::Owner(_), Some(known)) => {
-            // A recorded commit is overturned by the attempt's own questions, not from here.
-            let is_overtaken = known.generation > copy.generation && is_in_transit(view, id);
-            known.revision <= evidence.revision && known.record != found && !is_overtaken
-        }
-        _ => false,
-    };
-    if wins {
-        edit.put(Key::Guest(id), &found);
-        edit.touch(Key::HostGuard(found.host));
     }
 }
 
@@ -139,6 +108,9 @@ pub fn bury(edit: &mut Edit, name: &str) {
 
 /// The guest is not on its host. It is lost, unless an attempt may have taken it elsewhere.
 fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>) {
+    if ownership::yield_to_dispute(edit, guest) {
+        return;
+    }
     if guest.life == Life::Starting {
         edit.delete(Key::Guest(guest.facts.id));
     } else if !is_in_transit(edit.view, guest.facts.id) {

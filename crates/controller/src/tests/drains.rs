@@ -59,6 +59,7 @@ impl Fleet {
     pub fn judge(&mut self, name: &str, told: Option<Stamp>) {
         let evidence = Evidence {
             attempts: &[],
+            arrived: &[],
             host: name,
             inventory: &super::repair::holding(Vec::new()),
             incarnation: NOW,

@@ -89,6 +89,7 @@ impl Fleet {
 
     fn add_guest(&mut self, host: &str, gibibytes: u64) -> GuestId {
         let record = GuestRecord {
+            dispute: None,
             rescued: None,
             facts: self.new_guest(gibibytes),
             host: host.into(),

@@ -9,6 +9,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
         rescues: None,
         attempts: Vec::new(),
+        arrivals: Vec::new(),
         machine_boot: 0,
         copies,
         deleted: Vec::new(),
@@ -49,6 +50,7 @@ impl Fleet {
             asked: Instant::now(),
             barred,
             attempts: &attempts,
+            arrived: &[],
         };
         while self.edit(|edit| {
             repair(edit, &evidence, trusts_absence, 0);
@@ -153,4 +155,36 @@ async fn a_creation_that_never_reached_its_host_is_forgotten_in_time() {
     tokio::time::advance(Duration::from_secs(10)).await;
     fleet.audit("a", &holding(vec![]));
     assert!(fleet.view.guests.is_empty() && fleet.host("a").is_vacant());
+}
+
+#[test]
+fn one_host_can_neither_take_nor_delete_a_guest_that_another_runs() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let [taken, deleted] = [1, 1].map(|size| fleet.add_guest("a", size));
+    let of_a = holding([taken, deleted].map(|id| fleet.copy_of(id, 0, Role::Owner(None))).into());
+    let claim = holding(vec![fleet.copy_of(taken, 7, Role::Owner(None))]);
+    let of_b = Inventory { deleted: vec![deleted], ..claim };
+    for _ in 0..2 {
+        fleet.audit("b", &of_b);
+        fleet.audit("a", &of_a);
+    }
+    assert_eq!([taken, deleted].map(|id| fleet.placement(id)), [("a", 0, Life::Live); 2]);
+    let codes = |fleet: &Fleet, host| Vec::from_iter(fleet.host(host).problems().map(|it| it.code));
+    assert_eq!((codes(&fleet, "a"), codes(&fleet, "b")), (vec![], vec!["second_copy".into()]));
+
+    fleet.audit("b", &holding(vec![]));
+    assert!(codes(&fleet, "b").is_empty());
+    fleet.audit("a", &holding(vec![]));
+    assert_eq!([taken, deleted].map(|id| fleet.placement(id)), [("a", 0, Life::Lost); 2]);
+}
+
+#[test]
+fn a_move_that_the_ledger_forgot_counts_once_its_source_agrees_and_is_never_a_loss() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let [moved, deleted] = [1, 1].map(|size| fleet.add_guest("a", size));
+    let claim = holding(vec![fleet.copy_of(moved, 1, Role::Owner(None))]);
+    fleet.audit("b", &Inventory { deleted: vec![deleted], ..claim });
+    fleet.audit("a", &holding(vec![]));
+    assert_eq!(fleet.placement(moved), ("b", 1, Life::Live));
+    assert_eq!(fleet.placement(deleted).2, Life::Deleted);
 }

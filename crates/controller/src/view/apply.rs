@@ -35,6 +35,8 @@ pub enum Event {
     /// An attempt from this host has given back its seats.
     Seats(String, Vec<Seat>),
     Drain(DrainId),
+    /// Another host lays claim to one of this host's guests.
+    Dispute(String),
     Withdrawal(GuestId, DeliveryId),
     /// A record can be trimmed in time.
     Finished,
@@ -204,6 +206,15 @@ impl View {
     fn count_guest(&mut self, guest: &Stored<GuestRecord>, add: bool, events: &mut Vec<Event>) {
         let (id, bytes) = (guest.facts.id, guest.facts.memory_bytes);
         self.record.note_guest(&guest.facts, add);
+        if let Some(dispute) = &guest.dispute {
+            let (name, home) = (&guest.facts.name, &guest.host);
+            let alarm = format!("it runs a second copy of {name} ({id}), whose host is {home}");
+            self.change_host(&dispute.host, |host| match add && !dispute.is_deleted {
+                true => host.disputed.insert(id, dispute.is_contested.then_some(alarm)),
+                false => host.disputed.remove(&id),
+            });
+            events.extend((add && !dispute.is_contested).then(|| Event::Dispute(home.clone())));
+        }
         if guest.life == Life::Deleted {
             self.used_names.insert(&guest.facts.name);
             return self.count_finished(Key::Guest(id), guest, add, events);

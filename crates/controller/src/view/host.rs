@@ -26,6 +26,8 @@ pub struct HostEntry {
     /// Its starting and live guests, by memory.
     pub guests: BTreeSet<(u64, GuestId)>,
     pub lost: BTreeSet<GuestId>,
+    /// Other hosts' guests that it says that it runs, with an alarm if those say so too.
+    pub disputed: BTreeMap<GuestId, Option<String>>,
     pub starting: u32,
     /// Of its live guests, to compare with a heartbeat's.
     pub digest: u64,

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, Problem, Progress, Result};
+use stillpoint_api::{Code, Handoff, Problem, Progress, Result, word};
 use stillpoint_handoff::copy::assumed_mark;
 use stillpoint_handoff::part::{self as rules, Action, Condition};
 use stillpoint_handoff::{AttemptId, GuestId, Mark, Side, Word};
@@ -130,7 +130,39 @@ impl Attempts {
     }
 }
 
+impl Registry {
+    /// The signed attempts that brought the guests which are here.
+    pub fn arrivals(&self) -> Vec<Signed<Attempt>> {
+        let arrived_by = self.owners().filter_map(|copy| copy.state()?.arrived_by);
+        arrived_by.filter_map(|id| self.attempts.traces.get(&id)?.label.signed.clone()).collect()
+    }
+}
+
 impl Host {
+    /// What this host has done in each attempt that it remembers: those under way, then the newest.
+    pub fn handoffs(&self) -> Vec<Handoff> {
+        let traces: Vec<_> = {
+            let Attempts { parts, traces, finished, .. } = &self.registry.lock().attempts;
+            parts.keys().chain(finished.iter().rev()).map(|id| traces[id].clone()).collect()
+        };
+        let describe = |trace: Arc<Trace>| {
+            let Attempt { guest, ticket } = trace.label.attempt.clone();
+            let Word { mark, died, finished } = self.statement(&trace).word;
+            Handoff {
+                migration: ticket.attempt.to_string(),
+                guest: guest.name,
+                guest_id: guest.id.to_string(),
+                from: ticket.from,
+                to: ticket.to,
+                mark: word(&mark),
+                died,
+                finished,
+                reason: trace.reason(),
+            }
+        };
+        traces.into_iter().map(describe).collect()
+    }
+
     /// The highest generation from which this host has seen the guest move, or try to.
     pub fn newest_move_of(&self, guest: GuestId) -> u64 {
         let traces = &self.registry.lock().attempts.traces;
@@ -317,11 +349,14 @@ impl Host {
             finished.drain(..FORGOTTEN_AT_ONCE).collect()
         };
         let settled = self.uplink.call(|to| Box::pin(to.settled(oldest.clone()))).await;
-        let (settled, attempts) = (settled.unwrap_or_default(), &mut self.registry.lock().attempts);
+        let (settled, registry) = (settled.unwrap_or_default(), &mut *self.registry.lock());
         for id in oldest {
-            if !settled.contains(&id) {
-                attempts.finished.push_back(id);
-            } else if let Some(trace) = attempts.traces.remove(&id) {
+            let trace = &registry.attempts.traces[&id];
+            let is_arrival =
+                trace.cell.get() == Mark::Ran && copy_of(registry, &trace.label).is_some();
+            if is_arrival || !settled.contains(&id) {
+                registry.attempts.finished.push_back(id);
+            } else if let Some(trace) = registry.attempts.traces.remove(&id) {
                 trace.cell.remove();
             }
         }

@@ -17,9 +17,9 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{
-    Census, Checksums, Cordoned, Drain, Event, Filter, Guest, GuestSummary, Host, HostStats,
-    Migration, NewCordon, NewDrain, NewGuest, NewMigration, NewSnapshot, Page, Problem, Recover,
-    Recovered, Result, Retirement, Snapshot, SnapshotList, Token, Uncordon,
+    Census, Checksums, Cordoned, Drain, Event, Filter, Guest, GuestSummary, HandoffList, Host,
+    HostStats, Migration, NewCordon, NewDrain, NewGuest, NewMigration, NewSnapshot, Page, Problem,
+    Recover, Recovered, Result, Retirement, Snapshot, SnapshotList, Token, Uncordon,
 };
 use stillpoint_handoff::GuestId;
 
@@ -178,9 +178,20 @@ impl Client {
         // By id, so that a try which is served late cannot hit a guest that has since taken the name.
         let id = match guest.parse::<GuestId>() {
             Ok(id) => id.to_string(),
-            Err(_) => self.guest(guest).await?.id,
+            Err(_) => self.id_of(guest).await?,
         };
         self.delete(path("guests", &id, "")).await
+    }
+
+    async fn id_of(&self, name: &str) -> Result<String> {
+        let problem = match self.guest(name).await {
+            Err(problem) if problem.retryable => problem,
+            shown => return Ok(shown?.id),
+        };
+        // A guest that hangs cannot be shown, but the ledger lists it.
+        let listed = self.guests(Filter { guest: Some(name.into()), ..Filter::default() }).await;
+        let mut living = listed.into_iter().flat_map(|page| page.items).filter(|it| !it.lost);
+        living.next().filter(|_| living.next().is_none()).map(|guest| guest.id).ok_or(problem)
     }
 
     pub async fn history(&self, guest: &str) -> Result<Vec<Event>> {
@@ -375,6 +386,11 @@ impl Client {
 
     pub async fn revoke_host(&self, host: &str, revoke: Revoke) -> Result<Certification> {
         self.post(Pace::Ordinary, path("hosts", host, "/revoke"), &revoke).await
+    }
+
+    /// Only a host serves it.
+    pub async fn handoffs(&self) -> Result<HandoffList> {
+        self.get(Pace::Ordinary, "/v1/handoffs".into()).await
     }
 
     pub async fn host_stats(&self, host: &str) -> Result<HostStats> {

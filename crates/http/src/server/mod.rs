@@ -10,6 +10,7 @@ mod exchange;
 mod files;
 mod fleet;
 mod guests;
+mod handoffs;
 mod health;
 mod joining;
 mod lanes;
@@ -61,6 +62,7 @@ pub trait HostSide: Send + Sync {
     /// One of this host's own snapshots.
     async fn snapshot(&self, id: &str) -> Result<Snapshot>;
     async fn delete_snapshot(&self, id: &str) -> Result<()>;
+    fn handoffs(&self) -> Vec<stillpoint_api::Handoff>;
     async fn readings(&self) -> Vec<Reading>;
 }
 
@@ -163,6 +165,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         guests::routes(),
         commands::routes(),
         fleet::routes(),
+        handoffs::routes(),
         tokens::routes(),
         joining::routes(),
         snapshots::routes(),

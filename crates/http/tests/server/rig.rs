@@ -78,6 +78,10 @@ impl HostSide for OneGuest {
         self.snapshot(id).await.map(drop)
     }
 
+    fn handoffs(&self) -> Vec<stillpoint_api::Handoff> {
+        Vec::new()
+    }
+
     async fn readings(&self) -> Vec<Reading> {
         Vec::new()
     }

@@ -4,8 +4,10 @@ use std::ops::ControlFlow;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use stillpoint_api::{BlackoutParts, Filter, Migration, NewMigration, Outcome, Phase, Span};
-use stillpoint_http::MigrationList;
+use stillpoint_api::{
+    BlackoutParts, Filter, HandoffList, Landed, Migration, NewMigration, Outcome, Phase, Span,
+};
+use stillpoint_http::{Client, ClientConfig, MigrationList};
 
 use super::waiting::{follow, start};
 use super::{Narrowing, Repeatable, Session, or_dash};
@@ -58,6 +60,11 @@ pub enum Command {
     Watch { id: String },
     /// Abort a migration, which leaves its guest where it was
     Cancel { id: String },
+    /// Ask a host what it has done in its migrations, when no controller can say
+    Handoffs {
+        /// The host's own API, such as https://host-1:7400
+        url: String,
+    },
 }
 
 impl Migrate {
@@ -89,9 +96,30 @@ impl Command {
             Self::Show { id } => session.show(&client.migration(&id).await?, describe),
             Self::Watch { id } => watch(session, &id).await?,
             Self::Cancel { id } => session.show(&client.cancel_migration(&id).await?, describe),
+            Self::Handoffs { url } => {
+                let host = Client::new(&ClientConfig { api: vec![url], ..session.config.clone() })?;
+                session.show(&host.handoffs().await?, describe_handoffs);
+            }
         }
         Ok(())
     }
+}
+
+fn describe_handoffs(list: &HandoffList) -> Table {
+    let mut table = Table::default();
+    table.row(&[&"ID", &"GUEST", &"FROM", &"TO", &"MARK", &"REASON"]);
+    for it in &list.handoffs {
+        let mark = format!("{}{}", it.mark, if it.died { ", died" } else { "" });
+        table.row(&[
+            &it.migration,
+            &it.guest,
+            &it.from,
+            &it.to,
+            &mark,
+            &or_dash(it.reason.as_ref()),
+        ]);
+    }
+    table
 }
 
 async fn watch(session: &Session, id: &str) -> Result<()> {
@@ -100,9 +128,7 @@ async fn watch(session: &Session, id: &str) -> Result<()> {
         let progress = &migration.progress;
         match migration.outcome {
             Some(Outcome::Aborted) => return ControlFlow::Break(()),
-            Some(Outcome::Committed) if progress.phase == Phase::Done => {
-                return ControlFlow::Break(());
-            }
+            _ if progress.phase == Phase::Done => return ControlFlow::Break(()),
             // Its hosts are not both answering, and the deadline no longer binds them.
             Some(Outcome::Committed) if bar.age().as_secs_f64() > migration.deadline_s => {
                 return ControlFlow::Break(());
@@ -114,15 +140,19 @@ async fn watch(session: &Session, id: &str) -> Result<()> {
     let migration =
         follow(("migration", id), async || session.client.migration(id).await, look).await?;
     let Migration { guest, from, to, .. } = &migration;
-    let failure = match migration.outcome {
-        Some(Outcome::Committed) if migration.activated => {
+    let failure = match (migration.landed, migration.outcome) {
+        (Some(Landed::Destination), _) => {
             session.show(&migration, |migration| Tame(summary(migration)));
             return Ok(());
         }
-        Some(Outcome::Committed) => {
-            format!("{guest} is committed to {to}, which has not taken over")
+        (Some(Landed::Saved), _) => {
+            format!("{guest} was saved, and `guest recover` brings it back")
         }
-        _ => format!("aborted, so {guest} stays on {from}"),
+        (Some(Landed::Lost), _) => format!("{guest} was lost"),
+        (_, Some(Outcome::Aborted)) => format!("aborted, so {guest} stays on {from}"),
+        (Some(Landed::Source), _) => format!("{guest} stays on {from}"),
+        (None, Some(_)) => format!("{guest} is committed to {to}, which has not taken over"),
+        (None, None) => format!("no host knows how the move of {guest} ended"),
     };
     if session.json {
         crate::terminal::print_json(&migration);
@@ -132,11 +162,17 @@ async fn watch(session: &Session, id: &str) -> Result<()> {
 }
 
 fn status(migration: &Migration) -> String {
-    migration.outcome.map_or_else(|| word(&migration.progress.phase), |outcome| word(&outcome))
+    match (migration.outcome, migration.landed) {
+        (_, Some(landed @ (Landed::Saved | Landed::Lost))) => word(&landed),
+        (Some(Outcome::Committed), Some(Landed::Source)) => "given_back".into(),
+        (Some(outcome), _) => word(&outcome),
+        (None, _) => word(&migration.progress.phase),
+    }
 }
 
 fn blackout(migration: &Migration) -> String {
-    or_dash(migration.progress.blackout_ms.map(|ms| format!("{ms:.1} ms")))
+    let overran = if migration.progress.overran { " (over its limit)" } else { "" };
+    or_dash(migration.progress.blackout_ms.map(|ms| format!("{ms:.1} ms{overran}")))
 }
 
 fn parts(BlackoutParts { stop_ms, last_pages_ms, seal_ms, handoff_ms }: BlackoutParts) -> String {
@@ -189,6 +225,7 @@ fn describe(migration: &Migration) -> Table {
         .row(&[&"from", &migration.from])
         .row(&[&"to", &migration.to])
         .row(&[&"status", &status(migration)])
+        .row(&[&"landed", &or_dash(migration.landed.as_ref().map(word))])
         .row(&[&"reason", &or_dash(migration.reason.as_ref())])
         .row(&[&"time", &time])
         .row(&[&"sent", &format!("{} in {} rounds", bytes(progress.sent_bytes), progress.rounds)])

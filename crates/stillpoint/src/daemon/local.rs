@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Guest, OldestHold, Result, Snapshot};
+use stillpoint_api::{Guest, Handoff, OldestHold, Result, Snapshot};
 use stillpoint_host::Host;
 use stillpoint_http::{HostSide, Reading};
 use stillpoint_wire::{Context, HostService, Identity};
@@ -25,6 +25,10 @@ impl HostSide for Local {
 
     async fn delete_snapshot(&self, id: &str) -> Result<()> {
         self.0.delete_snapshot(context(), id.into()).await
+    }
+
+    fn handoffs(&self) -> Vec<Handoff> {
+        self.0.handoffs()
     }
 
     async fn readings(&self) -> Vec<Reading> {

@@ -16,6 +16,7 @@ mod drains;
 mod etcd;
 mod floods;
 mod footprint;
+mod handoffs;
 mod harness;
 mod holds;
 mod labs;
