@@ -140,3 +140,70 @@ impl Uplink {
         candidates
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use stillpoint_wire::Stream;
+
+    use super::*;
+
+    const ALL: [&str; 3] = ["a", "b", "c"];
+
+    #[derive(Default)]
+    struct Controllers {
+        stale: Mutex<&'static str>,
+        called: Mutex<String>,
+    }
+
+    #[async_trait]
+    impl Network for Controllers {
+        async fn call(&self, to: &Peer, _: Bytes, interval: Duration) -> Result<Bytes> {
+            self.called.lock().push_str(&to.address);
+            let is_stale = self.stale.lock().contains(&to.address);
+            let pulse = Pulse { interval, controllers: ALL.map(Into::into).into(), is_stale };
+            Ok(serde_json::to_vec(&Ok::<_, Problem>(pulse)).unwrap().into())
+        }
+
+        async fn open_stream(&self, _: &Peer) -> std::io::Result<Box<dyn Stream>> {
+            Err(std::io::ErrorKind::Unsupported.into())
+        }
+
+        fn stream_bytes(&self) -> u64 {
+            0
+        }
+    }
+
+    #[tokio::test]
+    async fn a_host_tries_one_other_controller_for_each_heartbeat_while_its_own_is_stale() {
+        let network = Arc::<Controllers>::default();
+        let uplink = Uplink::new(network.clone(), ALL.map(Into::into).into());
+        let beat = Heartbeat {
+            facts: Default::default(),
+            boot: 0,
+            digest: 0,
+            has_deleted: false,
+            rescues: None,
+            record: Default::default(),
+            snapshots: None,
+            oldest_hold: None,
+        };
+        for (stale, called, chosen) in [
+            ("", "a", "a"),
+            ("a", "ab", "b"),
+            ("a", "ab", "b"),
+            ("ab", "ab", "a"),
+            ("ab", "ac", "c"),
+            ("ab", "ac", "c"),
+            ("abc", "ac", "a"),
+            ("abc", "ab", "a"),
+            ("", "a", "a"),
+        ] {
+            *network.stale.lock() = stale;
+            uplink.heartbeat(&beat, 0.0).await.0.unwrap();
+            assert_eq!(std::mem::take(&mut *network.called.lock()), called, "{stale} are stale");
+            assert_eq!(uplink.candidates(First::LastToAnswer)[0], chosen, "{stale} are stale");
+        }
+    }
+}
