@@ -1,5 +1,7 @@
 # A commit that can be given back
 
+Since 0.3.0 [the hosts decide](hosts-decide.md). This entry tells of the design before that.
+
 ## The problem
 
 The fault table had two cells in which a guest stalled for the whole fault, though its source and the

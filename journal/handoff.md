@@ -1,5 +1,7 @@
 # The handoff, and a ledger that forgets
 
+Since 0.3.0 [the hosts decide](hosts-decide.md). This entry tells of the design before that.
+
 ## The problem
 
 The right to run must pass from one host to another, and never be in two places. The ledger decides

@@ -1,5 +1,7 @@
 # Who decides the handoff: the ledger or the hosts
 
+Since 0.3.0 [the hosts decide](hosts-decide.md). This entry tells of the design before that.
+
 ## The problem
 
 A ledger write lies in every blackout. At rest that is a millisecond or two, but a saturated etcd
