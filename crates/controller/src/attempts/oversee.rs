@@ -77,14 +77,15 @@ fn grounds_to_call_off(view: &View, record: &Stored<AttemptRecord>) -> Option<Gr
 }
 
 /// Of a stranded attempt's guest: whether it is lost, with no later move. None until its source has
-/// been audited.
+/// been audited, and while the guest may be on a host that has not answered.
 fn is_lost(view: &View, record: &AttemptRecord) -> Option<bool> {
     let guest = view.guests.get(&record.attempt.guest.id);
     let ticket = record.ticket();
     match guest.filter(|guest| (guest.generation, &guest.host) == (ticket.generation, &ticket.from))
     {
         Some(guest) if guest.life == Life::Live => None,
-        guest => Some(guest.is_some_and(|guest| guest.life == Life::Lost)),
+        Some(guest) if guest.life == Life::Lost => view.is_lost(guest).then_some(true),
+        _ => Some(false),
     }
 }
 
