@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stillpoint_api::{
-    Code, DrainState, Filter, GuestState, GuestSummary, Host, HostState, NewGuest, Problem, Size,
+    Code, DrainState, Filter, GuestState, GuestSummary, Host, HostState, NewGuest, Phase, Problem, Size,
 };
 use stillpoint_history::Event;
 use stillpoint_runstate::{HoldKind, Tenure};
@@ -108,7 +108,15 @@ impl Operator {
         self.drains_are_done().await?;
         let (migrations, hosts) = self.watch().await?;
         for migration in migrations {
-            require!(migration.outcome.is_some(), "migration {} is undecided", migration.id);
+            // Two hosts that have both lost their marks can give no outcome.
+            let has_no_trace =
+                [&migration.from, &migration.to].iter().all(|it| self.fleet.host(it).has_died());
+            require!(
+                migration.outcome.is_some() || has_no_trace,
+                "migration {} is undecided",
+                migration.id
+            );
+            require!(migration.progress.phase == Phase::Done, "{migration:?} is not done");
         }
         self.living_hosts_are_up(&hosts)?;
         self.room_adds_up(&hosts)?;

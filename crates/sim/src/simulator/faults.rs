@@ -68,7 +68,8 @@ impl Kind {
     fn harm(self) -> Option<Harm> {
         use Kind::*;
         Some(match self {
-            PowerOff => Harm::HostDied,
+            PowerOff | WriteOff => Harm::HostDied,
+            KillGuest => Harm::ProcessDied,
             LedgerForgets => Harm::LedgerForgot,
             KillController | FreezeController | PartitionController | LedgerDisk
             | LedgerRestarts | LedgerConnections => Harm::ControlDisturbed,
@@ -164,7 +165,7 @@ impl Fleet {
         }
         let kind = self.stage.dice.pick(&self.profile.faults);
         let node = match kind.harm() {
-            Some(Harm::HostDied | Harm::HostDisturbed) => host.clone(),
+            Some(Harm::HostDied | Harm::HostDisturbed | Harm::ProcessDied) => host.clone(),
             _ => self.stage.dice.pick(&self.controllers),
         };
         let (this, host) = (self.clone(), host.clone());
@@ -186,6 +187,9 @@ impl Fleet {
     pub async fn inflict(self: &Arc<Self>, kind: Kind, node: &Arc<Node>, time: Duration) {
         let (stage, dice) = (&self.stage, &self.stage.dice);
         let from = stage.now();
+        if kind == Kind::WriteOff && self.hosts.last().is_some_and(|haven| haven.name == node.name) {
+            return;
+        }
         note!(stage, "FAULT {kind:?} of {} for {time:?}", node.name);
         stage.mark(format_args!("fault: {kind:?}"));
         if matches!(kind, Kind::WipeHost | Kind::PowerOff | Kind::WriteOff | Kind::KillGuest) {
@@ -264,22 +268,19 @@ impl Fleet {
     }
 
     async fn power_off(self: &Arc<Self>, node: &Arc<Node>, time: Duration) {
-        let kill_guests = || node.computer.kill_guests();
-        tokio::join!(biased; self.keep_down(node, time, kill_guests), self.cut_for(isolation(node), time));
+        let lose_power = || node.computer.lose_power();
+        tokio::join!(biased; self.keep_down(node, time, lose_power), self.cut_for(isolation(node), time));
     }
 
     /// The operator may retire it from now on. It may be only cut off, and come back before it dies.
     async fn write_off(self: &Arc<Self>, node: &Arc<Node>, time: Duration) {
-        if self.hosts.last().is_some_and(|haven| haven.name == node.name) {
-            return;
-        }
         node.written_off.store(true, Relaxed);
         if self.stage.dice.percent(50) {
             self.cut_for(isolation(node), time).await;
             sleep(self.stage.dice.millis(LONGEST)).await;
         }
         self.begin_outage(node);
-        node.computer.kill_guests();
+        node.computer.lose_power();
         self.cut_for(isolation(node), time).await;
     }
 

@@ -73,6 +73,10 @@ impl Node {
         self.written_off.load(Relaxed)
     }
 
+    pub fn has_died(&self) -> bool {
+        self.is_written_off() || self.computer.has_lost_power.load(Relaxed)
+    }
+
     pub fn guest_door(&self) -> Result<Door<dyn GuestService>> {
         self.door(|daemon| daemon.guests.clone())
     }

@@ -1,7 +1,7 @@
 //! The `Hypervisor` and `Machine` interfaces, over simulated processes.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -28,12 +28,13 @@ pub struct Computer {
     truth: Arc<Truth>,
     processes: Mutex<Vec<Arc<Process>>>,
     marks: Mutex<Vec<Arc<SharedMark>>>,
+    pub has_lost_power: AtomicBool,
 }
 
 impl Computer {
     pub fn new(host: &str, truth: &Arc<Truth>) -> Arc<Self> {
-        let (processes, marks) = Default::default();
-        Arc::new(Self { host: host.into(), truth: truth.clone(), processes, marks })
+        let (processes, marks, has_lost_power) = Default::default();
+        Arc::new(Self { host: host.into(), truth: truth.clone(), processes, marks, has_lost_power })
     }
 
     pub fn processes(&self) -> Vec<Arc<Process>> {
@@ -42,8 +43,9 @@ impl Computer {
         processes.clone()
     }
 
-    /// As when the machine loses power.
-    pub fn kill_guests(&self) {
+    /// Nothing else clears the marks.
+    pub fn lose_power(&self) {
+        self.has_lost_power.store(true, Relaxed);
         self.marks.lock().clear();
         self.processes().iter().for_each(|guest| guest.end(true));
     }

@@ -16,15 +16,19 @@ fn a_destination_that_goes_deaf_when_verified_gives_the_guest_back() {
 }
 
 #[test]
-fn a_destination_that_falls_silent_with_the_grant_keeps_the_guest() {
+fn a_destination_that_falls_silent_after_go_keeps_the_guest() {
     play(|scene| async move {
-        let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        let (order, began) =
+            (NewMigration { deadline: Some(Span(ms(2000))), ..move_to(B) }, Instant::now());
+        let (id, reached) = scene.hold_at(Step::Committed, order).await;
         scene.cut(Some(B), None, ms(8000)).await;
         drop(reached);
-        let began = Instant::now();
-        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        assert!(scene.until_copy(B, runs).await < ms(10));
+        let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
         assert!(began.elapsed() < ms(2000));
-        assert!(scene.until_copy(B, runs).await.is_zero());
+        assert_eq!((decided.outcome, decided.landed), (Some(Outcome::Committed), None));
+        assert!(!scene.process().inspect(runs));
+        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
     });
 }
 
@@ -50,41 +54,52 @@ fn a_move_that_ran_is_not_called_aborted_when_all_three_machines_lose_power() {
         for host in [A, B] {
             scene.fault(Kind::PowerOff, host, ms(500)).await;
         }
-        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        assert_eq!(scene.end_of(&id).await, (None, Landed::Lost));
     });
 }
 
 #[test]
-fn a_shut_out_outlives_a_daemon_whose_disk_is_full_and_a_ledger_that_restarts() {
+fn a_renunciation_outlives_a_daemon_whose_disk_is_full_and_a_ledger_that_restarts() {
     play(|scene| async move {
-        let (id, reached) = scene.hold_at(Step::Verified, move_to(B)).await;
+        let (id, reached) = scene.hold_at(Step::Given, move_to(B)).await;
         let copy = scene.node(B).computer.processes().remove(0);
-        // The restarted controller has the copy shut out, and never hears that it was.
         scene.node(B).disk.troubles.full.fetch_add(1, Relaxed);
-        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
-        scene.until_copy(B, |copy| copy.state().shut_out.is_some()).await;
+        // The destination renounces, and nobody hears that before its daemon dies.
+        scene.cut(Some(A), None, ms(3000)).await;
+        scene.cut(Some(B), None, ms(3000)).await;
         drop(reached);
+        sleep(ms(1000)).await;
         scene.fault(Kind::KillController, CONTROLLER, ms(4000)).await;
-        sleep(ms(3000)).await;
-        assert!(!copy.gone.is_cancelled());
         scene.fault(Kind::KillHost, B, ms(100)).await;
-        sleep(ms(3000)).await;
+        sleep(ms(1900)).await;
+        assert!(!copy.gone.is_cancelled());
+        assert!(scene.until_copy(A, runs).await < ms(1000));
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
         scene.node(B).disk.troubles.full.fetch_sub(1, Relaxed);
-        scene.until_copy(A, runs).await;
-        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
     });
 }
 
-/// The exception to P5. The source sees exactly the same whether the guest ran or not.
 #[test]
-fn a_source_that_cannot_know_whether_the_guest_ran_saves_it_and_says_where() {
+fn a_destination_that_loses_power_before_it_is_ready_costs_no_guest_even_without_a_ledger() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Sealed, move_to(B)).await;
         scene.fault(Kind::PowerOff, B, ms(1000)).await;
         scene.fault(Kind::KillController, CONTROLLER, ms(1000)).await;
         drop(reached);
-        scene.outcome_of(&id).await;
-        sleep(ms(5000)).await;
+        assert!(scene.until_copy(A, runs).await <= DEFAULT_MAX_BLACKOUT);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
+    });
+}
+
+/// The source sees exactly the same whether the guest ran or not.
+#[test]
+fn a_source_that_cannot_know_whether_the_guest_ran_saves_it_and_says_where() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        scene.fault(Kind::PowerOff, B, ms(1000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(1000)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
         assert_eq!(scene.client.show().await.unwrap().state, GuestState::Lost);
         let list =
             |api: Arc<dyn FleetService>| async move { api.snapshots(Filter::default()).await };
@@ -119,13 +134,12 @@ fn a_destination_that_reboots_before_it_has_heard_of_the_move_aborts_it() {
 }
 
 #[test]
-fn a_source_does_not_seal_after_its_only_controller_has_died() {
+fn a_cleared_move_does_not_wait_for_its_only_controller() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::FinalPause, move_to(B)).await;
         scene.fault(Kind::KillController, CONTROLLER, ms(2000)).await;
         drop(reached);
-        assert!(scene.until_copy(A, runs).await < ms(100));
-        scene.fault(Kind::PowerOff, B, ms(30_000)).await;
-        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+        assert!(scene.until_copy(B, runs).await < ms(100));
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
     });
 }

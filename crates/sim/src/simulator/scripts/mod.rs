@@ -179,16 +179,28 @@ impl Scene {
         (self.start(order).await, token.await.unwrap())
     }
 
-    async fn outcome_of(&self, id: &str) -> Outcome {
+    /// Waits for the migration to pass the test.
+    async fn until_migration(&self, id: &str, test: impl Fn(&Migration) -> bool) -> Migration {
+        let began = Instant::now();
         loop {
             let migrations = self.operator.watch().await.map_or(Vec::new(), |(all, _)| all);
-            if let Some(outcome) =
-                migrations.iter().find(|it| it.id == id).and_then(|it| it.outcome)
-            {
-                return outcome;
+            let found = migrations.into_iter().find(|it| it.id == id);
+            if let Some(migration) = found.clone().filter(&test) {
+                return migration;
             }
+            assert!(began.elapsed() < ms(120_000), "it never got there: {found:?}");
             sleep(ms(20)).await;
         }
+    }
+
+    async fn outcome_of(&self, id: &str) -> Outcome {
+        self.until_migration(id, |it| it.outcome.is_some()).await.outcome.unwrap()
+    }
+
+    /// Waits until it has landed.
+    async fn end_of(&self, id: &str) -> (Option<Outcome>, Landed) {
+        let migration = self.until_migration(id, |it| it.landed.is_some()).await;
+        (migration.outcome, migration.landed.unwrap())
     }
 
     /// Through that node's own API.
