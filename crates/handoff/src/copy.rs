@@ -15,6 +15,10 @@ pub fn assumed_mark(side: Side, ticket: &Ticket, state: &State) -> Option<Mark> 
         (Side::Source, Tenure::Owner | Tenure::Leaving(_) | Tenure::Sealed(_)) => {
             (state.generation == ticket.generation).then_some(Mark::Kept)
         }
+        // It is asked as a source only after it has run, which its daemon may not have seen yet.
+        (Side::Source, Tenure::Arrived(last)) => {
+            (last.generation + 1 == ticket.generation).then_some(Mark::Kept)
+        }
         (Side::Destination, Tenure::Arrived(_)) if takes_part => Some(Mark::Renounced),
         (Side::Destination, _) if state.arrived_by == Some(ticket.attempt) => Some(Mark::Ran),
         (Side::Destination, _) => {

@@ -49,6 +49,9 @@ pub struct Report {
     pub reason: Option<String>,
     /// The figures that this host has. A destination has only the checksums.
     pub progress: Option<Progress>,
+    /// This run of the daemon has had no part in the attempt, and will take none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub never_began_in: Option<u64>,
     /// The snapshot in which this host has saved its copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,
@@ -56,7 +59,13 @@ pub struct Report {
 
 impl Report {
     pub fn of(word: Word) -> Self {
-        Self { statement: word.into(), reason: None, progress: None, rescued: None }
+        Self {
+            statement: word.into(),
+            reason: None,
+            progress: None,
+            rescued: None,
+            never_began_in: None,
+        }
     }
 
     pub fn finished(mark: Mark) -> Self {

@@ -124,7 +124,12 @@ impl Host {
         let found = timeout_at(deadline, self.look_for_trace(attempt, side, call_off)).await;
         let trace = match found.map_err(unsure)?? {
             Ok(trace) => trace,
-            Err(mark) => return Ok(Report::finished(mark)),
+            Err(mark) => {
+                let is_new = mark == Mark::NoTrace;
+                let is_sure = is_new && !self.registry.lock().attempts.may_have_forgotten();
+                let never_began_in = is_sure.then_some(self.boot);
+                return Ok(Report { never_began_in, ..Report::finished(mark) });
+            }
         };
         if trace.label.attempt.ticket != attempt.ticket {
             return Err(Problem::new(Code::Forbidden, "this host knows that attempt otherwise"));

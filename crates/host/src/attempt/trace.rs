@@ -100,6 +100,10 @@ impl Attempts {
         self.traces.contains_key(&id) || self.barred.get(&id).is_some()
     }
 
+    pub(super) fn may_have_forgotten(&self) -> bool {
+        self.traces.len() >= KEPT
+    }
+
     pub(super) fn begin(&mut self, part: Part) -> Arc<Part> {
         let part = Arc::new(part);
         self.parts.insert(part.id(), part.clone());
@@ -336,6 +340,7 @@ impl Host {
             statement: self.statement(trace),
             reason: trace.reason(),
             progress: trace.figures(),
+            never_began_in: None,
         }
     }
 

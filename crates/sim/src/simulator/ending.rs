@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stillpoint_api::{
-    Code, DrainState, Filter, GuestState, GuestSummary, Host, HostState, NewGuest, Phase, Problem, Size,
+    Code, DrainState, Filter, GuestState, GuestSummary, Host, HostState, NewGuest, Phase, Problem,
+    Size,
 };
 use stillpoint_history::Event;
 use stillpoint_runstate::{HoldKind, Tenure};

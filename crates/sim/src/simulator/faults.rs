@@ -187,7 +187,8 @@ impl Fleet {
     pub async fn inflict(self: &Arc<Self>, kind: Kind, node: &Arc<Node>, time: Duration) {
         let (stage, dice) = (&self.stage, &self.stage.dice);
         let from = stage.now();
-        if kind == Kind::WriteOff && self.hosts.last().is_some_and(|haven| haven.name == node.name) {
+        if kind == Kind::WriteOff && self.hosts.last().is_some_and(|haven| haven.name == node.name)
+        {
             return;
         }
         note!(stage, "FAULT {kind:?} of {} for {time:?}", node.name);

@@ -6,7 +6,7 @@ use super::*;
 use crate::simulator::ledger::LEDGER;
 
 impl Scene {
-    async fn delete_through(&self, node: &str) -> Result<GuestReply> {
+    pub async fn delete_through(&self, node: &str) -> Result<GuestReply> {
         self.client.tried_to_delete.store(true, Relaxed);
         self.call(node, GuestCall::Delete).await
     }

@@ -143,3 +143,33 @@ fn a_cleared_move_does_not_wait_for_its_only_controller() {
         assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
     });
 }
+
+#[test]
+fn a_move_that_never_began_aborts_though_its_guest_is_deleted_and_the_ledger_restarts() {
+    play(|scene| async move {
+        scene.fleet.wires.lose_next("prepare");
+        let id = scene.start(move_to(B)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(1500)).await;
+        scene.delete_through(A).await.unwrap();
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+    });
+}
+
+#[test]
+fn a_move_from_a_host_that_has_yet_to_see_its_guest_run_leaves_it_movable() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        let copy = scene.node(B).computer.processes().remove(0);
+        scene.record(B, Harm::HostDisturbed, ms(2000));
+        copy.freeze_after(runs);
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+        let id = scene.start(move_to(A)).await;
+        let end = scene.end_of(&id).await;
+        copy.thaw();
+        assert_eq!(end, (Some(Outcome::Aborted), Landed::Source));
+        sleep(ms(100)).await;
+        let id = scene.start(move_to(A)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+    });
+}
