@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::Progress;
+use stillpoint_api::{Progress, Rules};
 use stillpoint_handoff::{Decision, GuestId, Incarnation, Landing, Side, Ticket};
 use stillpoint_wire::{Attempt, GuestFacts, HostFacts};
 
@@ -99,6 +99,20 @@ impl GuestRecord {
     pub fn new(facts: GuestFacts, host: String, generation: u64, life: Life) -> Self {
         Self { facts, host, generation, life, dispute: None, rescued: None }
     }
+}
+
+/// Apart from the guest's own record, which hosts' reports rebuild.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RulesRecord {
+    pub stamp: Stamp,
+    pub rules: Rules,
+}
+
+/// It stays when the uplink is cleared, so that an older copy cannot set that again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RackRecord {
+    pub stamp: Stamp,
+    pub uplink_bytes_s: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         reserved_bytes: host.reserved_bytes,
         guests: host.guests.len() as u32,
         link_bytes_s: host.link_bytes_s(),
-        labels: facts.map(|facts| facts.labels.clone()).unwrap_or_default(),
+        labels: host.labels.clone(),
         api: facts.map(|facts| facts.api.clone()).unwrap_or_default(),
     }
 }

@@ -1,8 +1,9 @@
-//! What operators have said of a host: its cordons, and whether it is retired.
+//! What operators have said of a host: its cordons, its settings, and whether it is retired.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use stillpoint_api::{Limit, Rate};
 
 use crate::key::Key;
 use crate::records::{DrainId, DrainRecord, Stamp};
@@ -41,6 +42,24 @@ pub struct Mark {
     pub lifted: Stamp,
     /// The last mark under which the host was found empty before that.
     pub emptied: Stamp,
+    #[serde(skip_serializing_if = "Settings::is_empty")]
+    pub settings: Settings,
+}
+
+/// What the API has set. Each overrides what the host's daemon says.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Settings {
+    pub link: Option<Limit<Rate>>,
+    /// None hides one of the daemon's.
+    pub labels: BTreeMap<String, Option<String>>,
+    pub vcpus: Option<u32>,
+}
+
+impl Settings {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -37,11 +37,11 @@ impl Selector {
     /// A label that none of these hosts has, as `KEY=VALUE`.
     pub fn unused_label<'a>(&self, hosts: impl Iterator<Item = &'a HostEntry>) -> Option<String> {
         let mut unused: BTreeSet<_> = self.labels.iter().map(|(key, value)| (key, value)).collect();
-        for record in hosts.filter_map(|host| host.record.as_ref()) {
+        for host in hosts {
             if unused.is_empty() {
                 break;
             }
-            record.facts.labels.iter().for_each(|label| _ = unused.remove(&label));
+            host.labels.iter().for_each(|label| _ = unused.remove(&label));
         }
         unused.first().map(|(key, value)| format!("{key}={value}"))
     }

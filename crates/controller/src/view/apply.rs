@@ -109,6 +109,19 @@ impl View {
             Key::Guest(id) => return self.write_guest(*id, write, events),
             Key::Attempt(id) => return self.write_attempt(*id, write, events),
             Key::Drain(id) => self.write_drain(*id, write, events)?,
+            Key::Rules(id) => {
+                let record: Option<RulesRecord> = write.decode()?;
+                self.latest_stamp = self.latest_stamp.max(record.as_ref().map_or(0, |it| it.stamp));
+                self.rules.set(*id, record);
+                events.extend(self.guests.get(id).map(|guest| Event::Load(guest.host.clone())));
+            }
+            Key::Rack(name) => match write.decode::<RackRecord>()? {
+                Some(record) => {
+                    self.latest_stamp = self.latest_stamp.max(record.stamp);
+                    self.uplinks.insert(name.clone(), record);
+                }
+                None => _ = self.uplinks.remove(name),
+            },
             Key::Format => self.format = write.decode()?,
             Key::Stage => self.write_stage(write.decode()?, write.now),
             Key::Floor => self.record.floor = write.decode()?.unwrap_or_default(),
@@ -176,12 +189,30 @@ impl View {
         self.index_record(key, write.value);
         if let Key::Host(name) | Key::Mark(name) | Key::Account(name) = key {
             self.index_recovery(name, write.now);
+            self.index_labels(name);
         }
         match write.value {
             Some(_) => self.revisions.insert(key.clone(), write.revision),
             None => self.revisions.remove(key),
         };
         Ok(())
+    }
+
+    fn index_labels(&mut self, name: &str) {
+        let rack = |host: &HostEntry| host.rack().map(str::to_owned);
+        let (old, new) = self.change_host(name, |host| {
+            let old = rack(host);
+            host.merge_labels();
+            (old, rack(host))
+        });
+        for (rack, add) in [(old, false), (new, true)] {
+            let Some(rack) = rack else { continue };
+            let hosts = self.racks.entry(rack.clone()).or_default();
+            toggle(hosts, name.to_owned(), add);
+            if hosts.is_empty() {
+                self.racks.remove(&rack);
+            }
+        }
     }
 
     fn write_guest(
@@ -235,6 +266,7 @@ impl View {
             }
             toggle(&mut host.guests, (bytes, id), add);
             shift(&mut host.used_bytes, bytes, add);
+            shift(&mut host.used_vcpus, guest.facts.vcpus.into(), add);
         });
         events.push(Event::Load(guest.host.clone()));
     }
@@ -314,6 +346,7 @@ impl View {
                 toggle(&mut host.attempts, id, add);
                 if side == spare {
                     shift(&mut host.reserved_bytes, guest.memory_bytes, add);
+                    shift(&mut host.reserved_vcpus, guest.vcpus.into(), add);
                 }
                 match side {
                     Side::Source => shift(&mut host.outbound, is_in_flight.into(), add),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stillpoint_api::HostState;
+use stillpoint_api::{HostState, Labels, RACK};
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
 use stillpoint_wire::{Identity, Peer};
 
@@ -19,6 +19,8 @@ pub struct HostEntry {
     /// Whether `record` was put right in the view's incarnation.
     pub audited: bool,
     pub mark: Mark,
+    /// The daemon's, with those of `mark` over them.
+    pub labels: Labels,
     pub status: Status,
     /// Of the view's incarnation.
     pub account: Account,
@@ -34,6 +36,9 @@ pub struct HostEntry {
     pub used_bytes: u64,
     /// For copies that are arriving, or that it keeps after a commit.
     pub reserved_bytes: u64,
+    /// The same two, for vCPUs.
+    pub used_vcpus: u32,
+    pub reserved_vcpus: u32,
     /// The attempts that are undecided, or of which it has something left.
     pub attempts: BTreeSet<AttemptId>,
     /// Undecided attempts to and from it.
@@ -87,14 +92,43 @@ impl HostEntry {
     }
 
     pub fn has_label(&self, key: &str, value: &str) -> bool {
-        self.record
-            .as_ref()
-            .and_then(|record| record.facts.labels.get(key))
-            .is_some_and(|v| v == value)
+        self.label(key) == Some(value)
+    }
+
+    pub fn label(&self, key: &str) -> Option<&str> {
+        self.labels.get(key).map(String::as_str)
+    }
+
+    pub fn rack(&self) -> Option<&str> {
+        self.label(RACK)
+    }
+
+    /// Follows a change of `record` or `mark`.
+    pub(super) fn merge_labels(&mut self) {
+        self.labels = self.record.as_ref().map(|it| it.facts.labels.clone()).unwrap_or_default();
+        for (key, value) in &self.mark.settings.labels {
+            match value {
+                Some(value) => self.labels.insert(key.clone(), value.clone()),
+                None => self.labels.remove(key),
+            };
+        }
+    }
+
+    /// The most that it offers, if it has a limit.
+    pub fn vcpus(&self) -> Option<u32> {
+        self.mark.settings.vcpus
+    }
+
+    pub fn free_vcpus(&self) -> u32 {
+        let taken = self.used_vcpus + self.reserved_vcpus;
+        self.vcpus().map_or(u32::MAX, |offered| offered.saturating_sub(taken))
     }
 
     pub fn link_bytes_s(&self) -> Option<u64> {
-        self.record.as_ref()?.facts.link_bytes_s
+        match self.mark.settings.link {
+            Some(limit) => limit.0.map(|rate| rate.0),
+            None => self.record.as_ref()?.facts.link_bytes_s,
+        }
     }
 
     pub fn memory_bytes(&self) -> u64 {

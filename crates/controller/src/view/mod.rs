@@ -2,10 +2,13 @@
 //!
 //! Only the ledger's watch changes it, so it is always a state that the ledger really had.
 
+#![allow(dead_code)]
+
 mod apply;
 mod host;
 mod losses;
 mod receipts;
+mod rules;
 mod seats;
 mod used_names;
 
@@ -68,6 +71,8 @@ pub struct View {
     pub members: BTreeMap<String, Stored<Member>>,
     pub hosts: BTreeMap<String, HostEntry>,
     pub guests: BTreeMap<GuestId, Stored<GuestRecord>>,
+    pub rules: rules::RuleBook,
+    pub uplinks: BTreeMap<String, RackRecord>,
     pub attempts: BTreeMap<AttemptId, Stored<AttemptRecord>>,
     pub drains: BTreeMap<DrainId, Stored<DrainRecord>>,
     pub turns: BTreeMap<DrainId, Turns>,
@@ -97,6 +102,8 @@ pub struct View {
     pub finished: BTreeMap<(Revision, Key), Instant>,
     /// The hosts that take guests, shuffled within each shelf by the hash of their names.
     pub openings: BTreeSet<(Shelf, u64, String)>,
+    /// The hosts that have each value of the label `rack`.
+    pub racks: BTreeMap<String, BTreeSet<String>>,
     pub latest_stamp: Stamp,
     pub tally: Tally,
     pub record: crate::record::Index,
@@ -124,6 +131,11 @@ impl View {
 
     pub fn host_is(&self, name: &str, test: impl FnOnce(&HostEntry) -> bool) -> bool {
         self.hosts.get(name).is_some_and(test)
+    }
+
+    /// What migrations may send into the rack, and out of it, in bytes a second.
+    pub fn uplink(&self, rack: &str) -> Option<u64> {
+        self.uplinks.get(rack)?.uplink_bytes_s
     }
 
     pub fn guests_named(&self, name: &str) -> impl Iterator<Item = &Stored<GuestRecord>> {
