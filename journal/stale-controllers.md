@@ -19,7 +19,8 @@ took that token after 10 s, and a ledger that was rebuilt meanwhile never heard 
 It is one check, before any handler, so a new route is safe unless it asks not to be. A revoked token
 can then do through a stale controller only what it could do at the host itself.
 
-The price is that `/metrics` and the live page need the ledger too.
+The price is that the live page needs the ledger too. So did `/metrics` at first, which blinded monitoring in an outage;
+now a host that is drawn at random judges its token.
 
 ## Who serves the hosts
 

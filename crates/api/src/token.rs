@@ -34,6 +34,8 @@ pub enum Concern<'a> {
     Guest(&'a str),
     /// By id. Its host could serve the call alone.
     Snapshot(&'a str),
+    /// They matter most when the ledger is away, so any host may judge.
+    Metrics,
     Fleet,
 }
 

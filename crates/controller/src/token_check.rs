@@ -60,6 +60,11 @@ impl Controller {
             let host = match concern {
                 Concern::Guest(name) => self.likeliest_host(&view, name)?,
                 Concern::Snapshot(id) => snapshot_host(id)?,
+                Concern::Metrics => {
+                    let usable: Vec<_> = view.hosts.values().filter(|it| it.is_usable()).collect();
+                    let dice = self.entropy.draw::<u32>() as usize;
+                    &usable[dice.checked_rem(usable.len())?].name
+                }
                 Concern::Fleet => return None,
             };
             view.hosts.get(host).filter(|host| !host.mark.retired)?.peer()?

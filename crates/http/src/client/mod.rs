@@ -289,16 +289,21 @@ impl Client {
 
     /// The snapshot's file, as it arrives.
     pub async fn snapshot_file(&self, id: &str) -> Result<Download> {
-        self.download(Pace::Lengthy, id).await
+        self.download(Pace::Lengthy, path("snapshots", id, "/file")).await
+    }
+
+    /// The daemon's metrics, in Prometheus's text format.
+    pub async fn metrics(&self) -> Result<Download> {
+        self.download(Pace::Ordinary, "/metrics".into()).await
     }
 
     /// For a client that fetches this file alone: one that is not read would hold up any other.
     pub(crate) async fn snapshot_file_to_relay(&self, id: &str) -> Result<Download> {
-        self.download(Pace::Relayed, id).await
+        self.download(Pace::Relayed, path("snapshots", id, "/file")).await
     }
 
-    async fn download(&self, pace: Pace, snapshot: &str) -> Result<Download> {
-        let call = Call::bare(Method::GET, pace, path("snapshots", snapshot, "/file"));
+    async fn download(&self, pace: Pace, path: String) -> Result<Download> {
+        let call = Call::bare(Method::GET, pace, path);
         let response = self.servers.open(&call).await?;
         let body = response.into_body().into_data_stream();
         Ok(body

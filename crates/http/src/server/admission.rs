@@ -106,6 +106,7 @@ fn concern<'a>(route: &str, subject: &'a str) -> Concern<'a> {
     match route {
         "/v1/snapshots/{id}" | "/v1/snapshots/{id}/file" => Concern::Snapshot(subject),
         "/v1/guests/{guest}/recover" => Concern::Fleet,
+        "/metrics" => Concern::Metrics,
         _ if route.starts_with("/v1/guests/{guest}") => Concern::Guest(subject),
         _ => Concern::Fleet,
     }

@@ -64,7 +64,9 @@ async fn commands_and_snapshots_go_on_through_any_controller_while_the_ledger_is
     lab.create(small("g")).await;
     let old = lab.issue("old", Scope::Admin).await;
     lab.api.revoke_token(&old.record.id).await.unwrap();
-    assert_comes_to_refuse(&lab.bearing(&old, A)).await;
+    for host in [A, B, C] {
+        assert_comes_to_refuse(&lab.bearing(&old, host)).await;
+    }
     let _cut = lab.cut(&[CONTROLLER, SOUND], &MEMBERS).await.unwrap();
     for controller in [CONTROLLER, SOUND] {
         let client = lab.host_client(controller).unwrap();
@@ -75,6 +77,8 @@ async fn commands_and_snapshots_go_on_through_any_controller_while_the_ledger_is
         client.snapshot(&snapshot.id).await.unwrap();
         client.delete_snapshot(&snapshot.id).await.unwrap();
         refused(lab.bearing(&old, controller).pause("g", forever()).await, Code::Unauthorized);
+        assert!(client.metrics().await.is_ok());
+        refused(lab.bearing(&old, controller).metrics().await.map(drop), Code::Unauthorized);
     }
     lab.assert_runs("g").await;
 }
