@@ -24,8 +24,11 @@ pub struct Decision {
     /// The incarnation that recorded it. No other knows whether it was cleared.
     recorder: Option<Incarnation>,
     /// Whether the source may have stopped the guest. Format 1 has no clearance.
-    #[serde(default = "assume_cleared")]
+    #[serde(default = "in_format_1")]
     cleared: bool,
+    /// It began without marks, so its source's `Given` is assumed, and proves no verified copy.
+    #[serde(default = "in_format_1")]
+    unmarked: bool,
     /// Both hosts are to end it if they can.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     called_off: bool,
@@ -50,6 +53,7 @@ impl Decision {
         Self {
             recorder: None,
             cleared: false,
+            unmarked: false,
             called_off: false,
             verdict: None,
             source: None,
@@ -76,7 +80,6 @@ impl Decision {
 
     /// Records a host's word, and the outcome if that settles it. The first outcome stands.
     pub fn hear(&mut self, side: Side, word: Word) {
-        let was_recalled = self.mark(Side::Source) == Some(Mark::Recalled);
         let known = match side {
             Side::Source => &mut self.source,
             Side::Destination => &mut self.destination,
@@ -88,9 +91,10 @@ impl Decision {
             Some(Landing::Destination) => Verdict::Committed,
             Some(Landing::Source) => Verdict::Aborted,
             _ if self.never_ran_there() => Verdict::Aborted,
-            _ if self.mark(Side::Source) != Some(Mark::Saved) => return,
-            _ if was_recalled => Verdict::Aborted,
-            _ => Verdict::Committed,
+            _ if self.mark(Side::Source) == Some(Mark::Saved) && !self.unmarked => {
+                Verdict::Committed
+            }
+            _ => return,
         };
         self.verdict.get_or_insert(verdict);
     }
@@ -101,6 +105,7 @@ impl Decision {
         let verdict = match (self.mark(Side::Source), self.mark(Side::Destination)) {
             (_, Some(Mark::Revived)) => Verdict::Committed,
             (Some(Mark::Recalled), _) | (_, Some(Mark::Renounced)) => Verdict::Aborted,
+            (Some(Mark::Given), _) if self.unmarked => return,
             (Some(Mark::Given), _) => Verdict::Committed,
             _ if self.source.is_some_and(Word::died_stopped) => Verdict::Aborted,
             _ => return,
@@ -202,7 +207,7 @@ impl Decision {
     }
 }
 
-fn assume_cleared() -> bool {
+fn in_format_1() -> bool {
     true
 }
 

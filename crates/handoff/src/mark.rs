@@ -74,6 +74,15 @@ impl Mark {
         }
     }
 
+    /// Whether a host with this mark has lost the guest, once its copy's process is dead.
+    /// `has_gone_on` says that the guest has since left that process, or been deleted.
+    pub fn is_loss(self, side: Side, has_gone_on: impl FnOnce() -> bool) -> bool {
+        match self {
+            Self::Kept | Self::Ran => !has_gone_on(),
+            _ => side == Side::Source && !self.is_final(),
+        }
+    }
+
     /// Rises along each side's path.
     fn stage(self) -> u8 {
         match self {

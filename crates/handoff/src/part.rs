@@ -94,9 +94,9 @@ impl Part {
         match (mark, copy, self.side) {
             (Mark::Left | Mark::Dropped | Mark::Saved, Condition::Gone, _) => Action::Done,
             (Mark::Left | Mark::Dropped | Mark::Saved, ..) => Action::End,
-            (Mark::Kept | Mark::Ran, Condition::Free | Condition::Broken | Condition::Gone, _) => {
-                Action::Done
-            }
+            (Mark::Kept | Mark::Ran, Condition::Free | Condition::Gone, _) => Action::Done,
+            // It refuses because it has begun its next attempt.
+            (Mark::Ran, Condition::Broken, _) => Action::Done,
             (.., Side::Source) => self.as_source(copy, mark, is_late),
             (.., Side::Destination) => self.as_destination(copy, mark, is_late),
         }
@@ -120,7 +120,7 @@ impl Part {
                 Mark::Ran | Mark::Saved | Mark::NoTrace => Action::Save,
                 _ => Action::Wait(None),
             },
-            Mark::Recalled if copy == Condition::Broken => Action::Save,
+            // Even if it has refused: a source's `Saved` must mean that the other copy was verified.
             _ => Action::Resume,
         }
     }

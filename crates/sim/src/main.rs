@@ -22,6 +22,8 @@ struct Arguments {
 enum Check {
     /// Every interleaving of a migration with callers and reboots.
     Authority(model::authority::Bounds),
+    /// Every interleaving of the handoff with lost words and faults.
+    Handoff(model::handoff::Bounds),
     /// Simulated clusters under faults. Prints how many seeds reached each case, and the failures.
     Seeds {
         count: u64,
@@ -44,6 +46,7 @@ fn main() -> ExitCode {
     };
     let passed = match check {
         Check::Authority(bounds) => report(model::explore(bounds, threads)),
+        Check::Handoff(bounds) => report(model::explore(bounds, threads)),
         Check::Seeds { count, first, most_failures } => {
             let campaign = run_seeds(first..first.saturating_add(count), threads, most_failures);
             println!("{campaign}");

@@ -3,7 +3,7 @@
 use std::thread::available_parallelism;
 
 use stillpoint_sim::model::authority::Caller::{self, *};
-use stillpoint_sim::model::{Findings, authority, explore};
+use stillpoint_sim::model::{Findings, authority, explore, handoff};
 
 fn threads() -> usize {
     available_parallelism().map_or(1, |cores| cores.get().min(4))
@@ -32,4 +32,40 @@ fn authority_with_a_sleeper_and_a_hold_that_lapses() {
 #[test]
 fn authority_with_an_operator_and_a_withdrawal() {
     check_authority([Operator, Withdrawer], 0);
+}
+
+fn check_handoff(change: impl FnOnce(&mut handoff::Bounds)) {
+    let mut bounds = handoff::Bounds { attempts: 1, faults: 1, ..Default::default() };
+    change(&mut bounds);
+    assert_clean(explore(bounds, threads()));
+}
+
+#[test]
+fn handoff_with_two_faults() {
+    check_handoff(|it| it.faults = 2);
+}
+
+#[test]
+fn handoff_with_a_fault_and_the_ledgers_record() {
+    check_handoff(|it| it.ledger = true);
+}
+
+#[test]
+fn handoff_with_a_ledger_that_loses_writes() {
+    check_handoff(|it| (it.faults, it.ledger, it.ledger_faults) = (0, true, 1));
+}
+
+#[test]
+fn handoff_with_leases_a_deletion_and_a_fault() {
+    check_handoff(|it| it.commands = 2);
+}
+
+#[test]
+fn handoff_twice() {
+    check_handoff(|it| (it.attempts, it.faults) = (2, 0));
+}
+
+#[test]
+fn handoff_of_a_guest_of_the_released_build() {
+    check_handoff(|it| (it.released, it.ledger) = (true, true));
 }

@@ -16,6 +16,9 @@ use crate::view::{Stored, View};
 
 const SEND_BUDGET: Duration = Duration::from_secs(10);
 
+/// Daemons draw theirs from 64 random bits.
+const NO_BOOT: u64 = 0;
+
 impl Controller {
     /// Tells both hosts, once. The watch shows a recording exactly once, even if the reply to the
     /// transaction was lost, so that is where this is called from.
@@ -37,10 +40,9 @@ impl Controller {
             shares_link: terms.shares_link,
         };
         let (controller, id) = (self.shared(), record.ticket().attempt);
-        let boot = terms.destination_boot;
         self.launching.lock().insert(id);
         spawn(async move {
-            if let Err(grounds) = controller.start_copy(plan, from, to, boot, deadline).await {
+            if let Err(grounds) = controller.start_copy(plan, from, to, deadline).await {
                 // Ends with the attempt, which its deadline decides at the latest.
                 while controller.call_off(id, &grounds).await.is_err() {
                     tokio::time::sleep(RETRY_AFTER).await;
@@ -56,7 +58,6 @@ impl Controller {
         plan: Plan,
         from: Peer,
         to: Peer,
-        boot: u64,
         deadline: Instant,
     ) -> Result<(), Grounds> {
         let ticket = &plan.attempt.ticket;
@@ -75,11 +76,13 @@ impl Controller {
             Some(now) => self.host_client(&to, budget).prepare(now, mandate(&from), boot).await,
             None => Ok(Prepared::Ready),
         };
-        let prepared = match prepare(boot).await {
+        // The first call only learns the daemon's boot. If it could make a copy, it might do so, be
+        // served again after a reboot, and so bring on a second copy.
+        let prepared = match prepare(NO_BOOT).await {
             Ok(Prepared::Restarted { boot }) => prepare(boot).await,
             prepared => prepared,
         };
-        let restarted = || Problem::unreachable("its daemon keeps restarting");
+        let restarted = || Problem::unreachable("its daemon has just restarted");
         prepared
             .and_then(|it| (it == Prepared::Ready).then_some(()).ok_or_else(restarted))
             .map_err(|problem| {

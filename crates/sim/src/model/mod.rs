@@ -4,6 +4,7 @@
 //! a good end without further help. So a hang is a counterexample with a trace, like any other.
 
 pub mod authority;
+pub mod handoff;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;

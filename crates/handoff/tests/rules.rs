@@ -1,0 +1,159 @@
+//! The handoff's rules, one at a time. The model in `stillpoint-sim` checks them together.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::time::Duration;
+
+use stillpoint_handoff::Mark::*;
+use stillpoint_handoff::Side::{Destination, Source};
+use stillpoint_handoff::Verdict::{Aborted, Committed};
+use stillpoint_handoff::part::{Action, Condition, PATIENCE, Part};
+use stillpoint_handoff::{
+    AttemptId, Decision, Incarnation, Landing, Mark, MarkCell, Marker, Side, Word,
+};
+use stillpoint_runstate::Order;
+
+const NOW: Incarnation = Incarnation(1);
+const ATTEMPT: AttemptId = AttemptId(1);
+const START: Duration = Duration::ZERO;
+
+fn died(mark: Mark) -> Word {
+    Word { mark, died: true, finished: true }
+}
+
+fn next(side: Side, mark: Mark, heard: impl Into<Word>) -> Action {
+    let mut part = Part::new(side);
+    part.hear(heard.into());
+    part.next(Condition::Engaged, mark, START)
+}
+
+fn cleared() -> Decision {
+    let mut decision = Decision::pending(NOW);
+    assert!(decision.clear(NOW));
+    decision
+}
+
+struct Cell(AtomicU32);
+
+impl MarkCell for Cell {
+    fn get(&self) -> Mark {
+        Mark::from_number(self.0.load(SeqCst)).unwrap()
+    }
+
+    fn replace(&self, old: Mark, new: Mark) -> bool {
+        self.0.compare_exchange(old as u32, new as u32, SeqCst, SeqCst).is_ok()
+    }
+}
+
+/// The mark after the order, if the process may carry it out.
+fn permitted(mark: Mark, order: Order) -> Option<Mark> {
+    let cell = Arc::new(Cell((mark as u32).into()));
+    Marker::new(ATTEMPT, cell.clone()).permit(&order).ok().map(|()| cell.get())
+}
+
+#[test]
+fn a_source_gives_only_to_a_ready_destination_and_only_in_time() {
+    assert_eq!(next(Source, Frozen, Open), Action::Wait(None));
+    assert_eq!(next(Source, Frozen, Ready), Action::Mark(Given));
+    let mut part = Part::new(Source);
+    part.give_by(PATIENCE);
+    part.hear(Ready.into());
+    assert_eq!(part.next(Condition::Engaged, Frozen, PATIENCE), Action::Mark(Recalled));
+}
+
+#[test]
+fn only_the_destination_gives_a_guest_back() {
+    let mut part = Part::new(Source);
+    part.give_by(START);
+    part.call_off();
+    assert_eq!(part.next(Condition::Engaged, Given, PATIENCE), Action::Wait(None));
+    assert_eq!(permitted(Given, Order::Unseal(ATTEMPT)), None);
+    assert_eq!(next(Source, Given, Renounced), Action::Mark(Recalled));
+    assert_eq!(next(Source, Given, Dropped), Action::Mark(Recalled));
+    assert_eq!(permitted(Recalled, Order::Unseal(ATTEMPT)), Some(Kept));
+}
+
+#[test]
+fn a_destination_runs_on_go_until_it_renounces() {
+    assert_eq!(next(Destination, Ready, Frozen), Action::Wait(Some(PATIENCE)));
+    assert_eq!(next(Destination, Ready, Given), Action::Run(Some(PATIENCE)));
+    assert_eq!(permitted(Ready, Order::Activate(ATTEMPT)), Some(Ran));
+    assert_eq!(permitted(Ready, Order::Activate(AttemptId(2))), None);
+    assert_eq!(next(Destination, Renounced, Given), Action::Wait(None));
+    assert_eq!(permitted(Renounced, Order::Activate(ATTEMPT)), None);
+}
+
+#[test]
+fn a_verified_copy_goes_on_if_the_source_died_stopped() {
+    for stopped in [Frozen, Given, Recalled] {
+        assert_eq!(next(Destination, Ready, died(stopped)), Action::Mark(Revived));
+        assert_eq!(next(Destination, Renounced, died(stopped)), Action::Mark(Revived));
+        assert_eq!(next(Destination, Open, died(stopped)), Action::Mark(Dropped));
+    }
+}
+
+#[test]
+fn a_whole_copy_ends_only_while_the_guest_lives_on_and_is_else_saved() {
+    for (side, waiting, went_on, ended) in
+        [(Source, Given, Ran, Left), (Destination, Renounced, Kept, Dropped)]
+    {
+        assert_eq!(next(side, waiting, went_on), Action::Mark(ended));
+        for word in [died(went_on), Saved.into(), NoTrace.into()] {
+            assert_eq!(next(side, waiting, word), Action::Save);
+        }
+    }
+}
+
+#[test]
+fn a_source_that_refuses_to_resume_is_told_again() {
+    for mark in [Recalled, Kept] {
+        assert_eq!(Part::new(Source).next(Condition::Broken, mark, START), Action::Resume);
+    }
+}
+
+#[test]
+fn a_controller_aborts_alone_only_what_cannot_have_been_cleared() {
+    let mut open = Decision::pending(NOW);
+    open.call_off(NOW);
+    assert_eq!((open.verdict(), open.clear(NOW)), (Some(Aborted), false));
+    for mut decision in [cleared(), Decision::pending(Incarnation(0)), Decision::rebuilt()] {
+        decision.call_off(NOW);
+        decision.expire();
+        assert_eq!((decision.verdict(), decision.clear(NOW)), (None, false));
+    }
+}
+
+#[test]
+fn at_the_deadline_one_word_gives_an_outcome_but_no_landing() {
+    for (side, word, verdict) in [
+        (Source, Given.into(), Committed),
+        (Source, Recalled.into(), Aborted),
+        (Source, died(Frozen), Aborted),
+        (Destination, Renounced.into(), Aborted),
+        (Destination, Revived.into(), Committed),
+    ] {
+        let mut decision = cleared();
+        decision.hear(side, word);
+        assert_eq!(decision.verdict(), None);
+        decision.expire();
+        assert_eq!((decision.verdict(), decision.landed()), (Some(verdict), None));
+    }
+}
+
+#[test]
+fn the_first_outcome_stands_and_the_landing_follows_the_marks() {
+    let mut decision = cleared();
+    decision.hear(Source, Given.into());
+    decision.expire();
+    decision.hear(Source, Kept.into());
+    assert_eq!((decision.verdict(), decision.landed()), (Some(Committed), Some(Landing::Source)));
+}
+
+#[test]
+fn two_hosts_without_a_trace_give_no_outcome() {
+    let mut decision = cleared();
+    Side::BOTH.into_iter().for_each(|side| decision.hear(side, NoTrace.into()));
+    decision.expire();
+    decision.close(true);
+    assert_eq!((decision.verdict(), decision.landed()), (None, Some(Landing::Lost)));
+}

@@ -1,0 +1,277 @@
+//! The hosts' daemons, which do what their real parts say.
+
+use std::time::Duration;
+
+use stillpoint_handoff::copy::assumed_mark;
+use stillpoint_handoff::part::{Action, Condition, Part};
+use stillpoint_handoff::{Mark, Side, Word};
+use stillpoint_runstate::{Authority, Order, Tenure};
+
+use super::world::{Errand, Playing, Process, Seat, World};
+
+/// After every limit.
+const LATE: Duration = Duration::from_secs(10);
+
+impl World {
+    fn begin(&mut self, seat: Seat, process: usize, mark: Mark, is_own: bool) {
+        let mut rules = Part::new(seat.1);
+        let mut condition = Condition::Engaged;
+        if !is_own {
+            rules.call_off();
+            if (seat.1, mark) == (Side::Destination, Mark::Open) {
+                condition = Condition::Verifying;
+            }
+        }
+        let role = self.role_mut(seat);
+        (role.mark, role.process) = (Some(mark), process);
+        role.part = Some(Playing { rules, condition, is_own, is_cleared: false, hold: None });
+    }
+
+    fn is_new_to(&self, seat: Seat) -> Option<()> {
+        let role = self.role(seat);
+        (role.mark.is_none() && !role.is_barred && !role.is_forgotten).then_some(())
+    }
+
+    /// A prepare or a send arrives, for the first time or again.
+    pub fn start(&mut self, seat: Seat) -> Option<()> {
+        self.is_new_to(seat)?;
+        let (host, attempt) = (self.host_of(seat), &self.attempts[seat.0]);
+        if seat.1 == Side::Destination {
+            (attempt.boot == self.hosts[host].boot).then_some(())?;
+            self.processes.push(Process::new(host, Authority::incoming(self.ticket(seat))));
+            self.attempts[seat.0].is_prepared = true;
+            self.begin(seat, self.processes.len() - 1, Mark::Open, true);
+            return Some(());
+        }
+        let owner = self.owner().filter(|owner| self.processes[*owner].host == host)?;
+        let generation = self.processes[owner].image?.authority.state().generation;
+        let is_busy = self.seats().any(|it| {
+            it.1 == Side::Source && self.role(it).part.is_some() && self.role(it).process == owner
+        });
+        (attempt.is_prepared && generation == attempt.generation && !is_busy).then_some(())?;
+        self.begin(seat, owner, Mark::Open, true);
+        Some(())
+    }
+
+    /// Makes the marks that are due, and returns what else is.
+    pub fn advance(&mut self, seat: Seat, now: Duration) -> Option<Action> {
+        let role = self.role_mut(seat);
+        let (part, mark) = (role.part.as_mut()?, role.mark.as_mut()?);
+        loop {
+            match part.rules.next(part.condition, *mark, now) {
+                Action::Mark(new) => *mark = new,
+                action => return Some(action),
+            }
+        }
+    }
+
+    /// A limit or a deadline passes, or the page stream breaks.
+    pub fn time_out(&mut self, seat: Seat) -> Option<()> {
+        let role = self.role_mut(seat);
+        let part = role.part.as_mut()?;
+        match (seat.1, role.mark?) {
+            (Side::Destination, Mark::Open) => part.condition = Condition::Broken,
+            (Side::Source, Mark::Open | Mark::Frozen) if !part.rules.is_late(LATE) => {
+                part.rules.call_off();
+            }
+            _ => {}
+        }
+        self.advance(seat, LATE).map(drop)
+    }
+
+    /// The daemon does the next thing that takes time.
+    pub fn work(&mut self, seat: Seat) -> Option<()> {
+        let action = self.advance(seat, Duration::ZERO)?;
+        let process = self.role(seat).process;
+        match action {
+            Action::Resume => self.send(seat, Errand::Resume, Some(Order::Unseal(seat.id()))),
+            Action::Run(_) => self.send(seat, Errand::Run, Some(Order::Activate(seat.id()))),
+            Action::Save if self.role(seat).file.is_none() => {
+                self.role_mut(seat).file = Some(self.processes[process].image?);
+                self.attempts[seat.0].facts.was_saved = true;
+                Some(())
+            }
+            Action::Save => self.role_mut(seat).mark.replace(Mark::Saved).map(drop),
+            Action::End => {
+                let tenure = self.processes[process].image?.authority.state().tenure.clone();
+                // One that was not checked in time has no mark that says so.
+                let is_whole = seat.1 == Side::Source || self.attempts[seat.0].facts.was_ready;
+                let is_spare = self.role(seat.other()).went_on || self.role(seat).file.is_some();
+                self.ended_last_copy |= tenure.has_right() || is_whole && !is_spare;
+                self.processes[process].kill();
+                self.notice_death(process)
+            }
+            _ => self.move_pages(seat),
+        }
+    }
+
+    fn send(&mut self, seat: Seat, errand: Errand, needs: Option<Order>) -> Option<()> {
+        let at = self.role(seat).process;
+        let process = &mut self.processes[at];
+        process.inbox.is_none().then_some(())?;
+        process.follows = Some(seat);
+        process.inbox = process.image.map(|_| (seat, errand, true));
+        if let Some(order) = needs.filter(|_| process.is_released) {
+            self.permit(at, &order).ok()?;
+        }
+        Some(())
+    }
+
+    fn move_pages(&mut self, seat: Seat) -> Option<()> {
+        let (role, attempt) = (self.role(seat), &self.attempts[seat.0]);
+        let part = role.part.as_ref().filter(|_| role.mark == Some(Mark::Open))?;
+        match (seat.1, part.hold) {
+            (Side::Source, None) if part.is_cleared => {
+                let to = self.role(seat.other());
+                to.part.as_ref().filter(|part| part.is_own)?;
+                self.attempts[seat.0].stream = Some(to.process);
+                self.send(seat, Errand::Hold, None)
+            }
+            (Side::Source, None) => self.ask_for_clearance(seat),
+            (Side::Source, Some(hold)) => {
+                self.send(seat, Errand::Seal, Some(Order::Seal { attempt: seat.id(), hold }))
+            }
+            _ if !part.is_own => {
+                // An adopted copy is asked how far it has come, after any earlier errand.
+                let process =
+                    Some(&self.processes[role.process]).filter(|it| it.inbox.is_none())?;
+                let has_arrived =
+                    matches!(process.image?.authority.state().tenure, Tenure::Arrived(_));
+                self.role_mut(seat).part.as_mut()?.condition =
+                    if has_arrived { Condition::Verified } else { Condition::Broken };
+                Some(())
+            }
+            _ => {
+                attempt.parcel.filter(|_| attempt.stream == Some(role.process))?;
+                self.role_mut(seat).part.as_mut()?.condition = Condition::Verifying;
+                self.send(seat, Errand::Arrive, None)
+            }
+        }
+    }
+
+    pub fn notice_death(&mut self, at: usize) -> Option<()> {
+        let process = &mut self.processes[at];
+        (process.is_listed && process.image.is_none()).then_some(())?;
+        (process.is_listed, process.follows) = (false, None);
+        for seat in self.seats() {
+            let role = self.role_mut(seat);
+            if let Some(part) = role.part.as_mut().filter(|_| role.process == at) {
+                part.condition = Condition::Gone;
+            }
+        }
+        Some(())
+    }
+
+    /// What a host with a mark would say now.
+    pub fn word(&self, seat: Seat) -> Option<Word> {
+        let role = self.role(seat);
+        let is_later = |other: Seat| {
+            let it = self.role(other);
+            (other.1, it.process) == (Side::Source, role.process)
+                && it.mark.is_some_and(|mark| !matches!(mark, Mark::Open | Mark::Kept))
+        };
+        let has_gone_on =
+            || self.deleted_on == Some(self.host_of(seat)) || self.seats().any(is_later);
+        let mark = role.mark?;
+        let died = !self.processes[role.process].is_listed && mark.is_loss(seat.1, has_gone_on);
+        Some(Word { mark, died, finished: role.part.is_none() })
+    }
+
+    /// A controller or the other host asks. Returns the answer.
+    pub fn answer(&mut self, seat: Seat, call_off: bool) -> Word {
+        if self.role(seat).mark.is_some() {
+            if let Some(part) = self.role_mut(seat).part.as_mut().filter(|_| call_off) {
+                part.rules.call_off();
+            }
+            self.follow_rules(seat);
+            return self.word(seat).expect("it has a mark");
+        }
+        let assumed = self.assume(seat);
+        let role = self.role_mut(seat);
+        match assumed {
+            Some((process, mark)) if call_off => (role.process, role.mark) = (process, Some(mark)),
+            Some(_) => {}
+            None => role.is_barred = true,
+        }
+        let unmarked = role.file.map_or(Mark::NoTrace, |_| Mark::Saved);
+        let mark = assumed.map_or(unmarked, |(_, mark)| mark);
+        let word = Word { mark, died: false, finished: true };
+        role.said.insert(word);
+        role.went_on |= mark == Mark::Kept;
+        word
+    }
+
+    fn assume(&self, seat: Seat) -> Option<(usize, Mark)> {
+        let (ticket, host) = (self.ticket(seat), self.host_of(seat));
+        let mut here = self.processes.iter().enumerate().filter(|(_, it)| it.host == host);
+        here.find_map(|(at, it)| {
+            Some((at, assumed_mark(seat.1, &ticket, it.image?.authority.state())?))
+        })
+    }
+
+    /// Follows every change, as the daemon does.
+    pub fn follow_rules(&mut self, seat: Seat) {
+        let action = self.advance(seat, Duration::ZERO);
+        for is_last in [false, true] {
+            let word = self.word(seat);
+            let role = self.role_mut(seat);
+            // An open part's word tells the other host nothing.
+            word.filter(|word| *word != Mark::Open.into()).inspect(|it| role.said.insert(*it));
+            role.went_on |= matches!(role.mark, Some(Mark::Kept | Mark::Ran));
+            if is_last || action != Some(Action::Done) {
+                break;
+            }
+            role.part = None;
+        }
+        let (mark, facts) = (self.role(seat).mark, &mut self.attempts[seat.0].facts);
+        facts.was_ready |= matches!(mark, Some(Mark::Ready | Mark::Renounced | Mark::Revived));
+        facts.was_revived |= mark == Some(Mark::Revived);
+    }
+
+    /// A daemon that is down is one whose successor has yet to act. `loses_power` also ends the
+    /// host's processes and marks.
+    pub fn restart(&mut self, host: usize, loses_power: bool) {
+        self.hosts[host].boot += 1;
+        for process in self.processes.iter_mut().filter(|process| process.host == host) {
+            if loses_power {
+                process.kill();
+                process.follows = None;
+            }
+            process.inbox.iter_mut().for_each(|(.., is_awaited)| *is_awaited = false);
+            process.is_listed = process.image.is_some();
+        }
+        for seat in self.seats() {
+            if self.host_of(seat) != host {
+                continue;
+            }
+            let role = self.role_mut(seat);
+            role.is_barred = false;
+            if loses_power {
+                (role.mark, role.part) = (None, None);
+            }
+            if let (Some(mark), Some(_), process) = (role.mark, &role.part, role.process) {
+                self.begin(seat, process, mark, false);
+                if !self.processes[process].is_listed {
+                    self.processes[process].is_listed = true;
+                    self.notice_death(process);
+                }
+            }
+        }
+    }
+
+    /// Takes up a copy that the released build left in mid-attempt.
+    pub fn adopt_unmarked(&mut self, seat: Seat) -> Option<()> {
+        let (process, mark) = self.assume(seat)?;
+        self.processes[process].image?.authority.state().tenure.ticket()?;
+        self.begin(seat, process, mark, false);
+        Some(())
+    }
+
+    /// A ledger that has lost the attempt calls it settled, so a host may forget any finished one.
+    pub fn forget(&mut self, seat: Seat) -> Option<()> {
+        let role = self.role_mut(seat);
+        role.mark.take().filter(|_| role.part.is_none())?;
+        role.is_forgotten = true;
+        Some(())
+    }
+}

@@ -1,0 +1,113 @@
+//! The controllers, and the real decision that they keep of each attempt.
+//!
+//! Without a decision, the model's ledger clears and calls off any attempt at any time.
+
+use stillpoint_handoff::{Decision, Incarnation, Mark, Side};
+
+use super::world::{Attempt, Facts, Seat, World};
+
+/// What a ledger is left with. Whatever else an old disk has, it can hear or decide again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Disk {
+    Whole,
+    Empty,
+    Recorded,
+    Cleared,
+}
+
+impl World {
+    pub fn current(&self) -> Incarnation {
+        Incarnation(self.incarnation.into())
+    }
+
+    /// A ledger that may be wrong asks for any move of the guest, at any time.
+    pub fn record(&mut self, to: usize, has_ledger: bool) -> Option<()> {
+        let owner = &self.processes[self.owner()?];
+        (owner.host != to).then_some(())?;
+        self.attempts.push(Attempt {
+            hosts: [owner.host, to],
+            generation: owner.image?.authority.state().generation,
+            boot: self.hosts[to].boot,
+            is_prepared: false,
+            stream: None,
+            parcel: None,
+            roles: Default::default(),
+            decision: has_ledger.then(|| Decision::pending(self.current())),
+            facts: Facts::default(),
+        });
+        Some(())
+    }
+
+    pub fn ask_for_clearance(&mut self, seat: Seat) -> Option<()> {
+        let current = self.current();
+        let is_cleared = self.attempts[seat.0].decision.as_mut().is_none_or(|it| it.clear(current));
+        let part = self.role_mut(seat).part.as_mut()?;
+        part.is_cleared = is_cleared;
+        if !is_cleared {
+            part.rules.call_off();
+        }
+        Some(())
+    }
+
+    /// A cancel, a deadline, a silent host or a restart.
+    pub fn call_off(&mut self, attempt: usize) -> Option<()> {
+        let current = self.current();
+        self.attempts[attempt].decision.as_mut()?.call_off(current);
+        Some(())
+    }
+
+    pub fn is_over(&self, attempt: usize) -> bool {
+        self.attempts[attempt].decision.as_ref().is_none_or(Decision::is_over)
+    }
+
+    pub fn expire(&mut self, attempt: usize) -> Option<()> {
+        let Attempt { decision, facts, .. } = &mut self.attempts[attempt];
+        let decision = decision.as_mut().filter(|it| it.is_over() && it.is_undecided())?;
+        decision.expire();
+        facts.has_expired |= decision.verdict().is_some();
+        Some(())
+    }
+
+    /// It waits for as long as the source still has the guest.
+    pub fn close(&mut self, attempt: usize) -> Option<()> {
+        let Attempt { hosts: [source, _], generation, .. } = self.attempts[attempt];
+        let owner = self.owner().map(|owner| &self.processes[owner]);
+        let place = owner.and_then(|it| Some((it.host, it.image?.authority.state().generation)));
+        (place != Some((source, generation)) || self.hosts[source].is_retired).then_some(())?;
+        let is_lost = place.is_none() && self.deleted_on.is_none();
+        self.attempts[attempt].decision.as_mut()?.close(is_lost);
+        Some(())
+    }
+
+    /// Controllers speak for a retired host.
+    pub fn retire(&mut self, host: usize) {
+        self.hosts[host].is_retired = true;
+        for attempt in &mut self.attempts {
+            for side in Side::BOTH.into_iter().filter(|side| attempt.hosts[*side as usize] == host)
+            {
+                attempt.roles[side as usize].said.insert(Mark::NoTrace.into());
+            }
+        }
+    }
+
+    pub fn lose_writes(&mut self, disk: Disk, is_noticed: bool) -> Option<()> {
+        self.ledger_faults_left = self.ledger_faults_left.checked_sub(1)?;
+        let recorder = self.current();
+        self.incarnation += u8::from(is_noticed);
+        self.lost_writes_unnoticed |= !is_noticed;
+        for Attempt { decision, facts, .. } in &mut self.attempts {
+            let decision = decision.as_mut().filter(|_| !facts.is_released)?;
+            let was_cleared = decision.is_cleared();
+            *decision = match disk {
+                Disk::Whole => continue,
+                Disk::Empty => Decision::rebuilt(),
+                Disk::Recorded | Disk::Cleared => Decision::pending(recorder),
+            };
+            facts.has_expired = false;
+            if disk == Disk::Cleared && was_cleared {
+                decision.clear(recorder);
+            }
+        }
+        Some(())
+    }
+}
