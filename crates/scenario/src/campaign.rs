@@ -22,7 +22,7 @@ const MS_PER_GUEST: u32 = 60;
 const MEAN_MS_BETWEEN_FAULTS: u32 = 400;
 
 /// Faults that kill guests come less often, since they leave less to move.
-const KINDS: [(&str, u32); 8] = [
+const KINDS: [(&str, u32); 13] = [
     ("kill", 6),
     ("wipe", 3),
     ("freeze", 5),
@@ -30,11 +30,16 @@ const KINDS: [(&str, u32); 8] = [
     ("mute", 2),
     ("deafen", 2),
     ("link_reset", 5),
+    ("freeze_guest", 2),
+    ("cut_path", 3),
+    ("fail_syncs", 2),
+    ("kill_guest", 2),
     ("power_off", 1),
+    ("reimage", 1),
 ];
 const TARGETS: [(&str, u32); 4] =
     [("source", 4), ("destination", 4), ("controller", 1), ("ledger", 1)];
-const STEPS: [&str; 5] = ["copying", "final_pause", "sealed", "verified", "committed"];
+const STEPS: [&str; 6] = ["copying", "final_pause", "sealed", "verified", "given", "committed"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct CampaignArgs {
@@ -137,7 +142,9 @@ impl CampaignArgs {
         let mut weighted = |choices: &[(&'static str, u32)]| {
             choices.choose_weighted(dice, |it| it.1).expect("the weights are positive").0
         };
-        let (kind, target) = (weighted(&KINDS), weighted(&TARGETS));
+        let kind = weighted(&KINDS);
+        let needs_a_move = matches!(kind, "freeze_guest" | "kill_guest" | "cut_path");
+        let target = weighted(if needs_a_move { &TARGETS[..2] } else { &TARGETS });
         let at = dice.random_range(0..span_ms);
         // From 10 ms to 5 s, evenly over the orders of magnitude, to straddle every timeout.
         let duration = (10.0 * 500f64.powf(dice.random())) as u32;

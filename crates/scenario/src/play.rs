@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures_util::future::join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use stillpoint_api::{Drain, Filter, Migration, Outcome, Size};
+use stillpoint_api::{Drain, Filter, Migration, Size};
 use stillpoint_history::{Event, History};
 use stillpoint_http::{Client, ClientConfig, new_request_id};
 use stillpoint_lab::{Cluster, host_name};
@@ -262,11 +262,7 @@ impl<'a> Performance<'a> {
     /// One that outlasts this has missed its deadline, which the history then shows.
     async fn await_last_migrations(&self) {
         let give_up = Instant::now() + self.scenario.longest_deadline() + Duration::from_secs(10);
-        let dead = self.damage.lock().dead.clone();
-        let is_over = |it: &Migration| match it.outcome {
-            Some(Outcome::Committed) => it.activated || dead.contains(&it.to),
-            outcome => outcome.is_some(),
-        };
+        let is_over = |it: &Migration| it.landed.is_some();
         while !self.look_at_migrations().await.is_some_and(|all| all.iter().all(is_over))
             && Instant::now() < give_up
         {

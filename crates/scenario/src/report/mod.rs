@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use serde::Serialize;
-use stillpoint_api::{Blocker, Code, Guest, Migration, Outcome};
+use stillpoint_api::{Blocker, Code, Guest, Landed, Migration, Outcome};
 use stillpoint_history::Violation;
 use stillpoint_lab::SwitchStats;
 
@@ -36,6 +36,8 @@ pub struct Report {
     pub moved: usize,
     pub left: usize,
     pub lost: usize,
+    /// Those of the lost that `guest recover` can bring back.
+    pub saved: usize,
     pub committed: usize,
     pub aborted: usize,
     pub peak_in_flight: u64,
@@ -178,6 +180,7 @@ impl Report {
             moved: moved.len(),
             left: left.len(),
             lost: evidence.last_looks.iter().filter(|look| look.is_none()).count(),
+            saved: evidence.migrations.iter().filter(|it| it.landed == Some(Landed::Saved)).count(),
             committed: evidence.ended(Outcome::Committed).count(),
             aborted: evidence.ended(Outcome::Aborted).count(),
             peak_in_flight: links.peak_in_flight(),

@@ -62,7 +62,9 @@ impl Report {
             f,
             self.blockers.iter().map(|it| format!("{} on {}: {}", it.guest, it.host, it.reason)),
         )?;
-        row(f, "Guests", format!("{moved} of {to_move} moved, {left} left, {lost} lost"))?;
+        let saved =
+            if self.saved > 0 { format!(", of which {} saved", self.saved) } else { String::new() };
+        row(f, "Guests", format!("{moved} of {to_move} moved, {left} left, {lost} lost{saved}"))?;
         let in_flight = format!("at most {peak_in_flight} in flight");
         row(f, "Migrations", format!("{committed} committed, {aborted} aborted, {in_flight}"))?;
         list(f, self.abort_reasons.iter().map(|(reason, count)| format!("{count} x {reason}")))?;
