@@ -1,0 +1,145 @@
+//! Where one guest goes. Only a sample of the hosts is weighed, unless none of those will do.
+
+use std::collections::BTreeSet;
+
+use crate::evacuate::Step;
+use crate::fleet::{Fleet, Standing};
+
+/// Weighed from the top of each index, and from each list.
+const FROM_AN_INDEX: usize = 6;
+const FROM_A_LIST: usize = 64;
+
+/// Tried for a guest that the sample has no place for.
+pub(crate) const LAST_RESORT: usize = 2048;
+
+/// A destination whose link has under this share of the source's link is slow.
+const SLOW_SHARE: u64 = 3;
+
+/// What a drain says of destinations.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Terms {
+    pub preferred: BTreeSet<usize>,
+    pub avoided: BTreeSet<usize>,
+    /// Taken only if no other will do.
+    pub shunned: BTreeSet<usize>,
+}
+
+/// What decides between hosts that are otherwise as good.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Fit {
+    /// A link that the source has to itself, and so the shortest night.
+    Idlest,
+    /// The most room, which spreads each size over all links.
+    Loosest,
+    /// The least room, which keeps large holes for large guests.
+    Tightest,
+}
+
+impl Fleet {
+    pub(crate) fn is_allowed(&self, host: usize, terms: &Terms) -> bool {
+        self.hosts[host].standing != Standing::Closed && !terms.avoided.contains(&host)
+    }
+
+    /// `earlier` are the steps that its source has so far, and `rest` the bytes that it has left.
+    pub(crate) fn choose(
+        &self,
+        guest: usize,
+        terms: &Terms,
+        fit: Fit,
+        earlier: &[Step],
+        rest: u64,
+    ) -> Option<usize> {
+        let (from, bytes) = (self.guests[guest].host, self.guests[guest].bytes);
+        let mut own: Vec<(usize, u64)> = Vec::new();
+        for step in earlier.iter().rev().take(FROM_A_LIST) {
+            match own.iter_mut().find(|(host, _)| *host == step.to) {
+                Some((_, sum)) => *sum += self.guests[step.guest].bytes,
+                None => own.push((step.to, self.guests[step.guest].bytes)),
+            }
+        }
+        let rank = |index: usize| {
+            let host = &self.hosts[index];
+            let own_bytes = own.iter().find(|(other, _)| *other == index).map(|(_, sum)| *sum);
+            let is_shunned =
+                terms.shunned.contains(&index) || self.guests[guest].shuns.contains(&index);
+            let rate = self.path_bytes_s(index, index);
+            let is_slow = rate < self.path_bytes_s(from, from) / SLOW_SHARE;
+            let link_ms = || {
+                let is_shared = host.inbound_bytes > own_bytes.unwrap_or(0);
+                if is_shared || is_slow {
+                    (host.inbound_bytes + bytes) as f64 * 1e3 / rate as f64
+                } else {
+                    0.0
+                }
+            };
+            let (busy, room) = match fit {
+                Fit::Idlest if own_bytes.is_some() && !is_slow => (link_ms().ceil() as u64, 0),
+                Fit::Idlest => (link_ms().ceil() as u64, u64::MAX - host.free_bytes),
+                Fit::Loosest => (0, u64::MAX - host.free_bytes),
+                Fit::Tightest => (0, host.free_bytes),
+            };
+            let is_lax = fit != Fit::Tightest;
+            let is_other = is_lax && !terms.preferred.contains(&index);
+            let leaves = is_lax && self.leaves_rack(from, index);
+            // One that takes the whole rest is worth changing to only at the start.
+            let is_short = fit == Fit::Idlest && own.is_empty() && host.free_bytes < rest;
+            (is_shunned, is_other, host.is_waiting(), leaves, busy, is_short, room, index)
+        };
+        let best_of = |hosts: &mut dyn Iterator<Item = usize>| {
+            let mut best = None;
+            for host in hosts.filter(|host| *host != from && self.has_room(*host, bytes, terms)) {
+                let rank = rank(host);
+                if best.is_none_or(|best| rank < best) && self.check(guest, host).is_ok() {
+                    best = Some(rank);
+                }
+            }
+            best
+        };
+        let sampled = own.iter().map(|(host, _)| *host).chain(self.sample(guest, terms, fit));
+        match best_of(&mut { sampled }) {
+            Some((false, .., host)) => Some(host),
+            sampled => {
+                let wider = best_of(&mut self.all_with_room(guest));
+                wider.into_iter().chain(sampled).min().map(|(.., host)| host)
+            }
+        }
+    }
+
+    fn has_room(&self, host: usize, bytes: u64, terms: &Terms) -> bool {
+        self.hosts[host].free_bytes >= bytes && self.is_allowed(host, terms)
+    }
+
+    fn sample(&self, guest: usize, terms: &Terms, fit: Fit) -> impl Iterator<Item = usize> {
+        let (from, bytes) = (self.guests[guest].host, self.guests[guest].bytes);
+        let usable = move |host: &usize| self.has_room(*host, bytes, terms);
+        // Each source enters a list at a place of its own, so that they do not all meet.
+        let mates = self.rack_mates(from);
+        let (before, after) = mates.split_at(mates.partition_point(|host| *host < from));
+        let mates = after.iter().chain(before).copied().take(LAST_RESORT).filter(usable);
+        let start = from.wrapping_mul(0x9e37_79b9) % self.hosts.len();
+        let preferred = terms.preferred.range(start..).chain(terms.preferred.range(..start));
+        let preferred = preferred.copied().take(LAST_RESORT).filter(usable);
+        let indexed = [false, true].into_iter().flat_map(move |waits| {
+            let mut by_room = self.by_room.range((waits, bytes, 0)..=(waits, u64::MAX, usize::MAX));
+            let by_room = std::iter::from_fn(move || match fit {
+                Fit::Tightest => by_room.next(),
+                _ => by_room.next_back(),
+            });
+            let by_load = self.by_load.range((waits, 0, std::cmp::Reverse(u64::MAX), 0)..);
+            let by_load = by_load.map(|(.., host)| *host).take(FROM_A_LIST).filter(usable);
+            let by_room = by_room.map(|(.., host)| *host).take(FROM_A_LIST).filter(usable);
+            by_room.take(FROM_AN_INDEX).chain(by_load.take(FROM_AN_INDEX))
+        });
+        mates.take(FROM_A_LIST).chain(preferred.take(FROM_A_LIST)).chain(indexed)
+    }
+
+    fn all_with_room(&self, guest: usize) -> Box<dyn Iterator<Item = usize> + '_> {
+        if let Some(labelled) = self.labelled_for(guest) {
+            return Box::new(labelled.iter().copied());
+        }
+        let bytes = self.guests[guest].bytes;
+        let ranges = [false, true]
+            .map(|waits| self.by_room.range((waits, bytes, 0)..=(waits, u64::MAX, usize::MAX)));
+        Box::new(ranges.into_iter().flatten().map(|(.., host)| *host))
+    }
+}

@@ -1,0 +1,244 @@
+//! Hosts and guests as a plan sees them, with the indexes that keep a choice from walking the fleet.
+
+use std::cell::OnceCell;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::links::ASSUMED_BYTES_S;
+use crate::rules::{Breach, Labels, Needs, Offer, RACK, Spread, check};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Standing {
+    #[default]
+    Open,
+    /// It takes guests, but a rollout will empty it again.
+    Waiting,
+    Closed,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Host {
+    pub name: String,
+    pub labels: Labels,
+    pub standing: Standing,
+    pub memory_bytes: u64,
+    pub free_bytes: u64,
+    /// None is no limit.
+    pub free_vcpus: Option<u32>,
+    pub link_bytes_s: Option<u64>,
+    /// What is on its way to it, or planned to be.
+    pub inbound_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Mobility {
+    #[default]
+    Free,
+    /// It has a move under way or planned, and room for it.
+    Moving,
+    Pinned,
+    /// Its moves keep failing.
+    Failing,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Guest {
+    pub id: u128,
+    pub host: usize,
+    pub bytes: u64,
+    pub vcpus: u32,
+    pub requires: Labels,
+    /// Its group, and what that is spread by.
+    pub spread: Option<(String, String)>,
+    pub mobility: Mobility,
+    /// Hosts that it goes to only if no other will do.
+    pub shuns: Vec<usize>,
+}
+
+/// Hosts are known by their places in the list that it was made from, and guests by what
+/// [`add_guest`](Self::add_guest) returns.
+#[derive(Clone, Default)]
+pub struct Fleet {
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) guests: Vec<Guest>,
+    pub(crate) residents: Vec<Vec<usize>>,
+    rack_of: Vec<Option<usize>>,
+    racks: Vec<Rack>,
+    /// Where the members of each spread group are, or will be.
+    groups: BTreeMap<String, BTreeSet<(u128, usize)>>,
+    /// The hosts that take guests: whether they are waiting, and their room.
+    pub(crate) by_room: BTreeSet<(bool, u64, usize)>,
+    /// The same, the idlest link first.
+    pub(crate) by_load: BTreeSet<(bool, u64, Reverse<u64>, usize)>,
+    labelled: OnceCell<BTreeMap<(String, String), Vec<usize>>>,
+}
+
+#[derive(Clone)]
+struct Rack {
+    hosts: Vec<usize>,
+    uplink_bytes_s: Option<u64>,
+}
+
+impl Fleet {
+    /// `uplink` gives the rate of a rack's.
+    pub fn new(hosts: Vec<Host>, uplink: impl Fn(&str) -> Option<u64>) -> Self {
+        let (mut numbers, mut racks) = (BTreeMap::new(), Vec::new());
+        let mut file = |index, name: &'_ str, number: &mut Option<usize>| {
+            let number = *number.get_or_insert_with(|| {
+                racks.push(Rack { hosts: Vec::new(), uplink_bytes_s: uplink(name) });
+                racks.len() - 1
+            });
+            racks[number].hosts.push(index);
+            number
+        };
+        let rack_of = hosts.iter().enumerate().map(|(index, host)| {
+            host.labels.get(RACK).map(|name| file(index, name, numbers.entry(name).or_default()))
+        });
+        let rack_of = rack_of.collect();
+        let open = || hosts.iter().zip(0..).filter(|(host, _)| host.standing != Standing::Closed);
+        Self {
+            by_room: open().map(|(host, index)| host.room_key(index)).collect(),
+            by_load: open().map(|(host, index)| host.load_key(index)).collect(),
+            residents: vec![Vec::new(); hosts.len()],
+            hosts,
+            rack_of,
+            racks,
+            ..Self::default()
+        }
+    }
+
+    /// Its host's free room must already leave it out. Only a guest that is added can be moved, so
+    /// a large fleet needs just those of the hosts to empty, and of some that could make room.
+    pub fn add_guest(&mut self, guest: Guest) -> usize {
+        if let Some((group, _)) = &guest.spread {
+            self.add_member(group, guest.id, guest.host);
+        }
+        self.residents[guest.host].push(self.guests.len());
+        self.guests.push(guest);
+        self.guests.len() - 1
+    }
+
+    /// A host that has, or is getting, this member of a spread group.
+    pub fn add_member(&mut self, group: &str, id: u128, host: usize) {
+        match self.groups.get_mut(group) {
+            Some(places) => _ = places.insert((id, host)),
+            None => _ = self.groups.insert(group.to_owned(), [(id, host)].into()),
+        }
+    }
+
+    pub fn hosts(&self) -> &[Host] {
+        &self.hosts
+    }
+
+    pub fn guests(&self) -> &[Guest] {
+        &self.guests
+    }
+
+    /// The rate of the slowest link between two hosts.
+    pub fn path_bytes_s(&self, from: usize, to: usize) -> u64 {
+        let ends = [from, to].into_iter();
+        let racks = ends.clone().filter(|_| self.leaves_rack(from, to));
+        let uplinks = racks.filter_map(|host| self.racks[self.rack_of[host]?].uplink_bytes_s);
+        let links = ends.filter_map(|host| self.hosts[host].link_bytes_s);
+        links.chain(uplinks).min().unwrap_or(ASSUMED_BYTES_S).max(1)
+    }
+
+    pub fn set_standing(&mut self, host: usize, standing: Standing) {
+        self.change(host, |host| host.standing = standing);
+    }
+
+    pub(crate) fn leaves_rack(&self, from: usize, to: usize) -> bool {
+        self.rack_of[from] != self.rack_of[to]
+    }
+
+    pub(crate) fn rack_mates(&self, host: usize) -> &[usize] {
+        self.rack_of[host].map_or(&[], |rack| &self.racks[rack].hosts)
+    }
+
+    /// The hosts with the rarest of the labels that a guest requires, if it requires any.
+    pub(crate) fn labelled_for(&self, guest: usize) -> Option<&[usize]> {
+        let index = || {
+            let mut labelled: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+            for (index, host) in self.hosts.iter().enumerate() {
+                for label in host.labels.clone() {
+                    labelled.entry(label).or_default().push(index);
+                }
+            }
+            labelled
+        };
+        let lists = self.guests[guest].requires.iter().map(|(key, value)| {
+            let hosts = self.labelled.get_or_init(index).get(&(key.clone(), value.clone()));
+            hosts.map_or(&[][..], Vec::as_slice)
+        });
+        lists.min_by_key(|hosts| hosts.len())
+    }
+
+    pub(crate) fn check(&self, guest: usize, host: usize) -> Result<(), Breach> {
+        let (guest, host) = (&self.guests[guest], &self.hosts[host]);
+        let spread = guest.spread.as_ref().map(|(group, by)| Spread { group, by });
+        let needs =
+            Needs { bytes: guest.bytes, vcpus: guest.vcpus, requires: &guest.requires, spread };
+        let Host { name, labels, free_bytes, free_vcpus, .. } = host;
+        let offer = Offer { name, labels, free_bytes: *free_bytes, free_vcpus: *free_vcpus };
+        let places = spread.into_iter().flat_map(|spread| &self.groups[spread.group]);
+        let peers = places.filter(|(id, _)| *id != guest.id).map(|(_, host)| &self.hosts[*host]);
+        check(&needs, &offer, peers.map(|host| (host.name.as_str(), &host.labels)))
+    }
+
+    /// Puts a guest on another host, which must have the room.
+    pub(crate) fn shift(&mut self, guest: usize, to: usize) {
+        let Guest { id, host: from, bytes, vcpus, .. } = self.guests[guest];
+        self.change(from, |host| host.give_back(bytes, vcpus));
+        self.change(to, |host| host.take(bytes, vcpus));
+        self.residents[from].retain(|other| *other != guest);
+        self.residents[to].push(guest);
+        self.guests[guest].host = to;
+        self.set_member(guest, (id, from), false);
+        self.set_member(guest, (id, to), true);
+    }
+
+    pub(crate) fn set_member(&mut self, guest: usize, place: (u128, usize), is_there: bool) {
+        let group = self.guests[guest].spread.as_ref();
+        if let Some(places) = group.and_then(|(group, _)| self.groups.get_mut(group)) {
+            _ = if is_there { places.insert(place) } else { places.remove(&place) };
+        }
+    }
+
+    /// The only way to change a host, so that the indexes cannot fall out of step.
+    pub(crate) fn change(&mut self, index: usize, change: impl FnOnce(&mut Host)) {
+        let host = &mut self.hosts[index];
+        if host.standing != Standing::Closed {
+            self.by_room.remove(&host.room_key(index));
+            self.by_load.remove(&host.load_key(index));
+        }
+        change(host);
+        if host.standing != Standing::Closed {
+            self.by_room.insert(host.room_key(index));
+            self.by_load.insert(host.load_key(index));
+        }
+    }
+}
+
+impl Host {
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.standing == Standing::Waiting
+    }
+
+    pub(crate) fn take(&mut self, bytes: u64, vcpus: u32) {
+        self.free_bytes -= bytes;
+        self.free_vcpus = self.free_vcpus.map(|free| free - vcpus);
+    }
+
+    pub(crate) fn give_back(&mut self, bytes: u64, vcpus: u32) {
+        self.free_bytes += bytes;
+        self.free_vcpus = self.free_vcpus.map(|free| free + vcpus);
+    }
+
+    fn room_key(&self, index: usize) -> (bool, u64, usize) {
+        (self.is_waiting(), self.free_bytes, index)
+    }
+
+    fn load_key(&self, index: usize) -> (bool, u64, Reverse<u64>, usize) {
+        (self.is_waiting(), self.inbound_bytes, Reverse(self.free_bytes), index)
+    }
+}

@@ -1,0 +1,159 @@
+//! Which waiting host to empty next, and how a whole rollout would go.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::choice::{Fit, Terms};
+use crate::evacuate::{Outcome, Plan};
+use crate::fleet::{Fleet, Mobility, Standing};
+use crate::refusal::{Refusal, Why};
+
+/// The plans that are compared for a turn.
+const COMPARED: usize = 4;
+
+/// The hosts that are looked at for one turn of a rehearsal, while others are down.
+const LOOKED_AT: usize = 16;
+
+#[derive(Debug, Default)]
+pub struct Choice {
+    /// It stays applied, and its host closed.
+    pub plan: Option<Plan>,
+    /// Of the hosts that were looked at. One that waits only for moves under way has no refusals.
+    pub refused: Vec<(usize, Vec<Refusal>)>,
+    /// Those that could be emptied, but not in the time.
+    pub too_slow: Vec<(usize, Duration)>,
+}
+
+/// Times count from the rollout's start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    pub host: usize,
+    pub start: Duration,
+    pub emptied: Duration,
+    pub moves: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Rehearsal {
+    /// By their starts.
+    pub turns: Vec<Turn>,
+    /// Until the last host has returned.
+    pub time: Duration,
+    pub moves: usize,
+    pub refused: Vec<(usize, Vec<Refusal>)>,
+}
+
+impl Fleet {
+    /// Of the first few in `waiting` that can be emptied `within` this time, the one with the fewest
+    /// bytes that would move twice or leave the rack; among equals, the heaviest.
+    pub fn next_host(&mut self, waiting: &[usize], terms: &Terms, within: Duration) -> Choice {
+        let (mut choice, mut ranks) = (Choice::default(), Vec::new());
+        for (number, host) in waiting.iter().copied().enumerate() {
+            let standing = self.hosts[host].standing;
+            self.set_standing(host, Standing::Closed);
+            match self.plan_turn(host, terms, choice.refused.len() < LOOKED_AT) {
+                Ok(plan) => {
+                    match plan.time <= within {
+                        true => ranks.push((self.waste(&plan), Reverse(plan.time), number)),
+                        false => choice.too_slow.push((host, plan.time)),
+                    }
+                    self.withdraw(&plan);
+                }
+                Err(refusals) => choice.refused.push((host, refusals)),
+            }
+            self.set_standing(host, standing);
+            if ranks.len() == COMPARED {
+                break;
+            }
+        }
+        if let Some((.., number)) = ranks.into_iter().min() {
+            self.set_standing(waiting[number], Standing::Closed);
+            choice.plan = self.plan_turn(waiting[number], terms, true).ok();
+        }
+        choice
+    }
+
+    /// Gives `hosts` their turns, `max_down` at a time. Each returns empty after `patch_time`.
+    pub fn rehearse(
+        mut self,
+        hosts: &[usize],
+        terms: &Terms,
+        max_down: usize,
+        patch_time: Duration,
+    ) -> Rehearsal {
+        for host in hosts {
+            if self.hosts[*host].standing == Standing::Open {
+                self.set_standing(*host, Standing::Waiting);
+            }
+        }
+        let (mut rehearsal, mut waiting) = (Rehearsal::default(), VecDeque::from(hosts.to_vec()));
+        // Each host that is down has one event: its plan ends, or it returns.
+        let mut events: BTreeMap<(Duration, usize), Option<Plan>> = BTreeMap::new();
+        loop {
+            while events.len() < max_down && !waiting.is_empty() {
+                let count = if events.is_empty() { waiting.len() } else { LOOKED_AT };
+                let next: Vec<usize> = waiting.iter().copied().take(count).collect();
+                let Choice { plan, refused, .. } = self.next_host(&next, terms, Duration::MAX);
+                let chosen = plan.as_ref().map(|plan| plan.host);
+                for host in refused.iter().map(|(host, _)| *host).chain(chosen) {
+                    let place = waiting.iter().position(|other| *other == host);
+                    let host = place.and_then(|place| waiting.remove(place));
+                    waiting.extend(host.filter(|host| Some(*host) != chosen));
+                }
+                let Some(plan) = plan else {
+                    if events.is_empty() {
+                        rehearsal.refused = refused;
+                    }
+                    break;
+                };
+                let (host, start, moves) = (plan.host, rehearsal.time, plan.steps.len());
+                rehearsal.turns.push(Turn { host, start, emptied: start + plan.time, moves });
+                rehearsal.moves += moves;
+                events.insert((start + plan.time, host), Some(plan));
+            }
+            let Some(((time, host), plan)) = events.pop_first() else { return rehearsal };
+            rehearsal.time = time;
+            match plan {
+                Some(plan) => {
+                    self.finish(&plan);
+                    events.insert((time.saturating_add(patch_time), host), None);
+                }
+                None => self.set_standing(host, Standing::Open),
+            }
+        }
+    }
+
+    /// A host with a guest that cannot move gets no turn.
+    fn plan_turn(&mut self, host: usize, terms: &Terms, tries_hard: bool) -> Outcome {
+        let mut is_filling = false;
+        let stays = self.residents[host].iter().filter_map(|&guest| {
+            let why = match self.guests[guest].mobility {
+                Mobility::Pinned => Why::Pinned,
+                Mobility::Failing => Why::Failing,
+                mobility => {
+                    is_filling |= mobility == Mobility::Moving;
+                    return None;
+                }
+            };
+            Some(Refusal { guest, why })
+        });
+        let stays: Vec<Refusal> = stays.collect();
+        if !stays.is_empty() || is_filling || self.hosts[host].inbound_bytes > 0 {
+            return Err(stays);
+        }
+        self.plan(host, terms, Fit::Idlest, tries_hard)
+    }
+
+    fn waste(&self, plan: &Plan) -> u64 {
+        let waste = plan.steps.iter().map(|step| {
+            let faults = [
+                step.from != plan.host,
+                self.hosts[step.to].is_waiting(),
+                self.leaves_rack(step.from, step.to),
+            ];
+            self.guests[step.guest].bytes * faults.into_iter().map(u64::from).sum::<u64>()
+        });
+        waste.sum()
+    }
+}
