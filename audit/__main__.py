@@ -8,7 +8,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from audit.lab import LINK, LINKS_BIT_S, Lab
+from audit import network
+from audit.lab import LINK, LINKS_BIT_S, Lab, has_steps
 from audit.record import Expectation, Recorder, load
 from audit.report import report
 from audit.run import run
@@ -30,6 +31,9 @@ def main() -> int:
     if options.record:
         return 0 if report(load(options.record)) else 1
 
+    if not has_steps(options.binary.resolve()):
+        parser.error(f"{options.binary} must be built with --features failpoints")
+    no_network = network.isolate()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="stillpoint-audit-"))
     print(
@@ -47,6 +51,8 @@ def main() -> int:
         shutil.rmtree(folder / "old-disks", ignore_errors=True)
     what = "SIGTERM ends every process"
     recorder.add(Expectation("the lab ends", what, not left, time.monotonic(), str(left)))
+    if no_network:
+        print(f"LEFT OUT: all dropped packets, which need user namespaces and nft: {no_network}")
     passed = report(load(folder / "record.jsonl"))
     if passed and not options.keep:
         shutil.rmtree(folder)

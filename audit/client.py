@@ -20,10 +20,13 @@ ROUTES = {
     "checksum": "GET /v1/guests/{}/checksum",
     "history": "GET /v1/guests/{}/history",
     "delete": "DELETE /v1/guests/{}",
+    "meter": "GET /v1/guests/{}/meter",
+    "recover": "POST /v1/guests/{}/recover",
     "create": "POST /v1/guests",
     "guests": "GET /v1/guests",
     "restore": "POST /v1/snapshots/{}/restore",
     "guest_snapshots": "GET /v1/snapshots?guest={}",
+    "snapshots": "GET /v1/snapshots",
     "delete_snapshot": "DELETE /v1/snapshots/{}",
     "migrate": "POST /v1/migrations",
     "migration": "GET /v1/migrations/{}",
@@ -37,9 +40,11 @@ ROUTES = {
     "cordon": "POST /v1/hosts/{}/cordon",
     "uncordon": "POST /v1/hosts/{}/uncordon",
     "retire": "POST /v1/hosts/{}/retire",
+    "excuse": "POST /v1/hosts/{}/excuse",
     "certificate": "GET /v1/hosts/{}/certificate",
     "revoke_host": "POST /v1/hosts/{}/revoke",
     "new_token": "POST /v1/tokens",
+    "tokens": "GET /v1/tokens",
     "revoke": "POST /v1/tokens/{}/revoke",
     "ready": "GET /readyz",
 }
@@ -112,7 +117,7 @@ class Client:
             reply = {"no_answer": repr(error)}
             took = timeout if isinstance(error, TimeoutError) else 0.0
         done = time.monotonic()
-        call = Call(verb, subject, via, body, sent, done, took, status, content_type, reply)
+        call = Call(verb, subject, via, body, sent, done, took, status, content_type, reply, token)
         self._recorder.add(call)
         return call
 

@@ -1,18 +1,26 @@
-"""Breaks nodes from outside, with signals and by replacing their data folders."""
+"""Breaks nodes from outside: with signals, by replacing their folders, and by dropping packets."""
 
 import shutil
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from audit import network
 from audit.lab import Lab, Node
 from audit.processes import Handle, children_of, guest_processes, handle_of
 from audit.record import Expectation, Fault, Recorder
 
 FREEZES = ("freeze", "freeze_daemon", "freeze_guests")
-KILLS = ("kill", "power_off", "empty_disk", "old_disk")
+POWER_CUTS = ("power_off", "reimage")
+DISK_LOSSES = ("empty_disk", "old_disk", "reimage")
+KILLS = ("kill", "empty_disk", "old_disk", *POWER_CUTS)  # Of the daemon.
+STOPS_DAEMON = ("freeze", "freeze_daemon", *KILLS)
+PROCESS_FAULTS = ("kill_guest", "freeze_guest")
+PARTITIONS = ("partition", "mute", "deafen")
+CUTS = (*PARTITIONS, "cut_path", "cut_ledger")
+DEADLY = ("kill_guest", *POWER_CUTS)  # To guests.
 
 
 class Faults:
@@ -20,80 +28,118 @@ class Faults:
         self.lab = lab
         self._recorder = recorder
 
+    def can(self, kind: str) -> bool:
+        return kind not in CUTS or network.is_isolated()
+
     @contextmanager
-    def during(self, kind: str, *names: str) -> Iterator[None]:
-        """Keeps the nodes broken for the length of the block."""
+    def during(self, kind: str, *names: str, guest: str = "") -> Iterator[None]:
+        """Keeps the nodes broken for the length of the block. `guest` spares all other guests."""
         nodes = [self.lab.nodes[name] for name in names]
-        whole_ledger = list(names) == (self.lab.names("ledger") or self.lab.names("controller"))
+        whole_ledger = sorted(names) == self.lab.ledger_nodes()
         began = time.monotonic()
         self.expect_alive(*names)
-        stopped = [] if kind == "freeze_guests" else [node.process for node in nodes]
-        stop(stopped)
-        stopped += [etcd for it in nodes if it.role == "ledger" for etcd in children_of(it.process)]
-        guests = self._guests_on(names) if kind in ("freeze", "freeze_guests", "power_off") else []
-        stopped += [handle for _, handle in guests]
-        stop(stopped)
-        if kind in KILLS:
-            for process in stopped:
-                process.kill()
-        if kind == "power_off":
-            # One that the daemon had only forked did not look like a guest yet.
-            for guest, handle in self._guests_on(names):
-                handle.kill()
-                guests.append((guest, handle))
-        struck = time.monotonic()
-        try:
-            for node in nodes:
-                self._change_disk(kind, node)
-                if whole_ledger and kind == "empty_disk":
-                    # docs/deployment.md: without this, members wait for a majority that has disks.
-                    identity = Path(node.argv[node.argv.index("--identity") + 1])
-                    (identity / "etcd-formed").unlink(missing_ok=True)
-            yield
-        finally:
-            if kind in KILLS:
+        stopped, guests = self._stop(kind, nodes, guest)
+        with ExitStack() as cuts:
+            # A machine without power resets no connection.
+            if kind in CUTS or (kind in POWER_CUTS and network.is_isolated()):
+                cuts.enter_context(network.dropping(self._paths(kind, nodes)))
+            if kind in (*KILLS, *DEADLY):
+                for process in stopped:
+                    process.kill()
+            if kind in POWER_CUTS:
+                # One that the daemon had only forked did not look like a guest yet.
+                for forked, handle in self._guests_on(nodes):
+                    handle.kill()
+                    guests.append((forked, handle))
+            struck = time.monotonic()
+            try:
                 for node in nodes:
-                    self.lab.restart(node)
-            for process in stopped:
-                process.send(signal.SIGCONT)
-            self._recorder.add(
-                Fault(
-                    kind,
-                    nodes[0].role,
-                    list(names),
-                    began,
-                    struck,
-                    time.monotonic(),
-                    killed_guests=[guest for guest, _ in guests if kind == "power_off"],
-                    ledger_forgot=whole_ledger and kind in ("empty_disk", "old_disk"),
+                    self._change_disk(kind, node, whole_ledger)
+                yield
+            finally:
+                healing = time.monotonic()
+                cuts.close()
+                if kind in KILLS:
+                    for node in nodes:
+                        self.lab.restart(node)
+                for process in stopped:
+                    process.send(signal.SIGCONT)
+                self._recorder.add(
+                    Fault(
+                        kind,
+                        nodes[0].role,
+                        list(names),
+                        began,
+                        struck,
+                        healing,
+                        time.monotonic(),
+                        killed_guests=[victim for victim, _ in guests if kind in DEADLY],
+                        ledger_forgot=whole_ledger and kind in DISK_LOSSES,
+                    )
                 )
-            )
 
     def expect_alive(self, *names: str) -> None:
         for name in names:
             alive, now = not self.lab.nodes[name].process.has_ended(), time.monotonic()
             self._recorder.add(Expectation("no node ends by itself", name, alive, now, ""))
 
-    def keep_disk(self, node: Node) -> None:
-        """Copies the disk of a node that is not running, for a later `old_disk`."""
-        replace_folder(self._old_disk(node), node.data_dir)
+    def keep_disks(self, *names: str) -> None:
+        """Copies the nodes' disks as of one instant, for a later `old_disk`."""
+        with self.during("freeze_daemon", *names):
+            for name in names:
+                replace_folder(self._old_disk(name), self.lab.nodes[name].data_dir)
 
-    def _old_disk(self, node: Node) -> Path:
-        return self.lab.folder.parent / "old-disks" / node.name
+    def _stop(
+        self, kind: str, nodes: list[Node], guest: str
+    ) -> tuple[list[Handle], list[tuple[str, Handle]]]:
+        """Returns every process that it stopped, and the guests' among them."""
+        stopped = []
+        if kind in STOPS_DAEMON:
+            stopped = [node.process for node in nodes]
+            stop(stopped)
+            for node in nodes:
+                stopped += children_of(node.process) if node.role == "ledger" else []
+        guests = []
+        if kind in ("freeze", "freeze_guests", *PROCESS_FAULTS, *POWER_CUTS):
+            guests = self._guests_on(nodes, guest if kind in PROCESS_FAULTS else "")
+        stopped += [handle for _, handle in guests]
+        stop(stopped)
+        return stopped, guests
 
-    def _change_disk(self, kind: str, node: Node) -> None:
-        if kind == "kill":
-            self.keep_disk(node)
-        elif kind == "empty_disk":
+    def _paths(self, kind: str, nodes: list[Node]) -> list[tuple[str, str]]:
+        if kind == "cut_path":
+            nodes, others = nodes[:1], nodes[1:]
+        elif kind == "cut_ledger":
+            others = [self.lab.nodes[name] for name in self.lab.names("ledger")]
+        else:
+            others = [node for node in self.lab.nodes.values() if node not in nodes]
+        sent = [(node.address, other.address) for node in nodes for other in others]
+        received = [(receiver, sender) for sender, receiver in sent]
+        return {"mute": sent, "deafen": received}.get(kind, sent + received)
+
+    def _old_disk(self, name: str) -> Path:
+        return self.lab.folder.parent / "old-disks" / name
+
+    def _change_disk(self, kind: str, node: Node, whole_ledger: bool) -> None:
+        # etcd's copies stay of one age: a majority of different stores needs an operator.
+        if kind == "kill" and (node.role != "ledger" or whole_ledger):
+            replace_folder(self._old_disk(node.name), node.data_dir)
+        elif kind in ("empty_disk", "reimage"):
             shutil.rmtree(node.data_dir, ignore_errors=True)
         elif kind == "old_disk":
-            replace_folder(node.data_dir, self._old_disk(node))
+            replace_folder(node.data_dir, self._old_disk(node.name))
+        if kind in POWER_CUTS:
+            self.lab.empty_runtime_folder(node)
+        if whole_ledger and kind == "empty_disk":
+            # docs/deployment.md: without this, members wait for a majority that has disks.
+            (Path(node.option("--identity")) / "etcd-formed").unlink(missing_ok=True)
 
-    def _guests_on(self, hosts: tuple[str, ...]) -> list[tuple[str, Handle]]:
+    def _guests_on(self, hosts: list[Node], guest: str = "") -> list[tuple[str, Handle]]:
         return [
             (process.guest, handle)
             for process in guest_processes(self.lab.cluster)
-            if process.host in hosts and (handle := handle_of(process))
+            if any(process.host == host.name for host in hosts) and guest in ("", process.guest)
+            if (handle := handle_of(process))
         ]
 
 

@@ -6,11 +6,23 @@ from typing import Any
 
 from audit.drills.calm import BORN_PAUSED
 from audit.history import MIGRATION_LISTS, History
-from audit.record import Call, Copy, Event, Fault, Json, Rivalry
-from audit.rules import RULES, fleet, holds, moves, order, replies
+from audit.record import Ambush, Call, Copy, Event, Fault, Json, Rivalry
+from audit.rules import (
+    RULES,
+    absence,
+    access,
+    cordons,
+    fleet,
+    handoffs,
+    holds,
+    moves,
+    order,
+    replies,
+)
 from audit.rules.tally import Rule, apply
 
 Forgery = Callable[[Event], Event | None]  # Returning None drops the event.
+ABORTED = {"outcome": "aborted", "reason": "forged", "activated": False}
 
 
 def edit(verb: str, when: Callable[[Call], object] = bool, **changes: Any) -> Forgery:
@@ -32,6 +44,64 @@ def swap_refusal(code: str, status: int, reply: Json) -> Forgery:
         return event
 
     return forge
+
+
+def swap_verb(verb: str, **changes: Any) -> Forgery:
+    """Changes every call of a verb, whatever its answer was."""
+    return lambda it: replace(it, **changes) if isinstance(it, Call) and it.verb == verb else it
+
+
+def refuse(verb: str, code: str) -> Forgery:
+    return swap_verb(verb, status=409, reply={"code": code})
+
+
+def drop(verb: str) -> Forgery:
+    return lambda it: None if isinstance(it, Call) and it.verb == verb else it
+
+
+def edit_moves(told: str, **changes: Any) -> Forgery:
+    """Changes each migration that landed so in every reply, so that no two replies differ."""
+
+    def change(move: Json) -> Json:
+        return move | changes if move.get("landed") == told else move
+
+    def forge(event: Event) -> Event:
+        if not (isinstance(event, Call) and event.ok):
+            return event
+        if event.verb in MIGRATION_LISTS:
+            return replace(
+                event, reply={"migrations": list(map(change, event.reply["migrations"]))}
+            )
+        return replace(event, reply=change(event.reply))
+
+    return forge
+
+
+def never_rescued(event: Event) -> Event | None:
+    return drop("recover")(edit("look", rescued=None)(event) or event)
+
+
+def only_the_process_died(event: Event) -> Event:
+    return replace(event, destination_fault="kill_guest") if isinstance(event, Ambush) else event
+
+
+def copies_arrive(event: Event) -> Event:
+    return replace(event, first_seen=0) if isinstance(event, Copy) else event
+
+
+def only_own_cordons(call: Call) -> list[Json]:
+    return [
+        host | {"cordons": [it for it in host["cordons"] if it["owner"] == "admin"]}
+        for host in call.reply["hosts"]
+    ]
+
+
+def retired(call: Call) -> list[Json]:
+    return [host | {"state": "retired"} for host in call.reply["hosts"]]
+
+
+def much_longer(call: Call) -> list[float]:
+    return [blackout + 1000 for blackout in call.reply["blackouts_ms"]]
 
 
 def slow(event: Event) -> Event:
@@ -62,6 +132,13 @@ def no_faults_and_no_outcome(event: Event) -> Event | None:
     return None if isinstance(event, Fault) else edit("migration", outcome=None)(event)
 
 
+def all_are_forced(event: Event) -> Event:
+    """So that the cordons which rightly stayed should have gone."""
+    if isinstance(event, Call) and event.verb == "uncordon":
+        return replace(event, body={"request_id": event.request_id, "force": True})
+    return event
+
+
 def copies_stay(event: Event) -> Event:
     return replace(event, last_seen=float("inf")) if isinstance(event, Copy) else event
 
@@ -88,20 +165,6 @@ def migration_of_nobody(event: Event) -> Event:
 
 def five_final_pauses(call: Call) -> list[Json]:
     return [{"what": "held", "kind": "migration", "holder": "m", "epoch": e} for e in range(5)]
-
-
-def disown_moves(event: Event) -> Event:
-    """Consistently, so that only the guests' histories contradict it."""
-
-    def disown(move: Json) -> Json:
-        aborted = {"outcome": "aborted", "reason": "forged", "activated": False}
-        return move | aborted if move["outcome"] == "committed" else move
-
-    if not (isinstance(event, Call) and event.ok):
-        return event
-    if event.verb in MIGRATION_LISTS:
-        return replace(event, reply={"migrations": list(map(disown, event.reply["migrations"]))})
-    return replace(event, reply=disown(event.reply)) if "outcome" in event.reply else event
 
 
 def stray_hold(epoch: int, born_paused: bool) -> Forgery:
@@ -134,7 +197,7 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("no verdict", moves.end_by_deadline, no_faults_and_no_outcome),
     ("a fifth final pause", moves.final_pauses_are_few, edit("history", events=five_final_pauses)),
     ("an abort that moved", moves.outcome_is_true, edit("migration", outcome="aborted")),
-    ("an abort that arrived", moves.outcome_is_true, disown_moves),
+    ("an abort that arrived", moves.outcome_is_true, edit_moves("destination", **ABORTED)),
     ("two running copies", moves.one_copy_executes, both_run),
     ("a second start", moves.one_copy_executes, edit("look", pid=tick)),
     ("a lost write", moves.checksums_agree, edit("checksum", memory="0")),
@@ -150,7 +213,7 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("an epoch used twice", order.epochs_are_fresh, edit("pause", epoch=1)),
     ("a lost reboot", order.reboots_run_once, edit("look", reboots=0)),
     ("a repeated reboot", order.reboots_run_once, edit("look", reboots=tick)),
-    ("a loss without cause", fleet.lost_only_with_machine, no_power_cut),
+    ("a loss without cause", absence.lost_is_true, no_power_cut),
     ("life after deletion", fleet.deleted_stays_deleted, early_deletes),
     (
         "a deletion forgotten",
@@ -160,8 +223,33 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a deleted guest's migration", fleet.deleted_is_not_moved, migration_of_nobody),
     ("a move after deletion", fleet.deleted_is_not_moved, slow_early_deletes),
     ("a wrong snapshot", fleet.snapshots_restore, edit("snapshot", checksum="0")),
-    ("a forgotten cordon", fleet.cordons_last, edit("hosts", hosts=uncordoned)),
-    ("a copy on a safe host", fleet.safe_means_empty, copies_stay),
+    ("a forgotten cordon", cordons.last_until_ended, edit("hosts", hosts=uncordoned)),
+    ("a copy on a safe host", cordons.safe_stays_empty, copies_stay),
+    ("a guest for a safe host", cordons.safe_stays_empty, copies_arrive),
+    ("another's cordon ended", cordons.last_until_ended, edit("hosts", hosts=only_own_cordons)),
+    ("a cordon that returns", cordons.stay_ended, all_are_forced),
+    ("an arrival denied", handoffs.landed_is_true, edit_moves("destination", landed="source")),
+    ("an arrival invented", handoffs.landed_is_true, edit_moves("source", landed="destination")),
+    ("a loss invented", handoffs.landed_is_true, edit_moves("destination", landed="lost")),
+    ("a short blackout", handoffs.blackout_is_true, edit("meter", blackouts_ms=much_longer)),
+    ("a hidden overrun", handoffs.blackout_is_true, edit_moves("source", overran=False)),
+    ("a last copy ended", handoffs.last_copy_is_kept, never_rescued),
+    ("a copy saved for nothing", handoffs.last_copy_is_kept, only_the_process_died),
+    ("a recovery without a jump", handoffs.recovery_is_true, edit("recover", epoch=9)),
+    ("a living guest recovered", handoffs.recovery_is_true, no_power_cut),
+    ("a loss that ends by itself", absence.lost_is_true, drop("recover")),
+    ("a silent host's guest not found", absence.not_found_is_true, drop("excuse")),
+    ("a snapshot not found", absence.not_found_is_true, refuse("restore", "not_found")),
+    ("a pause too late", absence.too_late_is_true, refuse("pause", "too_late")),
+    ("a snapshot too late", absence.too_late_is_true, drop("delete_snapshot")),
+    ("a revoked token accepted", access.revocations_hold, swap_refusal("unauthorized", 200, {})),
+    ("a good token refused", access.revocations_hold, drop("revoke")),
+    ("an unlisted token", access.tokens_are_listed, edit("tokens", tokens=[])),
+    ("a healthy host retired", access.retirements_are_true, swap_verb("retire", status=200)),
+    ("a host retired by nobody", access.retirements_are_true, edit("hosts", hosts=retired)),
+    ("a late wake", holds.late_commands_expire, edit("look", suspended_at=None)),
+    ("a stamp on two guests", fleet.stamps_differ, edit("pause", epoch=1)),
+    ("a list that hides a gap", fleet.snapshots_are_listed, edit("snapshots", unlisted=[])),
     ("a repeat that acts", replies.repeats_agree, edit("reboot", epoch=tick)),
     ("a second guest", replies.repeats_agree, edit("create", id=lambda c: str(tick(c)))),
     ("a wrong state", replies.state_is_derived, edit("look", state="running")),

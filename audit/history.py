@@ -7,7 +7,8 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
-from audit.record import Call, Copy, Event, Expectation, Fault, Json, Rivalry
+from audit.faults import DISK_LOSSES
+from audit.record import Ambush, Call, Copy, Event, Expectation, Fault, Json, Rivalry
 
 # docs/lab.md: a deadline waits while the control plane is disturbed, and for this long afterwards.
 RECOVERY_S = 5.0
@@ -59,13 +60,35 @@ def within(calls: list[Call], start: float, end: float) -> Iterator[Call]:
             yield calls[index]
 
 
+def without_second_lives(calls: list[Call]) -> list[Call]:
+    """Drops the calls on a guest from the loss on, if it was seen to run past its saved copy.
+
+    Its recovery rightly loses commands and writes. Every other recovery must lose nothing.
+    """
+    reached: dict[str, int] = defaultdict(int)
+    rolled_back = set()
+    kept = []
+    for call in calls:
+        if rescued := call.reply.get("rescued"):
+            if reached[call.subject] > int(rescued.rpartition(".")[2]):
+                rolled_back.add(call.subject)
+        elif call.ok and call.verb != "recover":
+            reached[call.subject] = max(reached[call.subject], call.reply.get("epoch") or 0)
+        if call.subject not in rolled_back or call.verb in ("recover", "delete") or rescued:
+            kept.append(call)
+    return kept
+
+
 class History:
     def __init__(self, events: list[Event]) -> None:
-        self.calls = sorted((e for e in events if isinstance(e, Call)), key=lambda call: call.sent)
+        calls = sorted((e for e in events if isinstance(e, Call)), key=lambda call: call.sent)
+        self.calls = without_second_lives(calls)
+        self.ambushes = [e for e in events if isinstance(e, Ambush)]
         self.faults = [e for e in events if isinstance(e, Fault)]
         self.copies = [e for e in events if isinstance(e, Copy)]
         self.rivalries = [e for e in events if isinstance(e, Rivalry)]
         self.expectations = [e for e in events if isinstance(e, Expectation)]
+        self._firsts: dict[tuple[str, str, bool], float] = {}
         self.by_subject: dict[str, list[Call]] = defaultdict(list)
         self.commands: dict[str, Command] = defaultdict(list)
         # The successful looks at each guest that was not reported lost in them.
@@ -86,6 +109,27 @@ class History:
             if command[0].verb in verbs and (served := [call for call in command if call.ok]):
                 yield command, min(served, key=lambda call: call.done)
 
+    def first_sent(self, subject: str, verb: str, served: bool = False) -> float:
+        key = subject, verb, served
+        if key not in self._firsts:
+            calls = (c for c in self.by_subject[subject] if c.verb == verb and (c.ok or not served))
+            self._firsts[key] = next((call.sent for call in calls), math.inf)
+        return self._firsts[key]
+
+    def name_of(self, call: Call) -> str:
+        """The name of the token that it bore."""
+        return str(self.tokens[call.bearer]["name"]) if call.bearer else "admin"
+
+    def began(self, seen: Sighting) -> float:
+        """A time before the migration began."""
+        first = self.migrations[seen.fields["id"]][0]
+        if first.call.verb == "migrate":
+            return self.commands.get(first.call.request_id, [first.call])[0].sent
+        return self.drains_ordered.get(first.fields["drain"], 0)
+
+    def was_killed(self, guest: str, start: float, end: float) -> bool:
+        return any(guest in fault.killed_guests for fault in self.faults_during(start, end))
+
     def faults_during(self, start: float, end: float, roles: Iterable[str] = ()) -> list[Fault]:
         return [
             fault
@@ -98,7 +142,7 @@ class History:
 
     def disk_lost(self, node: str, start: float, end: float) -> bool:
         faults = self.faults_during(start, end)
-        return any(node in fault.nodes and fault.kind.endswith("_disk") for fault in faults)
+        return any(node in fault.nodes and fault.kind in DISK_LOSSES for fault in faults)
 
     def hosts_of(self, guest: str) -> set[str]:
         """Every host on which a reply or /proc showed the guest."""
@@ -112,6 +156,55 @@ class History:
     @cached_property
     def guests(self) -> dict[str, Call]:
         return {made.reply["id"]: made for _, made in self.granted("create", "restore")}
+
+    @cached_property
+    def hosts(self) -> set[str]:
+        return {name for fault in self.faults if fault.role == "host" for name in fault.nodes}
+
+    @cached_property
+    def tokens(self) -> dict[str, Json]:
+        return {call.reply["token"]: call.reply for call in self.served("new_token")}
+
+    @cached_property
+    def drains_ordered(self) -> dict[str, float]:
+        return {call.reply["id"]: command[0].sent for command, call in self.granted("drain")}
+
+    @cached_property
+    def recovered(self) -> set[str]:
+        return {call.subject for call in self.calls if call.reply.get("rescued")} | {
+            call.subject for call in self.served("recover")
+        }
+
+    @cached_property
+    def arrivals(self) -> dict[str, Call]:
+        """The migrations after whose final pause a guest's history shows it arriving."""
+        return {move: call for move, arrived, call in self._final_pauses if arrived}
+
+    @cached_property
+    def stays(self) -> dict[str, Call]:
+        """Those that had landed when a history ended their final pauses without an arrival."""
+        return {
+            move: call
+            for move, arrived, call in self._final_pauses
+            if not arrived
+            if any(it.fields["landed"] and it.call.done < call.sent for it in self.migrations[move])
+        }
+
+    @cached_property
+    def _final_pauses(self) -> list[tuple[str, bool, Call]]:
+        found: list[tuple[str, bool, Call]] = []
+        for call in self.served("history"):
+            # An arrival names no migration, but the final pause before it does.
+            arrived: dict[str, bool] = {}
+            move = ""
+            for event in call.reply["events"]:
+                if event["what"] == "held" and event["kind"] == "migration":
+                    move = event["holder"]
+                    arrived[move] = False
+                elif event["what"] == "arrived" and call.subject not in self.recovered:
+                    arrived[move] = True
+            found += [(move, did, call) for move, did in arrived.items() if move in self.migrations]
+        return found
 
     @cached_property
     def naming(self) -> dict[tuple[str, str, object], list[Call]]:

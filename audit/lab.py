@@ -2,12 +2,15 @@
 
 import json
 import math
+import os
+import shutil
 import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from audit.processes import Handle, command_line, command_lines, guest_processes
+from audit.processes import Handle, command_line, command_lines, guest_processes, open_files
 
 HOSTS = 4
 # Slow enough that a small guest's copy lasts long enough for faults to find it.
@@ -16,6 +19,8 @@ LINK = "100Mbit"
 LINKS_BIT_S = {"20Mbit": 2e7, LINK: 1e8, "2Gbit": 2e9, "10Gbit": 1e10, "unlimited": math.inf}
 HOST_MEMORY = "256MiB"
 START_S = 120
+REJOIN_S = 30
+SHARED_MEMORY = Path("/dev/shm")
 
 
 def is_fast(link: str) -> bool:
@@ -30,6 +35,14 @@ class Node:
     data_dir: Path
     argv: list[str]
     process: Handle
+    runtime_folders: str = ""  # A pattern for a host's folder in /dev/shm, whose end is random.
+
+    @property
+    def address(self) -> str:
+        return str(urlsplit(self.api).hostname)
+
+    def option(self, flag: str) -> str:
+        return self.argv[self.argv.index(flag) + 1]
 
 
 class Lab:
@@ -40,6 +53,7 @@ class Lab:
         self.link = LINK
         self.config = folder / "lab.json"
         self.cluster = ""  # Learnt from the first guest's command line.
+        self.step_socket = f"stillpoint-audit-{os.getpid()}"
         self.ca = ""
         self.token = ""
         self.nodes: dict[str, Node] = {}
@@ -67,9 +81,43 @@ class Lab:
                 node["argv"],
                 Handle(node["pid"]),
             )
+        for name in self.names("controller"):
+            # With it, a controller lets hosts join from its next start.
+            shutil.copy(self.folder / "identity/ca-key.pem", self.nodes[name].option("--identity"))
+        for name in self.names("host"):
+            host = self.nodes[name]
+            (folder,) = {it for it in open_files(host.process.pid) if it.parent == SHARED_MEMORY}
+            host.runtime_folders = folder.name.rpartition("-")[0] + "-*"
+            host.argv += ["--step-socket", self.step_socket]  # From its next start.
 
     def names(self, role: str) -> list[str]:
         return [node.name for node in self.nodes.values() if node.role == role]
+
+    def ledger_nodes(self) -> list[str]:
+        return self.names("ledger") or self.names("controller")
+
+    def empty_runtime_folder(self, host: Node) -> None:
+        for folder in SHARED_MEMORY.glob(host.runtime_folders):
+            shutil.rmtree(folder)
+
+    def reinstall(self, host: Node) -> None:
+        """Gives a host that is down a new key, as docs/recovery.md does after a retirement."""
+        invited = self.cli("invite", host.name, "--address", host.address)
+        site = self.folder.parent / "reinstalled"
+        shutil.rmtree(site, ignore_errors=True)
+        deadline = time.monotonic() + REJOIN_S
+        while (joined := self.cli("join", invited.stdout.strip(), "--dir", str(site))).returncode:
+            if "(unreachable)" not in joined.stderr or time.monotonic() > deadline:
+                raise RuntimeError(f"{host.name} cannot join: {invited.stderr} {joined.stderr}")
+            time.sleep(0.2)
+        shutil.copytree(site / "host", host.option("--identity"), dirs_exist_ok=True)
+
+    def cli(self, *words: str) -> "subprocess.CompletedProcess[str]":
+        argv = [str(self.binary), *words]
+        env = os.environ | {"STILLPOINT_CONFIG": str(self.config)}
+        return subprocess.run(
+            argv, env=env, capture_output=True, encoding="utf-8", timeout=60, check=False
+        )
 
     def restart(self, node: Node) -> None:
         self._restarted = [child for child in self._restarted if child.poll() is None]
@@ -109,6 +157,11 @@ class Lab:
                 left.append(" ".join(words))
                 Handle(pid).kill()
         return left
+
+
+def has_steps(binary: Path) -> bool:
+    described = subprocess.run([binary, "host", "--help"], capture_output=True, check=True)
+    return b"--step-socket" in described.stdout
 
 
 def spawn(argv: list[str], log: Path) -> "subprocess.Popen[bytes]":

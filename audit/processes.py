@@ -100,6 +100,14 @@ def children_of(parent: Handle) -> list[Handle]:
     return children
 
 
+def open_files(pid: int) -> set[Path]:
+    files = set()
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(OSError):
+            files.add(link.readlink())
+    return files
+
+
 def thread_states(pid: int) -> set[bytes]:
     states = set()
     with suppress(OSError):

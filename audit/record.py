@@ -7,7 +7,9 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-VERSION = 1
+VERSION = 2
+# How long a call with an unknown outcome may still take effect, behind a freeze or a cut.
+STRAGGLING_S = 10.0
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,7 @@ class Call:
     status: int  # 0 if no answer came.
     content_type: str
     reply: Json
+    bearer: str  # The token, or "" for the lab's own.
 
     @property
     def ok(self) -> bool:
@@ -42,6 +45,9 @@ class Call:
         """Whether the call may or may not have acted."""
         return self.status == 0 or self.code == "unreachable"
 
+    def may_act_after(self, time: float) -> bool:
+        return self.done + (STRAGGLING_S if self.unknown else 0) > time
+
     @property
     def final(self) -> bool:
         """Whether this is the command's answer, and not a passing or routing failure."""
@@ -55,7 +61,8 @@ class Fault:
     role: str
     nodes: list[str]
     began: float
-    struck: float  # The fault was in full force from here.
+    struck: float  # The fault was in full force from here,
+    healing: float  # until here.
     ended: float
     killed_guests: list[str]
     ledger_forgot: bool
@@ -93,8 +100,21 @@ class Expectation:
     seen: str
 
 
-Event = Call | Fault | Copy | Rivalry | Expectation
-KINDS = {kind.__name__: kind for kind in (Call, Fault, Copy, Rivalry, Expectation)}
+@dataclass(frozen=True)
+class Ambush:
+    """Faults that struck while a migration was held at a step."""
+
+    guest: str
+    migration: str
+    step: str
+    source_fault: str  # "" for none.
+    destination_fault: str
+    began: float
+    settled: float  # Everything had healed, and the guest had been released or was gone.
+
+
+Event = Call | Fault | Copy | Rivalry | Expectation | Ambush
+KINDS = {kind.__name__: kind for kind in (Call, Fault, Copy, Rivalry, Expectation, Ambush)}
 
 
 class Recorder:

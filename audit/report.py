@@ -4,8 +4,9 @@ from collections import Counter, defaultdict
 
 from audit.forgeries import detections
 from audit.history import History
-from audit.record import Call, Event
+from audit.record import Ambush, Call, Event
 from audit.rules import RULES
+from audit.rules.handoffs import fate
 from audit.rules.tally import Tally, apply
 
 SHOWN_BREACHES = 2
@@ -34,7 +35,13 @@ def before_the_storm(history: History, events: list[Event]) -> list[Event]:
     """The drills' calls, which exercise every rule and are few enough to judge many times."""
     storm = (call.sent for call in history.calls if call.request_id.startswith("first-"))
     began = next(storm, float("inf"))
-    return [event for event in events if not isinstance(event, Call) or event.sent < began]
+    return [event for event in events if begins(event) < began]
+
+
+def begins(event: Event) -> float:
+    if isinstance(event, Ambush):
+        return event.began
+    return event.sent if isinstance(event, Call) else 0
 
 
 def summarise(history: History) -> None:
@@ -43,7 +50,9 @@ def summarise(history: History) -> None:
         seen[-1].fields["outcome"] or "unseen" for seen in history.migrations.values()
     )
     faults = Counter(f"{fault.role} {fault.kind}" for fault in history.faults)
-    for what, counts in (("calls", answers), ("migrations", outcomes), ("faults", faults)):
+    fates = Counter(fate(history, ambush) for ambush in history.ambushes)
+    counted = {"calls": answers, "migrations": outcomes, "faults": faults, "ambushes": fates}
+    for what, counts in counted.items():
         parts = ", ".join(f"{count} {name}" for name, count in counts.most_common())
         print(f"{counts.total()} {what}: {parts}")
     print(f"\n{'':4} {'evidence':>8}  promise")

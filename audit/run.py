@@ -11,13 +11,16 @@ from multiprocessing.process import BaseProcess
 
 from audit.client import Client
 from audit.drills import (
+    absence,
     access,
     aftermath,
     calm,
+    cordons,
     deletions,
     files,
     final_pauses,
     last_copy,
+    late,
     outages,
     overload,
 )
@@ -44,6 +47,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("names are reused, ids are not", calm.names_are_reused),
     ("deleted guests are not moved", deletions.refuse_migrations),
     ("drains block and retry", calm.drains),
+    ("cordons are counted and owned", cordons.are_owned),
     ("the CLI's exit codes", calm.command_line),
     ("tokens keep to their scopes", access.scopes),
     ("limits are kept", access.limits),
@@ -58,7 +62,12 @@ DRILLS: list[tuple[str, Script]] = [
     ("slow final pauses are lifted", final_pauses.overruns_are_lifted),
     ("the destination stutters", final_pauses.destination_stutters),
     ("the destination crashes", outages.destination_crashes),
-    ("the last copy is saved, and named", last_copy.is_saved),
+    ("the last copy goes on", last_copy.goes_on),
+    ("the last copy is saved, named and recovered", last_copy.is_saved),
+    ("a long blackout is reported", final_pauses.overrun_is_reported),
+    ("late commands do not act", late.commands_expire),
+    ("a cut-off controller steps aside", access.controller_is_cut_off),
+    ("absence needs evidence", absence.waits_for_a_host),
     ("the source loses power", outages.source_loses_power),
 ]
 # The watcher and the nemesis scan /proc, which would take seconds beside the clients' threads.
@@ -104,6 +113,9 @@ def perform(drill: Drill, promise: str, script: Script) -> None:
 
 
 def learn_cluster(drill: Drill) -> None:
+    with drill.faults.during("kill", *drill.lab.names("host")):
+        pass  # They come back with a step socket.
+    drill.wait_until_healed()
     guest = drill.create("host-0")
     words = command_line(drill.must("look", guest)["pid"])
     drill.expect("pid is the guest's process", guest in words, words)
@@ -113,9 +125,9 @@ def learn_cluster(drill: Drill) -> None:
 
 def weather(drill: Drill, stage: Stage, seconds: float) -> None:
     storm.populate(stage)
-    for node in drill.lab.nodes.values():
-        with drill.faults.during("freeze_daemon", node.name):
-            drill.faults.keep_disk(node)
+    for role in ("host", "controller", "ledger"):
+        if names := drill.lab.names(role):
+            drill.faults.keep_disks(*names)
     stage.until = time.monotonic() + seconds
     drill.client.forget_connections()  # Two processes cannot share one.
     restarted = FORK.SimpleQueue()

@@ -2,10 +2,12 @@
 
 import time
 
-from audit.drills.drill import Drill, host_in
-from audit.record import Call
+from audit.drills.drill import EVENTUALLY_S, Drill, host_in
+from audit.record import Call, Json
 
 MOST_HOLDS = 1024
+SILENT_AFTER_S = 5
+TINY: Json = {"vcpus": 2, "memory": "1MiB"}
 
 
 def scopes(drill: Drill) -> None:
@@ -28,6 +30,7 @@ def scopes(drill: Drill) -> None:
     drill.expect("a job may pause", own.ok, own)
     drill.must("revoke", job["id"])
     drill.refused("unauthorized", bearing(job["token"], "pause", ttl="forever"))
+    drill.call("hosts", token=job["token"])
     drill.client.forget_connections()
     drill.expect("revoking ends no hold", len(drill.must("look", guest)["holds"]) == 2)
     drill.must("delete", guest)
@@ -64,3 +67,37 @@ def host_is_revoked(drill: Drill) -> None:
         look = drill.call("look", guest, via)
         drill.expect("no controller speaks to it", not look.ok, look)
     drill.must("delete", guest, "host-2")
+
+
+def controller_is_cut_off(drill: Drill) -> None:
+    """On etcd, a token is revoked behind the back of one controller."""
+    cut, *others = drill.lab.names("controller")
+    if not (others and drill.faults.can("cut_ledger")):
+        return
+    guest = drill.create("host-0")
+    issued = drill.must("new_token", name="dismissed", scope="admin")
+    drill.must("hosts", "", cut, issued["token"])
+    with drill.faults.during("cut_ledger", cut):
+        revoked = drill.insist(drill.call("revoke", issued["id"], others[0]))
+        drill.expect("the others can revoke", revoked.ok, revoked)
+        drill.call("hosts", "", cut, issued["token"])
+        deadline = time.monotonic() + EVENTUALLY_S
+        while (
+            drill.call("look", guest, "host-0", issued["token"]).ok and time.monotonic() < deadline
+        ):
+            time.sleep(0.05)
+        time.sleep(1)  # The most that its view may be old.
+        drill.expect("it is not ready", drill.call("ready", "", cut).status == 503)
+        for verb in ("look", "delete"):
+            drill.refused("unauthorized", drill.call(verb, guest, cut, issued["token"]))
+        drill.must("resume", guest, cut, epoch=drill.must("pause", guest, cut, ttl="9s")["epoch"])
+        for host in drill.lab.names("host"):
+            made = drill.must("create", "", others[0], name=drill.new_id(), host=host, **TINY)
+            drill.must("delete", made["id"], others[0])
+    drill.wait_until_healed()
+    with drill.faults.during("cut_path", cut, "host-0"):
+        time.sleep(SILENT_AFTER_S)
+        retired = drill.call("retire", "host-0", cut)
+        drill.expect("one bad path retires no host", not retired.ok, retired)
+    drill.wait_until_healed()
+    drill.until("delete", guest, bool)

@@ -30,7 +30,7 @@ def survivors_are_whole(drill: Drill, guests: list[Guest]) -> None:
 
 def cluster_still_drains(drill: Drill) -> None:
     for host in drill.lab.names("host"):
-        drill.until("uncordon", host, bool)
+        drill.insist(drill.call("uncordon", host, force=True))
     drain = drill.must("drain", hosts=["host-0", "host-1"])["id"]
     drill.until("drain_status", drain, lambda seen: seen["state"] == "done")
     for host in ("host-0", "host-1"):

@@ -211,7 +211,7 @@ def drains(drill: Drill) -> None:
 
 def command_line(drill: Drill) -> None:
     def exits(code: int, *words: str) -> str:
-        result = drill.cli(*words)
+        result = drill.lab.cli(*words)
         drill.expect(f"{' '.join(words)} exits with {code}", result.returncode == code, result)
         return result.stdout
 

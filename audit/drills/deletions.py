@@ -35,9 +35,7 @@ def refuse_migrations(drill: Drill) -> None:
 def outlive_the_ledger(drill: Drill) -> None:
     living, deleted = create(drill), create(drill)
     drill.move(living.reply["id"], "host-2")
-    for name in drill.lab.names("ledger") or [drill.controller]:
-        with drill.faults.during("freeze_daemon", name):
-            drill.faults.keep_disk(drill.lab.nodes[name])
+    drill.faults.keep_disks(*drill.lab.ledger_nodes())
     drill.until("delete", deleted.reply["id"], bool)
     for kind in ("old_disk", "empty_disk"):
         drill.lose_ledger(kind)

@@ -1,14 +1,14 @@
 """The steps from which drills are written."""
 
 import itertools
-import subprocess
+import os
 import time
 from collections.abc import Callable
 
 from audit.client import ROUTES, Client
 from audit.faults import Faults
 from audit.processes import GuestProcess, guest_processes
-from audit.record import Call, Expectation, Json, Recorder
+from audit.record import Call, Event, Expectation, Json, Recorder
 
 # For what the documents promise without a time.
 EVENTUALLY_S = 30.0
@@ -31,23 +31,39 @@ class Drill:
     def expect(self, what: str, met: object, seen: object = "") -> None:
         self._recorder.add(Expectation(self.promise, what, bool(met), time.monotonic(), str(seen)))
 
-    def new_id(self) -> str:
-        return f"drill-{next(self._ids)}"
+    def record(self, event: Event) -> None:
+        self._recorder.add(event)
 
-    def call(self, verb: str, subject: str = "", via: str = "", **body: object) -> Call:
+    def new_id(self) -> str:
+        return f"drill-{os.getpid()}-{next(self._ids)}"  # A forked process counts on from here too.
+
+    def call(
+        self, verb: str, subject: str = "", via: str = "", token: str = "", **body: object
+    ) -> Call:
         if ROUTES[verb].startswith("POST"):
             body.setdefault("request_id", self.new_id())
-        return self.client.call(via or self.controller, verb, subject, body)
+        return self.client.call(via or self.controller, verb, subject, body, token=token)
 
-    def must(self, verb: str, subject: str = "", via: str = "", **body: object) -> Json:
-        call = self.call(verb, subject, via, **body)
+    def must(
+        self, verb: str, subject: str = "", via: str = "", token: str = "", **body: object
+    ) -> Json:
+        call = self.call(verb, subject, via, token, **body)
         if not call.ok:
             raise DrillError(call)
         self.expect(f"{verb} is served", True)
         return call.reply
 
     def repeat(self, call: Call, via: str = "") -> Call:
-        return self.client.call(via or self.controller, call.verb, call.subject, call.body)
+        via = via or self.controller
+        return self.client.call(via, call.verb, call.subject, call.body, token=call.bearer)
+
+    def insist(self, call: Call) -> Call:
+        """Repeats a call for as long as it may succeed later."""
+        deadline = time.monotonic() + EVENTUALLY_S
+        while (call.unknown or call.reply.get("retryable")) and time.monotonic() < deadline:
+            time.sleep(0.05)
+            call = self.repeat(call, call.via)
+        return call
 
     def refused(self, code: str, call: Call, naming: str = "") -> None:
         met = call.code == code and naming in call.reply["detail"]
@@ -68,12 +84,15 @@ class Drill:
 
     def outcome(self, migration: str) -> Json:
         def ended(reply: Json) -> bool:
-            return reply["outcome"] == "aborted" or bool(reply["activated"])
+            return bool(reply["outcome"] and reply["landed"])
 
         return self.until("migration", migration, ended)
 
     def move(self, guest: str, to: str) -> None:
+        self.must("look", guest)
+        self.must("meter", guest)
         ended = self.outcome(self.must("migrate", guest=guest, to=to)["id"])
+        self.must("meter", guest)
         self.expect("an undisturbed migration commits", ended["outcome"] == "committed", ended)
         self.must("history", guest)
         self.expect("the guest is on its destination", self.must("look", guest)["host"] == to)
@@ -111,19 +130,15 @@ class Drill:
             self.until("hosts", "", lambda reply: hosts_up(reply) == hosts, controller)
 
     def lose_ledger(self, kind: str = "empty_disk") -> None:
-        with self.faults.during(kind, *(self.lab.names("ledger") or [self.controller])):
+        with self.faults.during(kind, *self.lab.ledger_nodes()):
             pass
         self.client.forget_connections()
         # Only the new ledger can serve a write, so no old view can answer what follows.
         self.until("uncordon", "host-0", bool)
 
-    def cli(self, *words: str) -> "subprocess.CompletedProcess[str]":
-        argv = [str(self.lab.binary), "--config", str(self.lab.config), *words]
-        return subprocess.run(argv, capture_output=True, encoding="utf-8", timeout=60, check=False)
-
 
 def hosts_up(reply: Json) -> list[str]:
-    return sorted(host["name"] for host in reply["hosts"] if host["state"] == "up")
+    return sorted(it["name"] for it in reply["hosts"] if it["state"] == "up" and not it["awaited"])
 
 
 def host_in(reply: Json, name: str) -> Json:

@@ -4,9 +4,10 @@ import signal
 import statistics
 import time
 
-from audit.drills.drill import Drill
+from audit.drills.drill import EVENTUALLY_S, Drill
 from audit.processes import Handle
 from audit.record import Json
+from audit.steps import Trap
 
 # docs/guarantees.md, P2.
 FINAL_PAUSES = 4
@@ -122,6 +123,24 @@ def move_in_snatches(drill: Drill) -> int:
     drill.outcome(migration)
     drill.is_running(guest)
     return count_pauses_and_delete(drill, guest)
+
+
+def overrun_is_reported(drill: Drill) -> None:
+    """Holds the destination after the source's go, when nobody can cut the blackout short."""
+    guest = small_guest(drill)
+    drill.is_running(guest)
+    drill.must("meter", guest)
+    with Trap(drill.lab.step_socket, "committed") as trap:
+        order = drill.must("migrate", guest=guest, to="host-1", max_blackout="400ms")
+        trap.aim(order["id"])
+        drill.expect("the move reaches its commit", trap.sprung.wait(EVENTUALLY_S))
+        time.sleep(0.42)
+    drill.outcome(order["id"])
+    ended = drill.until("migration", order["id"], lambda seen: seen["phase"] == "done")
+    drill.expect("all of it counts", (ended["blackout_ms"] or 0) >= 420 and ended["overran"], ended)
+    drill.must("meter", guest)
+    drill.is_running(guest)
+    count_pauses_and_delete(drill, guest)
 
 
 def small_guest(drill: Drill) -> str:

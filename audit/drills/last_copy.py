@@ -1,66 +1,69 @@
-"""The drill for P5's exception in docs/guarantees.md: a sealed source that nobody can release."""
+"""Drills for P6: one copy dies in the switch-over, and the other is all that is left."""
 
-from audit.drills.drill import Drill
-from audit.drills.final_pauses import run_briefly, small_guest
-from audit.processes import Handle, handle_of
+from audit.drills.ambush import Plan, spring
+from audit.drills.drill import Drill, DrillError
+from audit.drills.final_pauses import small_guest
 from audit.record import Json
 
 
-def is_saved(drill: Drill) -> None:
+def must_spring(drill: Drill, guest: str, plan: Plan) -> Json:
+    if not (move := spring(drill, guest, plan)):
+        raise DrillError(f"the move did not come to its step: {plan}")
+    return drill.must("migration", move["id"])
+
+
+def goes_on(drill: Drill) -> None:
+    restart = ("kill", *drill.lab.names("controller"))
     guest = small_guest(drill)
-    controllers = drill.lab.names("controller")
-    with drill.faults.during("freeze_daemon", "host-1"):
-        sealed = move_until_sealed(drill, guest)
-        # An abort shows as `switching_over` too, until the hosts have acted on it.
-        has_sealed = sealed["phase"] == "switching_over" and not sealed["outcome"]
-        drill.expect("the source seals", has_sealed, sealed)
-        # The controllers die first, or they would write the abort that the source proposes.
-        with drill.faults.during("kill", *controllers), drill.faults.during("power_off", "host-1"):
-            pass
-    drill.wait_until_healed()
-    drill.until("look", guest, lambda seen: seen["state"] == "lost")
-    drill.has_copies(guest, 0)
-    files = drill.must("guest_snapshots", guest)["snapshots"]
-    drill.expect("the source saves one snapshot", [f["host"] for f in files] == ["host-0"], files)
-    saved = files[0]["id"]
-    ended = drill.until("migration", sealed["id"], lambda seen: saved in (seen["reason"] or ""))
-    told = (ended["outcome"], ended["activated"])
-    drill.expect("it counts as committed, but not activated", told == ("committed", False), ended)
-    copy = drill.must("restore", saved, name=drill.new_id(), state="paused")["id"]
-    memory = drill.must("checksum", copy)["memory"]
-    drill.expect("it holds the sealed memory", memory == sealed["source_checksum"], memory)
-    drill.must("delete_snapshot", saved)
-    drill.must("delete", copy)
+    for plan, landed, side in (
+        (Plan("verified", destination="power_off", control=restart), "source", "from"),
+        (Plan("committed", destination="kill_guest"), "source", "from"),
+        (Plan("verified", source="kill_guest"), "destination", "to"),
+    ):
+        drill.is_running(guest)
+        ended = must_spring(drill, guest, plan)
+        drill.expect(f"it lands on the {landed}", ended["landed"] == landed, (plan, ended))
+        drill.expect("it runs there", drill.is_running(guest)["host"] == ended[side], plan)
+        drill.has_copies(guest, 1)
+        drill.must("checksum", guest)
+        drill.expect("nothing is saved", not drill.must("guest_snapshots", guest)["snapshots"])
+    drill.refused("too_late", drill.call("recover", guest))
     drill.must("delete", guest)
 
 
-def move_until_sealed(drill: Drill, guest: str) -> Json:
-    """Runs the guest and the frozen destination in turns, so that its final pause is seen.
-
-    The destination's copy is frozen from then on, and cannot take over. It gets a turn only while
-    last pages wait for it to store them: a signal wakes parked vCPU threads, and many in a row
-    would look like a second copy that executes.
-    """
-    source = Handle(drill.must("look", guest)["pid"])
-    destination = drill.lab.nodes["host-1"].process
-
-    def take_turns(*until: str) -> Json:
-        def has_come(seen: Json) -> bool:
-            if seen["phase"] in until or seen["outcome"]:
-                return True
-            run_briefly(destination)
-            if seen["phase"] == "final_pause" and seen["remaining_bytes"]:
-                for copy in drill.copies(guest):
-                    if copy.host == "host-1" and (handle := handle_of(copy)):
-                        run_briefly(handle)
-                run_briefly(destination)
-            run_briefly(source)
-            return False
-
-        return drill.until("migration", order["id"], has_come)
-
-    with drill.faults.during("freeze_guests", "host-0"):
-        order = drill.must("migrate", guest=guest, to="host-1", max_blackout="30s")
-        take_turns("final_pause", "switching_over")
-        with drill.faults.during("freeze_guests", "host-1"):
-            return take_turns("switching_over")
+def is_saved(drill: Drill) -> None:
+    """The source has said go, and nobody can know whether the destination ran before it died."""
+    guest = small_guest(drill)
+    drill.is_running(guest)
+    held = drill.must("pause", guest, ttl="forever")["epoch"]
+    asleep = drill.must("suspend", guest)["epoch"]
+    memory = drill.must("checksum", guest)["memory"]
+    drill.must("look", guest)
+    restart = ("kill", *drill.lab.names("controller"))
+    ended = must_spring(drill, guest, Plan("committed", destination="power_off", control=restart))
+    lost = drill.must("look", guest)
+    drill.expect("the guest is lost", lost["state"] == "lost", lost)
+    drill.has_copies(guest, 0)
+    told = (ended["outcome"], ended["landed"], ended["activated"])
+    drill.expect("it is committed and saved", told == ("committed", "saved", False), ended)
+    files = drill.must("guest_snapshots", guest)["snapshots"]
+    saved = [(file["id"], file["host"], file["checksum"]) for file in files]
+    named = [(lost["rescued"], "host-0", memory)]
+    drill.expect("the source saves one snapshot, which the guest names", saved == named, files)
+    copy = drill.must("restore", lost["rescued"], name=drill.new_id(), state="paused")["id"]
+    drill.expect("it holds the sealed memory", drill.must("checksum", copy)["memory"] == memory)
+    drill.must("delete", copy)
+    drill.must("cordon", "host-0")
+    recovered = drill.call("recover", guest)
+    drill.expect("it is recovered, though its host is cordoned", recovered.ok, recovered)
+    drill.expect("a repeat finds it", drill.repeat(recovered).ok)
+    drill.refused("too_late", drill.call("recover", guest))
+    drill.must("uncordon", "host-0")
+    drill.has_copies(guest, 1)
+    drill.expect("it sleeps on", drill.must("look", guest)["suspended_at"] == asleep)
+    drill.expect("it has its memory", drill.must("checksum", guest)["memory"] == memory)
+    drill.until("guest_snapshots", guest, lambda seen: not seen["snapshots"])
+    drill.must("wake", guest, epoch=asleep)
+    drill.must("resume", guest, epoch=held)
+    drill.is_running(guest)
+    drill.must("delete", guest)

@@ -44,6 +44,7 @@ def ledger_is_lost(drill: Drill) -> None:
     drain = drill.must("drain", hosts=["host-3"], avoid=["host-0", "host-1"])["id"]
     revoked = drill.must("new_token", name="revoked", scope="read")
     drill.must("revoke", revoked["id"])
+    drill.must("new_token", name="listed", scope="read")
     time.sleep(2.5)  # Hosts learn of these with their heartbeats.
     drill.lose_ledger()
     drill.wait_until_healed()
@@ -55,6 +56,7 @@ def ledger_is_lost(drill: Drill) -> None:
         "unauthorized", drill.client.call(drill.controller, "hosts", token=revoked["token"])
     )
     drill.client.forget_connections()
+    drill.must("tokens")
     drill.must("uncordon", "host-2")
     drill.until("drain_status", drain, lambda seen: seen["state"] == "done")
     drill.expect("the drain went on", drill.must("look", guest)["host"] == "host-2")
@@ -66,9 +68,9 @@ def command_line_gives_up(drill: Drill) -> None:
     guest = drill.create("host-0")
     with drill.faults.during("freeze_daemon", *drill.lab.names("controller")):
         began = time.monotonic()
-        result = drill.cli("guest", "pause", guest, "--request-id", "typed-in-vain")
+        result = drill.lab.cli("guest", "pause", guest, "--request-id", "typed-in-vain")
         took = time.monotonic() - began
-        drill.cli("--version")
+        drill.lab.cli("--version")
         starting = time.monotonic() - began - took
     drill.expect("pause ends in 2 s, once started", took - starting <= 2, (took, starting))
     drill.expect("it says how to withdraw", "typed-in-vain" in result.stderr, result)
@@ -147,12 +149,14 @@ def source_loses_power(drill: Drill) -> None:
 
 
 def host_is_retired(drill: Drill) -> None:
-    drill.must("uncordon", "host-3")
+    drill.must("uncordon", "host-3", force=True)
     guest = drill.create("host-3")
     with drill.faults.during("power_off", "host-3"):
         drill.until("hosts", "", lambda seen: host_in(seen, "host-3")["state"] == "silent")
         drill.refused("unreachable", drill.call("look", guest))
-        drill.must("retire", "host-3")
+        retired = drill.insist(drill.call("retire", "host-3"))
+        named = retired.ok and drill.must("look", guest)["name"] in str(retired.reply["gave_up"])
+        drill.expect("it names the guest that it gives up", named, retired)
         drill.until("look", guest, lambda seen: seen["state"] == "lost")
     time.sleep(1.5)  # For its daemon to start again, and report.
     host = host_in(drill.must("hosts"), "host-3")

@@ -38,6 +38,7 @@ class Stage:
     guests: dict[str, Guest] = field(default_factory=dict)  # By role.
     abandoned: deque[tuple[Guest, Call]] = field(default_factory=deque)
     creations: list[Call] = field(default_factory=list)
+    tokens: list[str] = field(default_factory=list)
     interrupted: bool = False
     ambushed: Event = field(default_factory=multiprocessing.get_context("fork").Event)
 
@@ -52,6 +53,7 @@ class Actor:
         self.stage = stage
         self.name = name
         self.rng = random.Random(f"{stage.seed} {name}")
+        self.token = ""
         self._ids = itertools.count()
 
     @property
@@ -78,11 +80,11 @@ class Actor:
         lab, client = self.stage.lab, self.stage.client
         via = self.rng.choice(lab.names("controller"))
         if isinstance(subject, str):
-            return client.call(via, verb, subject, body)
+            return client.call(via, verb, subject, body, token=self.token)
         if "/v1/guests/" in ROUTES[verb] and self.chance(0.45):
             via = subject.host if self.chance(0.75) else self.rng.choice(lab.names("host"))
         alias = subject.name if self.chance(0.5) and subject.by_name else ""
-        call = client.call(via, verb, subject.id, body, alias=alias)
+        call = client.call(via, verb, subject.id, body, alias=alias, token=self.token)
         if call.ok and verb == "look":
             subject.host = call.reply["host"]
         return call

@@ -73,6 +73,20 @@ def suspend(actor: Actor) -> None:
         guest.answered.append(actor.insist("wake", guest, actor.new(epoch=epoch)))
 
 
+def wake_once(actor: Actor) -> None:
+    """Gives a wake that was answered `unreachable` time to act late."""
+    guest = actor.any_guest()
+    suspended = actor.insist("suspend", guest, actor.new())
+    actor.rest(0.1)
+    if suspended.ok:
+        woken = actor.send("wake", guest, actor.new(epoch=suspended.reply["epoch"]))
+        if woken.code == "unreachable":
+            time.sleep(ABANDON_S)
+        if not woken.final:
+            actor.insist("wake", guest, woken.body)
+    actor.rest(0.1)
+
+
 def reboot(actor: Actor) -> None:
     actor.rest(0.15)
     guest = actor.any_guest()

@@ -1,6 +1,4 @@
-"""Clients that create, delete and move guests, and drain hosts."""
-
-import time
+"""Clients that create, delete, recover and move guests."""
 
 from audit.lab import is_fast
 from audit.load.actor import Actor, Guest
@@ -36,6 +34,12 @@ def roles(link: str) -> dict[str, Json]:
     return ROLES | FAST_LINK_ROLES if is_fast(link) else ROLES
 
 
+def is_long_lived(name: str) -> bool:
+    """Whether a guest of this name is deleted only once it is lost."""
+    role = name.removeprefix("first-").partition("-")[0]
+    return role != "brief" and role in ROLES | FAST_LINK_ROLES
+
+
 def create(actor: Actor, role: str) -> None:
     while True:
         body = actor.new(name=actor.new_id(), **roles(actor.stage.lab.link)[role])
@@ -60,12 +64,16 @@ def create_again(actor: Actor) -> None:
 
 
 def keep(actor: Actor, role: str) -> None:
-    """Replaces the role's guest when it is lost and, if it is the brief one, now and then."""
+    """Recovers or replaces the role's guest when it is lost, and the brief one now and then."""
     actor.rest(0.2)
     guest = actor.stage.guests[role]
     if role in ("held", "sleeper") and guest.standing is None:
         take_standing_stop(actor, guest, role)
     seen = actor.send("look", guest.id)
+    if seen.reply.get("rescued"):
+        recovered = actor.send("recover", guest.id, actor.new())
+        if recovered.code != "lost":  # Or the file has gone with its disk.
+            return
     # A ledger that forgot a guest whose host also lost power can only say `not_found`.
     dead = seen.reply.get("state") == "lost" or seen.code in ("lost", "not_found")
     if (dead and not has_process(actor, guest)) or (role == "brief" and actor.chance(0.08)):
@@ -105,6 +113,8 @@ def migrate(actor: Actor) -> None:
         body["to"] = actor.rng.choice(actor.stage.lab.names("host"))
     if actor.chance(0.2):
         body["max_blackout"] = actor.rng.choice(("5ms", "30ms"))
+    actor.send("look", guest)
+    actor.send("meter", guest)
     started = actor.insist("migrate", "", body)
     if not started.ok:
         return
@@ -114,6 +124,7 @@ def migrate(actor: Actor) -> None:
         actor.send("cancel", migration, actor.new())
     follow(actor, started)
     actor.send("history", guest)
+    actor.send("meter", guest)
     actor.send("look", guest)
     actor.send("migration", migration)
     if actor.chance(0.3):
@@ -121,31 +132,8 @@ def migrate(actor: Actor) -> None:
 
 
 def follow(actor: Actor, started: Call) -> None:
-    """Polls a migration until it has ended, or the ledger has forgotten it."""
+    """Polls a migration until it has landed, or the ledger has forgotten it."""
     polled = started
-    while polled.reply.get("outcome") is None and polled.code != "not_found":
+    while polled.reply.get("landed") is None and polled.code != "not_found":
         actor.wait_to_retry(polled)
         polled = actor.send("migration", started.reply["id"])
-
-
-def drain(actor: Actor) -> None:
-    actor.rest(0.5)
-    host = actor.rng.choice(actor.stage.lab.names("host"))
-    started = actor.insist("drain", "", actor.new(hosts=[host], deadline="5s"))
-    if started.ok:
-        actor.send("drain", "", started.body)
-        patience = time.monotonic() + (0.3 if actor.chance(0.2) else 6)
-        while actor.playing and time.monotonic() < patience:
-            actor.send("drain_migrations", started.reply["id"])
-            if actor.send("drain_status", started.reply["id"]).reply.get("state") == "done":
-                break
-            actor.rest(0.1)
-        actor.insist("cancel_drain", started.reply["id"], actor.new())
-        actor.rest(0.5)
-    while not (lifted := actor.send("uncordon", host, actor.new())).ok:
-        actor.wait_to_retry(lifted)
-
-
-def list_hosts(actor: Actor) -> None:
-    actor.send("hosts")
-    actor.rest(0.05)

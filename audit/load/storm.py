@@ -5,7 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
-from audit.load import guest_users, operators
+from audit.load import administrators, guest_users, operators
 from audit.load.actor import Actor, Stage
 
 Turn = Callable[[Actor], None]
@@ -14,14 +14,20 @@ CAST: list[tuple[Turn, int]] = [
     (guest_users.hold, 14),
     (guest_users.watch, 5),
     (guest_users.suspend, 3),
+    (guest_users.wake_once, 1),
     (guest_users.reboot, 3),
     (guest_users.replay, 3),
     (guest_users.snapshot, 2),
     (guest_users.withdraw_abandoned, 1),
     (operators.create_again, 1),
     (operators.migrate, 5),
-    (operators.drain, 1),
-    (operators.list_hosts, 1),
+    (administrators.drain, 2),
+    (administrators.cordon, 1),
+    (administrators.revoke, 1),
+    (administrators.bear_tokens, 2),
+    (administrators.reuse_name, 1),
+    (administrators.recover_any, 1),
+    (administrators.list_everything, 1),
 ]
 
 

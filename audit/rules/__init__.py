@@ -1,6 +1,6 @@
 """The rules that judge a record, by the promise that each checks."""
 
-from audit.rules import fleet, holds, moves, order, replies
+from audit.rules import absence, access, cordons, fleet, handoffs, holds, moves, order, replies
 from audit.rules.tally import Rule
 
 RULES: dict[str, Rule] = {
@@ -11,6 +11,8 @@ RULES: dict[str, Rule] = {
     "P2 a migration ends by its deadline": moves.end_by_deadline,
     "P2 an attempt takes four final pauses at most": moves.final_pauses_are_few,
     "P2 the outcome is final, and true": moves.outcome_is_true,
+    "P2 landed is true": handoffs.landed_is_true,
+    "P2 blackout_ms and overran are true": handoffs.blackout_is_true,
     "P3 epochs, steps and reboots never go back": order.nothing_goes_back,
     "P3 an epoch is given once, in order": order.epochs_are_fresh,
     "P3 one copy executes": moves.one_copy_executes,
@@ -20,13 +22,24 @@ RULES: dict[str, Rule] = {
     "P4 a stale resume or wake is refused": holds.stale_endings_refused,
     "P4 no reboot is lost or repeated": order.reboots_run_once,
     "P5 a destination's crash aborts": moves.crashed_destination_aborts,
-    "P5 lost only with its machine": fleet.lost_only_with_machine,
+    "P6 the last copy goes on, or is saved": handoffs.last_copy_is_kept,
+    "P6 a recovery gives the same guest, once": handoffs.recovery_is_true,
+    "P7 a cordon lasts until its owner ends it": cordons.last_until_ended,
+    "P7 an ended cordon stays ended": cordons.stay_ended,
+    "P7 a safe host is empty, and stays so": cordons.safe_stays_empty,
+    "lost is true": absence.lost_is_true,
+    "not_found is true": absence.not_found_is_true,
+    "too_late is true": absence.too_late_is_true,
+    "a revoked token is refused, and no other": access.revocations_hold,
+    "a token that works is listed": access.tokens_are_listed,
+    "only a dead host is retired, and stays so": access.retirements_are_true,
+    "a late command does not act": holds.late_commands_expire,
+    "a stamp matches no later guest": fleet.stamps_differ,
     "a repeat gets the first answer": replies.repeats_agree,
     "state follows from holds and suspension": replies.state_is_derived,
     "replies and refusals have their shape": replies.have_their_shape,
     "a snapshot's file has its checksum": fleet.snapshots_restore,
+    "a list of snapshots is true": fleet.snapshots_are_listed,
     "a deleted guest stays deleted": fleet.deleted_stays_deleted,
     "a deleted guest gets no new migration": fleet.deleted_is_not_moved,
-    "a cordon lasts until it is lifted": fleet.cordons_last,
-    "safe_to_reboot means empty": fleet.safe_means_empty,
 }

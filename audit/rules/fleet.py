@@ -1,40 +1,15 @@
-"""Rules for the lives of guests, snapshots and hosts."""
+"""Rules for deletions, snapshots and reused names."""
 
 import math
 from collections import defaultdict
 
-from audit.history import RECOVERY_S, History, has_hold, within
+from audit.history import RECOVERY_S, History, within
 from audit.record import Call
+from audit.rules.absence import file_may_be_gone, is_lost
 from audit.rules.tally import Tally
 
 # docs/guarantees.md: after this long, the host's disk is enough to acknowledge a deletion.
 LEDGER_PATIENCE_S = 0.4
-
-
-def is_lost(call: Call) -> bool:
-    return call.code == "lost" or call.reply.get("state") == "lost"
-
-
-def may_have_died(history: History, guest: str, by: float) -> bool:
-    """Whether a process of the guest lost power, and no other was seen to own it afterwards."""
-    return any(
-        all(has_hold(look, "migration") for look in within(looks, fault.struck, math.inf))
-        for fault in history.faults
-        if guest in fault.killed_guests and fault.began < by
-        for looks in [history.looks.get(guest, [])]
-    )
-
-
-def nobody_speaks_for(history: History, guest: str, call: Call) -> bool:
-    """Whether the ledger forgot, and the guest has died or its host may not have reported since."""
-    faults = history.faults_during(history.guests[guest].sent - RECOVERY_S, call.done)
-    losses = [fault.began for fault in faults if fault.ledger_forgot]
-    if not losses:
-        return False
-    hosts, lately = history.hosts_of(guest), max(min(losses), call.sent - RECOVERY_S)
-    cut_off = any(r.subject in hosts and r.sent < call.done for r in history.served("revoke_host"))
-    silent = cut_off or history.struck(hosts, lately, call.done)
-    return silent or may_have_died(history, guest, call.done)
 
 
 def deletion_may_be_forgotten(history: History, guest: str, by: float) -> bool:
@@ -43,30 +18,11 @@ def deletion_may_be_forgotten(history: History, guest: str, by: float) -> bool:
     if not asked:
         return False
     began = asked[0]
-    if history.ledger_forgot(began, by) and may_have_died(history, guest, by):
+    if history.ledger_forgot(began, by) and history.was_killed(guest, 0, by):
         return True
     ledger_away = history.faults_during(began - RECOVERY_S, by, ("controller", "ledger"))
     disk_lost = any(history.disk_lost(host, began, by) for host in history.hosts_of(guest))
     return bool(ledger_away) and disk_lost
-
-
-def lost_only_with_machine(history: History, tally: Tally) -> None:
-    for guest, made in history.guests.items():
-        calls = history.by_subject[guest]
-        deleted = min([math.inf, *(call.sent for call in calls if call.verb == "delete")])
-        for call in calls:
-            lost = is_lost(call)
-            if call.done > deleted or not (lost or call.code == "not_found"):
-                continue
-            if lost:
-                died = may_have_died(history, guest, call.done)
-                tally.check(died, "it is lost, though its machine lives", call)
-            else:
-                forgotten = nobody_speaks_for(history, guest, call)
-                tally.forbid(not forgotten, "a guest that nobody deleted is not found", made, call)
-        last_seen = max([0, *(copy.last_seen for copy in history.copies if copy.guest == guest)])
-        if last_seen and deleted == math.inf:
-            tally.forbid(not may_have_died(history, guest, math.inf), "it has vanished", made)
 
 
 def deleted_stays_deleted(history: History, tally: Tally) -> None:
@@ -75,6 +31,8 @@ def deleted_stays_deleted(history: History, tally: Tally) -> None:
             # Its past migrations and its snapshots stay listed.
             if call.ok and call.verb in ("guest_migrations", "guest_snapshots"):
                 continue
+            if call.verb == "snapshot" and history.commands[call.request_id][0].sent < deleted.done:
+                continue  # A repeat may still get the file.
             if call.verb != "delete" and call.status:
                 lost = is_lost(call)
                 tally.check(lost or not call.ok, "it answers after its deletion", deleted, call)
@@ -130,44 +88,34 @@ def snapshots_restore(history: History, tally: Tally) -> None:
             if call.verb == "checksum" and call.ok:
                 same = call.reply["memory"] == checksum
                 tally.check(same, "the file holds other memory", taken, call)
-    snapshots = {call.reply["id"]: call for call in history.served("snapshot")}
-    for call in history.calls:
-        if call.verb == "restore" and call.code == "not_found" and call.subject in snapshots:
-            taken = snapshots[call.subject]
-            disk_lost = history.disk_lost(taken.reply["host"], taken.sent, call.done)
-            forgot = history.ledger_forgot(taken.sent - RECOVERY_S, call.done)
-            tally.forbid(not (disk_lost or forgot), "the file is gone", taken, call)
 
 
-def cordons_last(history: History, tally: Tally) -> None:
-    listings = list(history.served("hosts"))
-    for command, cordon in history.granted("cordon", "drain"):
-        if cordon.body.get("dry_run"):
-            continue
-        for host in cordon.body.get("hosts", [cordon.subject]):
-            lifts = [call for call in history.by_subject[host] if call.verb == "uncordon"]
-            until = min([math.inf, *(c.sent for c in lifts if may_land_after(c, command[0].sent))])
-            for listing in within(listings, cordon.done, until):
-                for shown in listing.reply["hosts"]:
-                    if shown["name"] == host:
-                        tally.check(shown["cordoned"], "the cordon is gone", cordon, listing)
+def snapshots_are_listed(history: History, tally: Tally) -> None:
+    lists = [
+        (it, {file["id"] for file in it.reply["snapshots"]}) for it in history.served("snapshots")
+    ]
+    for _, taken in history.granted("snapshot"):
+        file, host = taken.reply["id"], taken.reply["host"]
+        deletions = [
+            it for it in history.by_subject[file] if it.verb == "delete_snapshot" and it.ok
+        ]
+        for listing, listed in lists:
+            if deletions and deletions[0].done < listing.sent:
+                back = file in listed and not history.disk_lost(host, taken.sent, listing.done)
+                tally.check(not back, "a deleted snapshot is listed", deletions[0], listing)
+            elif taken.done < listing.sent and not file_may_be_gone(history, taken, listing):
+                told = file in listed or any(it["host"] == host for it in listing.reply["unlisted"])
+                tally.check(told, "a list lacks a snapshot, and does not say so", taken, listing)
 
 
-def may_land_after(call: Call, time: float) -> bool:
-    return call.done + (2 * RECOVERY_S if call.unknown else 0) > time
-
-
-def safe_means_empty(history: History, tally: Tally) -> None:
-    for call in history.served("hosts", "drain_status", "cordon", "uncordon"):
-        for host in call.reply.get("hosts", [call.reply]):
-            if not host["safe_to_reboot"]:
-                continue
-            fit = host.get("cordoned", True) and host.get("state", "up") == "up"
-            tally.forbid(not fit, "it is silent or has no cordon", call)
-            present = [
-                copy
-                for copy in history.copies
-                if copy.host == host["name"]
-                if copy.first_seen < call.sent and call.done < copy.last_seen
-            ]
-            tally.check(not present, "it has a guest process", call, *present)
+def stamps_differ(history: History, tally: Tally) -> None:
+    bearers: dict[tuple[str, int], Call] = {}
+    names: set[str] = set()
+    for stop in history.stops:
+        if made := history.guests.get(stop.guest):
+            name = made.reply["name"]
+            other = bearers.setdefault((name, stop.epoch), stop.granted)
+            if name in names and not history.ledger_forgot(other.sent - RECOVERY_S, made.done):
+                own = other.subject == stop.guest
+                tally.check(own, "two guests of one name share a stamp", other, stop.granted)
+            names.add(name)

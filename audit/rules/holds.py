@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from itertools import pairwise
 
+from audit.faults import STOPS_DAEMON
 from audit.history import History, Stop, has_hold, within
 from audit.record import Call
 from audit.rules.tally import Tally
@@ -11,6 +12,8 @@ from audit.rules.tally import Tally
 PAUSE_LIMIT_S = 2.0
 # The documents say "as soon as" and "when it is over". On a healthy cluster this is far more.
 PROMPTLY_S = 3.0
+# "Late calls": the longest after its error that a command may still act.
+LATE_LIMIT_S = 2.0
 
 
 def answered_in_time(history: History, tally: Tally) -> None:
@@ -18,7 +21,7 @@ def answered_in_time(history: History, tally: Tally) -> None:
         if call.verb != "pause" or not (call.status or call.took):
             continue
         faults = history.faults_during(call.sent, call.done)
-        if not any(call.via in fault.nodes and fault.kind != "freeze_guests" for fault in faults):
+        if not any(call.via in fault.nodes and fault.kind in STOPS_DAEMON for fault in faults):
             tally.check(call.took <= PAUSE_LIMIT_S, "the answer took over 2 s", call, *faults)
 
 
@@ -117,3 +120,28 @@ def stale_endings_refused(history: History, tally: Tally) -> None:
         if len(accepted) > fits or any(call.final and not call.ok for call in calls):
             breach = "it was ended twice, or by the wrong verb"
             tally.check(len(accepted) <= fits, breach, stop.granted, *accepted.values())
+
+
+def late_commands_expire(history: History, tally: Tally) -> None:
+    """A wake or resume that was answered `unreachable`, and had not acted in time, never does."""
+    for stop in history.stops:
+        endings = sorted(stop.endings, key=lambda call: call.sent)
+        if not endings or endings[0].code != "unreachable":
+            continue
+        failed, looks = endings[0], history.looks[stop.guest]
+        limit = failed.done + LATE_LIMIT_S
+        until = min([stop.lapses_from, *(call.sent for call in endings[1:])])
+        hosts = {look.reply["host"] for look in list(within(looks, 0, failed.sent))[-1:]}
+        too_late = False
+        for look in within(looks, limit, until):
+            too_late = too_late or any(
+                fault.kind in ("freeze", "freeze_daemon", "deafen", "partition")
+                and fault.struck < failed.sent
+                and limit < fault.healing
+                and failed.via not in history.hosts
+                and hosts == {look.reply["host"]} <= set(fault.nodes)
+                for fault in history.faults
+            )
+            if too_late:
+                tally.check(is_shown(stop, look), "it acted late", stop.granted, failed, look)
+            too_late = too_late or is_shown(stop, look)

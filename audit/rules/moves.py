@@ -3,9 +3,10 @@
 from collections import defaultdict
 from itertools import pairwise
 
-from audit.faults import KILLS
+from audit.faults import KILLS, POWER_CUTS
 from audit.history import RECOVERY_S, History, Sighting, has_hold, seconds, within
 from audit.record import Call
+from audit.rules.handoffs import EPOCH_JUMP
 from audit.rules.holds import is_shown
 from audit.rules.tally import Tally
 
@@ -29,12 +30,14 @@ def end_by_deadline(history: History, tally: Tally) -> None:
 
 
 def verdict_may_wait(history: History, first: Sighting, seen: Sighting) -> bool:
-    """For the control plane or, if that may have restarted, for the hosts that it must question."""
-    control, lately, now = ("controller", "ledger"), seen.call.sent - RECOVERY_S, seen.call.done
-    if history.faults_during(lately, now, control):
+    """For the control plane, or for one of two hosts that are both silent or have lost power."""
+    lately, now = seen.call.sent - RECOVERY_S, seen.call.done
+    if history.faults_during(lately, now, ("controller", "ledger")):
         return True
-    restarted = history.faults_during(first.call.sent - RECOVERY_S, now, control)
-    return bool(restarted) and history.struck({seen.fields["from"], seen.fields["to"]}, lately, now)
+    silenced = [it for it in history.faults_during(lately, now) if it.kind != "cut_path"]
+    wiped = [it for it in history.faults_during(history.began(first), now) if it.kind in POWER_CUTS]
+    away = {host for fault in silenced + wiped for host in fault.nodes}
+    return {seen.fields["from"], seen.fields["to"]} <= away
 
 
 def final_pauses_are_few(history: History, tally: Tally) -> None:
@@ -48,15 +51,6 @@ def final_pauses_are_few(history: History, tally: Tally) -> None:
 
 
 def outcome_is_true(history: History, tally: Tally) -> None:
-    arrivals: dict[str, Call] = {}
-    for call in history.served("history"):
-        # An arrival names no migration, but the final pause before it does.
-        attempt = ""
-        for event in call.reply["events"]:
-            if event["what"] == "held" and event["kind"] == "migration":
-                attempt = event["holder"]
-            elif event["what"] == "arrived":
-                arrivals[attempt] = call
     for migration, sightings in history.migrations.items():
         decided = [seen for seen in sightings if seen.fields["outcome"]]
         for earlier, later in pairwise(decided):
@@ -68,8 +62,12 @@ def outcome_is_true(history: History, tally: Tally) -> None:
         last = decided[-1]
         aborted = last.fields["outcome"] == "aborted"
         tally.forbid(aborted and not last.fields["reason"], "an abort has no reason", last)
-        if migration in arrivals:
-            tally.check(not aborted, "an aborted copy took over", last, arrivals[migration])
+        hosts = {last.fields["from"], last.fields["to"]}
+        # With one host silent at the deadline, the guest may land on the other side.
+        silent = history.struck(hosts, history.began(last), decided[0].call.done)
+        if arrival := history.arrivals.get(migration):
+            revived = history.was_killed(last.fields["guest_id"], history.began(last), arrival.done)
+            tally.check(not aborted or (silent and revived), "an aborted copy ran", last, arrival)
         for cancel in history.by_subject[migration]:
             if cancel.verb == "cancel" and (cancel.ok or cancel.code == "too_late"):
                 tally.check(cancel.ok == aborted, "a cancel's answer was wrong", cancel, last)
@@ -91,9 +89,11 @@ def check_moved(history: History, tally: Tally, first: Sighting, activated: Sigh
 
 def one_copy_executes(history: History, tally: Tally) -> None:
     for looks in history.looks.values():
-        firsts: dict[int, Call] = {}
+        firsts: dict[tuple[int, int], Call] = {}
         for look in looks:
-            first = firsts.setdefault(look.reply["moves"], look)
+            first = firsts.setdefault(
+                (look.reply["moves"], look.reply["epoch"] // EPOCH_JUMP), look
+            )
             same = all(first.reply[key] == look.reply[key] for key in ("host", "pid"))
             tally.forbid(not same, "two processes came of one move", first, look)
     doubled = defaultdict(set)
@@ -128,6 +128,7 @@ def stops_travel(history: History, tally: Tally) -> None:
     known = {(stop.guest, stop.epoch) for stop in history.stops}
     # By name, since the reply that has the id may never have come.
     born_paused = {call.body.get("name") for call in history.calls if is_paused_birth(call)}
+    births = {guest: made.reply["epoch"] for guest, made in history.guests.items()}
     for guest, looks in history.looks.items():
         suspends = [call for call in history.by_subject[guest] if call.verb == "suspend"]
         unanswered = {c.request_id for c in suspends} - {c.request_id for c in suspends if c.final}
@@ -136,7 +137,7 @@ def stops_travel(history: History, tally: Tally) -> None:
             asked = asleep is None or (guest, asleep) in known or unanswered
             pauses = [hold for hold in look.reply["holds"] if hold["kind"] == "pause"]
             if look.reply["name"] in born_paused:
-                pauses = [hold for hold in pauses if hold["epoch"] != 1]
+                pauses = [hold for hold in pauses if hold["epoch"] != births.get(guest)]
             sent = all(hold["request_id"] in history.commands for hold in pauses)
             tally.forbid(not (asked and sent), "nobody asked for this stop", look)
 

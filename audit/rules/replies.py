@@ -2,16 +2,17 @@
 
 from audit.history import History, has_hold
 from audit.record import Call, Json
-from audit.rules.fleet import deletion_may_be_forgotten, nobody_speaks_for
+from audit.rules.absence import file_may_be_gone, nobody_speaks_for
+from audit.rules.fleet import deletion_may_be_forgotten
 from audit.rules.tally import Tally
 
-GUEST = "id name host pid state executing epoch holds suspended_at steps reboots"
+GUEST = "id name host pid state executing epoch holds suspended_at steps reboots rescued"
 MIGRATION = (
     "id guest from to phase outcome reason activated sent_bytes remaining_bytes rounds "
-    "blackout_ms source_checksum destination_checksum"
+    "landed overran blackout_ms source_checksum destination_checksum"
 )
-DRAIN = "id state hosts blockers"
-HOST = "name state cordoned memory_bytes used_bytes reserved_bytes"
+DRAIN = "id state hosts blockers lost"
+HOST = "name state cordoned cordons problems memory_bytes used_bytes reserved_bytes"
 KEYS = {
     **dict.fromkeys(("create", "look"), GUEST),
     **dict.fromkeys(("migrate", "migration", "cancel"), MIGRATION),
@@ -33,7 +34,9 @@ KEYS_IN_LISTS = {
 }
 LEDGER_COMMANDS = {
     **dict.fromkeys(("create", "restore", "migrate", "drain"), "id"),
-    **dict.fromkeys(("cordon", "uncordon"), "cordoned"),
+    "cordon": "cordon",
+    "uncordon": "name",
+    "recover": "id",
 }
 
 
@@ -85,12 +88,12 @@ def may_differ(history: History, first: Call, repeat: Call) -> bool:
         unknown = deletion_may_be_forgotten(history, guest, repeat.done)
         forgot = history.ledger_forgot(first.sent, repeat.done)
         return forgot and (unknown or nobody_speaks_for(history, guest, repeat))
+    if first.verb in LEDGER_COMMANDS and not first.ok:
+        return True  # It made nothing, so its repeat is a new try.
     if first.verb in LEDGER_COMMANDS:
         return history.ledger_forgot(first.sent, repeat.done)
     if first.verb == "snapshot" and first.ok and repeat.code == "too_late":
-        of_file = history.by_subject[first.reply["id"]]
-        removed = any(c.verb == "delete_snapshot" and c.sent < repeat.done for c in of_file)
-        return removed or history.disk_lost(first.reply["host"], first.sent, repeat.done)
+        return file_may_be_gone(history, first, repeat)
     mortal = first.verb in ("pause", "renew") and first.body["ttl"] != "forever"
     return mortal and repeat.code == "hold_lapsed"
 

@@ -1,0 +1,128 @@
+"""Rules for final answers: `lost`, `not_found` and `too_late` need evidence."""
+
+import math
+
+from audit.history import RECOVERY_S, History, has_hold, within
+from audit.record import Call
+from audit.rules.tally import Tally
+
+
+def is_lost(call: Call) -> bool:
+    """A recovery that is refused as `lost` speaks of the file."""
+    return call.verb != "recover" and "lost" in (call.code, call.reply.get("state"))
+
+
+def may_have_died(history: History, guest: str, call: Call | None = None) -> bool:
+    """Whether a process of the guest was killed, and no other was seen to own it before the call."""
+    sent, done = (call.sent, call.done) if call else (math.inf, math.inf)
+    looks = history.looks.get(guest, [])
+    return any(
+        all(has_hold(look, "migration") for look in within(looks, fault.struck, sent))
+        for fault in history.faults
+        if guest in fault.killed_guests and fault.began < done
+    )
+
+
+def was_excused(history: History, hosts: set[str], call: Call) -> bool:
+    """Whether one of the hosts was excused during a fault, and has not been back for long."""
+    return any(
+        excuse.sent < call.done and call.sent < fault.ended + RECOVERY_S
+        for host in hosts
+        for excuse in history.by_subject[host]
+        if excuse.verb == "excuse"
+        for fault in history.faults_during(excuse.sent, excuse.done)
+        if host in fault.nodes
+    )
+
+
+def nobody_speaks_for(history: History, guest: str, call: Call) -> bool:
+    """Whether the ledger forgot, and the guest has died or its host was excused."""
+    if not history.ledger_forgot(history.guests[guest].sent - RECOVERY_S, call.done):
+        return False
+    return may_have_died(history, guest, call) or was_excused(
+        history, history.hosts_of(guest), call
+    )
+
+
+def losses_told(history: History) -> list[tuple[str, Call]]:
+    """Each guest that a reply called lost, with that reply."""
+    told = [(call.subject, call) for call in history.calls if is_lost(call)]
+    for call in history.served("guests"):
+        told += [(listed["id"], call) for listed in call.reply["guests"] if listed["lost"]]
+    return told
+
+
+def lost_is_true(history: History, tally: Tally) -> None:
+    for guest, call in losses_told(history):
+        if guest not in history.guests or call.done > history.first_sent(guest, "delete"):
+            continue
+        tally.check(may_have_died(history, guest, call), "it is lost, and nothing killed it", call)
+        for alive in within(history.looks[guest], call.done, math.inf):
+            recoveries = [c for c in history.by_subject[guest] if c.verb == "recover"]
+            recovered = any(
+                (c.ok or c.unknown) and c.sent < alive.done and c.may_act_after(call.sent)
+                for c in recoveries
+            )
+            tally.forbid(not recovered, "it was called lost, and lives", call, alive)
+            break
+    for call in history.served("drain_status"):
+        for lost in call.reply["lost"]:
+            killed = history.was_killed(lost["guest_id"], 0, call.done)
+            tally.forbid(not killed, "a drain lost a guest that nothing killed", call)
+    for guest, made in history.guests.items():
+        seen = any(copy.guest == guest for copy in history.copies)
+        if seen and history.first_sent(guest, "delete") == math.inf:
+            tally.forbid(not may_have_died(history, guest), "it has vanished", made)
+
+
+def not_found_is_true(history: History, tally: Tally) -> None:
+    files = {call.reply["id"]: call for call in history.served("snapshot")}
+    for call in history.calls:
+        subject = call.body["guest"] if call.verb == "migrate" else call.subject
+        if call.code != "not_found":
+            continue
+        if (made := history.guests.get(subject)) and made.done < call.sent:
+            deleted = history.first_sent(subject, "delete") < call.done
+            gone = deleted or nobody_speaks_for(history, subject, call)
+            tally.check(gone, "a guest that nobody deleted is not found", made, call)
+        elif (taken := files.get(subject)) and taken.done < call.sent:
+            tally.check(file_may_be_gone(history, taken, call), "the file is gone", taken, call)
+        elif call.via in history.hosts:
+            continue
+        elif subject in history.hosts and not call.body.keys() & {"id", "drain"}:
+            tally.forbid(True, "a host that has joined is not found", call)
+        elif call.verb == "migration" and (shown := history.migrations.get(subject)):
+            forgot = history.ledger_forgot(shown[0].call.sent - RECOVERY_S, call.done)
+            tally.forbid(not forgot, "a migration is not found", shown[0], call)
+
+
+def file_may_be_gone(history: History, taken: Call, call: Call) -> bool:
+    host = taken.reply["host"]
+    return (
+        history.first_sent(taken.reply["id"], "delete_snapshot") < call.done
+        or history.disk_lost(host, taken.sent, call.done)
+        or history.first_sent(host, "retire", served=True) < call.done
+        or was_excused(history, {host}, call)
+    )
+
+
+def too_late_is_true(history: History, tally: Tally) -> None:
+    """A cancel's is judged with its migration's outcome."""
+    for call in history.calls:
+        if call.code != "too_late":
+            continue
+        if call.verb == "pause":
+            withdrawals = history.naming[call.subject, "resume", call.request_id]
+            others = [it for it in history.commands[call.request_id] if it.unknown]
+            withdrawn = any(it.sent < call.done for it in withdrawals + others)
+            tally.check(withdrawn, "nobody had withdrawn the pause", call)
+        elif call.verb == "snapshot":
+            taken = [it for it in history.commands[call.request_id] if it.ok]
+            gone = taken and file_may_be_gone(history, taken[0], call)
+            tally.check(gone, "the snapshot was neither deleted nor called off", *taken[:1], call)
+        elif call.verb == "recover":
+            calls = history.by_subject[call.subject]
+            waiting = [it for it in calls if it.verb == "look" and it.reply.get("rescued")]
+            rescued = {it.reply["rescued"] for it in waiting if it.done < call.sent}
+            still = [it for it in waiting if it.sent > call.done and it.reply["rescued"] in rescued]
+            tally.check(not still, "its saved copy was waiting to be recovered", call, *still[:1])
