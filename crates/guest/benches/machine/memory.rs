@@ -35,6 +35,7 @@ pub async fn measure(rig: &Rig) {
         let ticket =
             Ticket { attempt: AttemptId(1), from: "a".into(), to: "a".into(), generation: 0 };
         let incoming = rig.launch(guest.shape(), Origin::Incoming(ticket)).await.unwrap();
+        incoming.load_ahead(&guest.save_ahead(0).await.unwrap().bytes).await.unwrap();
         sleep_ms(500).await;
         let read = rate(through_lane(&guest, &pages, false).await);
         let write = rate(through_lane(&incoming, &pages, true).await);
