@@ -56,6 +56,22 @@ as the median of 400 timings on a loaded AMD EPYC.
 `high` is the word's upper half, and `key32` the key's lower. Zero still adds nothing, and the hash
 is still a bijection at one address.
 
+It is not free. These are the best of eight timings of one write through a `Writer`, in ns, on a machine
+with a load of several times its cores:
+
+| Write | Before | After |
+| --- | --- | --- |
+| 64 bytes, in cache | 49 | 48 |
+| 4 KiB, in cache | 223 | 232 |
+| 64 bytes, in 256 MiB | 107 | 172 |
+| 4 KiB, in 256 MiB | 608 | 667 |
+
+The third row is not the formula's cost: the first formula takes as long through the new code. My guess
+is that choosing the formula keeps the CPU from starting the next write's cache miss early. Summing
+short runs inline gave 154, and was not kept. Two whole vCPUs made a median of 4.7 million 64-byte
+writes a second before and 4.0 after, in seven runs each that ranged from 3.0 to 8.0. That needs
+measuring on an idle machine.
+
 A guest keeps its formula for life. Changing it at a move would mend old guests too, but a paused
 guest's checksum would then change, and so would that of a restored snapshot. Users compare both.
 A destination must know the formula before it stores pages, since summing afresh in the blackout
