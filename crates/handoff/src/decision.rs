@@ -99,6 +99,16 @@ impl Decision {
         self.verdict.get_or_insert(verdict);
     }
 
+    /// Records that a daemon has run since before the attempt, and has no trace of it.
+    ///
+    /// A destination's is no `Dropped`, on which a source would resume: its next daemon may still
+    /// be given a copy.
+    pub fn never_began(&mut self, side: Side) {
+        let mark = if side == Side::Source { Mark::Kept } else { Mark::NoTrace };
+        self.hear(side, Word { mark, died: false, finished: true });
+        self.verdict.get_or_insert(Verdict::Aborted);
+    }
+
     /// The deadline has come, and one host's word must do. The guest may yet land elsewhere: on a
     /// source whose destination had renounced, or on the destination of a source that dies stopped.
     pub fn expire(&mut self) {
@@ -114,8 +124,11 @@ impl Decision {
     }
 
     /// Whether the guest went on at neither host, and the attempt waits for [`close`](Self::close).
+    /// Only the hosts' words count, since a ledger can lose a clearance unnoticed.
     pub fn is_stranded(&self) -> bool {
-        self.landed().is_none() && self.has_finished(Side::Source) && !self.is_in_transit()
+        self.landed().is_none()
+            && self.has_finished(Side::Source)
+            && (self.never_ran_there() || self.has_finished(Side::Destination))
     }
 
     /// Ends a stranded attempt. `is_lost` says that no host has the guest, and that it made no

@@ -151,6 +151,12 @@ impl Word {
                 died: self.died || earlier.died,
                 finished: self.finished || earlier.finished,
             },
+            // A host that has lost its marks still finds the file of a save that was overtaken.
+            (Self { mark: Mark::Saved, .. }, other) | (other, Self { mark: Mark::Saved, .. })
+                if other.mark.is_final() =>
+            {
+                Self { died: true, finished: true, ..other }
+            }
             _ if self.mark.stage() > earlier.mark.stage() => self,
             _ => earlier,
         }

@@ -157,3 +157,32 @@ fn two_hosts_without_a_trace_give_no_outcome() {
     decision.close(true);
     assert_eq!((decision.verdict(), decision.landed()), (None, Some(Landing::Lost)));
 }
+
+#[test]
+fn a_guest_is_not_called_lost_on_the_strength_of_a_missing_clearance() {
+    let mut decision = Decision::pending(NOW);
+    decision.call_off(NOW);
+    decision.hear(Source, NoTrace.into());
+    decision.close(true);
+    assert_eq!(decision.landed(), None);
+    decision.hear(Destination, Dropped.into());
+    decision.close(true);
+    assert_eq!(decision.landed(), Some(Landing::Lost));
+}
+
+#[test]
+fn a_host_that_finds_only_the_file_of_an_overtaken_save_has_finished() {
+    let file = Word { mark: Saved, died: false, finished: true };
+    for mark in [Kept, Ran, Dropped] {
+        assert_eq!(file.merged_with(Some(mark.into())), died(mark));
+        assert_eq!(Word::from(mark).merged_with(Some(file)), died(mark));
+    }
+}
+
+#[test]
+fn a_destination_that_never_began_gives_an_outcome_but_no_leave_to_resume() {
+    let mut decision = Decision::rebuilt();
+    decision.never_began(Destination);
+    assert_eq!(decision.verdict(), Some(Aborted));
+    assert_eq!(next(Source, Given, decision.word(Destination).unwrap()), Action::Save);
+}

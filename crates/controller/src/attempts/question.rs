@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{HostState, Problem, Result};
-use stillpoint_handoff::{AttemptId, Landing, Mark, Side, Word};
+use stillpoint_handoff::{AttemptId, Landing, Mark, Side};
 use stillpoint_wire::{Attempt, Peer, Report, Statement};
 use tokio::time::Instant;
 
@@ -34,16 +34,11 @@ struct Question {
 }
 
 /// A daemon that has run since before the attempt has lost no mark. If it has none, it never began.
-fn word_of(record: &AttemptRecord, side: Side, report: &Report) -> Word {
-    let (boot, mark) = match (&record.terms, side) {
-        (Some(terms), Side::Source) => (terms.source_boot, Mark::Kept),
-        (Some(terms), Side::Destination) => (terms.destination_boot, Mark::Dropped),
-        (None, _) => return report.statement.word,
-    };
-    match report.never_began_in == Some(boot) {
-        true => Report::finished(mark).statement.word,
-        false => report.statement.word,
-    }
+fn has_never_begun(record: &AttemptRecord, side: Side, report: &Report) -> bool {
+    record.terms.as_ref().is_some_and(|terms| {
+        let boot = if side == Side::Source { terms.source_boot } else { terms.destination_boot };
+        report.never_began_in == Some(boot)
+    })
 }
 
 impl Controller {
@@ -106,7 +101,10 @@ impl Controller {
         }
         let heard = self.store.transact(|edit| {
             let change = |record: &mut AttemptRecord| {
-                record.decision.hear(side, word_of(record, side, report));
+                match has_never_begun(record, side, report) {
+                    true => record.decision.never_began(side),
+                    false => record.decision.hear(side, word),
+                }
                 record.explain(report.reason.as_deref());
                 if let (Mark::Saved, Some(reason)) = (word.mark, &report.reason) {
                     // It says where the copy went.

@@ -12,11 +12,15 @@ pub struct Blackout {
     began: Instant,
     /// When each of its steps ended.
     laps: Vec<Instant>,
+    /// The figures of the longest earlier one.
+    earlier: (Option<f64>, Option<BlackoutParts>),
 }
 
 impl Blackout {
-    pub fn begin(limit: Duration) -> Self {
-        Self { limit, began: Instant::now(), laps: Vec::new() }
+    /// Withholds an earlier pause's figures. This one may be longer, and its end may go unseen.
+    pub fn begin(limit: Duration, progress: &mut Progress) -> Self {
+        let earlier = (progress.blackout_ms.take(), progress.blackout_parts.take());
+        Self { limit, began: Instant::now(), laps: Vec::new(), earlier }
     }
 
     pub fn lap(&mut self) {
@@ -28,7 +32,8 @@ impl Blackout {
         let last_lap = self.laps.last().copied().unwrap_or(self.began);
         let ended = last_lap + last_lap.elapsed().saturating_sub(ago);
         let ms = |time: Duration| time.as_secs_f64() * 1e3;
-        if progress.blackout_ms > Some(ms(ended - self.began)) {
+        if self.earlier.0 > Some(ms(ended - self.began)) {
+            (progress.blackout_ms, progress.blackout_parts) = self.earlier;
             return;
         }
         let mut since = self.began;
@@ -41,5 +46,22 @@ impl Blackout {
         progress.blackout_parts =
             Some(BlackoutParts { stop_ms, last_pages_ms, seal_ms, handoff_ms });
         progress.overran = ended - self.began > self.limit;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_longest_pause_is_reported_and_none_while_one_has_not_ended() {
+        let mut progress = Progress::default();
+        for (length, longest) in [(200, 200.0), (100, 200.0), (600, 600.0)] {
+            let blackout = Blackout::begin(Duration::from_millis(300), &mut progress);
+            assert_eq!(progress.blackout_ms, None);
+            tokio::time::advance(Duration::from_millis(length)).await;
+            blackout.end(Duration::ZERO, &mut progress);
+            assert_eq!((progress.blackout_ms, progress.overran), (Some(longest), length > 300));
+        }
     }
 }

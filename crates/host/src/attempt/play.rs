@@ -50,7 +50,8 @@ impl Host {
         let guest = &part.attempt().guest.name;
         info!(guest, attempt = %part.id(), reason = trace.reason(), "{outcome}");
         self.report_in_background(trace.clone());
-        if part.may_have_saved.load(Relaxed) && matches!(part.mark(), Mark::Kept | Mark::Ran) {
+        let has_gone_on = matches!(part.mark(), Mark::Kept | Mark::Ran | Mark::Left);
+        if part.may_have_saved.load(Relaxed) && has_gone_on {
             spawn(self.shared().discard_stale_save(part.id()));
         }
     }

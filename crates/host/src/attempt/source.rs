@@ -140,7 +140,8 @@ impl Host {
             tries_left -= 1;
             let is_last = tries_left == 0;
             let limit = plan.max_blackout.mul_f64(if is_last { 1.0 } else { SEAL_WITHIN });
-            *part.blackout.lock() = Some(Blackout::begin(plan.max_blackout));
+            let blackout = Blackout::begin(plan.max_blackout, &mut part.trace.progress.lock());
+            *part.blackout.lock() = Some(blackout);
             let pause = match take_final_pause(part, limit, no_captures).await {
                 Err(MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent)
                     if !is_last =>

@@ -314,8 +314,12 @@ impl Host {
 
     pub(super) fn statement(&self, trace: &Trace) -> Statement {
         let (label, registry) = (&trace.label, self.registry.lock());
-        // A mark that is read after the process is known to be dead cannot change under it.
-        let (is_gone, finished) = (copy_of(&registry, label).is_none(), trace.cell.is_finished());
+        // A mark that is read after the process is known to be dead cannot change under it. The
+        // part must know too, since it marks for a process of version 1.
+        let part = registry.attempts.parts.get(&label.attempt.ticket.attempt);
+        let is_gone = copy_of(&registry, label).is_none()
+            && part.is_none_or(|part| part.condition() == Condition::Gone);
+        let finished = trace.cell.is_finished();
         let mark = trace.cell.get();
         let has_gone_on = || {
             let is_later = |other: &Arc<Trace>| {
@@ -325,11 +329,7 @@ impl Host {
             registry.notes.departed.get(&label.attempt.guest.id) == Some(&None)
                 || registry.attempts.traces.values().any(is_later)
         };
-        let died = is_gone
-            && match mark {
-                Mark::Kept | Mark::Ran => !has_gone_on(),
-                mark => label.side == Side::Source && !mark.is_final(),
-            };
+        let died = is_gone && mark.is_loss(label.side, has_gone_on);
         let running_for = trace.ran_at.get().map(Instant::elapsed);
         Statement { word: Word { mark, died, finished }, running_for }
     }

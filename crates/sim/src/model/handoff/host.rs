@@ -198,6 +198,10 @@ impl World {
         let word = Word { mark, died: false, finished: true };
         role.said.insert(word);
         role.went_on |= mark == Mark::Kept;
+        let is_sure = (seat.1, mark) == (Side::Destination, Mark::NoTrace) && !role.is_forgotten;
+        let (boot, attempt) = (self.hosts[self.host_of(seat)].boot, &mut self.attempts[seat.0]);
+        let is_recorded_boot = boot == attempt.boot && !attempt.facts.learnt_boot_late;
+        attempt.has_said_never_began |= is_sure && is_recorded_boot && attempt.decision.is_some();
         word
     }
 

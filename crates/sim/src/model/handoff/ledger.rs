@@ -29,12 +29,23 @@ impl World {
             generation: owner.image?.authority.state().generation,
             boot: self.hosts[to].boot,
             is_prepared: false,
+            has_said_never_began: false,
             stream: None,
             parcel: None,
             roles: Default::default(),
             decision: has_ledger.then(|| Decision::pending(self.current())),
             facts: Facts::default(),
         });
+        Some(())
+    }
+
+    /// It asks once, before it prepares, and perhaps on a stale view.
+    pub fn learn_boot(&mut self, attempt: usize) -> Option<()> {
+        let attempt = &mut self.attempts[attempt];
+        let boot = self.hosts[attempt.hosts[1]].boot;
+        let is_first = !attempt.is_prepared && !attempt.facts.learnt_boot_late;
+        (is_first && !attempt.facts.is_released && boot != attempt.boot).then_some(())?;
+        (attempt.boot, attempt.facts.learnt_boot_late) = (boot, true);
         Some(())
     }
 
@@ -53,6 +64,12 @@ impl World {
     pub fn call_off(&mut self, attempt: usize) -> Option<()> {
         let current = self.current();
         self.attempts[attempt].decision.as_mut()?.call_off(current);
+        Some(())
+    }
+
+    pub fn hear_never_began(&mut self, attempt: usize) -> Option<()> {
+        let Attempt { decision, has_said_never_began, .. } = &mut self.attempts[attempt];
+        decision.as_mut().filter(|_| *has_said_never_began)?.never_began(Side::Destination);
         Some(())
     }
 

@@ -43,6 +43,7 @@ pub struct Bounds {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Record { to: usize },
+    LearnBoot(usize),
     Start(Seat),
     Work(Seat),
     ReadInbox(usize),
@@ -52,6 +53,7 @@ pub enum Action {
     TimeOut(Seat),
     MissDaemon(usize),
     LedgerHears(Seat, Word),
+    LedgerHearsNeverBegan(usize),
     CallOff(usize),
     Expire(usize),
     Close(usize),
@@ -78,6 +80,7 @@ impl World {
     fn apply(&mut self, action: Action, has_ledger: bool) -> Option<()> {
         match action {
             Action::Record { to } => self.record(to, has_ledger)?,
+            Action::LearnBoot(attempt) => self.learn_boot(attempt)?,
             Action::Start(seat) => self.start(seat)?,
             Action::Work(seat) => self.work(seat)?,
             Action::ReadInbox(process) => self.read_inbox(process, false)?,
@@ -97,6 +100,7 @@ impl World {
                 let merged = decision.word(seat.1)?;
                 self.role_mut(seat).said.insert(merged);
             }
+            Action::LedgerHearsNeverBegan(attempt) => self.hear_never_began(attempt)?,
             Action::CallOff(attempt) => self.call_off(attempt)?,
             Action::Expire(attempt) => self.expire(attempt)?,
             Action::Close(attempt) => self.close(attempt)?,
@@ -208,7 +212,7 @@ impl Model for Bounds {
         let mut faults = Vec::new();
         for seat in world.seats() {
             let (role, host) = (world.role(seat), world.host_of(seat));
-            actions.extend([Start(seat), Ask(seat)]);
+            actions.extend([LearnBoot(seat.0), Start(seat), Ask(seat)]);
             if role.part.is_some() {
                 actions.extend([Work(seat), TimeOut(seat)]);
                 actions.extend(world.role(seat.other()).said.iter().map(|word| Hear(seat, word)));
@@ -220,7 +224,8 @@ impl Model for Bounds {
                 actions.extend(role.said.iter().map(|word| LedgerHears(seat, word)));
             }
             if self.ledger && seat.1 == Side::Source {
-                actions.extend([CallOff(seat.0), Expire(seat.0), Close(seat.0)]);
+                actions
+                    .extend([LedgerHearsNeverBegan, CallOff, Expire, Close].map(|it| it(seat.0)));
             }
             faults.extend([self::Fault::DaemonDies(host), self::Fault::PowerFails(host)]);
             faults.extend([self::Fault::Retire(host), self::Fault::Forget(seat)]);

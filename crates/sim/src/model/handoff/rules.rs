@@ -129,6 +129,8 @@ impl World {
         let mut images = here.flat_map(|process| process.image);
         attempt.decision.as_ref().is_none_or(|decision| !decision.has_finished(seat.1))
             || self.has_retired(attempt)
+            // A restart lifts the bar. The empty copy then ends at its deadline.
+            || attempt.facts.learnt_boot_late
             || !images.any(|image| {
                 let tenure = &image.authority.state().tenure;
                 tenure.ticket() == Some(&ticket) && !tenure.has_right()

@@ -138,6 +138,8 @@ pub struct Attempt {
     /// The run of the destination's daemon that its prepare names.
     pub boot: u8,
     pub is_prepared: bool,
+    /// The destination's daemon had run since the recording, and had no trace.
+    pub has_said_never_began: bool,
     /// The process that has the source's pages.
     pub stream: Option<usize>,
     /// The sealed state, once it is on its way.
@@ -155,6 +157,8 @@ pub struct Facts {
     pub was_ready: bool,
     pub was_saved: bool,
     pub was_revived: bool,
+    /// The destination's daemon restarted before the controller asked for its boot.
+    pub learnt_boot_late: bool,
     /// The outcome was given at the deadline, on one host's word.
     pub has_expired: bool,
     /// It began under the released build.
