@@ -215,7 +215,10 @@ impl Trial<'_> {
         finding.open_ms = Some(ms(decided - at_step));
         // Each is a lower bound. A ledger that is out of reach cannot be seen to be undecided.
         let admitted = Duration::from_secs_f64(elapsed_s).saturating_sub(self.timing.deadline);
-        let late = admitted.max(seen.last_undecided.map_or(Duration::ZERO, |time| time - due));
+        // One that was rebuilt has forgotten when the move began, so only the sighting is left.
+        let is_rebuilt = self.expected.ledger_forgets() && self.expected.may_be_late().is_some();
+        let open_until = if is_rebuilt { Some(decided) } else { seen.last_undecided };
+        let late = admitted.max(open_until.map_or(Duration::ZERO, |time| time - due));
         finding.late_ms = (!late.is_zero()).then(|| ms(late));
     }
 
