@@ -92,28 +92,13 @@ impl World<'_> {
     }
 
     /// Puts off a decision that is due at `due` for as long as faults may keep it from the ledger.
-    /// So do faults of both its hosts at once, and of either after a restart of the ledger.
+    /// So do faults of both its hosts at once.
     fn put_off(&self, migration: &MigrationLook, due: Nanos) -> Nanos {
-        let restart = self.restart_during(migration);
-        let is_of_its_hosts = |it: &&&Fault| [&migration.from, &migration.to].contains(&&it.node);
-        let of_hosts = self.faults.iter().filter(is_of_its_hosts);
-        let of_hosts = of_hosts.filter_map(|fault| Some((fault.from.max(restart?), fault.until)));
-        outlast(self.control_spans().chain(of_hosts).chain(self.silences_of_both(migration)), due)
+        outlast(self.control_spans().chain(self.silences_of_both(migration)), due)
     }
 
     fn control_spans(&self) -> impl Iterator<Item = (Nanos, Option<Nanos>)> {
         self.control_faults().map(|fault| (fault.from, fault.until))
-    }
-
-    /// The ledger's first restart after the migration may have begun. A controller that has read
-    /// the ledger anew counts a migration's age from then.
-    fn restart_during(&self, migration: &MigrationLook) -> Option<Nanos> {
-        let began = migration.earliest_start();
-        let restarts = self.faults.iter().filter(|fault| fault.harm == Harm::LedgerRestarted);
-        restarts
-            .map(|fault| fault.from)
-            .filter(|at| outlast(self.control_spans(), *at) >= began)
-            .min()
     }
 }
 

@@ -22,6 +22,7 @@ pub struct Campaign {
     pub failures: BTreeMap<u64, String>,
     /// How many seeds reached each case.
     pub marks: BTreeMap<String, u64>,
+    open_for: Vec<Duration>,
 }
 
 /// Plays `seeds`, and starts no more once `most_failures` have failed.
@@ -64,6 +65,7 @@ pub fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: usize) -> Cam
 impl Campaign {
     fn add(&mut self, seed: u64, records: Records) {
         self.seeds += 1;
+        self.open_for.extend(records.open_for.into_iter().map(Duration::from_nanos));
         self.failures.extend(records.failures.into_iter().take(1).map(|failure| (seed, failure)));
         for case in records.marks {
             *self.marks.entry(case).or_default() += 1;
@@ -75,6 +77,13 @@ impl fmt::Display for Campaign {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (case, seeds) in &self.marks {
             writeln!(f, "{seeds:8} {case}")?;
+        }
+        let mut times = self.open_for.clone();
+        times.sort();
+        if let Some(last) = times.len().checked_sub(1) {
+            let [p50, p99, p999, most] = [500, 990, 999, 1000].map(|it| times[last * it / 1000]);
+            let figures = format!("p50 {p50:?}, p99 {p99:?}, p99.9 {p999:?}, at most {most:?}");
+            writeln!(f, "{:8} attempts were cleared and open: {figures}", times.len())?;
         }
         for (seed, failure) in &self.failures {
             writeln!(f, "seed {seed}: {failure}")?;

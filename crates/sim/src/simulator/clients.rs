@@ -8,12 +8,12 @@ use parking_lot::Mutex;
 use stillpoint_api::{self as api, Code, GuestCall, GuestReply, Problem, Result, checksum_text};
 use stillpoint_handoff::GuestId;
 use stillpoint_history::{self as history, Call, During, Event, Look, Nanos, Reply, Sum};
-use stillpoint_machine::{PAGE_BYTES, snapshot};
+use stillpoint_machine::PAGE_BYTES;
 use stillpoint_runstate::{Answer, Command, Epoch, Tenure};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::costs::Cost;
-use super::fleet::Fleet;
+use super::fleet::{Fleet, GUEST_BYTES};
 use super::guest::{Copy, Memory};
 use super::scheduler::Life;
 use super::stage::note;
@@ -50,6 +50,8 @@ pub struct Client {
     pub created: api::Guest,
     pub tried_to_delete: AtomicBool,
     pub deleted: AtomicBool,
+    /// With their request ids.
+    pub snapshots: Mutex<Vec<(String, api::Snapshot)>>,
     requests: AtomicU64,
     /// Pauses that failed, with the daemon that must withdraw each. None if it never answered.
     failed_pauses: Mutex<Vec<(String, Option<Arc<Life>>)>>,
@@ -60,9 +62,9 @@ impl Client {
         let look =
             Look::of(&created, during).map(|look| Look { guest: created.id.clone(), ..look });
         look.into_iter().for_each(|look| fleet.stage.record(Event::Created(look)));
-        let (tried_to_delete, deleted, requests, failed_pauses) = Default::default();
+        let (tried_to_delete, deleted, snapshots, requests, failed_pauses) = Default::default();
         let guest = created.id.parse().expect("the engine gives ids");
-        Arc::new(Self { fleet, guest, created, tried_to_delete, deleted, requests, failed_pauses })
+        Arc::new(Self { fleet, guest, created, tried_to_delete, deleted, snapshots, requests, failed_pauses })
     }
 
     pub async fn practise(self: Arc<Self>, habit: Habit) {
@@ -106,6 +108,7 @@ impl Client {
             Err(down) => return (Err(down), None),
         };
         let limit = if matches!(call, GuestCall::Command(_)) { PAUSE_LIMIT } else { PATIENCE };
+        let asked = stage.now();
         let (guest, started, sent) = (self.created.id.clone(), Instant::now(), call.clone());
         note!(stage, "client -> {} {}: {call:?}", node.name, self.created.name);
         let served = door.life.spawn(async move { door.service.guest_call(&guest, sent).await });
@@ -116,30 +119,25 @@ impl Client {
             return (Err(Problem::unreachable("no answer")), None);
         };
         note!(stage, "client <- {} {call:?}: {outcome:?}", node.name);
-        if let Err(problem) = &outcome {
-            self.judge_refusal(problem);
+        match &outcome {
+            Err(problem) => self.judge_refusal(problem, asked),
+            Ok(GuestReply::Guest(guest)) if guest.state == api::GuestState::Lost => {
+                fleet.truth.judge_absence(self.guest, asked, "it is shown as lost".into());
+            }
+            Ok(_) => {}
         }
         (outcome, Some(door.life))
     }
 
-    fn judge_refusal(&self, problem: &Problem) {
+    fn judge_refusal(&self, problem: &Problem, sent: Nanos) {
         let (fleet, name) = (&self.fleet, &self.created.name);
         fleet.stage.mark(format_args!("refusal: {:?}", problem.code));
-        if self.tried_to_delete.load(Relaxed) {
-            return;
-        }
-        if problem.retryable {
+        if problem.retryable && !self.tried_to_delete.load(Relaxed) {
             fleet.stage.charge(Cost::Setback(format!("a call for {name} was refused: {problem}")));
         }
-        let may_run = |copy: &Copy| copy.state().tenure.has_right();
-        if matches!(problem.code, Code::Lost | Code::NotFound)
-            && !problem.detail.contains("snapshot")
-            && !fleet.hosts.iter().any(|host| host.is_written_off())
-            && fleet.copies_of(self.guest).any(|process| process.inspect(may_run))
+        if matches!(problem.code, Code::Lost | Code::NotFound) && !problem.detail.contains("snapshot")
         {
-            fleet
-                .stage
-                .charge(Cost::Mistake(format!("{name} lives, and a client is told: {problem}")));
+            fleet.truth.judge_absence(self.guest, sent, problem.to_string());
         }
     }
 
@@ -196,7 +194,7 @@ impl Client {
         })
     }
 
-    fn is_gone(&self) -> bool {
+    pub fn is_gone(&self) -> bool {
         let is_whole =
             |copy: &Copy| !matches!(copy.state().tenure, Tenure::Incoming(_) | Tenure::Ended);
         !self.fleet.copies_of(self.guest).any(|process| process.peek(is_whole))
@@ -274,14 +272,42 @@ impl Client {
         }
     }
 
+    pub async fn repeat_snapshot(&self, (request, first): &(String, api::Snapshot)) -> Result<()> {
+        let answer = match self.record(request, history::Command::Snapshot, snapshot(request)).await {
+            Err(problem) if problem.code == Code::TooLate => problem.to_string(),
+            Ok(GuestReply::Snapshot(other)) if other.id != first.id => other.id,
+            other => return other.map(drop),
+        };
+        // A recovered guest may have forgotten the request.
+        if self.fleet.keeps(first) && !self.was_recovered() {
+            let what = format!("snapshot {} exists, and its repeat gets: {answer}", first.id);
+            self.fleet.stage.charge(Cost::Mistake(what));
+        }
+        Ok(())
+    }
+
+    pub fn was_recovered(&self) -> bool {
+        self.fleet.truth.recoveries().contains_key(&self.created.id)
+    }
+
+    /// Ends the stops that clients gave up on when the guest was lost.
+    pub async fn release_all(&self, shown: &api::Guest) {
+        let pauses = shown.holds.iter().filter(|hold| hold.holder == "client");
+        let wake = shown.suspended_at.filter(|_| self.created.suspended_at.is_none());
+        let resumes = pauses.map(|hold| Command::Resume { epoch: hold.epoch });
+        for command in resumes.chain(wake.map(|epoch| Command::Wake { epoch })).collect::<Vec<_>>() {
+            self.insist(command).await;
+        }
+    }
+
     async fn try_snapshot(&self, request: &str, sent: Nanos) {
-        let (stage, max_hold) = (&self.fleet.stage, stillpoint_api::DEFAULT_MAX_HOLD);
-        let call = GuestCall::Snapshot { request_id: request.into(), caller: None, max_hold };
+        let (stage, call) = (&self.fleet.stage, snapshot(request));
         let Ok(GuestReply::Snapshot(taken)) =
             self.record(request, history::Command::Snapshot, call).await
         else {
             return;
         };
+        self.snapshots.lock().push((request.into(), taken.clone()));
         let file = self.fleet.host(&taken.host).disk.files.lock().get(&taken.path).cloned();
         match file.map(|file| sum_of_snapshot(&file)) {
             Some(Ok(sum)) => stage.record(Event::Summed(Sum {
@@ -314,8 +340,13 @@ impl Client {
         Ok(*guest)
     }
 
-    pub async fn delete(&self) {
+    pub fn intend_to_delete(&self) {
         self.tried_to_delete.store(true, Relaxed);
+        self.fleet.truth.allow_deletion(self.guest);
+    }
+
+    pub async fn delete(&self) {
+        self.intend_to_delete();
         let outcome =
             self.record(&self.request_id(), history::Command::Delete, GuestCall::Delete).await;
         self.deleted.store(outcome.is_ok(), Relaxed);
@@ -327,11 +358,11 @@ fn is_the_guests_word(problem: &Problem) -> bool {
     matches!(problem.code, Code::StaleEpoch | Code::HoldLapsed | Code::Suspended | Code::TooLate)
 }
 
+fn snapshot(request: &str) -> GuestCall {
+    GuestCall::Snapshot { request_id: request.into(), caller: None, max_hold: api::DEFAULT_MAX_HOLD }
+}
+
 fn sum_of_snapshot(file: &[u8]) -> std::io::Result<u64> {
-    let mut reader = snapshot::Reader::open(file)?;
-    let (mut memory, mut bytes) = (Memory::new(reader.header().shape.pages()), [0; PAGE_BYTES]);
-    while let Some(page) = reader.next_page(&mut bytes)? {
-        memory.store(page, Memory::read(page, &bytes).unwrap_or(u64::MAX));
-    }
-    Ok(memory.sum())
+    let mut memory = Memory::new((GUEST_BYTES / PAGE_BYTES as u64) as _);
+    memory.restore(file).map(|_| memory.sum())
 }

@@ -1,4 +1,4 @@
-//! A host's disk, which can be slow, full, rolled back or emptied.
+//! A host's disk, which can be slow, full, failing, rolled back or emptied.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use stillpoint_handoff::AttemptId;
 use stillpoint_host::{Disk, NewFile};
+use stillpoint_machine::snapshot::Verifier;
 
 use super::dice::pass;
 use super::stage::Stage;
@@ -20,11 +22,17 @@ pub type Files = BTreeMap<String, Bytes>;
 pub struct Troubles {
     pub slow: AtomicU32,
     pub full: AtomicU32,
+    /// Any call may fail, and a write may land although it does.
+    pub failing: AtomicU32,
 }
 
 impl Troubles {
     pub async fn delay(&self, stage: &Stage) {
         pass(stage.dice.millis(if self.slow.load(Relaxed) > 0 { 1500 } else { 1 })).await;
+    }
+
+    pub fn fails(&self, stage: &Stage) -> bool {
+        self.failing.load(Relaxed) > 0 && stage.dice.percent(30)
     }
 
     pub fn is_full(&self) -> bool {
@@ -44,8 +52,26 @@ impl Platter {
         Self { stage, files: Arc::default(), troubles: Arc::default() }
     }
 
+    /// Whether it has an undamaged rescue of the attempt.
+    pub fn has_rescue(&self, attempt: AttemptId) -> bool {
+        let is_good = |file: &Bytes| {
+            let mut verifier = Verifier::default();
+            verifier.add(file).and_then(|()| verifier.finish()).is_ok()
+        };
+        let ending = format!(".{attempt}.rescue");
+        self.files.lock().iter().any(|(name, file)| name.ends_with(&ending) && is_good(file))
+    }
+
+    fn fail_by_chance(&self) -> io::Result<()> {
+        match self.troubles.fails(&self.stage) {
+            true => Err(io::Error::other("input/output error")),
+            false => Ok(()),
+        }
+    }
+
     async fn write(&self) -> io::Result<()> {
         self.troubles.delay(&self.stage).await;
+        self.fail_by_chance()?;
         if self.troubles.is_full() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 }
@@ -59,16 +85,19 @@ impl Disk for Platter {
 
     async fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.troubles.delay(&self.stage).await;
+        self.fail_by_chance()?;
         let file = self.files.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
         let rest = file.get(offset as usize..).unwrap_or_default();
         Ok(rest[..length.min(rest.len())].into())
     }
 
     async fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.fail_by_chance()?;
         Ok(self.files.lock().iter().map(|(name, file)| (name.clone(), file.len() as u64)).collect())
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
+        self.fail_by_chance()?;
         self.files.lock().remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
     }
 
@@ -91,10 +120,17 @@ impl NewFile for Draft {
         Ok(())
     }
 
-    async fn commit(self: Box<Self>) -> io::Result<()> {
+    async fn commit(mut self: Box<Self>) -> io::Result<()> {
+        let Platter { stage, files, troubles } = &self.disk;
         self.disk.write().await?;
-        self.disk.files.lock().insert(self.name, self.bytes.into());
-        self.disk.troubles.delay(&self.disk.stage).await;
-        Ok(())
+        // Only a rescue is promised to be read back.
+        if self.name.ends_with(".rescue") && troubles.fails(stage) {
+            stage.mark("disk: it damages a rescue");
+            let place = stage.dice.range(0..self.bytes.len());
+            self.bytes[place] ^= 1;
+        }
+        files.lock().insert(self.name, self.bytes.into());
+        troubles.delay(stage).await;
+        self.disk.fail_by_chance()
     }
 }

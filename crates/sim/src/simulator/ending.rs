@@ -5,8 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stillpoint_api::{
-    Code, DrainState, Filter, GuestState, GuestSummary, Host, HostState, NewGuest, Phase, Problem,
-    Size,
+    Code, DrainState, Filter, GuestState, GuestSummary, Host, HostState, Phase, Problem,
 };
 use stillpoint_history::Event;
 use stillpoint_runstate::{HoldKind, Tenure};
@@ -52,6 +51,9 @@ impl Operator {
         let (healed, mut rest) = (Instant::now(), Duration::from_millis(100));
         while let Err(Unfinished(what)) = self.has_ended().await {
             note!(stage, "unfinished: {what}");
+            if self.fleet.storm.is_deceived() && healed.elapsed() > TIME_TO_SETTLE / 10 {
+                return stage.mark("ending: a rollback that nobody noticed leaves work undone");
+            }
             if healed.elapsed() > TIME_TO_SETTLE {
                 return stage.fail(format_args!("it never ended: {what}"));
             }
@@ -72,23 +74,19 @@ impl Operator {
     /// A repeat may act only if nobody can know of the guest any more.
     async fn create_again(&self, client: &Client) {
         let (fleet, name) = (&self.fleet, &client.created.name);
-        let guest = NewGuest {
-            request_id: Some(format!("create-{name}")),
-            ..NewGuest::new(name, 2, Size(GUEST_BYTES))
-        };
         let lives = fleet.copies_of(client.guest).next().is_some();
         let is_remembered =
             !self.may_have_trimmed() && (!self.ledger_forgot() || fleet.has_grave(client.guest));
         let known = fleet.truth.guests();
-        let answer = self.ask("create", |api| async move { api.create_guest(guest).await }).await;
-        let Some(other) = answer.ok().map(|it| it.id).filter(|id| *id != client.created.id) else {
+        let answer = self.repeat_create(name).await;
+        let Some(other) = answer.ok().filter(|id| *id != client.created.id) else {
             return;
         };
         if self.ledger_forgot() && known.iter().any(|guest| guest.to_string() == other) {
             fleet.stage.mark("repeat: a create acted twice while the ledger was catching up");
         } else {
             fleet.stage.mark("repeat: a create of a guest that is gone and forgotten acts again");
-            if lives || is_remembered {
+            if (lives || is_remembered) && !fleet.storm.is_deceived() {
                 fleet.stage.fail(format_args!("a repeated create of {name} acted again"));
             }
         }
@@ -105,7 +103,10 @@ impl Operator {
     async fn has_ended(self: &Arc<Self>) -> Check {
         self.retire_the_dead().await?;
         self.clients_have_finished()?;
+        self.saved_guests_are_back().await?;
         self.copies_are_at_rest()?;
+        let unaware = self.unaware_of_revocation();
+        require!(unaware.is_none(), "{unaware:?} has not heard of the revocation");
         self.drains_are_done().await?;
         let (migrations, hosts) = self.watch().await?;
         for migration in migrations {
@@ -142,6 +143,25 @@ impl Operator {
             habits.push(self.fleet.stage.outside.spawn(cancel));
         }
         require!(habits.is_empty(), "a client is cancelling its pauses");
+        Ok(())
+    }
+
+    async fn saved_guests_are_back(&self) -> Check {
+        let fleet = &self.fleet;
+        for client in self.all_clients() {
+            let (name, is_wanted) = (&client.created.name, !client.tried_to_delete.load(Relaxed));
+            if client.is_gone() && is_wanted && fleet.has_rescue(client.guest) {
+                let recovered = self.recover(&client).await;
+                let is_due = fleet.truth.last_rescue(client.guest).is_some_and(|(attempt, host)| {
+                    let host = fleet.host(&host);
+                    !host.is_written_off() && host.disk.has_rescue(attempt)
+                });
+                require!(!is_due, "P6: {name} is saved, and its recovery gets {recovered:?}");
+            }
+            if client.was_recovered() && !client.is_gone() {
+                client.release_all(&client.show().await?).await;
+            }
+        }
         Ok(())
     }
 

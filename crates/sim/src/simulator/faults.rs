@@ -47,6 +47,8 @@ pub enum Kind {
     ClockJump,
     /// The ledger comes back with an old or empty disk.
     LedgerForgets,
+    /// The same, and it keeps its incarnation. Only safety is promised then.
+    LedgerDeceives,
     /// It takes a new incarnation, and has lost nothing.
     LedgerRestarts,
     LedgerDisk,
@@ -70,7 +72,7 @@ impl Kind {
         Some(match self {
             PowerOff | WriteOff => Harm::HostDied,
             KillGuest => Harm::ProcessDied,
-            LedgerForgets => Harm::LedgerForgot,
+            LedgerForgets | LedgerDeceives => Harm::LedgerForgot,
             KillController | FreezeController | PartitionController | LedgerDisk
             | LedgerRestarts | LedgerConnections => Harm::ControlDisturbed,
             ClockJump => return None,
@@ -88,6 +90,7 @@ pub struct Storm {
     /// Which hosts lost their disks, and when.
     pub wipes: Mutex<Vec<(String, Nanos)>>,
     pub ledger_forgot: AtomicBool,
+    is_deceived: AtomicBool,
     /// A host has lost a copy of a guest, or what it remembered.
     pub host_forgot: AtomicBool,
     /// When faults kept each host from writing its notes.
@@ -99,6 +102,11 @@ pub struct Storm {
 }
 
 impl Storm {
+    /// Whether the ledger has gone back unnoticed.
+    pub fn is_deceived(&self) -> bool {
+        self.is_deceived.load(Relaxed)
+    }
+
     pub fn ledger_restarted(&self) -> bool {
         !self.restarts.lock().is_empty()
     }
@@ -144,7 +152,7 @@ impl Fleet {
     }
 
     fn back_up(&self) {
-        if self.profile.faults.iter().any(|it| matches!(it, Kind::WipeHost | Kind::LedgerForgets)) {
+        if self.profile.may_forget() || self.profile.faults.contains(&Kind::WipeHost) {
             let disks = self.hosts.iter().map(|host| host.disk.files.lock().clone()).collect();
             self.storm.backups.lock().push((self.store.memory.backup(), disks));
         }
@@ -234,11 +242,17 @@ impl Fleet {
             Kind::HostDisk | Kind::LedgerDisk => {
                 let troubles =
                     if self.is_host(node) { &node.disk.troubles } else { &self.store.troubles };
-                count_during(dice.pick(&[&troubles.slow, &troubles.full]), time).await;
+                count_during(dice.pick(&[&troubles.slow, &troubles.full, &troubles.failing]), time).await;
             }
             Kind::KillController | Kind::LedgerForgets => {
                 let disk = (kind == Kind::LedgerForgets).then(|| self.old_disks().0);
                 self.restart_control(node, disk, time).await;
+            }
+            Kind::LedgerDeceives => {
+                self.storm.ledger_forgot.store(true, Relaxed);
+                self.storm.is_deceived.store(true, Relaxed);
+                self.storm.restarts.lock().push(from);
+                self.store.roll_back(self.old_disks().0);
             }
             Kind::LedgerRestarts => {
                 self.restart_ledger(None);
@@ -256,7 +270,7 @@ impl Fleet {
         }
     }
 
-    async fn keep_down(
+    pub async fn keep_down(
         self: &Arc<Self>,
         node: &Arc<Node>,
         time: Duration,
@@ -276,12 +290,14 @@ impl Fleet {
     /// The operator may retire it from now on. It may be only cut off, and come back before it dies.
     async fn write_off(self: &Arc<Self>, node: &Arc<Node>, time: Duration) {
         node.written_off.store(true, Relaxed);
+        self.truth.write_off(&node.name);
         if self.stage.dice.percent(50) {
             self.cut_for(isolation(node), time).await;
             sleep(self.stage.dice.millis(LONGEST)).await;
         }
         self.begin_outage(node);
         node.computer.lose_power();
+        node.is_dead.store(true, Relaxed);
         self.cut_for(isolation(node), time).await;
     }
 
@@ -316,8 +332,8 @@ impl Fleet {
     }
 
     fn restart_ledger(&self, disk: Option<Backup>) {
-        let (memory, now) = (&self.store.memory, self.stage.now());
-        memory.restore(disk.unwrap_or_else(|| memory.backup()));
+        let now = self.stage.now();
+        self.store.restart(disk);
         self.storm.restarts.lock().push(now);
         let (node, harm) = (LEDGER.into(), Harm::LedgerRestarted);
         self.stage.record(Event::Fault(Fault { node, harm, from: now, until: Some(now) }));
@@ -333,6 +349,9 @@ impl Fleet {
         let (embedded, forgets) = (self.profile.embedded, disk.is_some());
         self.storm.ledger_forgot.fetch_or(forgets, Relaxed);
         let restart_ledger = || {
+            if embedded && forgets {
+                node.revoked.lock().clear();
+            }
             if embedded || forgets {
                 self.restart_ledger(disk);
             }

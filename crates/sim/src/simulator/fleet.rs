@@ -1,16 +1,18 @@
 //! The nodes of a run, and the production daemons on them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use stillpoint_api::{FleetService, GuestService, Problem, Result};
+use stillpoint_api::{FleetService, GuestService, Problem, Result, TokenCheck};
 use stillpoint_controller::{Controller, ControllerConfig};
 use stillpoint_handoff::GuestId;
 use stillpoint_host::{Host, HostConfig};
 use stillpoint_transfer::{Link, Timer};
 use stillpoint_wire::{Entropy, HostFacts, Identity, SigningKey};
+use tokio::time::sleep;
 
 use super::disk::Platter;
 use super::faults::{StepFaults, Storm};
@@ -23,6 +25,9 @@ use super::stage::{Stage, note};
 use super::truth::Truth;
 
 pub const GUEST_BYTES: u64 = 1 << 20;
+
+/// A daemon that refuses to start is started again after this.
+const START_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Fleet {
     pub stage: Arc<Stage>,
@@ -46,6 +51,10 @@ pub struct Node {
     pub clock_origin: Arc<AtomicU64>,
     /// The operator takes it for dead, whether it is or not.
     pub written_off: AtomicBool,
+    /// It was written off, and has now died for good.
+    pub is_dead: AtomicBool,
+    /// The revocations that a controller keeps beside the ledger.
+    pub revoked: Arc<Mutex<BTreeSet<String>>>,
     daemon: Mutex<Daemon>,
 }
 
@@ -56,6 +65,7 @@ struct Daemon {
     life: Option<Arc<Life>>,
     guests: Option<Arc<dyn GuestService>>,
     fleet: Option<Arc<dyn FleetService>>,
+    tokens: Option<Arc<dyn TokenCheck>>,
 }
 
 /// A daemon's API, for as long as that daemon lives.
@@ -85,6 +95,15 @@ impl Node {
         self.door(|daemon| daemon.fleet.clone())
     }
 
+    pub fn token_door(&self) -> Result<Door<dyn TokenCheck>> {
+        self.door(|daemon| daemon.tokens.clone())
+    }
+
+    pub fn notes_contain(&self, text: &str) -> bool {
+        let notes = self.disk.files.lock().get("notes.json").cloned();
+        notes.is_some_and(|notes| String::from_utf8_lossy(&notes).contains(text))
+    }
+
     fn door<S: ?Sized>(&self, service: impl FnOnce(&Daemon) -> Option<Arc<S>>) -> Result<Door<S>> {
         let daemon = self.daemon.lock();
         let door = daemon.life.clone().zip(service(&daemon));
@@ -97,13 +116,16 @@ impl Fleet {
     pub fn start(stage: Arc<Stage>, profile: Profile) -> Arc<Self> {
         let truth = Truth::new(stage.clone());
         let node = |name: String, room: u64| {
+            let disk = Platter::new(stage.clone());
             Arc::new(Node {
-                computer: Computer::new(&name, &truth),
+                computer: Computer::new(&name, &truth, &disk),
                 name,
-                disk: Platter::new(stage.clone()),
+                disk,
                 memory_bytes: room * GUEST_BYTES,
                 clock_origin: Arc::new(1_800_000_000.into()),
                 written_off: false.into(),
+ is_dead: false.into(),
+ revoked: Arc::default(),
                 daemon: Mutex::new(Daemon { outages: 1, ..Daemon::default() }),
             })
         };
@@ -115,7 +137,7 @@ impl Fleet {
             hosts: hosts.collect(),
             controllers: controllers.collect(),
             wires: Wires::new(stage.clone(), profile.noise),
-            store: Arc::default(),
+            store: Arc::new(Store::new(truth.clone())),
             storm: Storm::default(),
             truth,
             stage,
@@ -180,7 +202,7 @@ impl Fleet {
     async fn run_host(self: Arc<Self>, node: Arc<Node>, life: Arc<Life>) {
         let Node { name, computer, disk, memory_bytes, .. } = &*node;
         let link_bytes_s = self.profile.link_bytes_s;
-        let config = HostConfig {
+        let config = || HostConfig {
             name: name.clone(),
             facts: HostFacts {
                 address: name.clone(),
@@ -197,15 +219,21 @@ impl Fleet {
         };
         let plug = self.wires.plug(name, Identity::Host(name.clone()), &life);
         let driver = Arc::new(Driver { computer: computer.clone(), life });
-        match Host::start(config, plug.clone(), driver, Arc::new(disk.clone()), self.entropy())
-            .await
-        {
-            Ok(host) => {
-                plug.listen(host.clone());
-                node.daemon.lock().guests = Some(host);
+        let start = || {
+            let disk = Arc::new(disk.clone());
+            Host::start(config(), plug.clone(), driver.clone(), disk, self.entropy())
+        };
+        // The ending fails if it never starts.
+        let host = loop {
+            match start().await {
+                Ok(host) => break host,
+                Err(problem) => note!(self.stage, "{name} did not start: {problem}"),
             }
-            Err(problem) => self.stage.fail(format_args!("{name} did not start: {problem}")),
-        }
+            self.stage.mark("host: a daemon refuses to start");
+            sleep(START_AGAIN_AFTER).await;
+        };
+        plug.listen(host.clone());
+        node.daemon.lock().guests = Some(host);
     }
 
     async fn run_controller(self: Arc<Self>, node: Arc<Node>, life: Arc<Life>) {
@@ -214,7 +242,10 @@ impl Fleet {
             let since_1970 = Duration::from_secs(origin.load(Relaxed));
             SystemTime::UNIX_EPOCH + since_1970 + Duration::from_nanos(stage.now())
         });
+        let (revoked, stored) = (node.revoked.lock().clone(), node.revoked.clone());
         let config = ControllerConfig {
+            revoked,
+            on_revocation: Some(Arc::new(move |all| stored.lock().clone_from(all))),
             wall_clock,
             keep_finished: KEEP_FINISHED,
             ..ControllerConfig::new(&node.name, SigningKey::insecure(0))
@@ -227,6 +258,7 @@ impl Fleet {
         plug.listen(controller.clone());
         let daemon = &mut *node.daemon.lock();
         daemon.guests = Some(controller.clone());
+        daemon.tokens = Some(controller.clone());
         daemon.fleet = Some(controller);
     }
 }

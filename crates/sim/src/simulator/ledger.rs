@@ -1,4 +1,5 @@
-//! The production in-memory ledger, behind delays, lost replies and a disk that can fill up.
+//! The production in-memory ledger, behind delays, lost replies and a disk that can fill up,
+//! fail its syncs or go back in time.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,24 +9,83 @@ use async_trait::async_trait;
 use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
 use parking_lot::Mutex;
-use stillpoint_handoff::Incarnation;
+use serde::Deserialize;
+use stillpoint_handoff::{Decision, Incarnation};
 use stillpoint_ledger::*;
 
 use super::disk::Troubles;
 use super::network::Wires;
 use super::stage::{Stage, note};
+use super::truth::Truth;
 
 /// The ledger's name on the network, if it is a node of its own.
 pub const LEDGER: &str = "ledger";
 
-#[derive(Default)]
 pub struct Store {
+    truth: Arc<Truth>,
     pub memory: Memory,
     pub troubles: Arc<Troubles>,
     /// How many faults that break its connections are in force.
     pub flaky: AtomicU32,
     /// The keys of the guests whose deletion it has ever recorded.
     pub deletions: Mutex<BTreeSet<String>>,
+    /// What the controllers are told. It stays through a rollback that nobody notices.
+    incarnation: Mutex<Incarnation>,
+    /// The disk, while it has a write that was reported to have failed and that nobody has seen.
+    unseen: Mutex<Option<Backup>>,
+}
+
+impl Store {
+    pub fn new(truth: Arc<Truth>) -> Self {
+        let (memory, troubles, flaky, deletions, unseen) = Default::default();
+        let incarnation = Incarnation(1).into();
+        Self { truth, memory, troubles, flaky, deletions, incarnation, unseen }
+    }
+
+    /// With an `old` disk, it comes back on that one.
+    pub fn restart(&self, old: Option<Backup>) {
+        self.incarnation.lock().0 += 1;
+        match (old, self.unseen.lock().take()) {
+            (Some(old), _) => self.roll_back(old),
+            (None, Some(disk)) => {
+                self.truth.stage.mark("ledger: a restart shows a write that had failed");
+                self.memory.restore(disk);
+            }
+            (None, None) => self.memory.restart(),
+        }
+    }
+
+    pub fn roll_back(&self, old: Backup) {
+        self.truth.ledger_forgets();
+        self.memory.restore(old);
+    }
+
+    /// As the embedded ledger's file may after a failed sync, until its next write.
+    async fn keep_unseen(&self, transaction: Transaction) -> Result<()> {
+        let disk = Memory::new();
+        disk.restore(self.memory.backup());
+        disk.open().await?.commit(transaction).await?;
+        *self.unseen.lock() = Some(disk.backup());
+        Ok(())
+    }
+
+    fn observe(&self, key: &str, value: Option<&[u8]>) {
+        #[derive(Deserialize)]
+        struct Record {
+            decision: Decision,
+        }
+        match (key.strip_prefix("attempt/").and_then(|id| id.parse().ok()), value) {
+            (Some(_), None) => self.truth.stage.mark("ledger: an attempt is trimmed"),
+            (Some(id), Some(value)) => {
+                let record: Record = serde_json::from_slice(value).expect("the engine wrote it");
+                self.truth.ledger_records(id, &record.decision);
+            }
+            (None, Some(value)) if String::from_utf8_lossy(value).contains(r#""life":"deleted""#) => {
+                self.deletions.lock().insert(key.into());
+            }
+            _ => {}
+        }
+    }
 }
 
 /// One controller's way to the [`Store`].
@@ -62,8 +122,9 @@ impl Access {
 #[async_trait]
 impl LedgerSource for Access {
     async fn open(&self) -> Result<Arc<dyn Ledger>> {
-        let inner = self.round_trip(self.store.memory.open()).await?;
-        Ok(Arc::new(Handle { access: self.clone(), inner }))
+        let open = async { Ok((self.store.memory.open().await?, *self.store.incarnation.lock())) };
+        let (inner, incarnation) = self.round_trip(open).await?;
+        Ok(Arc::new(Handle { access: self.clone(), inner, incarnation }))
     }
 }
 
@@ -71,6 +132,7 @@ impl LedgerSource for Access {
 struct Handle {
     access: Access,
     inner: Arc<dyn Ledger>,
+    incarnation: Incarnation,
 }
 
 impl Handle {
@@ -82,36 +144,39 @@ impl Handle {
     }
 
     async fn write(&self, transaction: Transaction) -> Result<Option<Revision>> {
-        let Access { stage, store, .. } = &self.access;
+        let Access { stage, store, remote } = &self.access;
         if store.troubles.is_full() {
             return Err(LedgerError::Unavailable("no space left on device".into()));
+        }
+        let (fails, unsynced) =
+            (store.troubles.fails(stage), LedgerError::Unavailable("the sync failed".into()));
+        if fails && remote.is_none() {
+            // A write of an earlier incarnation fails here.
+            self.inner.revision().await?;
+            return store.keep_unseen(transaction).await.and(Err(unsynced));
         }
         let writes = transaction.writes.clone();
         let outcome = self.inner.commit(transaction).await;
         match outcome {
             Ok(Some(revision)) => {
+                *store.unseen.lock() = None;
                 for (key, value) in writes {
-                    if value.is_none() && key.starts_with("attempt/") {
-                        stage.mark("ledger: an attempt is trimmed");
-                    }
+                    store.observe(&key, value.as_deref());
                     let text = String::from_utf8_lossy(value.as_deref().unwrap_or_default());
-                    if text.ends_with(r#""life":"deleted"}"#) {
-                        store.deletions.lock().insert(key.clone());
-                    }
                     note!(stage, "ledger r{revision} {key} = {text}");
                 }
             }
             Ok(None) => stage.mark("ledger: a compare-and-swap fails"),
             Err(_) => stage.mark("ledger: a write meets a new incarnation"),
         }
-        outcome
+        if fails { Err(unsynced) } else { outcome }
     }
 }
 
 #[async_trait]
 impl Ledger for Handle {
     fn incarnation(&self) -> Incarnation {
-        self.inner.incarnation()
+        self.incarnation
     }
 
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {

@@ -7,7 +7,7 @@ use stillpoint_history::Nanos;
 
 use super::clients::Client;
 use super::fleet::Fleet;
-use super::truth::{Deletion, Departure};
+use super::truth::Deletion;
 
 /// A healthy host has its notes on disk within this.
 const TIME_TO_WRITE: Nanos = 120_000_000;
@@ -21,10 +21,7 @@ impl Fleet {
         if client.deleted.load(Relaxed) && !forgot {
             return None;
         }
-        if self.truth.owner_died(client.guest) {
-            return Some("its machine died");
-        }
-        self.saved_in_doubt(&self.truth.departure(client.guest)?)
+        self.truth.cause_of_death(client.guest)
     }
 
     /// A deletion has two records, in the ledger and on its host's disk.
@@ -62,7 +59,7 @@ impl Fleet {
         })
     }
 
-    fn was_wiped(&self, host: &str, when: impl Fn(&Nanos) -> bool) -> bool {
+    pub fn was_wiped(&self, host: &str, when: impl Fn(&Nanos) -> bool) -> bool {
         self.storm.wipes.lock().iter().any(|(name, at)| name == host && when(at))
     }
 
@@ -76,11 +73,9 @@ impl Fleet {
         notes.is_some_and(|file| file["notes"]["graves"].to_string().contains(&guest.to_string()))
     }
 
-    /// A stopped copy is saved only if the other host cannot say whether the guest ran on.
-    fn saved_in_doubt(&self, departure: &Departure) -> Option<&'static str> {
-        let is_written_off = |name| self.host(name).is_written_off();
-        let Departure { ticket, salvaged, heir_died, .. } = departure;
-        let has_no_trace = *heir_died || is_written_off(&ticket.to) || is_written_off(&ticket.from);
-        (salvaged.is_some() && has_no_trace).then_some("it was saved, since a host had no trace")
+    /// Whether any host's disk has a saved copy of the guest.
+    pub fn has_rescue(&self, guest: GuestId) -> bool {
+        let is_its = |name: &String| name.ends_with(".rescue") && name.contains(&guest.to_string());
+        self.hosts.iter().any(|host| host.disk.files.lock().keys().any(is_its))
     }
 }

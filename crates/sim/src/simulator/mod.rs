@@ -7,6 +7,7 @@
 //! sees what clients saw. `ending` heals the faults and demands that everything ends. `costs` holds
 //! stalls, aborts and refusals against the faults that may excuse them.
 
+mod answers;
 mod campaign;
 mod clients;
 mod costs;
@@ -19,10 +20,13 @@ mod guest;
 mod ledger;
 mod logging;
 mod losses;
+mod moves;
 mod network;
 mod operator;
 mod patcher;
 mod profile;
+mod rescuer;
+mod revoker;
 mod scheduler;
 #[cfg(test)]
 mod scripts;
@@ -34,7 +38,7 @@ use std::time::Duration;
 
 pub use campaign::{Campaign, run_seeds};
 pub use stage::Records;
-use stillpoint_history::{Event, Fault, Harm, History, Nanos};
+use stillpoint_history::{Event, Fault, Harm, History, Nanos, Promise};
 use tokio::time::sleep;
 
 use dice::Dice;
@@ -62,7 +66,7 @@ fn run<F: Future<Output = ()> + Send + 'static>(
     // With no other reason to leave its queue, tokio polls the scheduler only when that is empty.
     runtime.enable_time().start_paused(true).event_interval(u32::MAX);
     let runtime = runtime.build().expect("a runtime without I/O needs nothing");
-    let mut records = runtime.block_on(async {
+    let (mut records, is_deceived) = runtime.block_on(async {
         let stage = Stage::new(seed, is_traced);
         let _listening = logging::listen(&stage);
         let profile = profile(&stage.dice);
@@ -74,17 +78,20 @@ fn run<F: Future<Output = ()> + Send + 'static>(
             _ = stage.outside.spawn(play(fleet.clone())) => {}
         }
         for node in fleet.nodes() {
-            node.computer.processes().iter().for_each(|guest| guest.end(false));
+            node.computer.processes().iter().for_each(|guest| guest.end(true));
             fleet.begin_outage(node);
         }
         stage.outside.kill();
         let mut records = stage.take_records();
-        records.failures.extend(costs::unexcused(&records.costs, &records.events, &fleet.profile));
+        records.failures.extend(costs::unexcused(&records.costs, &records.events, &fleet));
         records.events.extend(noise_as_faults(&fleet));
-        records
+        rescuer::cut_at_recoveries(&mut records.events, &fleet.truth.recoveries());
+        (records, fleet.storm.is_deceived())
     });
     let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };
-    records.failures.extend(history.check().iter().map(ToString::to_string));
+    let violations = history.check().into_iter();
+    let violations = violations.filter(|it| !is_deceived || it.promise != Promise::P2);
+    records.failures.extend(violations.map(|violation| violation.to_string()));
     records
 }
 
@@ -97,10 +104,15 @@ async fn play(fleet: Arc<Fleet>) {
     operator.clients.lock().iter().for_each(|client| operator.set_going(client));
     stage.outside.spawn(fleet.clone().rage());
     let work = [(); 2].map(|()| stage.outside.spawn(operator.clone().work()));
-    let patching = stage.outside.spawn(operator.clone().patch());
+    let jobs = [
+        stage.outside.spawn(operator.clone().patch()),
+        stage.outside.spawn(operator.clone().inquire()),
+        stage.outside.spawn(operator.clone().revoke()),
+        stage.outside.spawn(operator.clone().recover_eagerly()),
+    ];
     sleep(fleet.profile.storm).await;
     stage.set_stormy(false);
-    operator.habits.lock().extend(work.into_iter().chain([patching]));
+    operator.habits.lock().extend(work.into_iter().chain(jobs));
     operator.see_it_end().await;
 }
 

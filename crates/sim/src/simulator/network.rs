@@ -29,6 +29,8 @@ pub struct Noise {
     pub reset: u32,
     /// The longest ordinary trip, in milliseconds.
     pub latency: u64,
+    /// As in TCP, a connection's later messages wait behind one that is late, lost or unacknowledged.
+    pub keeps_order: bool,
 }
 
 impl Noise {
@@ -39,6 +41,12 @@ impl Noise {
 
 /// The longest that noise delays a message.
 pub const LATEST_MESSAGE: Duration = Duration::from_secs(4);
+
+/// The longest wait, in milliseconds, for a segment to be sent again once its link is back.
+const RETRANSMIT: u64 = 800;
+
+/// One direction of a connection. It says whether its last message is unacknowledged.
+type Pipe = tokio::sync::Mutex<bool>;
 
 #[derive(Clone)]
 struct Listener {
@@ -64,12 +72,14 @@ pub struct Wires {
     doomed: Mutex<Option<&'static str>>,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
+    /// The connections for calls, by caller and callee: their requests, and their replies.
+    connections: Mutex<BTreeMap<[String; 2], Arc<[Pipe; 2]>>>,
 }
 
 impl Wires {
     pub fn new(stage: Arc<Stage>, noise: Noise) -> Arc<Self> {
-        let (listeners, cuts, mended, doomed, streams) = Default::default();
-        Arc::new(Self { stage, noise, listeners, cuts, mended, doomed, streams })
+        let (listeners, cuts, mended, doomed, streams, connections) = Default::default();
+        Arc::new(Self { stage, noise, listeners, cuts, mended, doomed, streams, connections })
     }
 
     pub fn plug(self: &Arc<Self>, node: &str, identity: Identity, life: &Arc<Life>) -> Arc<Plug> {
@@ -79,6 +89,7 @@ impl Wires {
     pub fn unplug(&self, node: &str) {
         let listener = self.listeners.lock().remove(node);
         drop(listener);
+        self.connections.lock().retain(|ends, _| !ends.iter().any(|end| end == node));
         self.reset_streams(node);
     }
 
@@ -107,12 +118,24 @@ impl Wires {
         from != to && self.cuts.lock().iter().any(|it| covers(&it.from, from) && covers(&it.to, to))
     }
 
-    /// One trip. Like TCP, it waits out a partition.
-    async fn travel(&self, from: &str, to: &str) {
+    /// One trip. It waits out a partition.
+    async fn travel(&self, from: &str, to: &str, pipe: &Pipe) {
         let is_late = self.stage.strikes(self.noise.delay);
         let longest = if is_late { LATEST_MESSAGE.as_millis() as u64 } else { self.noise.latency };
-        pass(self.stage.dice.millis(longest)).await;
-        self.wait_for_link(from, to).await;
+        let arrival = Instant::now() + self.stage.dice.millis(longest);
+        let turn = if self.noise.keeps_order { Some(pipe.lock().await) } else { None };
+        pass(arrival.saturating_duration_since(Instant::now())).await;
+        let Some(mut is_unacknowledged) = turn else { return self.wait_for_link(from, to).await };
+        while self.is_cut(from, to) || *is_unacknowledged && self.is_cut(to, from) {
+            self.stage.mark("network: a connection waits behind a lost message");
+            let began = Instant::now();
+            self.wait_for_link(from, to).await;
+            if *is_unacknowledged {
+                self.wait_for_link(to, from).await;
+            }
+            pass(self.stage.dice.millis(RETRANSMIT).min(began.elapsed())).await;
+        }
+        *is_unacknowledged = self.is_cut(to, from);
     }
 
     pub async fn wait_for_link(&self, from: &str, to: &str) {
@@ -122,8 +145,8 @@ impl Wires {
     }
 
     /// Takes a connection's first trip, and finds who listens.
-    async fn reach(&self, from: &str, to: &Peer) -> Option<Listener> {
-        self.travel(from, &to.address).await;
+    async fn reach(&self, from: &str, to: &Peer, pipe: &Pipe) -> Option<Listener> {
+        self.travel(from, &to.address, pipe).await;
         self.listeners.lock().get(&to.address).filter(|it| it.identity == to.identity).cloned()
     }
 
@@ -144,9 +167,9 @@ impl Wires {
         mut output: WriteHalf<DuplexStream>,
         [from, to]: [&str; 2],
     ) -> io::Result<()> {
-        let mut piece = Vec::new();
+        let (mut piece, pipe) = (Vec::new(), Pipe::default());
         while input.read_buf(&mut piece).await? > 0 {
-            self.travel(from, to).await;
+            self.travel(from, to, &pipe).await;
             if self.stage.strikes(self.noise.reset) {
                 note!(self.stage, "{from} => {to} is reset");
                 self.stage.mark("network: a stream is reset inside a frame");
@@ -157,7 +180,7 @@ impl Wires {
             piece.clear();
             piece.reserve(16 << 10);
         }
-        self.travel(from, to).await;
+        self.travel(from, to, &pipe).await;
         output.shutdown().await
     }
 }
@@ -186,8 +209,11 @@ impl Plug {
             std::future::pending::<()>().await;
         }
         wires.lose_by_chance(&from, &to.address).await?;
+        let ends = [from.clone(), to.address.clone()];
+        let connection = wires.connections.lock().entry(ends).or_default().clone();
+        let [requests, replies] = &*connection;
         let refused = || Problem::unsent(format!("{} refused the connection", to.address));
-        let Listener { life, endpoint, .. } = wires.reach(&from, &to).await.ok_or_else(refused)?;
+        let Listener { life, endpoint, .. } = wires.reach(&from, &to, requests).await.ok_or_else(refused)?;
         note!(stage, "{from} -> {} {}", to.address, String::from_utf8_lossy(&request));
 
         let serve = |delay: Option<Duration>| {
@@ -215,7 +241,7 @@ impl Plug {
         }
 
         wires.lose_by_chance(&to.address, &from).await?;
-        wires.travel(&to.address, &from).await;
+        wires.travel(&to.address, &from, replies).await;
         let Some(reply) = reply else { return Ok(None) };
         note!(
             stage,
@@ -267,8 +293,9 @@ impl Network for Plug {
 
     async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {
         let Self { wires, node, identity, .. } = self.clone();
-        let listener = wires.reach(&node, to).await.ok_or(io::ErrorKind::ConnectionRefused)?;
-        wires.travel(&to.address, &node).await;
+        let listener = wires.reach(&node, to, &Pipe::default()).await;
+        let listener = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
+        wires.travel(&to.address, &node, &Pipe::default()).await;
 
         let buffer = wires.stage.dice.pick(&[5000, 64 << 10]);
         let ((ours, near), (theirs, far)) = (duplex(buffer), duplex(buffer));

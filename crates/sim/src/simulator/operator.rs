@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,12 +33,15 @@ pub struct Operator {
     should_commit: Mutex<BTreeSet<String>>,
     /// By drain.
     most_in_flight: Mutex<BTreeMap<String, u32>>,
+    /// Hosts whose retirement was acknowledged.
+    retired: Mutex<BTreeSet<String>>,
+    pub has_revoked: AtomicBool,
     names: AtomicU32,
 }
 
 impl Operator {
     pub fn new(fleet: Arc<Fleet>) -> Arc<Self> {
-        let (clients, habits, drains, names) = Default::default();
+        let (clients, habits, drains, retired, has_revoked, names) = Default::default();
         let (cordoned, uncordoned, should_commit, most_in_flight) = Default::default();
         Arc::new(Self {
             fleet,
@@ -49,6 +52,8 @@ impl Operator {
             uncordoned,
             should_commit,
             most_in_flight,
+            retired,
+            has_revoked,
             names,
         })
     }
@@ -206,6 +211,7 @@ impl Operator {
     }
 
     fn record(&self, migration: &Migration, sent: u64) {
+        self.fleet.truth.judge_migration(migration, sent);
         let look = MigrationLook::of(migration, self.fleet.stage.since(sent));
         let guest = migration.guest_id.clone();
         let is_kept =
@@ -265,14 +271,12 @@ impl Operator {
 
     pub async fn retire_the_dead(&self) -> Result<()> {
         for host in self.fleet.hosts.iter().filter(|host| host.is_written_off()) {
-            for process in host.computer.processes() {
-                process.inspect(|copy| self.fleet.truth.given_up_for_dead(copy));
-            }
             let name = host.name.clone();
             let what = format!("retire {name}");
             match self.ask(&what, |api| async move { api.retire(&name).await }).await {
                 Err(problem) if problem.code != Code::NotFound => return Err(problem),
-                _ => {}
+                Err(_) => {}
+                Ok(_) => drop(self.retired.lock().insert(host.name.clone())),
             }
         }
         Ok(())
@@ -290,7 +294,13 @@ impl Operator {
             self.ask("migrations", |api| async move { api.migrations(all()).await }).await?;
         migrations.items.iter().for_each(|migration| self.record(migration, sent));
         self.check_limits(&migrations.items);
+        let retired = self.retired.lock().clone();
         let hosts = self.ask("hosts", |api| async move { api.hosts(all()).await }).await?;
+        for host in hosts.items.iter().filter(|host| retired.contains(&host.name)) {
+            if host.state != HostState::Retired {
+                self.fleet.stage.charge(Cost::Lapse(format!("{} is no longer retired", host.name)));
+            }
+        }
         for host in hosts.items.iter().filter(|host| host.safe_to_reboot) {
             self.check_empty(self.fleet.host(&host.name));
         }

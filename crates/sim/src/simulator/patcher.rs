@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::{NewDrain, Result, Uncordon};
+use stillpoint_history::{Event, Fault, Harm};
 use tokio::time::{Instant, sleep};
 
 use super::clients::RETRY_AFTER;
 use super::operator::Operator;
+use super::stage::note;
 
 const OWNER: &str = "patcher";
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -36,6 +38,7 @@ impl Operator {
             let drain = self.ask("patch drain", |api| async move { api.drain(&id).await }).await;
             if drain.is_ok_and(|drain| drain.hosts[0].safe_to_reboot) {
                 self.rely_on(&host, stage.dice.millis(3000)).await;
+                self.reboot(&host).await;
                 break;
             }
             sleep(RETRY_AFTER).await;
@@ -46,6 +49,19 @@ impl Operator {
         self.ask(&what, |api| async move { api.uncordon(&host, which, OWNER).await })
             .await
             .map(drop)
+    }
+
+    /// This excuses no loss, since the host was called safe.
+    async fn reboot(&self, host: &str) {
+        let (fleet, node) = (&self.fleet, self.fleet.host(host));
+        if !fleet.profile.reboots {
+            return;
+        }
+        let (from, time) = (fleet.stage.now(), fleet.stage.dice.millis(2000));
+        note!(fleet.stage, "FAULT: {host} is rebooted for {time:?}");
+        fleet.keep_down(node, time, || node.computer.reboot()).await;
+        let (node, harm, until) = (host.into(), Harm::HostDisturbed, Some(fleet.stage.now()));
+        fleet.stage.record(Event::Fault(Fault { node, harm, from, until }));
     }
 
     async fn rely_on(&self, host: &str, time: Duration) {

@@ -33,6 +33,8 @@ pub struct Profile {
     pub step_faults: u32,
     /// The chance, in percent, of another fault while the cluster recovers from one.
     pub aftershocks: u32,
+    /// The patch job reboots a host that is safe, and so clears its marks.
+    pub reboots: bool,
     pub habits: Vec<Habit>,
     /// The longest rest of a client, in milliseconds.
     pub rest: u64,
@@ -42,7 +44,13 @@ pub struct Profile {
 
 impl Profile {
     pub fn draw(dice: &Dice) -> Self {
-        let usual = Self::usual(dice);
+        let mut usual = Self::usual(dice);
+        // It excuses so much that most seeds go without.
+        if dice.percent(70) {
+            usual.faults.retain(|kind| *kind != Kind::LedgerDeceives);
+        }
+        // A ledger that forgets may need those marks again.
+        usual.reboots &= !usual.may_forget();
         match dice.range(0..100) {
             // Long enough for finished records to be trimmed.
             0 => Self {
@@ -56,6 +64,10 @@ impl Profile {
             1..4 => Self { hosts: 6, guests: 10, rest: 5000, ..usual },
             _ => usual,
         }
+    }
+
+    pub fn may_forget(&self) -> bool {
+        self.faults.iter().any(|kind| matches!(kind, Kind::LedgerForgets | Kind::LedgerDeceives))
     }
 
     /// By then the storm is over.
@@ -79,6 +91,7 @@ impl Profile {
                 repeat: sometimes(dice.range(1..30)),
                 reset: sometimes(dice.range(1..10)),
                 latency: dice.pick(&[0, 1, 3, 10]),
+                keeps_order: dice.percent(50),
             },
             // With only one or two kinds, little is excused, so the judges are strictest.
             faults: match dice.percent(30) {
@@ -88,6 +101,7 @@ impl Profile {
             fault_gap: dice.pick(&[300, 1500, 6000]),
             step_faults: dice.pick(&[0, 5, 15, 40]),
             aftershocks: dice.pick(&[0, 30, 60]),
+            reboots: dice.percent(50),
             habits: some_of(dice, &Habit::ALL),
             rest: dice.pick(&[200, 1000]),
             operator_rest: 1000,

@@ -18,7 +18,7 @@ use super::scheduler::{Life, Scheduler};
 macro_rules! note {
     ($stage:expr, $($text:tt)+) => {
         if $stage.is_traced {
-            $stage.write_note(format_args!($($text)+));
+            $stage.write_note(format_args!($($text)+))
         }
     };
 }
@@ -40,6 +40,8 @@ pub struct Records {
     pub failures: Vec<String>,
     pub marks: BTreeSet<String>,
     pub trace: Vec<String>,
+    /// How long the ledger had each cleared attempt without an outcome.
+    pub open_for: Vec<Nanos>,
     pub(super) events: Vec<Event>,
     pub(super) costs: Vec<Cost>,
 }
@@ -103,7 +105,14 @@ impl Stage {
         self.records.lock().events.push(event);
     }
 
+    pub fn note_open(&self, time: Nanos) {
+        self.records.lock().open_for.push(time);
+    }
+
     pub fn charge(&self, cost: Cost) {
+        if let Cost::Mistake(what) | Cost::Lapse(what) | Cost::OldState(what) = &cost {
+            note!(self, "MISTAKE: {what}");
+        }
         self.records.lock().costs.push(cost);
     }
 

@@ -18,23 +18,26 @@ use super::marks::SharedMark;
 use super::process::{Copy, Process, invalid};
 use super::vcpus::{Memory, term};
 use crate::simulator::dice::pass;
+use crate::simulator::disk::Platter;
 use crate::simulator::scheduler::Life;
 use crate::simulator::stage::Stage;
 use crate::simulator::truth::Truth;
 
 /// The guest processes of one host. They outlive its daemons.
 pub struct Computer {
-    host: String,
-    truth: Arc<Truth>,
+    pub(super) host: String,
+    pub(super) truth: Arc<Truth>,
+    pub(super) disk: Platter,
     processes: Mutex<Vec<Arc<Process>>>,
     marks: Mutex<Vec<Arc<SharedMark>>>,
     pub has_lost_power: AtomicBool,
 }
 
 impl Computer {
-    pub fn new(host: &str, truth: &Arc<Truth>) -> Arc<Self> {
+    pub fn new(host: &str, truth: &Arc<Truth>, disk: &Platter) -> Arc<Self> {
         let (processes, marks, has_lost_power) = Default::default();
-        Arc::new(Self { host: host.into(), truth: truth.clone(), processes, marks, has_lost_power })
+        let (host, truth, disk) = (host.into(), truth.clone(), disk.clone());
+        Arc::new(Self { host, truth, disk, processes, marks, has_lost_power })
     }
 
     pub fn processes(&self) -> Vec<Arc<Process>> {
@@ -43,9 +46,14 @@ impl Computer {
         processes.clone()
     }
 
-    /// Nothing else clears the marks.
     pub fn lose_power(&self) {
         self.has_lost_power.store(true, Relaxed);
+        self.truth.lose_marks(&self.host);
+        self.reboot();
+    }
+
+    /// Nothing else clears the marks.
+    pub fn reboot(&self) {
         self.marks.lock().clear();
         self.processes().iter().for_each(|guest| guest.end(true));
     }
@@ -72,8 +80,8 @@ impl Driver {
 
     /// Now and then the machine is out of memory or descriptors.
     fn run_short(&self) -> Result<()> {
-        let Computer { host, truth, .. } = &*self.computer;
-        if !truth.stage.strikes(1) {
+        let Computer { host, truth, disk, .. } = &*self.computer;
+        if !truth.stage.strikes(1) && !disk.troubles.fails(&truth.stage) {
             return Ok(());
         }
         let (node, harm, now) = (host.clone(), Harm::HostDisturbed, truth.stage.now());
@@ -89,11 +97,10 @@ impl Driver {
 #[async_trait]
 impl Hypervisor for Driver {
     async fn launch(&self, shape: &Shape, origin: Origin) -> Result<Arc<dyn Machine>> {
-        let Computer { host, truth, processes, .. } = &*self.computer;
         self.delay(50).await;
         self.run_short()?;
-        let process = Process::new(truth, host, shape, origin)?;
-        processes.lock().push(process.clone());
+        let process = Process::new(&self.computer, shape, origin)?;
+        self.computer.processes.lock().push(process.clone());
         Ok(self.handle(process))
     }
 
@@ -105,6 +112,7 @@ impl Hypervisor for Driver {
     }
 
     fn marks(&self) -> Result<Vec<Arc<dyn StoredMark>>> {
+        self.run_short()?;
         let marks = &mut *self.computer.marks.lock();
         marks.retain(|mark| !mark.is_removed.load(Relaxed));
         Ok(marks.iter().map(|mark| mark.clone() as _).collect())
@@ -112,6 +120,7 @@ impl Hypervisor for Driver {
 
     async fn adopt(&self) -> Result<Vec<Arc<dyn Machine>>> {
         self.delay(5).await;
+        self.run_short()?;
         Ok(self.computer.processes().into_iter().map(|process| self.handle(process)).collect())
     }
 }

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_handoff::Marker;
-use stillpoint_history::{Event, Execution, Nanos};
+use stillpoint_history::{Event, Execution};
 use stillpoint_machine::{MachineError, Origin, Result, Saved, Shape, Start};
 use stillpoint_runstate::*;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::machine::Computer;
 use super::vcpus::{Memory, Vcpus};
 use crate::simulator::CLOCK;
 use crate::simulator::costs::{Cost, Stretch};
+use crate::simulator::disk::Platter;
 use crate::simulator::stage::{Stage, note};
 use crate::simulator::truth::Truth;
 
@@ -47,22 +49,33 @@ pub struct Copy {
     pub wedged_until: Instant,
     stage: Arc<Stage>,
     truth: Arc<Truth>,
+    disk: Platter,
     caught_up: Instant,
     reset_done: Duration,
-    copy_began: Option<Nanos>,
-    final_pause_began: Option<Nanos>,
+    copy_began: Option<Stretch>,
+    final_pause_began: Option<Stretch>,
     /// The current stretch of execution, and its epoch.
     stretch: Option<(Epoch, Execution)>,
 }
 
 impl Process {
-    pub fn new(truth: &Arc<Truth>, host: &str, shape: &Shape, origin: Origin) -> Result<Arc<Self>> {
-        let stage = truth.stage.clone();
+    pub fn new(computer: &Computer, shape: &Shape, origin: Origin) -> Result<Arc<Self>> {
+        let Computer { host, truth, disk, .. } = computer;
+        let (stage, mut rescued) = (truth.stage.clone(), None);
         let mut memory = Memory::new(shape.pages());
         let (authority, vcpus) = match origin {
             Origin::Incoming(ticket) => (Authority::incoming(ticket), Vcpus::default()),
-            Origin::Snapshot { .. } | Origin::Rescue { .. } => {
-                return Err(invalid("simulated guests are not restored"));
+            Origin::Snapshot { .. } => return Err(invalid("simulated guests are not restored")),
+            Origin::Rescue { path, generation } => {
+                let file = disk.files.lock().get(&path).cloned();
+                let file = file.ok_or_else(|| invalid("there is no such file"))?;
+                let header = memory.restore(&file).map_err(invalid)?;
+                let rescue = header.rescue.ok_or_else(|| invalid("it is no rescue"))?;
+                let (vcpus, _): (_, Option<Parcel>) =
+                    postcard::from_bytes(&header.saved.bytes).map_err(invalid)?;
+                let receipts = postcard::from_bytes(&rescue.ahead.bytes).map_err(invalid)?;
+                rescued = Some(rescue.ticket);
+                (Authority::recovered(rescue.state, receipts, rescue.history, generation)?, vcpus)
             }
             Origin::New { workload, start, first_epoch } => {
                 let workload = serde_json::from_str(&workload).map_err(invalid)?;
@@ -79,7 +92,7 @@ impl Process {
         let (pid, now) = (truth.next_pid(), Instant::now());
         let copy = Copy {
             pid,
-            host: host.into(),
+            host: host.clone(),
             shape: shape.clone(),
             authority,
             marker: Marker::default(),
@@ -89,6 +102,7 @@ impl Process {
             wedged_until: now,
             stage,
             truth: truth.clone(),
+            disk: disk.clone(),
             caught_up: now,
             reset_done: Duration::ZERO,
             copy_began: None,
@@ -96,6 +110,9 @@ impl Process {
             stretch: None,
         };
         note!(copy.stage, "{copy} starts as {:?}", copy.state().tenure);
+        if let Some(ticket) = rescued {
+            truth.recover(&copy, ticket.attempt, ticket.generation);
+        }
         truth.observe(&copy);
         let (gone, frozen, freezes_when) = Default::default();
         Ok(Arc::new(Self {
@@ -166,7 +183,7 @@ impl Process {
         let copy = &mut *self.copy.lock();
         note!(copy.stage, "{copy} ends as {:?}", copy.state().tenure);
         copy.end_stretch();
-        copy.truth.ended(copy, by_fault);
+        copy.truth.ended(copy, by_fault, |attempt| copy.disk.has_rescue(attempt));
     }
 }
 
@@ -197,11 +214,11 @@ impl Copy {
 
     fn time_the_engine(&mut self) {
         let (state, now) = (self.authority.state(), self.stage.now());
-        let time = |began: &mut Option<Nanos>, lasts: bool, cost: fn(Stretch) -> Cost| {
-            if lasts {
-                began.get_or_insert(now);
-            } else if let Some(from) = began.take() {
-                self.stage.charge(cost(Stretch { host: self.host.clone(), from, until: now }));
+        let time = |began: &mut Option<Stretch>, lasts: bool, cost: fn(Stretch) -> Cost| {
+            if let Some(ticket) = state.tenure.ticket().filter(|_| lasts) {
+                began.get_or_insert_with(|| Stretch { ticket: ticket.clone(), from: now, until: now });
+            } else if let Some(stretch) = began.take() {
+                self.stage.charge(cost(Stretch { until: now, ..stretch }));
             }
         };
         time(&mut self.copy_began, matches!(state.tenure, Tenure::Leaving(_)), Cost::Copy);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Workload;
+use stillpoint_machine::snapshot::{Header, Reader};
 use stillpoint_machine::{PAGE_BYTES, PageNumber};
 
 use crate::simulator::dice::Dice;
@@ -28,6 +29,15 @@ impl Memory {
     pub fn store(&mut self, page: PageNumber, word: u64) {
         let old = std::mem::replace(&mut self.words[page as usize], word);
         self.checksum = self.checksum.wrapping_sub(term(page, old)).wrapping_add(term(page, word));
+    }
+
+    /// Reads a whole snapshot file.
+    pub fn restore(&mut self, file: &[u8]) -> std::io::Result<Header> {
+        let (mut reader, mut bytes) = (Reader::open(file)?, [0; PAGE_BYTES]);
+        while let Some(page) = reader.next_page(&mut bytes)? {
+            self.store(page, Self::read(page, &bytes).unwrap_or(u64::MAX));
+        }
+        Ok(reader.header().clone())
     }
 
     pub fn sum(&self) -> u64 {

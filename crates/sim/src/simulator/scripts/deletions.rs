@@ -7,7 +7,7 @@ use crate::simulator::ledger::LEDGER;
 
 impl Scene {
     pub async fn delete_through(&self, node: &str) -> Result<GuestReply> {
-        self.client.tried_to_delete.store(true, Relaxed);
+        self.client.intend_to_delete();
         self.call(node, GuestCall::Delete).await
     }
 

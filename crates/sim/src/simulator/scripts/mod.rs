@@ -75,7 +75,7 @@ fn play_with<F: Future<Output = ()> + Send + 'static>(
         embedded,
         link_bytes_s: None,
         storm: Duration::ZERO,
-        noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1 },
+        noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1, keeps_order: true },
         ..Profile::draw(dice)
     };
     for seed in 0..SEEDS {

@@ -1,0 +1,79 @@
+//! Revokes a token, and then shows it to the controllers.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use stillpoint_api::{Concern, Token};
+use tokio::time::{Instant, sleep};
+
+use super::clients::RETRY_AFTER;
+use super::costs::Cost;
+use super::fleet::Node;
+use super::operator::Operator;
+use super::stage::note;
+
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+
+/// How long a controller may take a token for one guest on the word of its own view.
+const GRACE: Duration = Duration::from_secs(1);
+
+impl Operator {
+    /// Acts until every fault is over.
+    pub async fn revoke(self: Arc<Self>) {
+        let (fleet, stage) = (&self.fleet, &self.fleet.stage);
+        if stage.dice.percent(60) {
+            return;
+        }
+        sleep(stage.dice.millis(2000)).await;
+        let token = Token { id: TOKEN.into(), ..Token::default() };
+        drop(self.ask("token", |api| async move { api.record_token(token).await }).await);
+        while self.ask("revoke", |api| async move { api.revoke_token(TOKEN).await }).await.is_err() {
+            sleep(RETRY_AFTER).await;
+        }
+        self.has_revoked.store(true, Relaxed);
+        let is_kept = fleet.hosts.iter().any(|host| host.notes_contain(TOKEN));
+        if !is_kept && fleet.storm.wipes.lock().is_empty() {
+            stage.fail("a revocation is acknowledged, and no host's disk has it");
+        }
+        let revoked = Instant::now();
+        while stage.is_stormy() || fleet.storm.in_force.load(Relaxed) > 0 {
+            let controller = stage.dice.pick(&fleet.controllers);
+            let is_known = revoked.elapsed() > GRACE
+                && fleet.hosts.iter().all(|host| host.notes_contain(TOKEN));
+            let guest = (is_known && stage.dice.percent(50))
+                .then(|| stage.dice.pick(&self.clients.lock()).created.id.clone());
+            let is_for_a_guest = guest.is_some();
+            if self.takes_token(&controller, guest).await
+                && (!is_for_a_guest || fleet.storm.wipes.lock().is_empty())
+            {
+                stage.charge(Cost::Lapse(format!("{} takes a revoked token", controller.name)));
+            }
+            sleep(stage.dice.millis(1000)).await;
+        }
+    }
+
+    async fn takes_token(&self, controller: &Node, guest: Option<String>) -> bool {
+        let Ok(door) = controller.token_door() else { return false };
+        let (stage, due) = (&self.fleet.stage, (Instant::now() + GRACE).into_std());
+        note!(stage, "thief -> {} for {guest:?}", controller.name);
+        let verdict = door.life.spawn(async move {
+            let concern = guest.as_deref().map_or(Concern::Fleet, Concern::Guest);
+            door.service.check_token(TOKEN, concern, due).await
+        });
+        let verdict = verdict.await;
+        note!(stage, "thief <- {} {verdict:?}", controller.name);
+        stage.mark("token: a revoked one is shown");
+        matches!(verdict, Ok(Ok(())))
+    }
+
+    /// A node that has yet to hear of the revocation, although a living host has it.
+    pub fn unaware_of_revocation(&self) -> Option<&str> {
+        let fleet = &self.fleet;
+        let is_kept = fleet.living_hosts().any(|host| host.notes_contain(TOKEN));
+        let is_due = self.has_revoked.load(Relaxed) && (is_kept || !fleet.storm.ledger_forgot.load(Relaxed));
+        let mut nodes = fleet.controllers.iter().chain(fleet.living_hosts()).filter(|_| is_due);
+        let is_unaware = |node: &&Arc<Node>| !node.guest_door().is_ok_and(|it| it.service.is_revoked(TOKEN));
+        nodes.find(is_unaware).map(|node| &*node.name)
+    }
+}
