@@ -55,7 +55,7 @@ impl Controller {
             after = pager.stopped_at.take();
             if after.is_none() || pager.items.len() == limit {
                 let awaited =
-                    self.store.view().unanswered().take(MAX_AWAITED).map(Into::into).collect();
+                    self.store.view().awaited().take(MAX_AWAITED).map(Into::into).collect();
                 return Ok(Page { items: pager.items, next: after, awaited });
             }
             tokio::task::yield_now().await;

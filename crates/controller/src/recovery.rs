@@ -90,6 +90,13 @@ impl View {
         self.recovery.unanswered.iter().map(String::as_str)
     }
 
+    /// For lists. A ledger that no host has answered yet may know of some from a move.
+    pub fn awaited(&self) -> impl Iterator<Item = &str> {
+        let heard_of =
+            (!self.recovery.has_hosts).then(|| self.hosts.values()).into_iter().flatten();
+        self.unanswered().chain(heard_of.filter(|host| !host.mark.retired).map(|host| &*host.name))
+    }
+
     pub fn awaits(&self, host: &str) -> bool {
         self.recovery.unanswered.contains(host)
     }

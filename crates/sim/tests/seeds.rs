@@ -10,6 +10,7 @@ fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
     let campaign = run_seeds(0..1000, threads, 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
     for case in [
+        "drain: a job patches a host",
         "drain: done",
         "guest: Unseal is accepted",
         "guest: a pause is withdrawn",
@@ -17,10 +18,16 @@ fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
         "guest: it is throttled",
         "handoff: exchange is answered renounced",
         "handoff: question is answered given",
+        "host: a daemon refuses to start",
+        "ledger: a restart shows a write that had failed",
         "ledger: a write meets a new incarnation",
+        "network: a connection waits behind a lost message",
         "network: a stream is reset inside a frame",
+        "recovery: it loses later writes",
+        "recovery: it loses no write",
         "refusal: SwitchingOver",
         "step: a fault at Committed",
+        "token: a revoked one is shown",
     ] {
         assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
     }

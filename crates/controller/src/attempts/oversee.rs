@@ -185,6 +185,10 @@ impl Controller {
         let view = self.store.view();
         let record = view.attempts.get(&id)?;
         if !self.attends(&view, record) {
+            // Its source may yet pass to this controller, which nothing would then wake.
+            if record.decision.is_stranded() {
+                return Some(Duty::WaitUntil(Instant::now() + AUDIT_AGAIN_AFTER));
+            }
             return record.is_undecided().then(|| Duty::WaitUntil(overdue_at(record)));
         }
         if record.decision.is_stranded() {

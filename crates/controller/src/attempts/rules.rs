@@ -7,6 +7,7 @@ use stillpoint_api::{Code, DEFAULT_MAX_BLACKOUT, Problem, Progress, Result, defa
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Landing, Mark, Side, Ticket, Verdict};
 use stillpoint_wire::{Attempt, Report};
 
+use crate::hosts::ownership::Dispute;
 use crate::key::{Key, Pool, Seat};
 use crate::records::{AttemptRecord, DrainId, GuestRecord, Life, Terms};
 use crate::store::Edit;
@@ -132,7 +133,10 @@ pub fn amend(
     }
     let mut new = old.map_or_else(|| rebuilt(attempt, wall_ms), |old| old.record.clone());
     change(&mut new);
-    if old.is_some_and(|old| old.record == new) {
+    // A host that has no trace of a forgotten attempt gives nothing back.
+    let is_traceless =
+        Side::BOTH.iter().any(|side| new.decision.mark(*side) == Some(Mark::NoTrace));
+    if old.map_or(is_traceless, |old| old.record == new) {
         return Ok(new.decision);
     }
 
@@ -185,7 +189,11 @@ fn place(edit: &mut Edit, record: &AttemptRecord) {
             true => (&ticket.to, ticket.generation + 1),
             false => (&ticket.from, ticket.generation),
         };
-        edit.put(key, &GuestRecord::new(facts.clone(), host.clone(), generation, Life::Live));
+        // A host tells an old ledger of a deletion only once, perhaps before the move that led to it.
+        let deletion = edit.view.guests.get(&facts.id).and_then(|guest| guest.dispute.clone());
+        let dispute = deletion.filter(|it| it.is_deleted).map(|it| Dispute { generation, ..it });
+        let placed = GuestRecord::new(facts.clone(), host.clone(), generation, Life::Live);
+        edit.put(key, &GuestRecord { dispute, ..placed });
     } else if record.has_moved() {
         edit.require(key);
     }

@@ -103,7 +103,8 @@ impl Controller {
         news.filter_map(|signed| Some(self.config.key.verify(TICKETS, signed)?.guest.id)).collect()
     }
 
-    /// Carries a host's word to the other, and brings the answer back. It needs no ledger.
+    /// Carries a host's word to the other, and brings the answer back. It needs no ledger, unless that
+    /// host has no trace.
     pub(crate) async fn relay_word(
         &self,
         host: &str,
@@ -112,20 +113,25 @@ impl Controller {
         budget: Duration,
     ) -> Result<Report> {
         let side = side_of(host, &attempt)?.other();
-        let (peer, recorded) = {
+        let recorded = || {
             let view = self.store.view();
             let record = view.attempts.get(&attempt.ticket.attempt);
-            let record = record.filter(|record| record.attempt == attempt);
-            let other = view.hosts.get(side.host(&attempt.ticket));
-            (other.and_then(|other| other.peer()), record.and_then(|it| it.decision.word(side)))
+            record.filter(|record| record.attempt == attempt).and_then(|it| it.decision.word(side))
         };
-        if let Some(word) = recorded.filter(|word| word.finished) {
+        if let Some(word) = recorded().filter(|word| word.finished) {
             return Ok(Report::of(word));
         }
+        let peer = self.store.view().hosts.get(side.host(&attempt.ticket)).and_then(|it| it.peer());
         let peer = peer.ok_or_else(|| Problem::unsent("the other host has not reported"))?;
         let to = self.host_client(&peer, budget.mul_f64(0.75));
-        let answer = to.question(attempt, side, Some(statement), false).await;
-        answer.or_else(|problem| recorded.map(Report::of).ok_or(problem))
+        match to.question(attempt.clone(), side, Some(statement), false).await {
+            // What it told the ledger before it lost its marks may let the asker's copy go on.
+            Ok(answer) if answer.statement.word.mark == Mark::NoTrace => {
+                self.store.sync().await?;
+                Ok(Report::of(answer.statement.word.merged_with(recorded())))
+            }
+            answer => answer.or_else(|problem| recorded().map(Report::of).ok_or(problem)),
+        }
     }
 
     /// Those of a host's attempts whose marks nobody needs any more.

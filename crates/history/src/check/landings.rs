@@ -45,7 +45,8 @@ pub fn cost_no_guest(record: &Record, world: &World) -> Verdict {
     for migration in migrations(record) {
         let MigrationLook { id, from, to, .. } = migration.first;
         let had_to = match migration.landed() {
-            Some(Landed::Lost) => died(from),
+            // A deletion whose records are gone shows as a loss.
+            Some(Landed::Lost) => died(from) || record.was_sent_a_delete(),
             Some(Landed::Saved) => died(from) || died(to),
             _ => continue,
         };
@@ -56,4 +57,10 @@ pub fn cost_no_guest(record: &Record, world: &World) -> Verdict {
         );
     }
     Ok(())
+}
+
+impl Record<'_> {
+    pub fn was_sent_a_delete(&self) -> bool {
+        self.calls.iter().any(|call| call.command == Command::Delete)
+    }
 }

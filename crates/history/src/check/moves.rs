@@ -124,11 +124,26 @@ fn outlast(spans: impl Iterator<Item = (Nanos, Option<Nanos>)>, due: Nanos) -> N
     })
 }
 
+/// Whether both hosts may have nothing to say of it. One has lost its marks if it lost power. If the
+/// guest is gone, one that restarted cannot tell that from never having been told of the migration.
+fn may_have_no_trace(migration: &Migration, record: &Record, world: &World) -> bool {
+    let is_gone = migration.landed() == Some(Landed::Lost) || record.was_sent_a_delete();
+    let erases = |fault: &&Fault| {
+        fault.harm == Harm::HostDied || is_gone && fault.harm == Harm::HostDisturbed
+    };
+    [&migration.first.from, &migration.first.to]
+        .iter()
+        .all(|host| world.faults_of(host).any(erases))
+}
+
 pub fn end_in_time(record: &Record, world: &World) -> Verdict {
     for migration in migrations(record) {
         let MigrationLook { id, deadline, during, elapsed, .. } = migration.first;
         let age = if migration.first.is_rebuilt() { 0 } else { *elapsed };
         let due = during.returned().saturating_sub(age).saturating_add(*deadline);
+        if migration.outcome().is_none() && may_have_no_trace(&migration, record, world) {
+            continue;
+        }
         for undecided in migration.undecided_at() {
             require!(
                 world.may_be_undecided(migration.first, due, undecided),

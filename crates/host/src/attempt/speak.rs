@@ -47,7 +47,11 @@ impl Host {
         let directly = keep_asking(|| async {
             let Some(peer) = &part.trace.label.peer else { return };
             let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
-            hear(to.exchange(part.attempt().clone(), self.statement(&part.trace)).await);
+            let answer = to.exchange(part.attempt().clone(), self.statement(&part.trace)).await;
+            // The ledger may know what that host has lost, so this counts only from a controller.
+            if !answer.as_ref().is_ok_and(|it| it.statement.word.mark == Mark::NoTrace) {
+                hear(answer);
+            }
         });
         let through_a_controller = keep_asking(|| async {
             let relay = self

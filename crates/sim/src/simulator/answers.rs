@@ -44,9 +44,22 @@ impl Operator {
         }
     }
 
+    /// Makes a call, on a ledger that knows of a host. One that does not may be a new cluster's.
+    async fn in_known_cluster<T>(
+        &self,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        let restarts = || self.fleet.storm.restarts.lock().len();
+        let before = restarts();
+        let hosts = self.ask("hosts", |api| async move { api.hosts(Filter::default()).await });
+        let knows_a_host = !hosts.await?.items.is_empty();
+        Ok(Some(call.await?).filter(|_| knows_a_host && restarts() == before))
+    }
+
     async fn list_guests(&self) -> Result<()> {
         let (sent, clients) = (self.fleet.stage.now(), self.clients.lock().clone());
-        let page = self.ask("guests", |api| async move { api.guests(Filter::default()).await }).await?;
+        let page = self.ask("guests", |api| async move { api.guests(Filter::default()).await });
+        let Some(page) = self.in_known_cluster(page).await? else { return Ok(()) };
         for client in clients {
             let answer = match page.items.iter().find(|it| it.id == client.created.id) {
                 Some(guest) if guest.lost => "it is listed as lost",
@@ -81,8 +94,9 @@ impl Operator {
     }
 
     async fn list_snapshots(&self, (_, snapshot): (String, Snapshot)) -> Result<()> {
-        let list = self.ask("snapshots", |api| async move { api.snapshots(Filter::default()).await });
-        let list = list.await?;
+        let list =
+            self.ask("snapshots", |api| async move { api.snapshots(Filter::default()).await });
+        let Some(list) = self.in_known_cluster(list).await? else { return Ok(()) };
         if self.fleet.keeps(&snapshot)
             && list.items.iter().all(|it| it.id != snapshot.id)
             && list.unlisted.iter().all(|it| it.host != snapshot.host)

@@ -64,7 +64,16 @@ impl Client {
         look.into_iter().for_each(|look| fleet.stage.record(Event::Created(look)));
         let (tried_to_delete, deleted, snapshots, requests, failed_pauses) = Default::default();
         let guest = created.id.parse().expect("the engine gives ids");
-        Arc::new(Self { fleet, guest, created, tried_to_delete, deleted, snapshots, requests, failed_pauses })
+        Arc::new(Self {
+            fleet,
+            guest,
+            created,
+            tried_to_delete,
+            deleted,
+            snapshots,
+            requests,
+            failed_pauses,
+        })
     }
 
     pub async fn practise(self: Arc<Self>, habit: Habit) {
@@ -135,7 +144,8 @@ impl Client {
         if problem.retryable && !self.tried_to_delete.load(Relaxed) {
             fleet.stage.charge(Cost::Setback(format!("a call for {name} was refused: {problem}")));
         }
-        if matches!(problem.code, Code::Lost | Code::NotFound) && !problem.detail.contains("snapshot")
+        if matches!(problem.code, Code::Lost | Code::NotFound)
+            && !problem.detail.contains("snapshot")
         {
             fleet.truth.judge_absence(self.guest, sent, problem.to_string());
         }
@@ -273,7 +283,8 @@ impl Client {
     }
 
     pub async fn repeat_snapshot(&self, (request, first): &(String, api::Snapshot)) -> Result<()> {
-        let answer = match self.record(request, history::Command::Snapshot, snapshot(request)).await {
+        let answer = match self.record(request, history::Command::Snapshot, snapshot(request)).await
+        {
             Err(problem) if problem.code == Code::TooLate => problem.to_string(),
             Ok(GuestReply::Snapshot(other)) if other.id != first.id => other.id,
             other => return other.map(drop),
@@ -295,7 +306,8 @@ impl Client {
         let pauses = shown.holds.iter().filter(|hold| hold.holder == "client");
         let wake = shown.suspended_at.filter(|_| self.created.suspended_at.is_none());
         let resumes = pauses.map(|hold| Command::Resume { epoch: hold.epoch });
-        for command in resumes.chain(wake.map(|epoch| Command::Wake { epoch })).collect::<Vec<_>>() {
+        for command in resumes.chain(wake.map(|epoch| Command::Wake { epoch })).collect::<Vec<_>>()
+        {
             self.insist(command).await;
         }
     }
@@ -359,7 +371,11 @@ fn is_the_guests_word(problem: &Problem) -> bool {
 }
 
 fn snapshot(request: &str) -> GuestCall {
-    GuestCall::Snapshot { request_id: request.into(), caller: None, max_hold: api::DEFAULT_MAX_HOLD }
+    GuestCall::Snapshot {
+        request_id: request.into(),
+        caller: None,
+        max_hold: api::DEFAULT_MAX_HOLD,
+    }
 }
 
 fn sum_of_snapshot(file: &[u8]) -> std::io::Result<u64> {

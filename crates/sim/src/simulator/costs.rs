@@ -59,9 +59,8 @@ pub fn unexcused(costs: &[Cost], events: &[Event], fleet: &Fleet) -> Vec<String>
         Cost::Stall(stall) => {
             let time = Duration::from_nanos(stall.until - stall.from);
             let is_excused = loses_time || faults.iter().any(|fault| excuses(fault, stall));
-            (time > LONGEST_STALL && !is_excused).then(|| {
-                format!("attempt {} stalled its guest for {time:?}", stall.ticket.attempt)
-            })
+            (time > LONGEST_STALL && !is_excused)
+                .then(|| format!("attempt {} stalled its guest for {time:?}", stall.ticket.attempt))
         }
         _ if storm.is_deceived() => None,
         Cost::Copy(copy) => {

@@ -110,9 +110,10 @@ impl Operator {
         self.drains_are_done().await?;
         let (migrations, hosts) = self.watch().await?;
         for migration in migrations {
-            // Two hosts that have both lost their marks can give no outcome.
-            let has_no_trace =
-                [&migration.from, &migration.to].iter().all(|it| self.fleet.host(it).has_died());
+            // Two hosts without a mark can give no outcome.
+            let has_no_trace = [&migration.from, &migration.to].iter().all(|host| {
+                self.fleet.host(host).has_died() || !self.fleet.truth.has_begun(&migration.id, host)
+            });
             require!(
                 migration.outcome.is_some() || has_no_trace,
                 "migration {} is undecided",
@@ -152,10 +153,11 @@ impl Operator {
             let (name, is_wanted) = (&client.created.name, !client.tried_to_delete.load(Relaxed));
             if client.is_gone() && is_wanted && fleet.has_rescue(client.guest) {
                 let recovered = self.recover(&client).await;
-                let is_due = fleet.truth.last_rescue(client.guest).is_some_and(|(attempt, host)| {
-                    let host = fleet.host(&host);
-                    !host.is_written_off() && host.disk.has_rescue(attempt)
-                });
+                let is_due =
+                    fleet.truth.last_rescue(client.guest).is_some_and(|(attempt, host)| {
+                        let host = fleet.host(&host);
+                        !host.is_written_off() && host.disk.has_rescue(attempt)
+                    });
                 require!(!is_due, "P6: {name} is saved, and its recovery gets {recovered:?}");
             }
             if client.was_recovered() && !client.is_gone() {

@@ -85,7 +85,7 @@ impl Kind {
 #[derive(Default)]
 pub struct Storm {
     pub in_force: AtomicU32,
-    /// When the ledger took each new incarnation.
+    /// When the ledger restarted, or went back.
     pub restarts: Mutex<Vec<Nanos>>,
     /// Which hosts lost their disks, and when.
     pub wipes: Mutex<Vec<(String, Nanos)>>,
@@ -105,10 +105,6 @@ impl Storm {
     /// Whether the ledger has gone back unnoticed.
     pub fn is_deceived(&self) -> bool {
         self.is_deceived.load(Relaxed)
-    }
-
-    pub fn ledger_restarted(&self) -> bool {
-        !self.restarts.lock().is_empty()
     }
 }
 
@@ -242,7 +238,8 @@ impl Fleet {
             Kind::HostDisk | Kind::LedgerDisk => {
                 let troubles =
                     if self.is_host(node) { &node.disk.troubles } else { &self.store.troubles };
-                count_during(dice.pick(&[&troubles.slow, &troubles.full, &troubles.failing]), time).await;
+                count_during(dice.pick(&[&troubles.slow, &troubles.full, &troubles.failing]), time)
+                    .await;
             }
             Kind::KillController | Kind::LedgerForgets => {
                 let disk = (kind == Kind::LedgerForgets).then(|| self.old_disks().0);

@@ -124,8 +124,8 @@ impl Fleet {
                 memory_bytes: room * GUEST_BYTES,
                 clock_origin: Arc::new(1_800_000_000.into()),
                 written_off: false.into(),
- is_dead: false.into(),
- revoked: Arc::default(),
+                is_dead: false.into(),
+                revoked: Arc::default(),
                 daemon: Mutex::new(Daemon { outages: 1, ..Daemon::default() }),
             })
         };

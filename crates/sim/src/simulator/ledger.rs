@@ -80,7 +80,9 @@ impl Store {
                 let record: Record = serde_json::from_slice(value).expect("the engine wrote it");
                 self.truth.ledger_records(id, &record.decision);
             }
-            (None, Some(value)) if String::from_utf8_lossy(value).contains(r#""life":"deleted""#) => {
+            (None, Some(value))
+                if String::from_utf8_lossy(value).contains(r#""life":"deleted""#) =>
+            {
                 self.deletions.lock().insert(key.into());
             }
             _ => {}

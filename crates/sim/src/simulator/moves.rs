@@ -21,6 +21,7 @@ pub struct Move {
 
 #[derive(Default)]
 pub struct Fate {
+    pub has_begun: bool,
     /// Its process lives, stopped, with all of the guest.
     pub is_whole: bool,
     /// Its host has lost power, or was given up.
@@ -57,7 +58,8 @@ impl Move {
     }
 
     pub fn note_record(&mut self, decision: &Decision) {
-        let gave_up = matches!(decision.mark(Side::Destination), Some(Mark::Renounced | Mark::Dropped));
+        let gave_up =
+            matches!(decision.mark(Side::Destination), Some(Mark::Renounced | Mark::Dropped));
         let died = decision.word(Side::Source).is_some_and(Word::died_stopped);
         for (copy, is_ruled_out) in self.copies.iter_mut().zip([died, gave_up]) {
             copy.is_ruled_out |= is_ruled_out && !copy.has_no_trace;
@@ -71,7 +73,9 @@ impl Move {
             (Some(_), false) => return Ok(()),
             (None, false) if side == Side::Destination && other.is_whole => return Ok(()),
             (None, false) => return Err("is the last whole copy, and is ended unsaved"),
-            (Some(_), true) if other.has_no_trace => "the guest went on at a machine that then died",
+            (Some(_), true) if other.has_no_trace => {
+                "the guest went on at a machine that then died"
+            }
             (Some(_), true) => "the guest went on in a process that then died",
             (None, true) if own.has_no_trace => "its own host was given up",
             (None, true) if !other.has_no_trace => {
@@ -80,7 +84,9 @@ impl Move {
             (None, true) if other.is_ruled_out => {
                 return Err("is saved, though the ledger knows that the other copy never ran");
             }
-            (None, true) => "the other machine died, and nobody knows that the guest never ran there",
+            (None, true) => {
+                "the other machine died, and nobody knows that the guest never ran there"
+            }
         };
         self.saved = Some((cause, side.host(&self.ticket).into()));
         Ok(())

@@ -70,6 +70,8 @@ pub struct Wires {
     mended: Notify,
     /// The next call of this name is lost without a trace.
     doomed: Mutex<Option<&'static str>>,
+    /// So is every call of this name, until then.
+    banned: Mutex<Option<(&'static str, Instant)>>,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
     /// The connections for calls, by caller and callee: their requests, and their replies.
@@ -78,8 +80,18 @@ pub struct Wires {
 
 impl Wires {
     pub fn new(stage: Arc<Stage>, noise: Noise) -> Arc<Self> {
-        let (listeners, cuts, mended, doomed, streams, connections) = Default::default();
-        Arc::new(Self { stage, noise, listeners, cuts, mended, doomed, streams, connections })
+        let (listeners, cuts, mended, doomed, banned, streams, connections) = Default::default();
+        Arc::new(Self {
+            stage,
+            noise,
+            listeners,
+            cuts,
+            mended,
+            doomed,
+            banned,
+            streams,
+            connections,
+        })
     }
 
     pub fn plug(self: &Arc<Self>, node: &str, identity: Identity, life: &Arc<Life>) -> Arc<Plug> {
@@ -102,6 +114,11 @@ impl Wires {
     #[cfg(test)]
     pub fn lose_next(&self, call: &'static str) {
         *self.doomed.lock() = Some(call);
+    }
+
+    #[cfg(test)]
+    pub fn lose_all(&self, call: &'static str, time: Duration) {
+        *self.banned.lock() = Some((call, Instant::now() + time));
     }
 
     pub fn cut(&self, cut: Cut) {
@@ -205,7 +222,9 @@ impl Plug {
     async fn exchange(self, to: Peer, request: Bytes, budget: Duration) -> Result<Option<Bytes>> {
         let Self { wires, node: from, identity, .. } = self;
         let (stage, sent) = (&wires.stage, Instant::now());
-        if wires.doomed.lock().take_if(|call| *call == method(&request)).is_some() {
+        let is_it = |call: &str| call == method(&request);
+        let is_banned = wires.banned.lock().is_some_and(|(call, end)| is_it(call) && sent < end);
+        if is_banned || wires.doomed.lock().take_if(|call| is_it(call)).is_some() {
             std::future::pending::<()>().await;
         }
         wires.lose_by_chance(&from, &to.address).await?;
@@ -213,7 +232,8 @@ impl Plug {
         let connection = wires.connections.lock().entry(ends).or_default().clone();
         let [requests, replies] = &*connection;
         let refused = || Problem::unsent(format!("{} refused the connection", to.address));
-        let Listener { life, endpoint, .. } = wires.reach(&from, &to, requests).await.ok_or_else(refused)?;
+        let Listener { life, endpoint, .. } =
+            wires.reach(&from, &to, requests).await.ok_or_else(refused)?;
         note!(stage, "{from} -> {} {}", to.address, String::from_utf8_lossy(&request));
 
         let serve = |delay: Option<Duration>| {

@@ -211,7 +211,7 @@ impl Operator {
     }
 
     fn record(&self, migration: &Migration, sent: u64) {
-        self.fleet.truth.judge_migration(migration, sent);
+        self.fleet.truth.judge_migration(migration);
         let look = MigrationLook::of(migration, self.fleet.stage.since(sent));
         let guest = migration.guest_id.clone();
         let is_kept =
@@ -307,13 +307,15 @@ impl Operator {
         Ok((migrations.items, hosts.items))
     }
 
-    /// An attempt from before a restart of the ledger gives up its seat once it moves no pages.
+    /// An attempt gives up its seat once it is called off, or has no more pages to move.
     fn check_limits(&self, migrations: &[Migration]) {
         for (drain, limit) in self.most_in_flight.lock().iter() {
-            let is_in_flight =
-                |it: &&Migration| it.outcome.is_none() && it.drain.as_ref() == Some(drain);
+            let is_in_flight = |it: &&Migration| {
+                (it.outcome, &it.reason, it.drain.as_ref()) == (None, &None, Some(drain))
+                    && !matches!(it.progress.phase, Phase::SwitchingOver | Phase::Done)
+            };
             let in_flight = migrations.iter().filter(is_in_flight).count();
-            if in_flight > *limit as usize && !self.fleet.storm.ledger_restarted() {
+            if in_flight > *limit as usize && !self.fleet.storm.ledger_forgot.load(Relaxed) {
                 self.fleet
                     .stage
                     .fail(format_args!("a drain has {in_flight} in flight, not {limit}"));

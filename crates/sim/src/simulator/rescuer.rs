@@ -20,7 +20,8 @@ impl Operator {
         while is_eager && (fleet.stage.is_stormy() || fleet.storm.in_force.load(Relaxed) > 0) {
             sleep(dice.millis(3000)).await;
             // Nobody may retire a host that still runs, and then recover its guests.
-            let may_run = fleet.hosts.iter().any(|it| it.is_written_off() && !it.is_dead.load(Relaxed));
+            let may_run =
+                fleet.hosts.iter().any(|it| it.is_written_off() && !it.is_dead.load(Relaxed));
             let client = dice.pick(&self.clients.lock());
             if !may_run && !client.tried_to_delete.load(Relaxed) && fleet.has_rescue(client.guest) {
                 let again = async {
@@ -37,7 +38,10 @@ impl Operator {
         let host = self.fleet.stage.strikes(50).then(|| dice.pick(&self.fleet.hosts).name.clone());
         let order = Recover { host, request_id: Some(self.name("recover")), ..Recover::default() };
         let what = format!("recover {}", client.created.name);
-        self.ask(&what, |api| async move { api.recover_guest(&id, order).await }).await
+        let guest =
+            self.ask(&what, |api| async move { api.recover_guest(&id, order).await }).await?;
+        self.fleet.truth.acknowledge_recovery(client.guest);
+        Ok(guest)
     }
 }
 
@@ -51,7 +55,9 @@ pub fn cut_at_recoveries(events: &mut Vec<Event>, recoveries: &BTreeMap<String, 
             }
             is_before(&call.guest, call.during.sent())
         }
-        Event::Created(look) | Event::Looked(look) => is_before(&look.guest, look.during.returned()),
+        Event::Created(look) | Event::Looked(look) => {
+            is_before(&look.guest, look.during.returned())
+        }
         Event::Summed(sum) => is_before(&sum.guest, sum.during.returned()),
         Event::Migration(look) => is_before(&look.guest, look.during.returned()),
         Event::Ran(run) => moves_of(run.generation) == run.generation,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use stillpoint_api::{Concern, Token};
+use stillpoint_api::Concern;
 use tokio::time::{Instant, sleep};
 
 use super::clients::RETRY_AFTER;
@@ -26,14 +26,15 @@ impl Operator {
             return;
         }
         sleep(stage.dice.millis(2000)).await;
-        let token = Token { id: TOKEN.into(), ..Token::default() };
-        drop(self.ask("token", |api| async move { api.record_token(token).await }).await);
-        while self.ask("revoke", |api| async move { api.revoke_token(TOKEN).await }).await.is_err() {
+        while self.ask("revoke", |api| async move { api.revoke_token(TOKEN).await }).await.is_err()
+        {
             sleep(RETRY_AFTER).await;
         }
         self.has_revoked.store(true, Relaxed);
         let is_kept = fleet.hosts.iter().any(|host| host.notes_contain(TOKEN));
-        if !is_kept && fleet.storm.wipes.lock().is_empty() {
+        // A ledger that knows no host takes itself for a new cluster's, in which none could.
+        let forgot = fleet.storm.ledger_forgot.load(Relaxed);
+        if !is_kept && !forgot && fleet.storm.wipes.lock().is_empty() {
             stage.fail("a revocation is acknowledged, and no host's disk has it");
         }
         let revoked = Instant::now();
@@ -71,9 +72,11 @@ impl Operator {
     pub fn unaware_of_revocation(&self) -> Option<&str> {
         let fleet = &self.fleet;
         let is_kept = fleet.living_hosts().any(|host| host.notes_contain(TOKEN));
-        let is_due = self.has_revoked.load(Relaxed) && (is_kept || !fleet.storm.ledger_forgot.load(Relaxed));
+        let is_due =
+            self.has_revoked.load(Relaxed) && (is_kept || !fleet.storm.ledger_forgot.load(Relaxed));
         let mut nodes = fleet.controllers.iter().chain(fleet.living_hosts()).filter(|_| is_due);
-        let is_unaware = |node: &&Arc<Node>| !node.guest_door().is_ok_and(|it| it.service.is_revoked(TOKEN));
+        let is_unaware =
+            |node: &&Arc<Node>| !node.guest_door().is_ok_and(|it| it.service.is_revoked(TOKEN));
         nodes.find(is_unaware).map(|node| &*node.name)
     }
 }

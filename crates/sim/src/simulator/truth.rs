@@ -48,6 +48,8 @@ struct Lineage {
     /// A final answer that holds only if no copy ever goes on by itself.
     called_gone: Option<String>,
     recoveries: Vec<Nanos>,
+    /// When the last of them was acknowledged. Until then the guest may be called lost.
+    back_since: Option<Nanos>,
 }
 
 #[derive(Clone)]
@@ -120,6 +122,7 @@ impl Truth {
         if let Some((attempt, side)) = facts.part_of(copy) {
             let has_arrived = matches!(state.tenure, Tenure::Arrived(_));
             attempt.is_verified |= has_arrived;
+            attempt.fate(side).has_begun = true;
             attempt.fate(side).is_whole = has_arrived || matches!(state.tenure, Tenure::Sealed(_));
             if matches!(state.tenure, Tenure::Sealed(_)) {
                 attempt.sealed.get_or_insert(self.stage.now());
@@ -178,6 +181,7 @@ impl Truth {
             generation,
             may_be_deleted: old.may_be_deleted,
             recoveries: old.recoveries,
+            back_since: old.back_since,
             ..Lineage::default()
         };
     }
@@ -210,6 +214,7 @@ impl Truth {
         let facts = &mut *self.facts.lock();
         let lineage = facts.lineage(copy.shape.id);
         lineage.recoveries.push(self.stage.now());
+        lineage.back_since = Some(Nanos::MAX);
         if lineage.departure.take() == Some(attempt) {
             return self.stage.mark("recovery: it loses no write");
         }
@@ -283,15 +288,14 @@ impl Truth {
         }
     }
 
-    /// Holds what a client was shown of a migration, by a call sent at that time, against the facts.
-    pub fn judge_migration(&self, shown: &Migration, sent: Nanos) {
+    /// Holds what a client was shown of a migration against the facts.
+    pub fn judge_migration(&self, shown: &Migration) {
         let facts = &mut *self.facts.lock();
         let id: AttemptId = shown.id.parse().expect("the engine gives ids");
         // A copy that goes on after an abort gets a record of its own.
         let id = if facts.moves.contains_key(&id) { id } else { AttemptId(!id.0) };
         let lineage = shown.guest_id.parse().ok().and_then(|guest| facts.guests.get(&guest));
-        let lives = lineage.is_some_and(|it| facts.lives(it) && it.recoveries.last() < Some(&sent));
-        let is_recovered = lineage.is_some_and(|it| !it.recoveries.is_empty());
+        let lives = lineage.is_some_and(|it| facts.lives(it) && it.recoveries.is_empty());
         let attempt = facts.moves.get_mut(&id);
         let ran_there = attempt.as_ref().is_some_and(|it| it.went_on == Some(Side::Destination));
         let is_verified = attempt.as_ref().is_some_and(|it| it.is_verified);
@@ -307,15 +311,17 @@ impl Truth {
             }
             Some(Landed::Saved) if !attempt.is_some_and(|it| it.was_salvaged()) => false,
             Some(Landed::Saved | Landed::Lost) => {
-                if lives && !is_recovered {
-                    let what = format!("migration {} landed nowhere, and its guest lives", shown.id);
+                if lives {
+                    let what =
+                        format!("migration {} landed nowhere, and its guest lives", shown.id);
                     self.stage.charge(Cost::Mistake(what));
                 }
                 true
             }
         };
         if !is_true {
-            self.stage.fail(format_args!("P2: migration {} has not landed {:?}", shown.id, shown.landed));
+            self.stage
+                .fail(format_args!("P2: migration {} has not landed {:?}", shown.id, shown.landed));
         }
     }
 
@@ -323,13 +329,24 @@ impl Truth {
     pub fn judge_absence(&self, guest: GuestId, sent: Nanos, answer: String) {
         let facts = &mut *self.facts.lock();
         let Some(lineage) = facts.guests.get(&guest) else { return };
-        if lineage.recoveries.last() >= Some(&sent) {
+        if lineage.back_since >= Some(sent) {
             return;
         }
         match facts.lives(lineage) {
             true => self.stage.charge(Cost::Mistake(format!("{} lives: {answer}", lineage.name))),
             false => facts.lineage(guest).called_gone = Some(answer),
         }
+    }
+
+    pub fn acknowledge_recovery(&self, guest: GuestId) {
+        self.facts.lock().lineage(guest).back_since = Some(self.stage.now());
+    }
+
+    /// Whether a process on that host has taken part in the attempt.
+    pub fn has_begun(&self, attempt: &str, host: &str) -> bool {
+        let moves = &mut self.facts.lock().moves;
+        let attempt = attempt.parse().ok().and_then(|id| moves.get_mut(&id));
+        attempt.is_some_and(|it| it.side_of(host).is_some_and(|side| it.fate(side).has_begun))
     }
 
     pub fn allow_deletion(&self, guest: GuestId) {
@@ -358,7 +375,8 @@ impl Truth {
 
     /// When each guest was first recovered.
     pub fn recoveries(&self) -> BTreeMap<String, Nanos> {
-        let first = |(id, it): (&GuestId, &Lineage)| Some((id.to_string(), *it.recoveries.first()?));
+        let first =
+            |(id, it): (&GuestId, &Lineage)| Some((id.to_string(), *it.recoveries.first()?));
         self.facts.lock().guests.iter().filter_map(first).collect()
     }
 

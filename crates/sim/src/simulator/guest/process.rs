@@ -216,7 +216,11 @@ impl Copy {
         let (state, now) = (self.authority.state(), self.stage.now());
         let time = |began: &mut Option<Stretch>, lasts: bool, cost: fn(Stretch) -> Cost| {
             if let Some(ticket) = state.tenure.ticket().filter(|_| lasts) {
-                began.get_or_insert_with(|| Stretch { ticket: ticket.clone(), from: now, until: now });
+                began.get_or_insert_with(|| Stretch {
+                    ticket: ticket.clone(),
+                    from: now,
+                    until: now,
+                });
             } else if let Some(stretch) = began.take() {
                 self.stage.charge(cost(Stretch { until: now, ..stretch }));
             }

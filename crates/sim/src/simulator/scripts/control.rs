@@ -128,3 +128,33 @@ fn a_move_survives_being_started_by_a_controller_that_has_only_just_restarted() 
         }
     });
 }
+
+#[test]
+fn a_list_awaits_the_hosts_that_an_empty_ledger_knows_only_from_a_move() {
+    play(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        // Its reports arrive, but it can audit no host.
+        scene.record(A, Harm::HostDisturbed, ms(8000));
+        scene.fleet.wires.lose_all("heartbeat", ms(8000));
+        scene.roll_back(Backup::default()).await;
+        drop(reached);
+        sleep(ms(5000)).await;
+        let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+        let page = scene.operator.ask("guests", list).await.unwrap();
+        assert_eq!((page.items.len(), page.awaited), (1, vec![A.to_owned(), B.to_owned()]));
+    });
+}
+
+#[test]
+fn one_controllers_bad_path_retires_no_host() {
+    play_with_three_controllers(|scene| async move {
+        for controller in ["c0", "c1", "c2"] {
+            let cut = scene.cut(Some(controller), Some(A), ms(12_000)).await;
+            scene.cut(Some(A), Some(controller), ms(12_000)).await;
+            let door = scene.node(controller).fleet_door().unwrap();
+            let retired = door.life.spawn(async move { door.service.retire(A).await });
+            retired.await.unwrap().unwrap_err();
+            cut.await.unwrap();
+        }
+    });
+}

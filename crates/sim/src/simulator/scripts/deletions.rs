@@ -99,3 +99,20 @@ fn a_controller_that_lags_does_not_call_a_deleted_guest_lost() {
         scene.assert_stays_deleted().await;
     });
 }
+
+#[test]
+fn a_deletion_outlives_a_ledger_from_the_middle_of_the_guests_last_move() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::FinalPause, move_to(B)).await;
+        let disk = scene.fleet.store.memory.backup();
+        drop(reached);
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        scene.delete_through(CONTROLLER).await.unwrap();
+        sleep(ms(3000)).await;
+        // The ledger hears of the deletion first, and then of the move.
+        scene.fault(Kind::KillHost, A, ms(4000)).await;
+        scene.fleet.wires.lose_all("question", ms(3000));
+        scene.roll_back(disk).await;
+        scene.assert_stays_deleted().await;
+    });
+}

@@ -173,3 +173,37 @@ fn a_move_from_a_host_that_has_yet_to_see_its_guest_run_leaves_it_movable() {
         assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
     });
 }
+
+#[test]
+fn a_source_goes_on_if_the_ledger_knows_what_its_rebooted_destination_has_lost() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        scene.cut(Some(A), Some(B), ms(1500)).await;
+        for (from, to) in [(B, A), (CONTROLLER, A), (A, CONTROLLER)] {
+            let time = if from == B { 1500 } else { 4000 };
+            scene.cut(Some(from), Some(to), ms(time)).await;
+        }
+        // The destination renounces, and only the ledger hears that.
+        sleep(ms(1000)).await;
+        scene.fault(Kind::ResetLinks, B, ms(0)).await;
+        scene.fault(Kind::PowerOff, B, ms(100)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
+    });
+}
+
+#[test]
+fn a_question_that_outlives_the_ledger_does_not_bring_back_a_move_that_no_host_knows() {
+    play_on_etcd(|scene| async move {
+        scene.fleet.wires.lose_next("prepare");
+        let id = scene.start(move_to(B)).await;
+        scene.fault(Kind::FreezeDaemon, B, ms(1500)).await;
+        let cancelled = id.clone();
+        let cancel =
+            |api: Arc<dyn FleetService>| async move { api.cancel_migration(&cancelled).await };
+        scene.operator.ask("cancel", cancel).await.unwrap();
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(5000)).await;
+        assert_eq!(scene.operator.watch().await.unwrap().0, []);
+    });
+}
