@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, HostState, Result, Span};
-use stillpoint_handoff::{AttemptId, GuestId, Side};
+use stillpoint_handoff::{AttemptId, GuestId, Mark, Side};
+use stillpoint_runstate::moves_of;
 use stillpoint_wire::Peer;
 use tokio::time::Instant;
 
@@ -12,7 +13,7 @@ use super::rules::amend;
 use crate::Controller;
 use crate::chores::Alarm;
 use crate::key::Key;
-use crate::records::{AttemptRecord, Ending, Life, Terms};
+use crate::records::{AttemptRecord, Ending, GuestRecord, Life, Terms};
 use crate::store::Edit;
 use crate::view::{Stored, View};
 
@@ -81,12 +82,28 @@ fn grounds_to_call_off(view: &View, record: &Stored<AttemptRecord>) -> Option<Gr
 fn is_lost(view: &View, record: &AttemptRecord) -> Option<bool> {
     let guest = view.guests.get(&record.attempt.guest.id);
     let ticket = record.ticket();
+    if guest.is_some_and(|guest| has_been_lost(view, record, guest)) {
+        return Some(true);
+    }
     match guest.filter(|guest| (guest.generation, &guest.host) == (ticket.generation, &ticket.from))
     {
         Some(guest) if guest.life == Life::Live => None,
         Some(guest) if guest.life == Life::Lost => view.is_lost(guest).then_some(true),
         _ => Some(false),
     }
+}
+
+/// Whether the attempt cost a guest that has been recovered or deleted before it was closed.
+fn has_been_lost(view: &View, record: &AttemptRecord, guest: &GuestRecord) -> bool {
+    let (decision, began_at) = (&record.decision, record.ticket().generation);
+    let recoveries = |generation| generation - moves_of(generation);
+    let is_latest = !decision.is_orphan(view.incarnation)
+        || moves_of(guest.generation) <= moves_of(began_at) + 1;
+    let was_lost = Side::BOTH.iter().any(|side| decision.mark(*side) == Some(Mark::Saved))
+        || decision.word(Side::Source).is_some_and(|word| word.died);
+    is_latest
+        && (recoveries(guest.generation) > recoveries(began_at)
+            || guest.life == Life::Deleted && was_lost)
 }
 
 enum Duty {

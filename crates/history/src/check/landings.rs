@@ -45,8 +45,13 @@ pub fn cost_no_guest(record: &Record, world: &World) -> Verdict {
     for migration in migrations(record) {
         let MigrationLook { id, from, to, .. } = migration.first;
         let had_to = match migration.landed() {
-            // A deletion whose records are gone shows as a loss.
-            Some(Landed::Lost) => died(from) || record.was_sent_a_delete(),
+            // A deletion whose records are gone shows as a loss. And an old ledger may try to move
+            // a guest from a host that it had left before it died.
+            Some(Landed::Lost) => {
+                died(from)
+                    || record.was_sent_a_delete()
+                    || world.ledger_forgot() && world.faults.iter().any(|it| died(&it.node))
+            }
             Some(Landed::Saved) => died(from) || died(to),
             _ => continue,
         };

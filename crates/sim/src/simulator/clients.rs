@@ -176,7 +176,10 @@ impl Client {
                     copy.state().tenure.has_right() && self.fleet.host(&copy.host).is_written_off()
                 })
             });
-        let reply = if is_beyond_reach || outcome.as_ref().is_err_and(is_open) {
+        // A ledger that is wrong unawares may take a living guest for lost, and delete its record.
+        let is_unfounded =
+            matches!(outcome, Ok(GuestReply::Deleted)) && self.fleet.storm.is_deceived();
+        let reply = if is_beyond_reach || is_unfounded || outcome.as_ref().is_err_and(is_open) {
             Reply::Unknown
         } else {
             Reply::of(&outcome)

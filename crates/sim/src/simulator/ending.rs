@@ -120,6 +120,16 @@ impl Operator {
                 migration.id
             );
             require!(migration.progress.phase == Phase::Done, "{migration:?} is not done");
+            let may_be_deleted = |client: &Arc<Client>| {
+                client.created.id == migration.guest_id && client.tried_to_delete.load(Relaxed)
+            };
+            require!(
+                migration.landed.is_some()
+                    || self.ledger_forgot()
+                    || self.all_clients().iter().any(may_be_deleted),
+                "migration {} never landed",
+                migration.id
+            );
         }
         self.living_hosts_are_up(&hosts)?;
         self.room_adds_up(&hosts)?;
