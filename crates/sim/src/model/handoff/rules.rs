@@ -102,6 +102,9 @@ impl World {
         };
         // An operator who retires a living host has told the ledger that its guests are gone.
         let is_gone = self.has_retired(attempt) || !runs(0) && !runs(1);
+        // A destination said that it had no trace, restarted, and was given a copy all the same,
+        // which a ledger that had lost the abort then cleared. Its `Ran` corrects the landing.
+        let is_gone = is_gone || attempt.facts.learnt_boot_late && self.lost_writes_unnoticed;
         match decision.landed() {
             Some(Landing::Destination) => destination.went_on,
             Some(Landing::Source) => source.went_on && !destination.went_on,
