@@ -68,6 +68,17 @@ fn the_placement_follows_where_the_guest_landed_and_not_the_outcome() {
 }
 
 #[test]
+fn a_commit_of_format_1_that_nobody_acted_on_gives_the_placement_back() {
+    let (mut fleet, guest, attempt) = under_way();
+    let stored = r#"{"chooser":null,"verdict":"committed","source":null,"destination":null}"#;
+    fleet.decide(&attempt, |decision| *decision = serde_json::from_str(stored).unwrap());
+    let moved = GuestRecord::new(attempt.guest.clone(), "b".into(), 1, Life::Live);
+    fleet.edit(|edit| edit.put(Key::Guest(guest), &moved));
+    fleet.hear(&attempt, Side::Source, HostMark::Kept);
+    assert_eq!(fleet.placement(guest), ("a", 0, Life::Live));
+}
+
+#[test]
 fn a_copy_that_goes_on_after_an_abort_is_a_move_of_its_own() {
     let (mut fleet, guest, attempt) = under_way();
     fleet.decide(&attempt, |decision| {

@@ -272,9 +272,13 @@ async fn a_disk_that_is_newer_only_by_elections_is_replaced() {
         cluster.run(1).await;
         write_thirty(&cluster).await;
     }
+    // It starts from that disk before it is found out, which must cost no write.
+    let ledger = cluster.open().await;
+    eventually(async || ledger.commit(put("before", "kept")).await.ok()).await;
     cluster.run(2).await;
     write_thirty(&cluster).await;
     assert_one_store(&cluster).await;
+    assert_eq!(read(&*cluster.open().await, "before").await.unwrap().value, "kept");
     assert!(!mark.exists());
 }
 

@@ -78,6 +78,22 @@ async fn a_cancel_at_any_step_before_commit_leaves_the_guest_as_it_was() {
 }
 
 #[tokio::test]
+async fn a_cancel_after_go_is_answered_as_the_hosts_decide() {
+    let lab = Lab::start().await;
+    for (number, &step) in STEPS[4..].iter().enumerate() {
+        let guest = &lab.create(small(&format!("guest-{number}"))).await.name;
+        let (id, reached) = lab.hold_at(step, unhurried(guest, B)).await;
+        // The destination is kept from running, so it gives the guest back.
+        let cancelled = lab.api.cancel_migration(&id).await.unwrap();
+        assert_eq!(cancelled.outcome, Some(Outcome::Aborted), "at {step:?}");
+        drop(reached);
+        lab.assert_aborts(&id).await;
+        lab.assert_tidy().await;
+        assert_eq!(lab.assert_at(guest, A, GuestState::Running).await.moves, 0);
+    }
+}
+
+#[tokio::test]
 async fn a_cancel_after_commit_is_too_late() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
