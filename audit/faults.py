@@ -37,7 +37,8 @@ class Faults:
         nodes = [self.lab.nodes[name] for name in names]
         whole_ledger = sorted(names) == self.lab.ledger_nodes()
         began = time.monotonic()
-        self.expect_alive(*names)
+        if kind not in CUTS:  # The other end of a path may have a fault of its own.
+            self.expect_alive(*names)
         stopped, guests = self._stop(kind, nodes, guest)
         with ExitStack() as cuts:
             # A machine without power resets no connection.

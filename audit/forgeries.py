@@ -242,7 +242,11 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a snapshot not found", absence.not_found_is_true, refuse("restore", "not_found")),
     ("a pause too late", absence.too_late_is_true, refuse("pause", "too_late")),
     ("a snapshot too late", absence.too_late_is_true, drop("delete_snapshot")),
-    ("a revoked token accepted", access.revocations_hold, swap_refusal("unauthorized", 200, {})),
+    (
+        "a revoked token accepted",
+        access.revocations_hold,
+        swap_refusal("unauthorized", 200, {"state": "lost"}),
+    ),
     ("a good token refused", access.revocations_hold, drop("revoke")),
     ("an unlisted token", access.tokens_are_listed, edit("tokens", tokens=[])),
     ("a healthy host retired", access.retirements_are_true, swap_verb("retire", status=200)),

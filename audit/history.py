@@ -12,6 +12,8 @@ from audit.record import Ambush, Call, Copy, Event, Expectation, Fault, Json, Ri
 
 # docs/lab.md: a deadline waits while the control plane is disturbed, and for this long afterwards.
 RECOVERY_S = 5.0
+# What a recovery adds to the epoch.
+EPOCH_JUMP = 2**32
 MIGRATION_LISTS = ("drain_migrations", "guest_migrations")
 
 Command = list[Call]  # The deliveries under one request id, in the order of sending.
@@ -65,18 +67,22 @@ def without_second_lives(calls: list[Call]) -> list[Call]:
 
     Its recovery rightly loses commands and writes. Every other recovery must lose nothing.
     """
-    reached: dict[str, int] = defaultdict(int)
-    rolled_back = set()
-    kept = []
+    saved: dict[str, dict[int, float]] = defaultdict(dict)
     for call in calls:
         if rescued := call.reply.get("rescued"):
-            if reached[call.subject] > int(rescued.rpartition(".")[2]):
-                rolled_back.add(call.subject)
-        elif call.ok and call.verb != "recover":
-            reached[call.subject] = max(reached[call.subject], call.reply.get("epoch") or 0)
-        if call.subject not in rolled_back or call.verb in ("recover", "delete") or rescued:
-            kept.append(call)
-    return kept
+            saved[call.subject].setdefault(int(rescued.rpartition(".")[2]), call.sent)
+    rolled_back: dict[str, float] = {}
+    for call in calls:
+        for epoch, told in saved.get(call.subject, {}).items():
+            if call.ok and 0 < (call.reply.get("epoch") or 0) - epoch < EPOCH_JUMP // 2:
+                rolled_back.setdefault(call.subject, told)
+    return [
+        call
+        for call in calls
+        if call.done < rolled_back.get(call.subject, math.inf)
+        or call.verb in ("recover", "delete")
+        or call.reply.get("rescued")
+    ]
 
 
 class History:

@@ -100,17 +100,19 @@ class Lab:
         for folder in SHARED_MEMORY.glob(host.runtime_folders):
             shutil.rmtree(folder)
 
-    def reinstall(self, host: Node) -> None:
-        """Gives a host that is down a new key, as docs/recovery.md does after a retirement."""
-        invited = self.cli("invite", host.name, "--address", host.address)
+    def reinstall(self, host: Node) -> tuple[bool, list[str]]:
+        """Gives a retired host a new key. Returns whether one invitation did, and each refusal."""
+        invitation = self.cli("invite", host.name, "--address", host.address).stdout.strip()
         site = self.folder.parent / "reinstalled"
         shutil.rmtree(site, ignore_errors=True)
-        deadline = time.monotonic() + REJOIN_S
-        while (joined := self.cli("join", invited.stdout.strip(), "--dir", str(site))).returncode:
+        deadline, refusals = time.monotonic() + REJOIN_S, []
+        while (joined := self.cli("join", invitation, "--dir", str(site))).returncode:
+            refusals.append(joined.stderr)
             if "(unreachable)" not in joined.stderr or time.monotonic() > deadline:
-                raise RuntimeError(f"{host.name} cannot join: {invited.stderr} {joined.stderr}")
+                return False, refusals
             time.sleep(0.2)
         shutil.copytree(site / "host", host.option("--identity"), dirs_exist_ok=True)
+        return True, refusals
 
     def cli(self, *words: str) -> "subprocess.CompletedProcess[str]":
         argv = [str(self.binary), *words]

@@ -79,7 +79,12 @@ def replace_machine(drill: Drill, host: str) -> None:
         time.sleep(0.2)
     drill.expect("a dead host can be retired", retired.ok, retired)
     drill.call("hosts")
-    drill.lab.reinstall(drill.lab.nodes[host])
+    joined, refusals = drill.lab.reinstall(drill.lab.nodes[host])
+    drill.expect("an invitation made after the retirement ends it", joined, refusals)
+    # The run has failed then, but the rest of it can still find more.
+    while not joined and time.monotonic() < deadline:
+        time.sleep(1)
+        joined, _ = drill.lab.reinstall(drill.lab.nodes[host])
 
 
 def comes_out_of_it(drill: Drill, guest: str, migration: str) -> None:

@@ -83,6 +83,8 @@ def snapshots_restore(history: History, tally: Tally) -> None:
         for file in call.reply.get("snapshots", [call.reply])
     }
     for _, restored in history.granted("restore"):
+        if restored.subject not in checksums:
+            continue  # Of a guest whose calls the history leaves out.
         taken, checksum = checksums[restored.subject]
         for call in history.by_subject[restored.reply["id"]]:
             if call.verb == "checksum" and call.ok:

@@ -4,13 +4,11 @@ import math
 from itertools import pairwise
 
 from audit.faults import DEADLY
-from audit.history import History, Sighting, seconds, within
+from audit.history import EPOCH_JUMP, History, Sighting, seconds, within
 from audit.record import Ambush, Call
 from audit.rules.absence import is_lost
 from audit.rules.tally import Tally
 from audit.steps import STEPS
-
-EPOCH_JUMP = 2**32
 
 
 def landed_is_true(history: History, tally: Tally) -> None:

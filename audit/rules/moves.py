@@ -4,9 +4,8 @@ from collections import defaultdict
 from itertools import pairwise
 
 from audit.faults import KILLS, POWER_CUTS
-from audit.history import RECOVERY_S, History, Sighting, has_hold, seconds, within
+from audit.history import EPOCH_JUMP, RECOVERY_S, History, Sighting, has_hold, seconds, within
 from audit.record import Call
-from audit.rules.handoffs import EPOCH_JUMP
 from audit.rules.holds import is_shown
 from audit.rules.tally import Tally
 
