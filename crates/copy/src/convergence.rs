@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use crate::speed::{Speed, Stride};
 use crate::throttle::Throttle;
 use crate::{Layout, PAGE_BYTES};
 
@@ -62,6 +63,8 @@ pub enum Next {
     FinalPause,
     /// No dirty limit makes the rest fit. A blackout would last about this long.
     GiveUp(Duration),
+    /// The same, for the limits that leave the guest its share of speed.
+    TooFast(Duration),
 }
 
 /// Rates are in pages a second.
@@ -76,6 +79,7 @@ pub struct Convergence {
     window_pages: u64,
     window: Sample,
     throttle: Option<Throttle>,
+    speed: Option<Speed>,
     times_tightened: u32,
     rounds_asked: u32,
     /// The rounds since the rest last shrank or the limit last changed, and their seconds.
@@ -93,15 +97,38 @@ impl Convergence {
             window_pages: (2 * layout.streams * layout.batch_pages) as u64,
             window: Sample::default(),
             throttle: None,
+            speed: None,
             times_tightened: 0,
             rounds_asked: 0,
             stuck: (0, 0.0),
         }
     }
 
+    /// No dirty limit then leaves the guest less than this share of its speed.
+    pub fn keeping(self, min_progress: Option<f64>) -> Self {
+        Self { speed: min_progress.filter(|share| *share > 0.0).map(Speed::new), ..self }
+    }
+
+    pub fn wants_strides(&self) -> bool {
+        self.speed.is_some()
+    }
+
+    /// `limit` is the one that the guest had meanwhile.
+    pub fn note_stride(&mut self, stride: Stride, limit: Option<u32>) {
+        self.speed.iter_mut().for_each(|speed| speed.note(stride, limit));
+    }
+
+    /// Whether only the guest's share of speed keeps the limit from being lower.
+    fn is_spared(&self) -> bool {
+        let both = self.speed.as_ref().zip(self.throttle);
+        both.is_some_and(|(speed, throttle)| speed.least_limit() > throttle.per_vcpu())
+    }
+
     /// The pages that each vCPU may dirty in a second, if there is to be a limit.
     pub fn dirty_limit(&self) -> Option<u32> {
-        self.throttle.map(|throttle| throttle.per_vcpu().ceil() as u32)
+        let least = self.speed.as_ref().map_or(0.0, Speed::least_limit);
+        let limit = self.throttle?.per_vcpu().max(least);
+        limit.is_finite().then(|| limit.ceil() as u32)
     }
 
     /// The copy is held up by something that slowing the guest cannot help.
@@ -171,7 +198,9 @@ impl Convergence {
             return Next::FinalPause;
         }
         let stronger = self.stronger();
-        let can_tighten = !self.throttle.is_some_and(|throttle| throttle.is_strongest());
+        let is_slowest = self.is_spared() && self.speed.as_ref().is_some_and(Speed::is_reached);
+        let can_tighten =
+            !is_slowest && !self.throttle.is_some_and(|throttle| throttle.is_strongest());
         // A limit that fits already must buy more than it costs: no vCPU may wait for one page
         // nearly as long as the blackout that this would shorten.
         let pays = on_the_wire > TOLERABLE_S.max(2.0 * round_trip)
@@ -182,8 +211,10 @@ impl Convergence {
         } else if is_stuck && fits {
             return Next::FinalPause;
         }
-        if is_last || (self.stuck.0 >= 3 && self.stuck.1 >= PATIENCE_S) {
-            return Next::GiveUp(Duration::from_secs_f64(blackout));
+        let patient_rounds = if is_slowest { 2 } else { 3 };
+        if is_last || (self.stuck.0 >= patient_rounds && self.stuck.1 >= PATIENCE_S) {
+            let give_up = if self.is_spared() { Next::TooFast } else { Next::GiveUp };
+            return give_up(Duration::from_secs_f64(blackout));
         }
         self.rounds_asked += 1;
         Next::AnotherRound

@@ -13,6 +13,7 @@ mod layout;
 mod page_set;
 mod roster;
 mod schedule;
+mod speed;
 mod throttle;
 
 pub use backlog::{Backlog, Batch};
@@ -21,6 +22,7 @@ pub use layout::{HANDSHAKE_BYTES, Layout, Pace, Packets, burst_bytes};
 pub use page_set::PageSet;
 pub use roster::Roster;
 pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};
+pub use speed::Stride;
 
 /// A page's index in guest memory.
 pub type Page = u32;

@@ -85,6 +85,12 @@ impl Schedule {
         Self { looks_back: true, ..Self::outgoing(bytes_s) }
     }
 
+    /// Goes on at another rate, with the claims that wait and without the old rate's debt.
+    pub fn set_rate(&mut self, bytes_s: u64, now: Duration) {
+        let Self { bytes_s, burst, .. } = Self::outgoing(bytes_s);
+        (self.bytes_s, self.burst, self.busy_until) = (bytes_s, burst, self.busy_until.min(now));
+    }
+
     pub fn claim(&mut self, claim: Claim) -> ClaimId {
         self.issued += 1;
         self.claims.push((ClaimId(self.issued), claim));

@@ -28,6 +28,11 @@ pub enum TransferError {
          pause would still take {blackout:.1?}, and slowing the guest does not shorten it"
     )]
     Blackout { limit: Duration, rounds: u32, blackout: Duration },
+    #[error(
+        "the copy cannot reach its blackout limit of {limit:?} within the guest's min_progress of \
+         {share}: the guest writes too fast, and the final pause would take {blackout:.1?}"
+    )]
+    MinProgress { limit: Duration, share: f64, blackout: Duration },
     /// The deadline came, and the guest's writes were not the cause.
     #[error("the deadline came while waiting for {0}")]
     Late(&'static str),

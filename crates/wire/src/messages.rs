@@ -34,6 +34,9 @@ pub struct Plan {
     /// What remains of the deadline.
     pub time_left: Duration,
     pub max_blackout: Duration,
+    /// The least share of its speed that a throttle leaves the guest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_progress: Option<f64>,
     /// The slower of the two links, in bytes a second.
     pub link_bytes_s: Option<u64>,
     /// Copy at once, beside the others, instead of waiting for a turn at the link.

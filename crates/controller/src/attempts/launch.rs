@@ -36,6 +36,7 @@ impl Controller {
             attempt: record.attempt.clone(),
             time_left: Duration::ZERO,
             max_blackout: terms.max_blackout,
+            min_progress: view.rules.of(record.attempt.guest.id).min_progress,
             link_bytes_s: source.link_bytes_s().into_iter().chain(destination.link_bytes_s()).min(),
             shares_link: terms.shares_link,
         };

@@ -21,6 +21,7 @@ async fn serve(bytes: Vec<u8>) {
         attempt: Attempt { guest: GuestFacts { id, name, vcpus, memory_bytes }, ticket },
         time_left: Duration::from_secs(60),
         max_blackout: Duration::from_millis(300),
+        min_progress: None,
         link_bytes_s: None,
         shares_link: false,
     };

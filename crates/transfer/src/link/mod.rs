@@ -19,13 +19,13 @@ const COPIES_KEPT: usize = 4096;
 
 /// Keeps the page streams of one host to a rate, each way.
 pub struct Link {
-    bytes_s: Option<u64>,
+    /// In bytes a second, with who else is sending under it.
+    limit: Mutex<Option<(u64, Crowding)>>,
     origin: Instant,
     timer: Timer,
     cores: usize,
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
-    crowding: Option<Mutex<Crowding>>,
     pub(crate) roster: Mutex<Roster>,
     /// Wakes the streams that wait for an earlier copy, when one no longer insists.
     pub(crate) relented: Notify,
@@ -42,8 +42,8 @@ impl Link {
     /// `None` is no limit.
     pub fn new(bytes_s: Option<u64>, timer: Timer) -> Arc<Self> {
         let origin = Instant::now();
-        Arc::new(Self {
-            bytes_s,
+        let link = Arc::new(Self {
+            limit: Mutex::default(),
             origin,
             timer,
             cores: match timer {
@@ -51,13 +51,24 @@ impl Link {
                 // A simulation must not depend on the machine that runs it.
                 Timer::Runtime => 8,
             },
-            outgoing: Pacer::new(bytes_s.map(Schedule::outgoing), origin),
-            incoming: Pacer::new(bytes_s.map(Schedule::incoming), origin),
-            crowding: bytes_s.map(Crowding::new).map(Mutex::new),
+            outgoing: Pacer::new(Schedule::outgoing, origin),
+            incoming: Pacer::new(Schedule::incoming, origin),
             roster: Mutex::default(),
             relented: Notify::new(),
             copies: Mutex::default(),
-        })
+        });
+        link.set_limit(bytes_s);
+        link
+    }
+
+    /// Copies that are under way keep to it too, but get no faster than they were planned to be.
+    pub fn set_limit(&self, bytes_s: Option<u64>) {
+        let mut limit = self.limit.lock();
+        if limit.as_ref().map(|(old, _)| *old) != bytes_s {
+            *limit = bytes_s.map(|rate| (rate, Crowding::new(rate)));
+            self.outgoing.set_limit(bytes_s);
+            self.incoming.set_limit(bytes_s);
+        }
     }
 
     /// When each of the latest outbound copies started and stopped sending pages, in seconds since
@@ -73,7 +84,7 @@ impl Link {
     }
 
     pub(crate) fn bytes_s(&self) -> Option<u64> {
-        self.bytes_s
+        self.limit.lock().as_ref().map(|(bytes_s, _)| *bytes_s)
     }
 
     pub(crate) fn layout(&self, bytes_s: Option<u64>, pages: u32) -> Layout {
@@ -86,8 +97,8 @@ impl Link {
     }
 
     pub(crate) fn alarm(&self) -> Alarm {
-        // Without a limit it is never set, so it needs no timerfd.
-        Alarm::new(if self.bytes_s.is_some() { self.timer } else { Timer::Runtime })
+        // Without a limit it is seldom set, so it gets no timerfd.
+        Alarm::new(if self.bytes_s().is_some() { self.timer } else { Timer::Runtime })
     }
 
     /// `instant` on the schedule's clock.
@@ -125,7 +136,7 @@ impl Link {
         claim: Claim,
         alarm: &Alarm,
     ) -> bool {
-        let is_no_faster = sender_bytes_s.is_some() && sender_bytes_s <= self.bytes_s;
+        let is_no_faster = sender_bytes_s.is_some() && sender_bytes_s <= self.bytes_s();
         let is_alone = self.hear_from(sender);
         if self.incoming.admit_if_idle(claim.bytes) || (is_alone && is_no_faster) {
             return false;
@@ -155,8 +166,7 @@ impl Link {
 
     /// Returns whether no other sender has been heard of late.
     fn hear_from(&self, sender: &str) -> bool {
-        let crowding = self.crowding.as_ref();
-        crowding.is_none_or(|crowding| crowding.lock().is_alone(sender, self.now()))
+        self.limit.lock().as_mut().is_none_or(|(_, crowding)| crowding.is_alone(sender, self.now()))
     }
 }
 

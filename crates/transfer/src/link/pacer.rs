@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -22,8 +23,14 @@ const ALARMS: usize = 3;
 /// How often a paced stream's turn is lengthened. One whose path has stalled would never finish.
 const EXTENSIONS: u32 = 2;
 
+/// Lets go the claims that were waiting when the limit was lifted.
+const UNLIMITED_BYTES_S: u64 = 1 << 40;
+
 /// Without a limit, nothing waits.
-pub(crate) struct Pacer(Option<Mutex<Queue>>);
+pub(crate) struct Pacer {
+    is_limited: AtomicBool,
+    queue: Mutex<Queue>,
+}
 
 struct Queue {
     schedule: Schedule,
@@ -41,15 +48,28 @@ struct Place<'a> {
 }
 
 impl Pacer {
-    pub(super) fn new(schedule: Option<Schedule>, origin: Instant) -> Self {
-        Self(schedule.map(|schedule| {
-            Mutex::new(Queue { schedule, origin, waiting: BTreeMap::new(), paced: None })
-        }))
+    /// It has no limit yet.
+    pub(super) fn new(schedule: fn(u64) -> Schedule, origin: Instant) -> Self {
+        let schedule = schedule(UNLIMITED_BYTES_S);
+        let queue = Queue { schedule, origin, waiting: BTreeMap::new(), paced: None };
+        Self { is_limited: AtomicBool::new(false), queue: Mutex::new(queue) }
+    }
+
+    pub(super) fn set_limit(&self, bytes_s: Option<u64>) {
+        let mut queue = self.queue.lock();
+        let now = queue.origin.elapsed();
+        queue.schedule.set_rate(bytes_s.unwrap_or(UNLIMITED_BYTES_S), now);
+        self.is_limited.store(bytes_s.is_some(), Relaxed);
+        queue.advance(None);
+    }
+
+    fn limited(&self) -> Option<&Mutex<Queue>> {
+        self.is_limited.load(Relaxed).then_some(&self.queue)
     }
 
     /// Returns when the claim's bytes may be sent.
     pub async fn admit(&self, claim: Claim, alarm: &Alarm) {
-        let Some(queue) = &self.0 else { return };
+        let Some(queue) = self.limited() else { return };
         let mut place = Place { queue, id: None };
         poll_fn(|context| place.poll(claim, alarm, context)).await;
     }
@@ -81,13 +101,13 @@ impl Pacer {
     }
 
     fn at_once<T>(&self, work: impl FnOnce(&mut Queue, Duration) -> T) -> Option<T> {
-        let mut queue = self.0.as_ref()?.lock();
+        let mut queue = self.limited()?.lock();
         let now = queue.origin.elapsed();
         Some(work(&mut queue, now))
     }
 
     pub fn rerank(&self, owner: u128, urgency: Urgency) {
-        if let Some(mut queue) = self.0.as_ref().map(Mutex::lock) {
+        if let Some(mut queue) = self.limited().map(Mutex::lock) {
             queue.schedule.rerank(owner, urgency);
             queue.advance(None);
         }

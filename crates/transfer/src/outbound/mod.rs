@@ -37,6 +37,7 @@ pub struct Outbound {
     /// Each call takes it out, and only one that succeeds puts it back.
     rounds: Option<Rounds>,
     max_blackout: Duration,
+    min_progress: f64,
     /// The last moment at which the final pause may begin.
     pause_by: Instant,
     deadline: Instant,
@@ -55,7 +56,8 @@ impl Outbound {
         let shape = machine.shape();
         let bytes_s = plan.link_bytes_s.into_iter().chain(link.bytes_s()).min();
         let layout = link.layout(bytes_s, shape.pages());
-        let policy = Convergence::new(&layout, bytes_s, shape.vcpus, plan.max_blackout);
+        let policy = Convergence::new(&layout, bytes_s, shape.vcpus, plan.max_blackout)
+            .keeping(plan.min_progress);
         let shared = Shared {
             place: (!plan.shares_link).then(|| link.time_of(deadline)),
             state: Mutex::new(State::new(shape.pages())),
@@ -74,7 +76,14 @@ impl Outbound {
         let time_left = deadline.saturating_duration_since(Instant::now());
         let to_spare = (plan.max_blackout + TIME_TO_DECIDE).min(time_left / 4);
         let pause_by = deadline - to_spare;
-        Self { rounds: Some(rounds), max_blackout: plan.max_blackout, pause_by, deadline }
+        let min_progress = plan.min_progress.unwrap_or_default();
+        Self {
+            rounds: Some(rounds),
+            max_blackout: plan.max_blackout,
+            min_progress,
+            pause_by,
+            deadline,
+        }
     }
 
     /// Copies while the guest runs, and starts `meanwhile` when the end is near. Returns its value
@@ -155,6 +164,10 @@ impl Outbound {
                 Next::AnotherRound => continue,
                 Next::FinalPause if is_given(&clearance.borrow()) => return Ok(()),
                 Next::FinalPause => rounds.near_the_end.notify_one(),
+                Next::TooFast(blackout) => {
+                    let (limit, share) = (self.max_blackout, self.min_progress);
+                    return Err(TransferError::MinProgress { limit, share, blackout });
+                }
                 Next::GiveUp(blackout) => {
                     let rounds = rounds.shared.state.lock().backlog.round();
                     return Err(TransferError::Blackout {

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stillpoint_api::Progress;
-use stillpoint_copy::{Convergence, Next, RoundEnd, Sample, Urgency};
+use stillpoint_copy::{Convergence, Next, RoundEnd, Sample, Stride, Urgency};
 use stillpoint_handoff::Word;
-use stillpoint_machine::{MachineError, PAGE_BYTES, Saved, SavedAhead};
+use stillpoint_machine::{MachineError, PAGE_BYTES, Saved, SavedAhead, Status};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
@@ -43,6 +43,8 @@ pub(super) struct Rounds {
     gauge: Gauge,
     /// When the dirty log was last read, and how many pages were confirmed by then.
     sampled: (Instant, u64),
+    /// The guest at that time, if its speed matters.
+    seen: Option<(Instant, Status)>,
 }
 
 impl Rounds {
@@ -57,6 +59,7 @@ impl Rounds {
             cursor: 0,
             gauge: Gauge::default(),
             sampled: (Instant::now(), 0),
+            seen: None,
         }
     }
 
@@ -227,6 +230,9 @@ impl Rounds {
         if dirty.iter().max() >= Some(&self.shared.machine.shape().pages()) {
             return Err(MachineError::Failed("the dirty log is outside memory".into()).into());
         }
+        if self.policy.wants_strides() && self.shared.state.lock().urgency != Urgency::FinalPause {
+            self.measure_stride(dirty.len() as u64).await?;
+        }
         let mut state = self.shared.state.lock();
         let spoiled = state.backlog.note_dirty(&dirty).into();
         let (then, confirmed_then) =
@@ -254,6 +260,22 @@ impl Rounds {
                 self.shared.insist(SHORT_OF_TIME_LEASE);
             }
         }
+        Ok(())
+    }
+
+    async fn measure_stride(&mut self, dirtied: u64) -> Result<()> {
+        let now = ask(self.shared.machine.status()).await?;
+        // A hold or a reboot meanwhile has stopped the guest, which says nothing of its speed.
+        if let Some((then, before)) = self.seen.take()
+            && before.state.epoch == now.state.epoch
+            && now.steps != before.steps
+        {
+            let made = now.steps.iter().zip(before.steps).map(|(now, was)| now.saturating_sub(was));
+            let (steps, busiest) = made.fold((0, 0), |(sum, most), it| (sum + it, it.max(most)));
+            let stride = Stride { elapsed: then.elapsed(), steps, busiest, dirtied };
+            self.policy.note_stride(stride, self.limit);
+        }
+        self.seen = Some((Instant::now(), now));
         Ok(())
     }
 

@@ -87,6 +87,7 @@ impl Setup {
             attempt: Attempt { guest: GuestFacts { id, name, vcpus: VCPUS, memory_bytes }, ticket },
             time_left: self.deadline,
             max_blackout: self.max_blackout,
+            min_progress: None,
             link_bytes_s: None,
             shares_link: self.shares_link,
         };

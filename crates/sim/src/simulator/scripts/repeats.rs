@@ -32,6 +32,7 @@ impl Scene {
             attempt: Attempt { guest, ticket },
             time_left: ms(10_000),
             max_blackout: DEFAULT_MAX_BLACKOUT,
+            min_progress: None,
             link_bytes_s: None,
             shares_link: false,
         }
