@@ -56,7 +56,7 @@ I broke 34 rules, one at a time: 14 in `Part`, 3 in `Word`, 3 in `Marker`, 9 in 
 prepare's boot, and the answer of a destination that never began. The model catches 33. The other lets the latest
 word win over a newer one, which is safe because every word stays safe to act on. A unit test has that rule.
 
-Four more got through at first, and each showed a weak check. Two ended a copy although the guest had since
+Four of the 33 got through at first, and each showed a weak check. Two ended a copy although the guest had since
 died. One let a process take back a guest that had just been given. One dropped an adopted, verified copy.
 
 ## Found by reading the daemon
