@@ -24,6 +24,9 @@ const CALL_BUDGET: Duration = Duration::from_millis(1500);
 /// Enough for 30 MiB. What is left waits for the next heartbeat.
 const MAX_ROUNDS: usize = 16;
 
+/// Well within one message.
+const REVOCATIONS_AT_ONCE: usize = 2048;
+
 /// How long an acknowledgement waits for hosts to learn of a change.
 const TELLING: Duration = Duration::from_secs(1);
 
@@ -141,6 +144,13 @@ impl Controller {
         let own = self.store.view().record.own(name);
         if own.label.digest == has.own {
             return Ok(has);
+        }
+        // One that has lost its notes would otherwise take guests, and revoked tokens for them.
+        if has.own == 0 {
+            let revocations: Vec<_> = self.store.view().record.revocations().cloned().collect();
+            for some in revocations.chunks(REVOCATIONS_AT_ONCE) {
+                self.offer(peer, some, Offer::default()).await?;
+            }
         }
         Ok(self.offer(peer, &[own], Offer::default()).await?.digests)
     }

@@ -10,6 +10,7 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use stillpoint_api::{Code, Filter, HostState, Problem, Span, Token, check_name};
 use stillpoint_net::pki::{Authority, Subject, check_address};
+use tokio::time::{Instant, sleep};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -22,6 +23,9 @@ use crate::{Certification, Invitation, Invite, Join, Joined, Revoke};
 const DEFAULT_TTL: Duration = Duration::from_secs(3600);
 const MAX_TTL: Duration = Duration::from_secs(7 * 24 * 3600);
 const MAX_ADDRESSES: usize = 8;
+
+/// How long a join waits for the moves of a retired host's guests to end.
+const BURIAL: Duration = Duration::from_secs(4);
 
 /// What a controller needs to let hosts join.
 pub struct Registrar {
@@ -65,6 +69,26 @@ impl Api {
         _ = self.fleet()?.record_token(token).await;
         self.fleet()?.revoke_token(&id).await?;
         Ok(())
+    }
+
+    /// The revocation spends the invitation, so all that a repeat could cure comes before it.
+    async fn replace_retired(&self, host: &str, generation: u32) -> Result<(), Problem> {
+        let deadline = Instant::now() + BURIAL;
+        while self.fleet()?.host(host).await?.guests > 0 {
+            if Instant::now() >= deadline {
+                return Err(Problem::unsent(format!("{host}'s guests are still being given up")));
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        // In this order, so that at no time would the retired machine be heard.
+        let replaced = async {
+            self.revoke_generation(host, generation).await?;
+            self.fleet()?.reinstate(host).await
+        };
+        replaced.await.map_err(|cause| {
+            let detail = format!("the invitation may be spent, so make a new one: {cause}");
+            Problem::new(Code::Unauthorized, detail)
+        })
     }
 
     async fn certification(&self, host: String) -> Result<Certification, Problem> {
@@ -131,9 +155,7 @@ async fn join(
     let certificate = registrar.authority.certify(&subject, &addresses, &join.public_key);
     let certificate = certificate.map_err(Problem::invalid)?;
     if claims.reinstates {
-        // In this order, so that at no time would the retired machine be heard.
-        api.revoke_generation(&name, generation).await?;
-        api.fleet()?.reinstate(&name).await?;
+        api.replace_retired(&name, generation).await?;
     }
     tracing::info!(host = name, token = claims.id, "gave a host its certificate");
     Ok(Json(Joined {

@@ -42,7 +42,7 @@ pub enum Command {
         #[command(flatten)]
         repeatable: Repeatable,
     },
-    /// Declare a dead host dead for good. Its guests are lost, and it can never come back
+    /// Declare a dead host dead for good. Its guests are lost, and only a new invitation reuses its name
     Retire { host: String },
     /// Stop waiting for a host that has not answered since the ledger started. It may still return
     Excuse { host: String },

@@ -75,6 +75,19 @@ async fn a_revocation_outlives_every_controller_and_any_one_disk() {
 }
 
 #[tokio::test]
+async fn a_host_that_lost_its_disk_has_the_revocations_before_it_takes_a_guest() {
+    let lab = Lab::start().await;
+    let revoked = lab.issue("x", Scope::Read).await;
+    lab.api.revoke_token(&revoked.record.id).await.unwrap();
+    let down = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    lab.undo(lab.fault(FaultKind::Wipe, A).await).await.unwrap();
+    lab.undo(down).await.unwrap();
+
+    eventually("A takes a guest", async || Ok(lab.api.create_guest(small("vm")).await?)).await;
+    refused(lab.bearing(&revoked, A).guest("vm").await, Code::Unauthorized);
+}
+
+#[tokio::test]
 async fn tokens_are_made_listed_and_recovered_from_the_command_line() {
     let lab = Lab::start().await;
     let create = "token create page --scope read --ttl 1h --request-id once";
