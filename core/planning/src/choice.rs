@@ -83,7 +83,8 @@ impl Fleet {
             let leaves = is_lax && self.leaves_rack(from, index);
             // One that takes the whole rest is worth changing to only at the start.
             let is_short = fit == Fit::Idlest && own.is_empty() && host.free_bytes < rest;
-            (is_shunned, is_other, host.is_waiting(), leaves, busy, is_short, room, index)
+            let is_apart = fit == Fit::Idlest && room > 0 && host.keeper != self.hosts[from].keeper;
+            (is_shunned, is_other, host.is_waiting(), leaves, busy, is_short, is_apart, room, index)
         };
         let best_of = |hosts: &mut dyn Iterator<Item = usize>| {
             let mut best = None;
@@ -128,7 +129,9 @@ impl Fleet {
             let by_load = self.by_load.range((waits, 0, std::cmp::Reverse(u64::MAX), 0)..);
             let by_load = by_load.map(|(.., host)| *host).take(FROM_A_LIST).filter(usable);
             let by_room = by_room.map(|(.., host)| *host).take(FROM_A_LIST).filter(usable);
-            by_room.take(FROM_AN_INDEX).chain(by_load.take(FROM_AN_INDEX))
+            let is_beside = move |host: &usize| self.hosts[*host].keeper == self.hosts[from].keeper;
+            let beside = by_load.clone().find(is_beside);
+            by_room.take(FROM_AN_INDEX).chain(by_load.take(FROM_AN_INDEX)).chain(beside)
         });
         mates.take(FROM_A_LIST).chain(preferred.take(FROM_A_LIST)).chain(indexed)
     }

@@ -28,6 +28,8 @@ pub struct Host {
     pub link_bytes_s: Option<u64>,
     /// What is on its way to it, or planned to be.
     pub inbound_bytes: u64,
+    /// The controller that it reports to. Two that record one move's end get in each other's way.
+    pub keeper: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -51,7 +51,12 @@ impl Controller {
                     }
                     if decided {
                         let aborted = record.decision.verdict() == Some(Verdict::Aborted);
-                        self.planner.note_verdict(aborted.then_some(id));
+                        self.setbacks.lock().note_verdict(
+                            view,
+                            record,
+                            tokio::time::Instant::now(),
+                        );
+                        self.mover.note_verdict();
                         if aborted && self.oversees(view, record) {
                             let (guest, reason) = (&record.attempt.guest.name, &record.reason);
                             tracing::info!(%id, guest, ?reason, "a migration has aborted");
@@ -66,13 +71,13 @@ impl Controller {
                     self.attend_attempt(view, id);
                 }
                 Event::Seats(source, seats) if self.keeps_host(view, &source) => {
-                    self.planner.note_seats(seats)
+                    self.mover.note_seats(seats)
                 }
                 Event::Seats(..) => {}
                 Event::Drain(id) => {
                     let in_flight = view.in_flight.get(&id).into_iter().flatten();
                     in_flight.for_each(|id| self.attend_attempt(view, *id));
-                    self.planner.note_new_orders();
+                    self.mover.note_new_orders();
                     self.attend_drain(view, id);
                     if let Some(drain) = view.drains.get(&id) {
                         let state = match drain.ended {
@@ -94,7 +99,7 @@ impl Controller {
     /// The only walk over the fleet, made when a controller comes or goes.
     fn reshare(&self, view: &View) {
         self.vigil.lock().restart();
-        self.planner.note_new_orders();
+        self.mover.note_new_orders();
         view.hosts.keys().for_each(|name| self.attend_host(view, name, true));
         view.open.iter().for_each(|(_, id)| self.attend_attempt(view, *id));
         view.running_drains().for_each(|(id, _)| self.attend_drain(view, id));
@@ -111,8 +116,12 @@ impl Controller {
                 self.wake(Chore::Host(name.to_owned()));
             }
             if has_plans {
-                self.planner.note_source(name);
+                self.mover.note_source(name);
             }
+        }
+        let is_evacuated = host.drain().is_some() || view.evacuations.plans.contains_key(name);
+        if is_evacuated && self.inherits(view, crate::drains::planner::SUBJECT) {
+            self.planner.note(name);
         }
         if health_changed || host.outbound == 0 || !host.lost.is_empty() {
             host.drains.keys().for_each(|id| self.attend_drain(view, *id));

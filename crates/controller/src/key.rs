@@ -30,6 +30,7 @@ pub enum Key {
     Attempt(AttemptId),
     Drain(DrainId),
     Turns(DrainId),
+    Evacuation(String),
     /// Of an uncordon, by its request.
     Receipt(u64),
     /// Of a failed pause, until the guest has confirmed it.
@@ -93,6 +94,7 @@ impl Key {
             "rack" => Self::Rack(rest.into()),
             "attempt" => Self::Attempt(rest.parse().ok()?),
             "drain" => Self::Drain(rest.parse().ok()?),
+            "evacuation" => Self::Evacuation(rest.into()),
             "turns" => Self::Turns(rest.parse().ok()?),
             "receipt" => Self::Receipt(rest.parse().ok()?),
             "withdrawal" => {
@@ -132,6 +134,7 @@ impl fmt::Display for Key {
             Self::Rack(name) => write!(f, "rack/{name}"),
             Self::Attempt(id) => write!(f, "attempt/{id}"),
             Self::Drain(id) => write!(f, "drain/{id}"),
+            Self::Evacuation(name) => write!(f, "evacuation/{name}"),
             Self::Turns(id) => write!(f, "turns/{id}"),
             Self::Receipt(request) => write!(f, "receipt/{request}"),
             Self::Seat(Seat { pool: Pool::Fleet, number }) => write!(f, "seat/fleet/{number}"),

@@ -69,7 +69,9 @@ pub struct Controller {
     courier: Courier,
     admission: admission::Admission,
     chores: chores::Chores,
-    planner: drains::Mailbox,
+    planner: drains::planner::Agenda,
+    mover: drains::Mailbox,
+    setbacks: Mutex<drains::setbacks::Setbacks>,
     /// The attempts whose `prepare` or `send` is under way.
     launching: Mutex<BTreeSet<AttemptId>>,
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
@@ -95,7 +97,9 @@ impl Controller {
             store: Arc::default(),
             admission: admission::Admission::new(),
             chores: chores::Chores::default(),
-            planner: drains::Mailbox::default(),
+            planner: drains::planner::Agenda::default(),
+            mover: drains::Mailbox::default(),
+            setbacks: Mutex::default(),
             launching: Mutex::default(),
             presence: Mutex::default(),
             audits: Semaphore::new(MAX_AUDITS),
@@ -108,6 +112,7 @@ impl Controller {
         spawn(controller.clone().end_gatherings());
         spawn(controller.clone().remember_revocations());
         spawn(controller.clone().plan());
+        spawn(controller.clone().move_guests());
         controller
     }
 

@@ -82,9 +82,12 @@ impl Controller {
         let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
         if new.dry_run {
             let order = self.draft(&self.store.view(), &new, caller)?;
-            let rehearsal = Rehearsal::new(&self.store.view(), DrainId(fresh.value), &order);
-            let homeless = rehearsal.homeless();
-            return Ok(rehearsal.finish(&self.store.view(), &order, &homeless));
+            let mut rehearsal = {
+                let view = self.store.view();
+                Rehearsal::new(&view, self.model(&view, &order.hosts), DrainId(fresh.value), &order)
+            };
+            let refusals = rehearsal.plan();
+            return Ok(rehearsal.finish(&self.store.view(), &order, &refusals));
         }
         let recorded = self.transact_for_client(|edit| {
             let view = edit.view;

@@ -1,30 +1,28 @@
-//! What one draining host should send next.
+//! Which step of its evacuation a host takes next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stillpoint_api::{Size, default_deadline};
 use stillpoint_handoff::GuestId;
+use stillpoint_planning::links::{Admission, Copy, fits_queue};
 use tokio::time::Instant;
 
+use super::evacuation::Step;
+use super::model::PINNED;
 use super::outlook::Outlook;
+use super::planner::is_sound;
 use super::setbacks::Setbacks;
 use super::stuck;
+use super::traffic::Traffic;
 use crate::Limits;
 use crate::attempts::is_movable;
-use crate::placement::{Place, Wish, has_to_itself};
+use crate::key::Key;
 use crate::records::{AttemptRecord, DrainId, DrainRecord, GuestRecord};
 use crate::view::{HostEntry, View};
 
 /// Attempts kept recorded for each source: one that copies, and two that are ready for their turn,
 /// since a small guest crosses faster than the next is prepared.
 pub const DEPTH: u32 = 3;
-
-/// A guest may take this many times its memory to send, when it is asked whether a queue fits.
-const COPY_FACTOR: f64 = 2.0;
-
-/// Assumed of a link without a limit, for the same question.
-const UNLIMITED_BYTES_S: u64 = 1 << 30;
 
 /// On a link under 1 Gb/s, a copy that takes this long has one other queued behind it, and none
 /// unless the source's last handoff was quick. A source that is short of CPU then asks for more only
@@ -39,13 +37,19 @@ pub enum Choice<'v> {
     },
     /// It has as many attempts as it should. The end of one is the time to look again.
     Full,
-    /// A destination will be free shortly.
+    /// A link or a destination will be free shortly.
     Busy,
     /// None of its guests can be started now.
-    Idle {
-        blockers: BTreeMap<GuestId, String>,
-        retry_at: Option<Instant>,
-    },
+    Idle,
+}
+
+/// What keeps a host's guests on it.
+#[derive(Default)]
+pub struct Hindrances {
+    pub blockers: BTreeMap<GuestId, String>,
+    /// Nothing can be started until something changes.
+    pub stalled: bool,
+    pub retry_at: Option<Instant>,
 }
 
 pub struct Chooser<'a> {
@@ -53,134 +57,157 @@ pub struct Chooser<'a> {
     pub outlook: &'a Outlook,
     pub setbacks: &'a Setbacks,
     pub limits: Limits,
-    pub is_claimed: &'a dyn Fn(&str) -> bool,
-    pub is_kept: &'a dyn Fn(&str) -> bool,
+    pub is_claimed: &'a dyn Fn(&Key) -> bool,
     pub now: Instant,
-    pub dice: u64,
 }
 
 impl<'a> Chooser<'a> {
-    /// Largest guest first: it has the fewest holes to choose from, and the small ones at the end
-    /// leave the least time in which the wire waits for a last handoff.
-    pub fn choose(&self, drain: DrainId, source: &'a HostEntry) -> Choice<'a> {
-        let (view, order) = (self.view, &self.view.drains[&drain].record);
-        let has_link = |record: &AttemptRecord| {
-            record.is_undecided() && self.setbacks.goes_alone(view, record.attempt.guest.id)
-        };
-        if source.outbound >= self.depth(drain, order)
-            || view.attempts_of(source).any(|record| has_link(record))
-        {
-            return Choice::Full;
+    pub fn hindrances(&self, source: &HostEntry) -> Hindrances {
+        let (view, now) = (self.view, self.now);
+        let refused = view.evacuations.plans.get(&source.name).map(|plan| &plan.refused);
+        let mut found = Hindrances::default();
+        let (mut retries, mut is_refused) =
+            (vec![self.setbacks.rests_until(&source.name, now)], false);
+        for guest in source.guests.iter().map(|(_, id)| &view.guests[id].record) {
+            let (id, setback) = (guest.facts.id, self.setbacks.of(view, guest.facts.id));
+            retries.push(setback.map(|setback| setback.retry_at).filter(|due| *due > now));
+            let refusal = refused.and_then(|refused| refused.get(&id)).cloned();
+            is_refused |= refusal.is_some();
+            let stuck =
+                || stuck::of_guest(view, source, id, now).filter(|_| !is_movable(view, guest));
+            let reason = (view.rules.of(id).pinned.then(|| PINNED.to_owned()))
+                .or(refusal)
+                .or_else(stuck)
+                .or_else(|| setback?.blocker(now));
+            found.blockers.extend(reason.map(|reason| (id, reason)));
         }
-        let mut retry_at = self.setbacks.rests_until(&source.name, self.now);
-        let is_resting = retry_at.is_some();
-        let (mut blockers, mut is_busy) = (BTreeMap::new(), false);
-        let (has_plan, mut on_shared_link) = (!self.outlook.plan.fits.is_empty(), None);
-        for guest in source.guests.iter().rev().map(|(_, id)| &view.guests[id].record) {
-            let (id, bytes) = (guest.facts.id, guest.facts.memory_bytes);
-            let setback = self.setbacks.of(view, id);
-            blockers.extend(
-                setback.and_then(|setback| setback.blocker(self.now)).map(|reason| (id, reason)),
-            );
-            if let Some(due) = setback.map(|setback| setback.retry_at).filter(|due| *due > self.now)
-            {
-                retry_at = Some(retry_at.map_or(due, |other| other.min(due)));
-                continue;
-            }
-            if !is_movable(view, guest) {
-                let stuck = stuck::of_guest(view, source, id, self.now);
-                blockers.extend(stuck.map(|reason| (id, reason)));
-                continue;
-            }
-            if is_resting {
-                continue;
-            }
-            match self.place(drain, source, guest) {
-                Place::At(_) if source.outbound > 0 && self.setbacks.goes_alone(view, id) => {
-                    return Choice::Full;
-                }
-                Place::At(_) if !self.queue_fits(order, source, bytes) => return Choice::Full,
-                Place::At(to) if !has_plan || has_to_itself(view, source, to) => {
-                    return Choice::Move { guest, to };
-                }
-                // With a plan, a smaller guest has other places, and cannot take this one's.
-                Place::At(to) => {
-                    on_shared_link = on_shared_link.or(Some(Choice::Move { guest, to }))
-                }
-                Place::Busy if !has_plan => return Choice::Busy,
-                Place::Busy => is_busy = true,
-                Place::NoRoom => {
-                    blockers.insert(id, no_room(bytes, order));
-                }
-            }
-        }
-        match on_shared_link {
-            Some(choice) if source.outbound == 0 || order.per_host.is_some() => choice,
-            None if !is_busy => Choice::Idle { blockers, retry_at },
-            _ => Choice::Busy,
-        }
+        found.retry_at = retries.into_iter().flatten().min();
+        found.stalled =
+            source.outbound == 0 && (is_refused || found.blockers.len() == source.guests.len());
+        found
     }
 
-    fn depth(&self, drain: DrainId, order: &DrainRecord) -> u32 {
+    /// The first step whose links are free. A source shares a link only rather than idle.
+    pub fn choose(&self, drain: DrainId, source: &'a HostEntry) -> Choice<'a> {
+        let (view, order) = (self.view, &self.view.drains[&drain].record);
+        let plan = view.evacuations.plans.get(&source.name).filter(|plan| plan.drain == drain);
+        let (mut left, mut moved, mut groups) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut otherwise, mut is_full) = (Choice::Idle, self.is_full(drain, source));
+        for step in plan.into_iter().flat_map(|plan| &plan.steps).filter(|it| it.is_pending(view)) {
+            let guest = &view.guests[&step.guest].record;
+            let is_first_of_guest = moved.insert(step.guest);
+            let is_first_of_group =
+                view.spread_of(step.guest).is_none_or(|spread| groups.insert(spread.group));
+            left.insert(&step.from);
+            if !is_first_of_guest
+                || left.contains(&step.to)
+                || !is_first_of_group && left.len() > 1
+                || is_full && step.from == source.name
+                || !self.is_ready(drain, step, guest)
+            {
+                continue;
+            }
+            let (from, to) = (&view.hosts[&step.from], &view.hosts[&step.to]);
+            let is_own = from.name == source.name;
+            match self.admit(order, guest, from, to) {
+                _ if !is_own && self.is_full(drain, from) => otherwise = otherwise.or(Choice::Busy),
+                Way::Open => return Choice::Move { guest, to },
+                Way::Shared => otherwise = otherwise.or(Choice::Move { guest, to }),
+                Way::Queued if is_own => is_full = true,
+                Way::Queued | Way::Busy => otherwise = otherwise.or(Choice::Busy),
+            }
+        }
+        if is_full && matches!(otherwise, Choice::Idle) { Choice::Full } else { otherwise }
+    }
+
+    fn is_ready(&self, drain: DrainId, step: &Step, guest: &GuestRecord) -> bool {
+        let (view, now) = (self.view, self.now);
+        guest.generation == step.generation
+            && is_movable(view, guest)
+            && self.setbacks.of(view, step.guest).is_none_or(|setback| setback.retry_at <= now)
+            && self.setbacks.rests_until(&step.from, now).is_none()
+            && !step.is_under_way(view)
+            && is_sound(view, self.setbacks, drain, step, now)
+    }
+
+    fn is_full(&self, drain: DrainId, source: &HostEntry) -> bool {
+        let has_link = |record: &AttemptRecord| {
+            record.is_undecided() && self.setbacks.goes_alone(self.view, record.attempt.guest.id)
+        };
+        source.outbound >= self.depth(drain) || self.view.attempts_of(source).any(|it| has_link(it))
+    }
+
+    fn depth(&self, drain: DrainId) -> u32 {
         // When seats are few, each should go to a link that is idle, not to a queue.
+        let order = &self.view.drains[&drain];
         let sources = self.outlook.drains.get(&drain).map_or(1, |prospects| prospects.sources);
         let sources = sources.min(order.max_hosts_at_once.unwrap_or(u32::MAX)).max(1);
         let seats = order.max_in_flight.unwrap_or(u32::MAX).min(self.limits.fleet);
         order.per_host.unwrap_or(DEPTH.min(seats.div_ceil(sources))).min(self.limits.per_source)
     }
 
-    /// Whether to queue another attempt. Its deadline runs from its recording, so it must not wait too
-    /// long for its turn.
-    fn queue_fits(&self, order: &DrainRecord, source: &HostEntry, bytes: u64) -> bool {
-        let undecided = self.view.attempts_of(source).filter(|record| record.is_undecided());
-        let ahead: u64 = undecided.map(|record| record.attempt.guest.memory_bytes).sum();
-        let rate = source.link_bytes_s().unwrap_or(UNLIMITED_BYTES_S).max(1);
-        let needed = (ahead + bytes) as f64 * COPY_FACTOR / rate as f64;
-        let deadline: Duration = order.deadline.unwrap_or_else(|| default_deadline(bytes));
-        let is_long = rate < SLOW_BYTES_S && ahead as f64 / rate as f64 >= LONG_COPY.as_secs_f64();
-        let has_place = !is_long || source.outbound == 1 && source.hands_over_quickly;
-        ahead == 0 || order.per_host.is_some() || has_place && needed <= deadline.as_secs_f64()
-    }
-
-    fn place(&self, drain: DrainId, source: &'a HostEntry, guest: &GuestRecord) -> Place<'a> {
-        let (view, order) = (self.view, &self.view.drains[&drain].record);
-        let tried =
-            self.setbacks.of(view, guest.facts.id).map_or(&[][..], |setback| &setback.tried);
-        let is_shunned = |name: &str| {
-            tried.iter().any(|other| other == name)
-                || self.setbacks.rests_until(name, self.now).is_some()
-        };
-        let preferred =
-            self.outlook.drains.get(&drain).map_or(&[][..], |prospects| &prospects.preferred);
-        let max_inbound = order.per_destination.unwrap_or(order.per_host.unwrap_or(DEPTH));
-        let wish = Wish::new(guest.facts.memory_bytes, self.dice)
-            .leaving(source, max_inbound.min(self.limits.per_destination))
-            .choosing(preferred, &order.avoid)
-            .shunning(&is_shunned)
-            .beside(self.is_claimed)
-            .at_home(self.is_kept);
-        let plan = &self.outlook.plan;
-        match plan.fits.get(&guest.facts.id) {
-            Some(false) => Place::NoRoom,
-            Some(true) => {
-                // Without places, the host has changed drains since the plan was made.
-                let places = plan
-                    .places
-                    .get(&(drain, guest.facts.memory_bytes))
-                    .map_or(&[][..], Vec::as_slice);
-                match wish.place_among(view, places) {
-                    Place::NoRoom if places.iter().any(|name| is_shunned(name)) => wish.place(view),
-                    // The plan is out of date, and is about to be made again.
-                    Place::NoRoom => Place::Busy,
-                    place => place,
-                }
-            }
-            None => wish.place(view),
+    fn admit(
+        &self,
+        order: &DrainRecord,
+        guest: &GuestRecord,
+        from: &HostEntry,
+        to: &HostEntry,
+    ) -> Way {
+        let (view, bytes) = (self.view, guest.facts.memory_bytes);
+        let traffic = Traffic { view, pace: &self.setbacks.pace, now: self.now };
+        let deadline = order.deadline.unwrap_or_else(|| view.default_deadline(bytes, from, to));
+        let copy = traffic.copy(from, to, bytes, deadline);
+        let goes_alone = self.setbacks.goes_alone(view, guest.facts.id);
+        if goes_alone && from.outbound > 0
+            || order.per_host.is_none() && !may_queue(from, &copy, &traffic.leaving(from))
+        {
+            return Way::Queued;
+        }
+        let asked = order.per_destination.or(order.per_host);
+        let guards = [from, to].map(|host| Key::HostGuard(host.name.clone()));
+        if to.inbound >= asked.unwrap_or(u32::MAX).min(self.limits.per_destination)
+            || guards.iter().any(self.is_claimed)
+            || view.check_now(guest, to).is_err()
+            || view.is_group_moving(guest.facts.id)
+        {
+            return Way::Busy;
+        }
+        let is_alone = |it: &AttemptRecord| self.setbacks.goes_alone(view, it.attempt.guest.id);
+        let must_be_alone =
+            || goes_alone || view.attempts_of(to).any(|it| it.is_undecided() && is_alone(it));
+        match traffic.admit(&copy, to) {
+            Admission::Free => Way::Open,
+            Admission::Late => Way::Busy,
+            _ if must_be_alone() => Way::Busy,
+            _ if asked.is_some() => Way::Shared,
+            Admission::Shared if from.outbound == 0 => Way::Shared,
+            Admission::Shared | Admission::Crowded => Way::Busy,
         }
     }
 }
 
-pub fn no_room(bytes: u64, order: &DrainRecord) -> String {
-    let allowed = if order.avoid.is_empty() { "" } else { " and is not avoided" };
-    format!("no room: no host that takes guests{allowed} has {} to spare", Size(bytes))
+/// How a step's path stands.
+enum Way {
+    Open,
+    Shared,
+    /// Its source must first finish a copy.
+    Queued,
+    Busy,
+}
+
+impl Choice<'_> {
+    /// The first move, or else the later choice.
+    fn or(self, later: Self) -> Self {
+        if matches!(self, Self::Move { .. }) { self } else { later }
+    }
+}
+
+/// An attempt's deadline runs from its recording, so it must not wait too long for its turn.
+fn may_queue(source: &HostEntry, copy: &Copy, queued: &[Copy]) -> bool {
+    let is_long = source.link_bytes_s().is_some_and(|rate| {
+        let ahead: u64 = queued.iter().map(|copy| copy.bytes).sum();
+        rate < SLOW_BYTES_S && ahead as f64 >= LONG_COPY.as_secs_f64() * rate as f64
+    });
+    let has_place = !is_long || source.outbound == 1 && source.hands_over_quickly;
+    queued.is_empty() || has_place && fits_queue(copy, queued)
 }

@@ -1,13 +1,10 @@
 //! What a drain would do, and how long it will take.
 
-use std::collections::BTreeSet;
+use stillpoint_api::{Drain, DrainState, DrainedHost};
+use stillpoint_planning::{Mobility, Refusal, Standing, Terms, Why};
 
-use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost};
-use stillpoint_handoff::GuestId;
-
-use super::choice::no_room;
+use super::model::Model;
 use super::report::add_blockers;
-use crate::placement::packing::pack;
 use crate::records::{DrainId, DrainRecord};
 use crate::view::{HostEntry, View};
 
@@ -32,23 +29,20 @@ pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Op
     Some(longest.max(times.iter().sum::<f64>() / links as f64))
 }
 
-/// A dry run. It copies what it needs, so that packing does not hold the view.
+/// A dry run. It copies what it needs, so that planning does not hold the view.
 pub struct Rehearsal {
     drain: Drain,
-    guests: Vec<GuestId>,
-    sizes: Vec<u64>,
-    rooms: Vec<u64>,
+    model: Model,
+    hosts: Vec<usize>,
+    terms: Terms,
 }
 
 impl Rehearsal {
-    pub fn new(view: &View, id: DrainId, order: &DrainRecord) -> Self {
+    pub fn new(view: &View, mut model: Model, id: DrainId, order: &DrainRecord) -> Self {
         let sources: Vec<&HostEntry> = order.hosts.iter().map(|name| &view.hosts[name]).collect();
-        let names: BTreeSet<&String> = order.hosts.iter().collect();
-        let is_open = |host: &&HostEntry| {
-            host.takes_guests() && !order.avoid.matches(host) && !names.contains(&host.name)
-        };
         let (up, down): (Vec<&HostEntry>, Vec<_>) = sources.iter().partition(|host| host.is_up());
-        let (sizes, guests) = up.iter().flat_map(|host| host.guests.iter().copied()).unzip();
+        let hosts: Vec<usize> = up.iter().filter_map(|host| model.index(&host.name)).collect();
+        hosts.iter().for_each(|host| model.fleet.set_standing(*host, Standing::Closed));
         let mut blockers = Vec::new();
         for host in down.iter().filter(|host| !host.mark.retired) {
             add_blockers(view, host, &mut blockers);
@@ -75,29 +69,26 @@ impl Rehearsal {
             elapsed_s: 0.0,
             time_left_s: time_left(view, order, &sources),
         };
-        let rooms = view.hosts.values().filter(is_open).map(HostEntry::free_bytes).collect();
-        Self { drain, guests, sizes, rooms }
+        Self { drain, terms: model.terms(view, order), model, hosts }
     }
 
-    /// The guests that would find no room.
-    pub fn homeless(&self) -> Vec<GuestId> {
-        let places = pack(&self.sizes, &self.rooms, |_, _| true);
-        self.guests
-            .iter()
-            .zip(places)
-            .filter(|(_, place)| place.is_none())
-            .map(|(id, _)| *id)
-            .collect()
+    /// The guests that would stay.
+    pub fn plan(&mut self) -> Vec<Refusal> {
+        let fleet = &mut self.model.fleet;
+        let hosts = std::collections::BTreeSet::from_iter(&self.hosts);
+        let pinned =
+            fleet.guests().iter().enumerate().filter(|(_, guest)| {
+                guest.mobility == Mobility::Pinned && hosts.contains(&guest.host)
+            });
+        let mut refusals: Vec<_> =
+            pinned.map(|(guest, _)| Refusal { guest, why: Why::Pinned }).collect();
+        let asked: Vec<_> = self.hosts.iter().map(|host| (*host, &self.terms)).collect();
+        refusals.extend(fleet.evacuate(&asked).into_iter().filter_map(Result::err).flatten());
+        refusals
     }
 
-    pub fn finish(mut self, view: &View, order: &DrainRecord, homeless: &[GuestId]) -> Drain {
-        self.drain.blockers.extend(homeless.iter().filter_map(|id| view.guests.get(id)).map(
-            |guest| Blocker {
-                guest: guest.facts.name.clone(),
-                host: guest.host.clone(),
-                reason: no_room(guest.facts.memory_bytes, order),
-            },
-        ));
+    pub fn finish(mut self, view: &View, order: &DrainRecord, refusals: &[Refusal]) -> Drain {
+        self.drain.blockers.extend(self.model.blockers(view, refusals, order));
         if !self.drain.blockers.is_empty() {
             self.drain.state = DrainState::Blocked;
         }

@@ -1,18 +1,24 @@
-//! Drains. The order is one record; everything else about a drain is derived from the view, so any
-//! controller can report it, and each moves the guests of the hosts that it keeps.
+//! Drains. The order is one record, and each host's evacuation another. One controller plans the
+//! evacuations, each moves the guests of the hosts that it keeps, and any can report a drain.
 
 mod api;
 pub(crate) mod choice;
+pub(crate) mod evacuation;
+mod fit;
 mod forecast;
 pub(crate) mod losses;
+pub(crate) mod model;
+mod mover;
 pub(crate) mod outlook;
 pub(crate) mod overlap;
-mod planner;
+mod pace;
+pub(crate) mod planner;
 mod rations;
 pub(crate) mod record;
 pub(crate) mod report;
 pub(crate) mod setbacks;
 mod stuck;
 pub(crate) mod tend;
+mod traffic;
 
-pub use planner::Mailbox;
+pub use mover::Mailbox;

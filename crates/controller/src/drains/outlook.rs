@@ -1,30 +1,25 @@
-//! What planning needs to know of the fleet as a whole. It takes a walk over the hosts, so it is
-//! made once for many moves.
+//! How many attempts each drain could use. It takes a walk over the drains' hosts, so it is made
+//! once for many moves.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stillpoint_handoff::GuestId;
 use stillpoint_ledger::Revision;
 use tokio::time::Instant;
 
 use super::choice::DEPTH;
-use super::setbacks::Setbacks;
-use crate::placement::packing::{is_scarce, pack};
-use crate::records::{DrainId, DrainRecord};
+use crate::records::DrainId;
 use crate::view::{HostEntry, View};
 
 const LIFETIME: Duration = Duration::from_secs(1);
 
 /// It serves one move for this many entries that it had to look at.
-const ENTRIES_A_MOVE: usize = 100;
+const ENTRIES_A_MOVE: usize = 10;
 
 #[derive(Default)]
 pub struct Prospects {
     /// The hosts that could be sending.
     pub sources: u32,
-    /// Sorted.
-    pub preferred: Vec<String>,
     /// The attempts that all the sources could use, and those that this controller's could.
     wanted: u64,
     wanted_here: u64,
@@ -54,79 +49,30 @@ pub struct Outlook {
     revision: Revision,
     moves_left: usize,
     pub drains: BTreeMap<DrainId, Prospects>,
-    pub plan: Plan,
-}
-
-/// Where this controller's guests must go. It is empty while room is plentiful.
-#[derive(Default)]
-pub struct Plan {
-    /// Whether each guest has been given a place.
-    pub fits: BTreeMap<GuestId, bool>,
-    /// The places, by drain and size, sorted. Guests that are alike can take each other's.
-    pub places: BTreeMap<(DrainId, u64), Vec<String>>,
-}
-
-struct Leaver<'a> {
-    id: GuestId,
-    bytes: u64,
-    drain: DrainId,
-    order: &'a DrainRecord,
-    is_ours: bool,
 }
 
 impl Outlook {
     /// `is_kept` tells the hosts that this controller drains.
-    pub fn new(
-        view: &View,
-        setbacks: &Setbacks,
-        is_kept: impl Fn(&str) -> bool,
-        now: Instant,
-    ) -> Self {
-        let open: Vec<&HostEntry> =
-            view.hosts.values().filter(|host| host.takes_guests()).collect();
-        let largest_room = open.iter().map(|host| host.free_bytes()).max().unwrap_or(0);
-        let (mut drains, mut leavers) = (BTreeMap::new(), Vec::new());
+    pub fn new(view: &View, is_kept: impl Fn(&str) -> bool, now: Instant) -> Self {
+        let (mut drains, mut entries) = (BTreeMap::new(), 0);
         for (id, order) in view.running_drains() {
-            let preferred = open.iter().filter(|host| order.prefer.matches(host));
-            let mut prospects = Prospects {
-                preferred: preferred.map(|host| host.name.clone()).collect(),
-                ..Prospects::default()
-            };
+            let mut prospects = Prospects::default();
             let hosts = order.hosts.iter().map(|name| &view.hosts[name]);
             for host in hosts.filter(|host| host.drain() == Some(id) && host.is_usable()) {
                 prospects.sources += u32::from(!host.guests.is_empty() && !host.status.stalled);
-                let undecided = view.attempts_of(host).filter(|record| record.is_undecided());
-                let moving: Vec<GuestId> =
-                    undecided.map(|record| record.attempt.guest.id).collect();
-                // Room is not kept for a guest that has its own reserved, or that will not come.
-                let needs_room = |(bytes, guest): &&(u64, GuestId)| {
-                    *bytes <= largest_room
-                        && !moving.contains(guest)
-                        && setbacks
-                            .of(view, *guest)
-                            .is_none_or(|setback| setback.blocker(now).is_none())
-                };
-                let (drain, is_ours) = (id, is_kept(&host.name));
                 let is_sending = !host.status.stalled && view.has_turn(id, &host.name);
                 let depth = if is_sending { order.per_host.unwrap_or(DEPTH) } else { 0 };
                 let wanted = u64::from(depth).min(host.guests.len() as u64);
                 prospects.wanted += wanted;
-                if is_ours {
+                if is_kept(&host.name) {
                     prospects.wanted_here += wanted;
                     prospects.note_source(host);
                 }
-                let leaver = |&(bytes, id): &_| Leaver { id, bytes, drain, order, is_ours };
-                leavers.extend(host.guests.iter().filter(needs_room).map(leaver));
             }
+            entries += order.hosts.len();
             drains.insert(id, prospects);
         }
-        Self {
-            made: now,
-            revision: view.revision,
-            moves_left: leavers.len().max(view.hosts.len()) / ENTRIES_A_MOVE,
-            plan: plan(view, &leavers, &open),
-            drains,
-        }
+        Self { made: now, revision: view.revision, moves_left: entries / ENTRIES_A_MOVE, drains }
     }
 
     /// It ages even while the ledger stands still, since a move that it counted may have failed.
@@ -134,12 +80,7 @@ impl Outlook {
         now >= self.made + LIFETIME || view.revision != self.revision && self.moves_left == 0
     }
 
-    pub fn note_move(&mut self, drain: DrainId, bytes: u64, to: &String) {
-        if let Some(places) = self.plan.places.get_mut(&(drain, bytes))
-            && let Ok(index) = places.binary_search(to)
-        {
-            places.remove(index);
-        }
+    pub fn note_move(&mut self) {
         self.moves_left = self.moves_left.saturating_sub(1);
     }
 
@@ -149,27 +90,4 @@ impl Outlook {
             prospects.note_source(source);
         }
     }
-}
-
-fn plan(view: &View, leavers: &[Leaver], open: &[&HostEntry]) -> Plan {
-    let mut plan = Plan::default();
-    let avoided: Vec<_> = view.running_drains().map(|(_, order)| &order.avoid).collect();
-    let open_to_all = open.iter().filter(|host| !avoided.iter().any(|avoid| avoid.matches(host)));
-    let sure_rooms: Vec<u64> = open_to_all.map(|host| host.free_bytes()).collect();
-    if !is_scarce(leavers.iter().map(|leaver| leaver.bytes), &sure_rooms) {
-        return plan;
-    }
-    let open: Vec<_> =
-        open.iter().filter(|host| !avoided.iter().all(|avoid| avoid.matches(host))).collect();
-    let sizes: Vec<u64> = leavers.iter().map(|leaver| leaver.bytes).collect();
-    let rooms: Vec<u64> = open.iter().map(|host| host.free_bytes()).collect();
-    let places =
-        pack(&sizes, &rooms, |guest, room| !leavers[guest].order.avoid.matches(open[room]));
-    for (leaver, room) in leavers.iter().zip(places).filter(|(leaver, _)| leaver.is_ours) {
-        plan.fits.insert(leaver.id, room.is_some());
-        let alike = plan.places.entry((leaver.drain, leaver.bytes)).or_default();
-        alike.extend(room.map(|room| open[room].name.clone()));
-    }
-    plan.places.values_mut().for_each(|places| places.sort_unstable());
-    plan
 }

@@ -1,360 +1,403 @@
-//! Starts the drains' attempts, for the hosts that this controller keeps.
-//!
-//! It looks at a source only when something about that source has changed, or a wait has ended.
+//! Records evacuations. One controller does it for all drains, so that hosts are planned together
+//! and no two count on the same link. If two do it at once, the hosts' guards refuse one of them.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use stillpoint_handoff::{AttemptId, GuestId};
-use stillpoint_wire::spawn;
-use tokio::time::{Instant, sleep, sleep_until};
+use stillpoint_handoff::GuestId;
+use stillpoint_ledger::Revision;
+use stillpoint_planning::{Breach, Mobility, Outcome, Terms};
+use tokio::time::{Instant, sleep};
 
-use super::choice::{Choice, Chooser};
-use super::outlook::Outlook;
-use super::rations::{Rations, Stripe};
+use super::evacuation::{Evacuation, MAX_STEPS, Step};
+use super::model::{Model, mobility};
 use super::setbacks::Setbacks;
 use crate::Controller;
-use crate::attempts::Move;
+use crate::attempts::is_in_transit;
 use crate::chores::Alarm;
-use crate::key::{Key, Pool, Seat};
-use crate::records::{DrainId, Status};
-use crate::store::{Begun, Edit, Pending};
-use crate::view::HostEntry;
+use crate::key::Key;
+use crate::records::DrainId;
+use crate::store::Edit;
+use crate::view::{HostEntry, View};
 
-/// Transactions of the planner at the ledger at once. More would only queue before handoffs' own.
+/// Hashed to pick the controller that plans.
+pub const SUBJECT: &str = "planner";
+
 const MAX_WRITES: usize = 128;
 
-/// When a source whose destinations were busy, or that was blocked, is looked at again anyway.
-const BUSY_RETRY: Duration = Duration::from_millis(250);
-const BLOCKED_RETRY: Duration = Duration::from_secs(1);
+/// Hosts that send nothing are looked at this often, since room or a destination may have come or
+/// gone without any news of them.
+const SWEEP: Duration = Duration::from_millis(250);
+const SWEEP_PER_PLAN: Duration = Duration::from_micros(500);
 
-/// Blockers are published only if they last this long. Room is often freed a moment later.
-const DEBOUNCE: Duration = Duration::from_millis(500);
+/// Planning copies the fleet, so it is done less often in a large one.
+const REST_PER_HOST: Duration = Duration::from_micros(10);
 
-/// How many waiting sources are offered a destination that has become free.
-const OFFERS: usize = 16;
-
+/// The hosts of which there is news.
 #[derive(Default)]
-struct News {
-    sources: BTreeSet<String>,
-    aborted: Vec<AttemptId>,
-    /// Freed by the attempts of hosts that this controller keeps.
-    seats: Vec<Seat>,
-    /// Verdicts, and writes that ended: each may have freed a seat or a destination.
-    vacancies: usize,
-    /// For each write that ended, the drain whose attempt it was to record, if any.
-    writes_ended: Vec<Option<DrainId>>,
-    new_orders: bool,
-}
-
-/// How the rest of the controller reaches the planner.
-#[derive(Default)]
-pub struct Mailbox {
-    news: Mutex<News>,
+pub struct Agenda {
+    hosts: Mutex<BTreeSet<String>>,
     alarm: Alarm,
 }
 
-impl Mailbox {
-    fn post(&self, write: impl FnOnce(&mut News)) {
-        write(&mut self.news.lock());
+impl Agenda {
+    pub fn note(&self, name: &str) {
+        self.hosts.lock().insert(name.to_owned());
         self.alarm.ring();
     }
-
-    pub fn note_source(&self, name: &str) {
-        self.post(|news| news.sources.extend([name.to_owned()]));
-    }
-
-    pub fn note_verdict(&self, aborted: Option<AttemptId>) {
-        self.post(|news| {
-            news.aborted.extend(aborted);
-            news.vacancies += 1;
-        });
-    }
-
-    pub fn note_seats(&self, seats: Vec<Seat>) {
-        self.post(|news| news.seats.extend(seats));
-    }
-
-    pub fn note_new_orders(&self) {
-        self.post(|news| news.new_orders = true);
-    }
 }
 
-/// What came of looking at a source.
-enum Next {
-    /// It will be heard of when there is a reason.
+pub enum Need {
     Nothing,
-    /// The same, and the edit records an attempt.
-    Moved,
-    NoSeatBefore(Instant),
-    Busy,
-    LookAt(Instant),
-}
-
-type Rank = (u32, Reverse<usize>);
-
-/// Idle links first. A further seat goes to the source with the most guests left, which would
-/// otherwise end the drain alone.
-fn rank(source: &HostEntry) -> Rank {
-    (source.outbound, Reverse(if source.outbound == 0 { 0 } else { source.guests.len() }))
-}
-
-#[derive(Default)]
-struct Planner {
-    /// Sources to look at. None is for hosts that have left
-    /// their drain and still show blockers.
-    queues: BTreeMap<Option<DrainId>, BTreeSet<(Rank, String)>>,
-    busy: VecDeque<String>,
-    timers: BTreeSet<(Instant, String)>,
-    timer_of: BTreeMap<String, Instant>,
-    blocked_since: BTreeMap<String, Instant>,
-    setbacks: Setbacks,
-    rations: Rations,
-    outlook: Option<Outlook>,
-    /// Those under way, as in `writes_ended`.
-    writes: Vec<Option<DrainId>>,
+    /// Steps must go, or the whole record. Their room is free for the plan that follows.
+    Trim(Option<Evacuation>),
+    Plan,
 }
 
 impl Controller {
     pub(crate) async fn plan(self: Arc<Self>) {
-        let mut planner = Planner::default();
+        let (mut sweep_at, mut fruitless) = (Instant::now(), None);
+        let (mut refused, mut again) = (BTreeSet::new(), BTreeSet::new());
         loop {
-            planner.read_news(&self);
-            let mut has_more = false;
-            for drain in planner.queues.keys().copied().collect::<Vec<_>>() {
-                has_more |= planner.serve(&self, drain);
-            }
-            if has_more {
-                tokio::task::yield_now().await;
-                continue;
-            }
-            let due = planner.timers.first().map(|(due, _)| *due);
-            tokio::select! {
-                biased;
-                () = self.store.released.wait(), if !planner.busy.is_empty() => {
-                    self.planner.news.lock().vacancies += 1;
+            let mut names = std::mem::take(&mut *self.planner.hosts.lock());
+            let is_sweep = Instant::now() >= sweep_at;
+            {
+                let view = self.store.view();
+                let plans = &view.evacuations.plans;
+                if !self.inherits(&view, SUBJECT) {
+                    (names, refused, again) = Default::default();
+                } else if is_sweep {
+                    let idle = |name: &&String| view.host_is(name, |host| host.outbound == 0);
+                    names.extend(plans.keys().filter(idle).chain(&refused).cloned());
+                    names.append(&mut again);
+                    sweep_at = Instant::now() + SWEEP + SWEEP_PER_PLAN * plans.len() as u32;
+                } else {
+                    // A refusal is news of its host too, and must not be answered at once.
+                    let stands = |name: &String| view.host_is(name, |it| it.drain().is_some());
+                    names.retain(|name| !refused.contains(name) || !stands(name));
                 }
-                () = self.planner.alarm.wait() => {}
-                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
+            }
+            names.iter().for_each(|name| _ = refused.remove(name));
+            let wanted = self.trim_plans(names, &mut again).await;
+            if !wanted.is_empty() {
+                // Those that have waited get the room first.
+                let names = std::mem::take(&mut refused).into_iter().chain(wanted).collect();
+                refused = self.make_plans(names, &mut fruitless, &mut again).await;
+                let hosts = self.store.view().hosts.len() as u32;
+                sleep(REST_PER_HOST * hosts).await;
+            }
+            let is_idle = {
+                let view = self.store.view();
+                let is_done =
+                    view.evacuations.plans.is_empty() && view.running_drains().next().is_none();
+                is_done || !self.inherits(&view, SUBJECT)
+            };
+            match is_idle {
+                true => self.planner.alarm.wait().await,
+                false => self.planner.alarm.sleep_until(sweep_at).await,
             }
         }
     }
 
-    async fn finish_write(
-        self: Arc<Self>,
-        pending: Pending,
-        source: String,
-        moves_for: Option<DrainId>,
-    ) {
-        if pending.commit(true).await.is_err() {
-            sleep(BUSY_RETRY).await;
+    /// Returns the hosts that need a plan.
+    async fn trim_plans(
+        &self,
+        names: BTreeSet<String>,
+        again: &mut BTreeSet<String>,
+    ) -> Vec<String> {
+        let look = async |name: String| {
+            let mut is_wanted = false;
+            let trim = |edit: &mut Edit| {
+                let need = need(edit.view, &self.setbacks.lock(), &name);
+                is_wanted = !matches!(need, Need::Nothing | Need::Trim(None));
+                if let Need::Trim(kept) = need {
+                    write(edit, &name, kept.as_ref());
+                }
+                Ok(())
+            };
+            let is_done = self.store.transact(trim).await.is_ok();
+            (name, is_done, is_wanted)
+        };
+        let looked: Vec<_> =
+            stream::iter(names).map(look).buffer_unordered(MAX_WRITES).collect().await;
+        again.extend(
+            looked.iter().filter(|(_, is_done, _)| !is_done).map(|(name, ..)| name.clone()),
+        );
+        looked.into_iter().filter(|(_, done, wanted)| *done && *wanted).map(|it| it.0).collect()
+    }
+
+    /// Returns the hosts that got none.
+    async fn make_plans(
+        &self,
+        names: BTreeSet<String>,
+        fruitless: &mut Option<u64>,
+        again: &mut BTreeSet<String>,
+    ) -> BTreeSet<String> {
+        let round = {
+            let view = self.store.view();
+            Round::new(&view, &self.setbacks.lock(), &names)
+        };
+        let fingerprint = round.fingerprint();
+        if *fruitless == Some(fingerprint) {
+            return round.names().cloned().collect();
         }
-        self.planner.post(|news| {
-            news.sources.insert(source);
-            news.writes_ended.push(moves_for);
-        });
+        let record = async |draft: Draft| {
+            let is_recorded = self.store.transact(|edit| Ok(draft.record(edit))).await;
+            (draft, is_recorded.unwrap_or(false))
+        };
+        let drafts = stream::iter(round.plan()).map(record).buffer_unordered(MAX_WRITES);
+        let mut refused = BTreeSet::new();
+        *fruitless = Some(fingerprint);
+        for (draft, is_recorded) in drafts.collect::<Vec<_>>().await {
+            let is_refused = is_recorded && !draft.refused.is_empty();
+            *fruitless = fruitless.filter(|_| is_refused);
+            match is_refused {
+                true => refused.insert(draft.host),
+                false => again.insert(draft.host),
+            };
+        }
+        refused
     }
 }
 
-impl Planner {
-    fn read_news(&mut self, controller: &Controller) {
-        let view = controller.store.view();
-        let mut news = std::mem::take(&mut *controller.planner.news.lock());
-        let now = Instant::now();
-        for ended in news.writes_ended {
-            let index = self.writes.iter().position(|write| *write == ended);
-            self.writes.swap_remove(index.expect("a write ends once"));
-        }
-        self.rations.note_given_back(news.seats, now);
-        if news.new_orders {
-            self.outlook = None;
-            self.setbacks.forget_the_past(&view, now);
-        }
-        for record in news.aborted.iter().filter_map(|id| view.attempts.get(id)) {
-            self.setbacks.note_abort(&view, record, now);
-        }
-        let offers = self.busy.len().min(news.vacancies * OFFERS);
-        news.sources.extend(self.busy.drain(..offers));
-        while self.timers.first().is_some_and(|(due, _)| *due <= now) {
-            let Some((_, name)) = self.timers.pop_first() else { break };
-            self.timer_of.remove(&name);
-            news.sources.insert(name);
-        }
-        for host in news.sources.iter().filter_map(|name| view.hosts.get(name)) {
-            if let Some(outlook) = &mut self.outlook {
-                outlook.note_source(host);
-            }
-            self.queues.entry(host.drain()).or_default().insert((rank(host), host.name.clone()));
+/// The drain that may empty the host now. One that has lost its turn for want of a plan is planned
+/// all the same, since only a plan wins the turn back.
+fn drain_of(view: &View, host: &HostEntry) -> Option<DrainId> {
+    let has_begun = || view.evacuations.plans.contains_key(&host.name);
+    let may_go =
+        |id: &DrainId| view.has_turn(*id, &host.name) || host.status.stalled || has_begun();
+    host.drain().filter(|id| host.is_usable() && !host.guests.is_empty() && may_go(id))
+}
+
+pub fn need(view: &View, setbacks: &Setbacks, name: &str) -> Need {
+    let (old, now) = (view.evacuations.plans.get(name), Instant::now());
+    let Some((host, drain)) = view.hosts.get(name).and_then(|it| Some((it, drain_of(view, it)?)))
+    else {
+        return if old.is_some() { Need::Trim(None) } else { Need::Nothing };
+    };
+    if let Some(old) = old {
+        let pending = || old.steps.iter().filter(|step| step.is_pending(view));
+        let is_broken = |step: &Step| {
+            !is_in_transit(view, step.guest) && !is_sound(view, setbacks, drain, step, now)
+        };
+        if old.drain != drain || pending().any(is_broken) {
+            // Steps that make room depend on each other.
+            let all = old.drain != drain || pending().any(|step| step.from != name);
+            let is_kept =
+                |step: &&Step| is_in_transit(view, step.guest) || !all && !is_broken(step);
+            let steps = pending().filter(is_kept).cloned().collect();
+            return Need::Trim(Some(Evacuation { drain, steps, refused: BTreeMap::new() }));
         }
     }
+    let is_free = |id| mobility(view, setbacks, &view.guests[id], now) == Mobility::Free;
+    let steps = old.map_or(0, |old| old.steps.iter().filter(|step| step.is_pending(view)).count());
+    if steps < MAX_STEPS / 2 && host.guests.iter().any(|(_, id)| is_free(id)) {
+        return Need::Plan;
+    }
+    match old.filter(|old| !old.refused.is_empty()) {
+        Some(old) => Need::Trim(Some(Evacuation { refused: BTreeMap::new(), ..old.clone() })),
+        None => Need::Nothing,
+    }
+}
 
-    /// Looks at a few sources of one drain, so that drains take turns. True if more could be.
-    fn serve(&mut self, controller: &Controller, drain: Option<DrainId>) -> bool {
-        for _ in 0..OFFERS {
-            let Some(queue) =
-                self.queues.get_mut(&drain).filter(|_| self.writes.len() < MAX_WRITES)
-            else {
-                return false;
-            };
-            let Some((rank, name)) = queue.pop_first() else {
-                self.queues.remove(&drain);
-                return false;
-            };
-            let begun = controller.store.begin(|edit| Ok(self.look_at(controller, edit, &name)));
-            match begun {
-                Ok((next, Begun::Ready(pending))) => {
-                    let moves_for = drain.filter(|_| matches!(next, Next::Moved));
-                    self.writes.push(moves_for);
-                    spawn(controller.shared().finish_write(pending, name, moves_for));
-                }
-                Ok((Next::NoSeatBefore(due), _)) => {
-                    self.set_timer(name.clone(), due);
-                    self.queues.entry(drain).or_default().insert((rank, name));
-                    return false;
-                }
-                Ok((Next::Busy, _) | (_, Begun::Blocked(_))) | Err(_) => {
-                    if !self.busy.contains(&name) {
-                        self.busy.push_back(name.clone());
-                    }
-                    self.set_timer(name, Instant::now() + BUSY_RETRY);
-                }
-                Ok((Next::LookAt(due), _)) => self.set_timer(name, due),
-                Ok((Next::Nothing | Next::Moved, _)) => {}
+/// Whether a pending step should still be made, now or after earlier ones.
+pub fn is_sound(
+    view: &View,
+    setbacks: &Setbacks,
+    drain: DrainId,
+    step: &Step,
+    now: Instant,
+) -> bool {
+    let (guest, Some(to)) = (&view.guests[&step.guest], view.hosts.get(&step.to)) else {
+        return false;
+    };
+    let is_next = guest.generation == step.generation;
+    let is_in_place = match is_next {
+        true => guest.host == step.from && view.host_is(&step.from, HostEntry::is_usable),
+        false => view.steps_of(step.guest).any(|(_, it)| it.generation + 1 == step.generation),
+    };
+    // Its room is held until the last attempt has given back its own.
+    let is_outdated = setbacks.outdates(view, step, now) && !step.is_under_way(view);
+    let can_fit = || {
+        let is_leaving =
+            |id: &GuestId| view.steps_of(*id).next().is_some() || is_in_transit(view, *id);
+        let Err(breach) = view.check_now(guest, to) else { return true };
+        match breach {
+            Breach::Memory | Breach::Vcpus => {
+                !to.attempts.is_empty() || to.guests.iter().any(|(_, id)| is_leaving(id))
             }
+            Breach::Spread { group, .. } => view.places_of(&group).any(|(id, _)| {
+                let plan = |id| view.steps_of(id).next().map(|(host, _)| host);
+                id != step.guest
+                    && (plan(id) == plan(step.guest) || view.open_attempts(id).next().is_some())
+            }),
+            _ => false,
+        }
+    };
+    is_in_place
+        && to.takes_guests()
+        && !view.drains[&drain].avoid.matches(to)
+        && !view.rules.of(step.guest).pinned
+        && !is_outdated
+        && can_fit()
+}
+
+pub fn write(edit: &mut Edit, name: &str, plan: Option<&Evacuation>) {
+    // Refuses it if one of its steps has been started meanwhile.
+    edit.require(Key::HostGuard(name.to_owned()));
+    match plan {
+        Some(plan) => edit.put(Key::Evacuation(name.to_owned()), plan),
+        None => edit.delete(Key::Evacuation(name.to_owned())),
+    }
+}
+
+/// The hosts that are planned together, in the order in which they get room.
+pub struct Round {
+    model: Model,
+    hosts: Vec<Entrant>,
+    terms: Vec<Terms>,
+    revision: Revision,
+    generations: Vec<u64>,
+}
+
+#[derive(Hash)]
+struct Entrant {
+    host: usize,
+    drain: DrainId,
+    terms: usize,
+    /// Of its evacuation.
+    revision: Revision,
+}
+
+/// Steps to add to a host's evacuation, or why there are none.
+pub struct Draft {
+    host: String,
+    drain: DrainId,
+    revision: Revision,
+    steps: Vec<Step>,
+    refused: BTreeMap<GuestId, String>,
+}
+
+impl Round {
+    pub fn new(view: &View, setbacks: &Setbacks, names: &BTreeSet<String>) -> Self {
+        let (model, now) = (Model::new(view, setbacks, names), Instant::now());
+        let entries = names.iter().filter_map(|name| view.hosts.get(name));
+        let mut entries: Vec<_> =
+            entries.filter_map(|it| Some((it, drain_of(view, it)?))).collect();
+        entries.sort_by_cached_key(|(host, drain)| {
+            let stays = |(_, id): &(u64, GuestId)| {
+                let mobility = mobility(view, setbacks, &view.guests[id], now);
+                matches!(mobility, Mobility::Pinned | Mobility::Failing)
+            };
+            let plan = view.evacuations.plans.get(&host.name);
+            let has_begun = plan.is_some_and(|plan| plan.refused.is_empty());
+            let has_turn = view.has_turn(*drain, &host.name);
+            (host.guests.iter().any(stays), !has_begun, !has_turn, view.drains[drain].stamp)
+        });
+        // A rollout's drains are many, and have the same terms.
+        let (mut terms, mut orders, mut hosts) = (Vec::new(), Vec::new(), Vec::new());
+        for (entry, drain) in entries {
+            let order = &view.drains[&drain].record;
+            let selectors = (&order.prefer, &order.avoid);
+            let number = orders.iter().position(|it| *it == selectors).unwrap_or_else(|| {
+                orders.push(selectors);
+                terms.push(model.terms(view, order));
+                terms.len() - 1
+            });
+            let revision = view.revision_of(&Key::Evacuation(entry.name.clone()));
+            hosts.extend(model.index(&entry.name).map(|host| Entrant {
+                host,
+                drain,
+                terms: number,
+                revision,
+            }));
+        }
+        let guests = 0..model.fleet.guests().len();
+        let generations = guests.map(|guest| view.guests[&model.id(guest)].generation).collect();
+        Self { model, hosts, terms, revision: view.revision, generations }
+    }
+
+    fn names(&self) -> impl Iterator<Item = &String> {
+        self.hosts.iter().map(|entrant| self.model.name(entrant.host))
+    }
+
+    fn fingerprint(&self) -> u64 {
+        self.model.fingerprint((&self.hosts, &self.terms))
+    }
+
+    pub fn plan(mut self) -> Vec<Draft> {
+        let asked: Vec<_> = self.hosts.iter().map(|it| (it.host, &self.terms[it.terms])).collect();
+        let outcomes = self.model.fleet.evacuate(&asked);
+        let model = &self.model;
+        let draft = |(entrant, outcome): (&Entrant, Outcome)| {
+            let avoids = !self.terms[entrant.terms].avoided.is_empty();
+            let refusals = outcome.as_ref().err().into_iter().flatten().take(MAX_STEPS);
+            let steps =
+                outcome.iter().flat_map(|plan| &plan.steps).take(MAX_STEPS / 2).map(|step| {
+                    self.generations[step.guest] += 1;
+                    Step {
+                        guest: model.id(step.guest),
+                        generation: self.generations[step.guest] - 1,
+                        from: model.name(step.from).clone(),
+                        to: model.name(step.to).clone(),
+                        planned: self.revision,
+                    }
+                });
+            Draft {
+                host: model.name(entrant.host).clone(),
+                drain: entrant.drain,
+                revision: entrant.revision,
+                steps: steps.collect(),
+                refused: refusals
+                    .map(|it| (model.id(it.guest), model.reason(it, avoids)))
+                    .collect(),
+            }
+        };
+        self.hosts.iter().zip(outcomes).map(draft).collect()
+    }
+}
+
+impl Draft {
+    /// False if the fleet has changed too much since it was planned.
+    pub fn record(&self, edit: &mut Edit) -> bool {
+        let view = edit.view;
+        let mut arrivals: BTreeMap<&String, i128> = BTreeMap::new();
+        for step in &self.steps {
+            if !step.is_pending(view) || view.steps_of(step.guest).next().is_some() {
+                return false;
+            }
+            let bytes = i128::from(view.guests[&step.guest].facts.memory_bytes);
+            *arrivals.entry(&step.to).or_default() += bytes;
+            *arrivals.entry(&step.from).or_default() -= bytes;
+        }
+        let fits = |(name, bytes): (&&String, &i128)| {
+            view.host_is(name, |host| i128::from(host.free_bytes()) >= *bytes)
+        };
+        if view.revision_of(&Key::Evacuation(self.host.clone())) != self.revision
+            || !view.host_is(&self.host, |host| host.drain() == Some(self.drain))
+            || !arrivals.iter().all(fits)
+        {
+            return false;
+        }
+        let old = view.evacuations.plans.get(&self.host);
+        let is_kept = |step: &&Step| {
+            step.is_pending(view) && (self.refused.is_empty() || is_in_transit(view, step.guest))
+        };
+        let kept = old.into_iter().flat_map(|old| &old.steps).filter(is_kept);
+        let steps = kept.chain(&self.steps).cloned().collect();
+        let new = Evacuation { drain: self.drain, steps, refused: self.refused.clone() };
+        if old != Some(&new) {
+            // Each attempt checks the room again, so a guard that does not fit can cost only time.
+            for name in arrivals.into_keys().filter(|name| **name != self.host) {
+                if !edit.is_full() {
+                    edit.touch(Key::HostGuard(name.clone()));
+                }
+            }
+            write(edit, &self.host, Some(&new));
         }
         true
-    }
-
-    fn set_timer(&mut self, name: String, due: Instant) {
-        if self.timer_of.get(&name).is_none_or(|old| due < *old) {
-            if let Some(old) = self.timer_of.insert(name.clone(), due) {
-                self.timers.remove(&(old, name.clone()));
-            }
-            self.timers.insert((due, name));
-        }
-    }
-
-    fn look_at(&mut self, controller: &Controller, edit: &mut Edit, name: &str) -> Next {
-        let (view, now) = (edit.view, Instant::now());
-        let Some(source) = view.hosts.get(name).filter(|_| controller.keeps_host(view, name))
-        else {
-            return Next::Nothing;
-        };
-        let Some(drain) = source.drain().filter(|_| !source.guests.is_empty()) else {
-            return self.publish(edit, name, BTreeMap::new(), false);
-        };
-        if !source.is_usable() {
-            return Next::Nothing;
-        }
-        if edit.is_claimed(&Key::HostGuard(name.to_owned())) {
-            return Next::Busy;
-        }
-        let order = &view.drains[&drain];
-        let has_turn = view.has_turn(drain, name);
-        if !has_turn && !source.status.stalled {
-            return Next::Nothing;
-        }
-
-        let is_kept = |name: &str| controller.keeps_host(view, name);
-        let outlook = match &mut self.outlook {
-            Some(outlook) if !outlook.is_stale(view, now) => outlook,
-            stale => stale.insert(Outlook::new(view, &self.setbacks, is_kept, now)),
-        };
-        let (limits, dice) = (controller.config.limits, controller.entropy.draw());
-        let is_claimed = |name: &str| edit.is_claimed(&Key::HostGuard(name.to_owned()));
-        let chooser = Chooser {
-            view,
-            outlook,
-            setbacks: &self.setbacks,
-            limits,
-            is_claimed: &is_claimed,
-            is_kept: &is_kept,
-            now,
-            dice,
-        };
-        let (guest, to) = match chooser.choose(drain, source) {
-            Choice::Move { .. } | Choice::Busy if !has_turn => {
-                return self.publish(edit, name, source.status.blockers.clone(), false);
-            }
-            Choice::Move { guest, to } => (guest.facts.id, to.name.clone()),
-            Choice::Full => return Next::Nothing,
-            Choice::Busy => return Next::Busy,
-            Choice::Idle { blockers, retry_at } => {
-                let blockers = if controller.is_behind(view) { BTreeMap::new() } else { blockers };
-                let stalled = source.outbound == 0 && blockers.len() == source.guests.len();
-                let again = retry_at.unwrap_or(now + BLOCKED_RETRY).min(now + BLOCKED_RETRY);
-                return match self.publish(edit, name, blockers, stalled) {
-                    Next::LookAt(due) => Next::LookAt(due.min(again)),
-                    _ => Next::LookAt(again),
-                };
-            }
-        };
-
-        let own_limit = order.max_in_flight.filter(|limit| *limit < limits.fleet);
-        let limit = own_limit.unwrap_or(limits.fleet);
-        let unwritten = self.writes.iter().filter(|write| **write == Some(drain)).count() as u64;
-        if outlook.drains.get(&drain).is_some_and(|it| it.has_its_share(limit, unwritten)) {
-            return Next::NoSeatBefore(now + BUSY_RETRY);
-        }
-        let stripe = Stripe::of(view, &controller.config.address);
-        let pools = own_limit
-            .map(|limit| (Pool::Drain(drain), limit))
-            .into_iter()
-            .chain([(Pool::Fleet, limits.fleet)]);
-        let seats = match pools
-            .map(|(pool, limit)| self.rations.find(edit, pool, limit, stripe, dice))
-            .collect()
-        {
-            Ok(seats) => seats,
-            Err(due) => return Next::NoSeatBefore(due),
-        };
-        outlook.note_move(drain, view.guests[&guest].facts.memory_bytes, &to);
-        let step = Move {
-            id: AttemptId(controller.entropy.draw()),
-            guest: &view.guests[&guest],
-            to: &view.hosts[&to],
-            drain: Some(drain),
-            deadline: order.deadline,
-            max_blackout: order.max_blackout,
-            shares_link: order.per_host.is_some_and(|copies| copies > 1),
-            seats,
-        };
-        controller.record_move(edit, step);
-        // One that keeps failing stays a blocker while it is tried again.
-        let mut blockers = source.status.blockers.clone();
-        if self.setbacks.of(view, guest).is_none() {
-            blockers.remove(&guest);
-        }
-        self.publish(edit, name, blockers, false);
-        Next::Moved
-    }
-
-    /// Writes the source's blockers, where every controller can report them.
-    fn publish(
-        &mut self,
-        edit: &mut Edit,
-        name: &str,
-        blockers: BTreeMap<GuestId, String>,
-        stalled: bool,
-    ) -> Next {
-        let old = &edit.view.hosts[name].status;
-        if blockers.is_empty() {
-            self.blocked_since.remove(name);
-        } else if old.blockers.is_empty() {
-            let due =
-                *self.blocked_since.entry(name.to_owned()).or_insert_with(Instant::now) + DEBOUNCE;
-            if Instant::now() < due {
-                return Next::LookAt(due);
-            }
-        }
-        let status =
-            Status { emptied: old.emptied, blockers, stalled, obstacle: old.obstacle.clone() };
-        if status != *old {
-            edit.put(Key::Status(name.to_owned()), &status);
-        }
-        Next::Nothing
     }
 }

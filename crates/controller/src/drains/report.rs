@@ -195,6 +195,6 @@ pub(super) fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blo
         }
     }
     blockers.len() > before
-        && host.guests.iter().all(|(_, id)| stuck.contains(id))
+        && (host.status.stalled || host.guests.iter().all(|(_, id)| stuck.contains(id)))
         && view.attempts_of(host).all(|record| stuck.contains(&record.attempt.guest.id))
 }

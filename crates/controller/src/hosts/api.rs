@@ -26,7 +26,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         problems: host.problems().collect(),
         memory_bytes: host.memory_bytes(),
         used_bytes: host.used_bytes,
-        reserved_bytes: host.reserved_bytes,
+        reserved_bytes: host.reserved_bytes + host.planned_bytes,
         guests: host.guests.len() as u32,
         link_bytes_s: host.link_bytes_s(),
         labels: host.labels.clone(),

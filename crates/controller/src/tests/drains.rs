@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stillpoint_api::{Drain, DrainState, Progress};
@@ -6,34 +7,39 @@ use super::*;
 use crate::Limits;
 use crate::drains::choice::{Choice, Chooser};
 use crate::drains::outlook::Outlook;
+use crate::drains::planner::{Need, Round, need, write};
 use crate::drains::report::describe;
 use crate::drains::setbacks::Setbacks;
 use crate::drains::tend::give_turns;
 use crate::hosts::repair::Evidence;
 use crate::hosts::safety;
+use crate::placement::Selector;
 
 impl Fleet {
+    /// Does what the planner would.
+    fn plan(&mut self, setbacks: &Setbacks) {
+        let mut names = BTreeSet::from_iter(self.view.hosts.keys().cloned());
+        for name in &names {
+            if let Need::Trim(kept) = need(&self.view, setbacks, name) {
+                self.edit(|edit| write(edit, name, kept.as_ref()));
+            }
+        }
+        names.retain(|name| matches!(need(&self.view, setbacks, name), Need::Plan));
+        for draft in Round::new(&self.view, setbacks, &names).plan() {
+            assert!(self.edit(|edit| draft.record(edit)));
+        }
+    }
+
     /// Records what the source would send next, or gives its blockers.
     fn step(&mut self, source: &str, setbacks: &Setbacks) -> Result<Attempt, Vec<String>> {
-        let (view, now) = (&self.view, Instant::now());
-        let outlook = Outlook::new(view, setbacks, |_| true, now);
-        let dice = crate::key::hash_with(view.revision, source);
-        let chooser = Chooser {
-            view,
-            outlook: &outlook,
-            setbacks,
-            limits: Limits::default(),
-            is_claimed: &|_| false,
-            is_kept: &|_| true,
-            now,
-            dice,
+        self.plan(setbacks);
+        let (view, now, source) = (&self.view, Instant::now(), self.host(source));
+        let (outlook, limits) = (&Outlook::new(view, |_| true, now), Limits::default());
+        let chooser = Chooser { view, outlook, setbacks, limits, is_claimed: &|_| false, now };
+        let (guest, to) = match chooser.choose(source.drain().unwrap(), source) {
+            Choice::Move { guest, to } => (guest.facts.id, to.name.clone()),
+            _ => return Err(chooser.hindrances(source).blockers.into_values().collect()),
         };
-        let (guest, to) =
-            match chooser.choose(self.host(source).drain().unwrap(), self.host(source)) {
-                Choice::Move { guest, to } => (guest.facts.id, to.name.clone()),
-                Choice::Idle { blockers, .. } => return Err(blockers.into_values().collect()),
-                Choice::Full | Choice::Busy => return Err(Vec::new()),
-            };
         Ok(self.start(guest, &to))
     }
 
@@ -202,13 +208,104 @@ async fn guests_that_ran_out_of_time_together_are_tried_one_at_a_time() {
 }
 
 #[test]
-fn a_guest_without_room_does_not_hold_back_the_others() {
-    let mut fleet = Fleet::new(&[("a", 16), ("x", 4)]);
+fn a_host_that_cannot_be_emptied_takes_no_room_from_one_that_can() {
+    let mut fleet = Fleet::new(&[("a", 16), ("b", 16), ("x", 4)]);
     fleet.add_guests("a", &[8, 2]);
-    fleet.drain(&["a"], DrainRecord::default());
-    assert_eq!(sizes(&fleet.fill_queue("a")), [2]);
+    fleet.add_guests("b", &[2, 2]);
+    fleet.drain(&["a", "b"], DrainRecord::default());
     let blockers = fleet.step("a", &Setbacks::default()).unwrap_err();
-    assert!(blockers.len() == 1 && blockers[0].contains("8GiB"), "{blockers:?}");
+    assert!(blockers[0].contains("8GiB"), "{blockers:?}");
+    assert_eq!(sizes(&fleet.fill_queue("b")), [2, 2]);
+}
+
+#[test]
+fn a_hosts_room_is_reserved_once_from_its_plan_until_its_guests_have_landed() {
+    let mut fleet = Fleet::new(&[("a", 16), ("x", 16)]);
+    fleet.add_guests("a", &[4, 3, 2, 1]);
+    fleet.drain(&["a"], DrainRecord::default());
+    fleet.plan(&Setbacks::default());
+    while !fleet.host("a").is_vacant() {
+        assert_eq!(fleet.host("x").free_bytes(), 6 * GIB);
+        let attempt = fleet.step("a", &Setbacks::default()).unwrap();
+        assert_eq!(fleet.host("x").free_bytes(), 6 * GIB);
+        fleet.complete(&attempt);
+    }
+    fleet.plan(&Setbacks::default());
+    assert!(fleet.view.evacuations.plans.is_empty() && fleet.host("x").planned_bytes == 0);
+}
+
+#[test]
+fn a_large_guest_waits_until_a_small_one_has_made_room_for_it() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 10), ("y", 5)]);
+    fleet.add_guest("a", 8);
+    fleet.add_guest("x", 3);
+    fleet.drain(&["a"], DrainRecord::default());
+    for path in [("x", "y"), ("a", "x")] {
+        let queue = fleet.fill_queue("a");
+        assert_eq!(
+            Vec::from_iter(queue.iter().map(|it| (&*it.ticket.from, &*it.ticket.to))),
+            [path]
+        );
+        fleet.complete(&queue[0]);
+    }
+}
+
+#[test]
+fn a_destination_that_goes_silent_gives_its_steps_to_another() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 64), ("y", 8)]);
+    fleet.add_guests("a", &[2, 1]);
+    fleet.drain(&["a"], DrainRecord::default());
+    fleet.plan(&Setbacks::default());
+    assert_eq!(fleet.host("x").planned_bytes, 3 * GIB);
+    fleet.silence("x");
+    assert!(fleet.fill_queue("a").iter().map(|attempt| &attempt.ticket.to).eq(["y", "y"]));
+    assert_eq!(fleet.host("x").planned_bytes, 0);
+}
+
+#[test]
+fn two_sources_share_a_destination_only_if_both_deadlines_allow() {
+    for (seconds, together) in [(12, 1), (60, 2)] {
+        let mut fleet = Fleet::new(&[("a", 8), ("b", 8), ("x", 64)]);
+        fleet.add_guest("a", 8);
+        fleet.add_guest("b", 8);
+        let deadline = Some(Duration::from_secs(seconds));
+        fleet.drain(&["a", "b"], DrainRecord { deadline, ..DrainRecord::default() });
+        assert_eq!(fleet.fill_queue("a").len() + fleet.fill_queue("b").len(), together);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guest_that_uses_up_three_deadlines_is_left_alone_and_holds_no_room() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8)]);
+    fleet.add_guest("a", 1);
+    fleet.drain(&["a"], DrainRecord::default());
+    let mut setbacks = Setbacks::default();
+    for _ in 0..3 {
+        let attempt = fleet.step("a", &setbacks).unwrap();
+        tokio::time::advance(Duration::from_secs(79)).await;
+        let progress = Progress { sent_bytes: 9 * GIB, ..Progress::default() };
+        fleet.edit(|edit| amend(edit, &attempt, 0, |it| it.progress = Some(progress))).unwrap();
+        fleet.hear(&attempt, Side::Source, HostMark::Kept);
+        fleet.hear(&attempt, Side::Destination, HostMark::Dropped);
+        let record = &fleet.view.attempts[&attempt.ticket.attempt];
+        setbacks.note_abort(&fleet.view, record, Instant::now());
+        tokio::time::advance(Duration::from_secs(300)).await;
+    }
+    assert!(fleet.step("a", &setbacks).unwrap_err()[0].contains("left alone"));
+    assert_eq!(fleet.host("x").free_bytes(), 8 * GIB);
+}
+
+#[test]
+fn a_preferred_host_is_waited_for_while_it_has_room_and_an_avoided_one_is_never_used() {
+    let mut fleet = Fleet::new(&[("a", 16), ("huge", 99), ("large", 64), ("small", 4)]);
+    fleet.add_guests("a", &[5, 2, 2]);
+    let [prefer, avoid] = ["small", "initial=h"].map(|it| Selector::new(&[it.into()]));
+    let per_destination = Some(1);
+    fleet.drain(&["a"], DrainRecord { prefer, avoid, per_destination, ..DrainRecord::default() });
+    let queue = fleet.fill_queue("a");
+    assert!(queue.iter().map(|attempt| &attempt.ticket.to).eq(["large", "small"]));
+    fleet.complete(&queue[1]);
+    assert_eq!(fleet.fill_queue("a")[0].ticket.to, "small");
 }
 
 #[test]

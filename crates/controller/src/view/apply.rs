@@ -122,6 +122,7 @@ impl View {
                 }
                 None => _ = self.uplinks.remove(name),
             },
+            Key::Evacuation(name) => self.write_evacuation(name, write.decode()?, events),
             Key::Format => self.format = write.decode()?,
             Key::Stage => self.write_stage(write.decode()?, write.now),
             Key::Floor => self.record.floor = write.decode()?.unwrap_or_default(),
@@ -231,6 +232,7 @@ impl View {
             self.count_guest(&new, true, events);
             self.guests.insert(id, new);
         }
+        self.count_steps(id, events);
         Ok(())
     }
 
@@ -277,8 +279,9 @@ impl View {
         write: &Write,
         events: &mut Vec<Event>,
     ) -> serde_json::Result<()> {
-        let record = write.decode()?;
+        let record: Option<AttemptRecord> = write.decode()?;
         let old = self.attempts.remove(&id);
+        let guest = record.as_ref().or(old.as_deref()).map(|it| it.attempt.guest.id);
         if let Some(old) = &old {
             self.count_attempt(old, false, events);
         }
@@ -297,6 +300,7 @@ impl View {
             });
             self.attempts.insert(id, new);
         }
+        guest.into_iter().for_each(|guest| self.count_steps(guest, events));
         Ok(())
     }
 
@@ -309,6 +313,7 @@ impl View {
         let (id, guest) = (record.ticket().attempt, &record.attempt.guest);
         toggle(&mut self.chronicle, (record.recorded_ms, id), add);
         self.losses.count_attempt(record, add);
+        self.count_crossing(record, add);
         if let Some(drain) = record.drain().filter(|_| record.has_moved()) {
             let (guests, bytes) = self.moved.entry(drain).or_default();
             shift(guests, 1, add);
@@ -401,7 +406,11 @@ impl View {
     }
 
     /// The only way to change a host, so that the indexes over hosts cannot fall out of step.
-    fn change_host<T>(&mut self, name: &str, change: impl FnOnce(&mut HostEntry) -> T) -> T {
+    pub(super) fn change_host<T>(
+        &mut self,
+        name: &str,
+        change: impl FnOnce(&mut HostEntry) -> T,
+    ) -> T {
         let host = match self.hosts.get_mut(name) {
             Some(host) => host,
             None => (self.hosts.entry(name.to_owned()))
@@ -454,7 +463,11 @@ pub(super) fn toggle<T: Ord>(set: &mut std::collections::BTreeSet<T>, item: T, a
     }
 }
 
-fn shift<T: std::ops::AddAssign + std::ops::SubAssign>(total: &mut T, amount: T, add: bool) {
+pub(super) fn shift<T: std::ops::AddAssign + std::ops::SubAssign>(
+    total: &mut T,
+    amount: T,
+    add: bool,
+) {
     if add {
         *total += amount;
     } else {

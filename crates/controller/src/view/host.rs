@@ -39,6 +39,9 @@ pub struct HostEntry {
     /// The same two, for vCPUs.
     pub used_vcpus: u32,
     pub reserved_vcpus: u32,
+    /// For the steps of evacuations that have no attempt yet.
+    pub planned_bytes: u64,
+    pub planned_vcpus: u32,
     /// The attempts that are undecided, or of which it has something left.
     pub attempts: BTreeSet<AttemptId>,
     /// Undecided attempts to and from it.
@@ -120,7 +123,7 @@ impl HostEntry {
     }
 
     pub fn free_vcpus(&self) -> u32 {
-        let taken = self.used_vcpus + self.reserved_vcpus;
+        let taken = self.used_vcpus + self.reserved_vcpus + self.planned_vcpus;
         self.vcpus().map_or(u32::MAX, |offered| offered.saturating_sub(taken))
     }
 
@@ -136,7 +139,8 @@ impl HostEntry {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        self.memory_bytes().saturating_sub(self.used_bytes + self.reserved_bytes)
+        self.memory_bytes()
+            .saturating_sub(self.used_bytes + self.reserved_bytes + self.planned_bytes)
     }
 
     /// The running drains whose cordons on it have not been ended.

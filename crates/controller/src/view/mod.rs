@@ -5,6 +5,7 @@
 #![allow(dead_code)]
 
 mod apply;
+mod evacuations;
 mod host;
 mod losses;
 mod receipts;
@@ -76,6 +77,7 @@ pub struct View {
     pub attempts: BTreeMap<AttemptId, Stored<AttemptRecord>>,
     pub drains: BTreeMap<DrainId, Stored<DrainRecord>>,
     pub turns: BTreeMap<DrainId, Turns>,
+    pub evacuations: evacuations::Evacuations,
     pub seats: seats::Seats,
     pub withdrawals: BTreeMap<(GuestId, DeliveryId), Stored<Request>>,
     pub used_names: used_names::UsedNames,

@@ -1,0 +1,183 @@
+//! The view as the planning crate sees it. It is a copy, so that planning does not hold the view.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
+
+use stillpoint_api::{Blocker, Size};
+use stillpoint_handoff::GuestId;
+use stillpoint_planning::{Breach, Fleet, Guest, Host, Mobility, Refusal, Standing, Terms, Why};
+use tokio::time::Instant;
+
+use super::setbacks::Setbacks;
+use crate::Controller;
+use crate::attempts::is_movable;
+use crate::records::{DrainRecord, GuestRecord, Life};
+use crate::view::{HostEntry, View};
+
+/// The guests of this many of the emptiest hosts may be moved aside.
+const MAKING_ROOM: usize = 256;
+
+pub const PINNED: &str = "it is pinned to its host";
+
+pub struct Model {
+    /// Its hosts are in the order of their names.
+    pub fleet: Fleet,
+    shunned: BTreeSet<usize>,
+    /// Of all but the guests and hosts.
+    hasher: twox_hash::XxHash3_64,
+}
+
+fn standing(host: &HostEntry) -> Standing {
+    if host.takes_guests() { Standing::Open } else { Standing::Closed }
+}
+
+/// Whether nothing is being done about it, or has to end first.
+pub fn needs_a_place(view: &View, guest: &GuestRecord) -> bool {
+    (guest.life == Life::Starting || is_movable(view, guest))
+        && view.steps_of(guest.facts.id).next().is_none()
+}
+
+pub fn mobility(view: &View, setbacks: &Setbacks, guest: &GuestRecord, now: Instant) -> Mobility {
+    if view.rules.of(guest.facts.id).pinned {
+        Mobility::Pinned
+    } else if setbacks.is_left_alone(view, guest.facts.id, now) {
+        Mobility::Failing
+    } else if needs_a_place(view, guest) {
+        Mobility::Free
+    } else {
+        Mobility::Moving
+    }
+}
+
+impl Controller {
+    /// The fleet, with what is needed to empty these hosts.
+    pub(crate) fn model<'a>(
+        &self,
+        view: &View,
+        names: impl IntoIterator<Item = &'a String>,
+    ) -> Model {
+        Model::new(view, &self.setbacks.lock(), names)
+    }
+}
+
+impl Model {
+    pub fn new<'a>(
+        view: &View,
+        setbacks: &Setbacks,
+        names: impl IntoIterator<Item = &'a String>,
+    ) -> Self {
+        let (now, entries) = (Instant::now(), Vec::from_iter(view.hosts.values()));
+        let keeper = |name| view.members.keys().position(|it| Some(it.as_str()) == name);
+        let describe = |host: &&HostEntry| Host {
+            name: host.name.clone(),
+            labels: host.labels.clone(),
+            standing: standing(host),
+            memory_bytes: host.memory_bytes(),
+            free_bytes: host.free_bytes(),
+            free_vcpus: host.vcpus().map(|_| host.free_vcpus()),
+            keeper: keeper(view.keeper(&host.name)).unwrap_or(0),
+            link_bytes_s: setbacks.pace.link_bytes_s(host, now),
+            inbound_bytes: host.planned_bytes
+                + if host.inbound > 0 { host.reserved_bytes } else { 0 },
+        };
+        let fleet = Fleet::new(entries.iter().map(describe).collect(), |rack| view.uplink(rack));
+        let mut model = Self { fleet, shunned: BTreeSet::new(), hasher: Default::default() };
+        model.shunned = setbacks.resting(now).filter_map(|name| model.index(name)).collect();
+        model.shunned.hash(&mut model.hasher);
+
+        let hosts = model.fleet.hosts();
+        let mut roomy: Vec<usize> = (0..hosts.len()).collect();
+        roomy.retain(|at| {
+            hosts[*at].standing != Standing::Closed && !entries[*at].guests.is_empty()
+        });
+        roomy.sort_by_key(|at| Reverse(hosts[*at].free_bytes));
+        let named = names.into_iter().filter_map(|name| model.index(name));
+        let loaded: BTreeSet<usize> = named.chain(roomy.into_iter().take(MAKING_ROOM)).collect();
+        let mut groups = BTreeSet::new();
+        for host in loaded {
+            for guest in entries[host].guests.iter().map(|(_, id)| &view.guests[id].record) {
+                let (id, spread) = (guest.facts.id, view.spread_of(guest.facts.id));
+                let tried = setbacks.of(view, id).into_iter().flat_map(|setback| &setback.tried);
+                groups.extend(spread.map(|spread| spread.group));
+                model.fleet.add_guest(Guest {
+                    id: id.0,
+                    host,
+                    bytes: guest.facts.memory_bytes,
+                    vcpus: guest.facts.vcpus.into(),
+                    requires: view.rules.of(id).requires.clone(),
+                    spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
+                    mobility: mobility(view, setbacks, guest, now),
+                    shuns: tried.filter_map(|name| model.index(name)).collect(),
+                });
+            }
+        }
+        for group in groups {
+            let planned = |id| view.steps_of(id).map(move |(_, step)| (id, &step.to));
+            for (id, name) in view.places_of(group).chain(view.rules.group(group).flat_map(planned))
+            {
+                let Some(host) = model.index(name) else { continue };
+                (id.0, host).hash(&mut model.hasher);
+                model.fleet.add_member(group, id.0, host);
+            }
+        }
+        model
+    }
+
+    pub fn index(&self, name: &str) -> Option<usize> {
+        self.fleet.hosts().binary_search_by(|host| host.name.as_str().cmp(name)).ok()
+    }
+
+    pub fn name(&self, host: usize) -> &String {
+        &self.fleet.hosts()[host].name
+    }
+
+    pub fn id(&self, guest: usize) -> GuestId {
+        GuestId(self.fleet.guests()[guest].id)
+    }
+
+    /// `view` is the one that it was made from.
+    pub fn terms(&self, view: &View, order: &DrainRecord) -> Terms {
+        let [preferred, avoided] = [&order.prefer, &order.avoid].map(|selector| {
+            let hosts = view.hosts.values().enumerate().take_while(|_| !selector.is_empty());
+            hosts.filter(|(_, host)| selector.matches(host)).map(|(at, _)| at).collect()
+        });
+        Terms { preferred, avoided, shunned: self.shunned.clone() }
+    }
+
+    /// The same for the same question.
+    pub fn fingerprint(&self, question: impl Hash) -> u64 {
+        let mut hasher = self.hasher.clone();
+        (self.fleet.hosts(), self.fleet.guests(), question).hash(&mut hasher);
+        hasher.finish()
+    }
+
+    pub fn blockers(&self, view: &View, refusals: &[Refusal], order: &DrainRecord) -> Vec<Blocker> {
+        let blocker = |refusal: &Refusal| {
+            let guest = view.guests.get(&self.id(refusal.guest))?;
+            let reason = self.reason(refusal, !order.avoid.is_empty());
+            Some(Blocker { guest: guest.facts.name.clone(), host: guest.host.clone(), reason })
+        };
+        refusals.iter().filter_map(blocker).collect()
+    }
+
+    pub fn reason(&self, refusal: &Refusal, avoids: bool) -> String {
+        let size = Size(self.fleet.guests()[refusal.guest].bytes);
+        let host =
+            format!("host that takes guests{}", if avoids { " and is not avoided" } else { "" });
+        match &refusal.why {
+            Why::Pinned => PINNED.into(),
+            Why::Failing => "its moves keep failing".into(),
+            Why::NoRoom => {
+                format!(
+                    "no room: no {host} has {size} to spare once this host's other guests have places"
+                )
+            }
+            Why::Rule(Breach::Vcpus) => format!("no room: every {host} has too few free vcpus"),
+            Why::Rule(breach) => format!("a rule cannot be kept: even the closest {host} {breach}"),
+            Why::NoPlanFound(breach) => format!(
+                "no plan found: the closest {host} {breach} for a guest of {size}, and no moves were found that make room"
+            ),
+        }
+    }
+}
