@@ -27,18 +27,18 @@ async fn a_hung_guest_is_a_named_blocker() {
 
 #[tokio::test]
 async fn a_drain_names_the_guests_that_it_lost_and_does_not_count_them_as_moved() {
-    let lab = Lab::with(|config| (config.hosts, config.host_memory) = (2, unit("64MiB"))).await;
+    let lab = Lab::with(|config| (config.hosts, config.host_memory) = (3, unit("64MiB"))).await;
     for guest in ["earlier", "moved"] {
         lab.create(small(guest)).await;
     }
-    lab.create(full("stuck", "40MiB")).await;
+    lab.create(NewGuest { host: Some(C.into()), ..full("stuck", "40MiB") }).await;
     lab.create(NewGuest { host: Some(B.into()), ..full("squatter", "32MiB") }).await;
     let kill = async |guest| {
         Process::kill_all(&[lab.process_of(guest).await]).unwrap();
         lab.assert_lost(guest).await;
     };
     kill("earlier").await;
-    let id = lab.drain(&[A]).await;
+    let id = lab.drain(&[A, C]).await;
     assert_eq!(lab.wait_for_drain(&id, DrainState::Blocked).await.moved_guests, 1);
     kill("moved").await;
     kill("stuck").await;
@@ -46,7 +46,7 @@ async fn a_drain_names_the_guests_that_it_lost_and_does_not_count_them_as_moved(
     let ran = lab.cli(&format!("drain watch {id}")).await;
     ran.assert_fails(1, "stuck is lost");
     ran.assert_fails(1, "moved is lost");
-    assert_eq!(ran.stdout, "host-0 is safe to reboot\n");
+    assert_eq!(ran.stdout, "host-0 is safe to reboot\nhost-2 is safe to reboot\n");
     let done = lab.wait_for_drain(&id, DrainState::Done).await;
     assert_eq!((done.lost.len(), done.moved_guests, done.moved_bytes), (2, 0, 0), "{done:?}");
 }

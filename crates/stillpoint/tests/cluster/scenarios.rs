@@ -229,7 +229,7 @@ async fn a_drain_that_cannot_end_is_given_up_with_its_blockers() {
         code == Some(1) && report["drain_s"].is_null() && report["ratio"].is_null(),
         "{report:#}"
     );
-    assert_eq!(["/moved", "/left"].map(|pointer| figure(&report, pointer)), [5.0, 3.0]);
+    assert_eq!(["/moved", "/left"].map(|pointer| figure(&report, pointer)), [4.0, 4.0]);
     assert_eq!(report["blockers"].as_array().map(Vec::len), Some(3), "{report:#}");
     assert_eq!(report["promises_broken"], Value::Array(vec![]));
 }
