@@ -244,7 +244,7 @@ pub enum Harm {
     ControlDisturbed,
     /// As `ControlDisturbed`, and the ledger may have forgotten decisions.
     LedgerForgot,
-    /// The ledger took a new incarnation, so migrations that were under way wait for their hosts.
+    /// The ledger took a new incarnation. By itself that excuses nothing.
     LedgerRestarted,
 }
 

@@ -275,22 +275,15 @@ fn a_migration_ends_in_time_unless_the_ledger_was_out_of_reach() {
 }
 
 #[test]
-fn after_a_restart_of_the_ledger_a_migration_may_wait_for_its_own_hosts() {
-    let late = |host| {
-        Night::good().undecided_until(20_000).and(fault(
-            host,
-            Harm::HostDisturbed,
-            10,
-            Some(16_000),
-        ))
-    };
-    let restart = |ms| fault("ledger", Harm::LedgerRestarted, ms, Some(ms));
-    late("a").and(restart(9000)).passes();
-    late("b").and(restart(9000)).passes();
-    late("c").and(restart(9000)).breaks(P2, "after its deadline");
-    late("b").and(restart(1)).breaks(P2, "after its deadline");
-    late("b").and(restart(11_000)).breaks(P2, "after its deadline");
-    Night::good().undecided_until(20_000).and(restart(9000)).breaks(P2, "after its deadline");
+fn after_a_restart_of_the_ledger_a_migration_waits_only_if_both_its_hosts_are_silent() {
+    let silence = |host| fault(host, Harm::HostDisturbed, 10, Some(16_000));
+    let restart = fault("ledger", Harm::LedgerRestarted, 9000, Some(9000));
+    let late = || Night::good().undecided_until(20_000).and(restart.clone());
+    late().breaks(P2, "after its deadline");
+    for host in ["a", "b", "c"] {
+        late().and(silence(host)).breaks(P2, "after its deadline");
+    }
+    late().and(silence("a")).and(silence("b")).passes();
 }
 
 #[test]

@@ -101,12 +101,17 @@ pub async fn load(disk: &dyn Disk) -> Result<Notes> {
                 disk.path(FILE)
             ),
         )),
-        Err(error) => {
-            if error.kind() != io::ErrorKind::NotFound {
+        Err(error) => match error.kind() {
+            io::ErrorKind::NotFound => Ok(Notes::default()),
+            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => {
                 warn!(%error, "starting without the notes of the last daemon");
+                Ok(Notes::default())
             }
-            Ok(Notes::default())
-        }
+            // They may be whole, and have revocations that no other disk has.
+            _ => {
+                Err(Problem::new(Code::Failed, format!("cannot read {}: {error}", disk.path(FILE))))
+            }
+        },
     }
 }
 

@@ -1,5 +1,6 @@
 //! Revokes a token, and then shows it to the controllers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -37,8 +38,15 @@ impl Operator {
         if !is_kept && !forgot && fleet.storm.wipes.lock().is_empty() {
             stage.fail("a revocation is acknowledged, and no host's disk has it");
         }
-        let revoked = Instant::now();
+        let (revoked, mut keepers) = (Instant::now(), BTreeSet::new());
         while stage.is_stormy() || fleet.storm.in_force.load(Relaxed) > 0 {
+            for host in fleet.hosts.iter().filter(|host| !fleet.was_wiped(&host.name, |_| true)) {
+                keepers.extend(host.notes_contain(TOKEN).then_some(&host.name));
+                let takes_it = host.guest_door().is_ok_and(|door| !door.service.is_revoked(TOKEN));
+                if takes_it && keepers.contains(&host.name) {
+                    stage.fail(format_args!("{} has forgotten a revocation", host.name));
+                }
+            }
             let controller = stage.dice.pick(&fleet.controllers);
             let is_known = revoked.elapsed() > GRACE
                 && fleet.hosts.iter().all(|host| host.notes_contain(TOKEN));

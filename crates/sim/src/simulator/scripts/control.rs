@@ -158,3 +158,21 @@ fn one_controllers_bad_path_retires_no_host() {
         }
     });
 }
+
+#[test]
+fn a_daemon_that_cannot_read_its_notes_does_not_start_without_their_revocations() {
+    play(|scene| async move {
+        const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+        let revoke = |api: Arc<dyn FleetService>| async move { api.revoke_token(TOKEN).await };
+        scene.operator.ask("revoke", revoke).await.unwrap();
+        sleep(ms(2000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(30_000)).await;
+        scene.node(A).disk.troubles.failing.fetch_add(1, Relaxed);
+        for _ in 0..20 {
+            scene.fault(Kind::KillHost, A, ms(10)).await;
+            sleep(ms(500)).await;
+            assert!(scene.node(A).guest_door().ok().is_none_or(|it| it.service.is_revoked(TOKEN)));
+        }
+        scene.node(A).disk.troubles.failing.fetch_sub(1, Relaxed);
+    });
+}
