@@ -24,6 +24,8 @@ pub struct Troubles {
     pub full: AtomicU32,
     /// Any call may fail, and a write may land although it does.
     pub failing: AtomicU32,
+    /// It flips a bit in each rescue. No other file is promised to be read back.
+    pub damaging: AtomicU32,
 }
 
 impl Troubles {
@@ -123,8 +125,7 @@ impl NewFile for Draft {
     async fn commit(mut self: Box<Self>) -> io::Result<()> {
         let Platter { stage, files, troubles } = &self.disk;
         self.disk.write().await?;
-        // Only a rescue is promised to be read back.
-        if self.name.ends_with(".rescue") && troubles.fails(stage) {
+        if self.name.ends_with(".rescue") && troubles.damaging.load(Relaxed) > 0 {
             stage.mark("disk: it damages a rescue");
             let place = stage.dice.range(0..self.bytes.len());
             self.bytes[place] ^= 1;

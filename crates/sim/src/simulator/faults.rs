@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::dice::pass;
-use super::disk::Files;
+use super::disk::{Files, Troubles};
 use super::fleet::{Fleet, Node};
 use super::ledger::LEDGER;
 use super::network::Cut;
@@ -238,8 +238,8 @@ impl Fleet {
             Kind::HostDisk | Kind::LedgerDisk => {
                 let troubles =
                     if self.is_host(node) { &node.disk.troubles } else { &self.store.troubles };
-                count_during(dice.pick(&[&troubles.slow, &troubles.full, &troubles.failing]), time)
-                    .await;
+                let Troubles { slow, full, failing, damaging } = &**troubles;
+                count_during(dice.pick(&[slow, full, failing, damaging]), time).await;
             }
             Kind::KillController | Kind::LedgerForgets => {
                 let disk = (kind == Kind::LedgerForgets).then(|| self.old_disks().0);

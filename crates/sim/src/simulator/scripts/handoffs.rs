@@ -3,6 +3,7 @@
 use stillpoint_runstate::Command;
 
 use super::*;
+use crate::simulator::faults::count_during;
 
 #[test]
 fn a_destination_that_goes_deaf_when_verified_gives_the_guest_back() {
@@ -219,5 +220,40 @@ fn a_move_lands_as_saved_though_its_guest_is_recovered_before_the_ledger_has_clo
             sleep(ms(1)).await;
         }
         assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+    });
+}
+
+#[test]
+fn a_last_copy_is_kept_until_its_disk_takes_it_undamaged() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        let (copy, troubles) = (scene.process(), scene.node(A).disk.troubles.clone());
+        scene.fault(Kind::PowerOff, B, ms(100)).await;
+        drop(reached);
+        for trouble in [&troubles.full, &troubles.damaging] {
+            count_during(trouble, ms(5000)).await;
+            assert!(!copy.gone.is_cancelled());
+        }
+        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+    });
+}
+
+#[test]
+fn a_move_that_lost_its_guest_is_closed_though_its_source_changes_controllers() {
+    play_with_three_controllers(|scene| async move {
+        let (id, _reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        // The guest is not called lost before this host is back.
+        scene.fault(Kind::KillHost, "h2", ms(45_000)).await;
+        scene.fault(Kind::PowerOff, A, ms(1000)).await;
+        scene.fault(Kind::LedgerRestarts, CONTROLLER, ms(0)).await;
+        for controller in ["c0", "c1", "c2"] {
+            scene.fault(Kind::KillController, controller, ms(100)).await;
+        }
+        sleep(ms(8000)).await;
+        for controller in ["c0", "c1", "c2"] {
+            scene.cut(Some(A), Some(controller), ms(8000)).await;
+            scene.cut(Some(controller), Some(A), ms(8000)).await.await.unwrap();
+        }
+        assert_eq!(scene.end_of(&id).await.1, Landed::Lost);
     });
 }

@@ -3,6 +3,7 @@
 //! A seed that found a bug stops reaching it as soon as the code changes, so each rare bug is kept
 //! here as its order of events.
 
+mod absence;
 mod captures;
 mod control;
 mod deletions;

@@ -1,0 +1,123 @@
+//! A node that does not know says so.
+
+use super::*;
+use crate::simulator::ledger::LEDGER;
+use crate::simulator::operator::OWNER;
+
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+
+#[test]
+fn an_empty_ledger_denies_no_guest_while_its_host_is_silent() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.fault(Kind::KillHost, A, ms(15_000)).await;
+        scene.roll_back(Backup::default()).await;
+        for _ in 0..12 {
+            sleep(ms(1000)).await;
+            assert!(scene.call(CONTROLLER, GuestCall::Show).await.unwrap_err().retryable);
+        }
+    });
+}
+
+#[test]
+fn a_folder_that_cannot_be_read_denies_no_snapshot() {
+    play(|scene| async move {
+        let call =
+            GuestCall::Snapshot { request_id: "it".into(), caller: None, max_hold: ms(30_000) };
+        let GuestReply::Snapshot(taken) = scene.call(A, call).await.unwrap() else {
+            panic!("a snapshot is answered with the snapshot")
+        };
+        scene.node(A).disk.troubles.failing.fetch_add(1, Relaxed);
+        for _ in 0..50 {
+            let id = taken.id.clone();
+            let shown =
+                scene.operator.ask("snapshot", |api| async move { api.snapshot(&id).await });
+            assert!(shown.await.err().is_none_or(|problem| problem.retryable));
+        }
+        scene.node(A).disk.troubles.failing.fetch_sub(1, Relaxed);
+    });
+}
+
+#[test]
+fn a_process_that_neither_its_daemon_nor_the_ledger_knows_keeps_its_host_from_being_safe() {
+    play(|scene| async move {
+        scene.fault(Kind::FreezeGuest, A, ms(15_000)).await;
+        scene.fault(Kind::KillHost, A, ms(50)).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(5000)).await;
+        let cordon = |api: Arc<dyn FleetService>| async move {
+            api.cordon(A, Default::default(), OWNER).await
+        };
+        scene.operator.ask("cordon", cordon).await.unwrap();
+        sleep(ms(5000)).await;
+        let (_, hosts) = scene.operator.watch().await.unwrap();
+        assert!(hosts[0].cordoned && !hosts[0].safe_to_reboot, "{hosts:?}");
+    });
+}
+
+#[test]
+fn a_controller_that_is_cut_off_from_the_ledger_takes_no_revoked_token() {
+    play_with_three_controllers(|scene| async move {
+        scene.cut(Some(LEDGER), Some("c1"), ms(10_000)).await;
+        let door = scene.node("c0").fleet_door().unwrap();
+        door.life
+            .spawn(async move { door.service.revoke_token(TOKEN).await })
+            .await
+            .unwrap()
+            .unwrap();
+        sleep(ms(3000)).await;
+        for concern in [Concern::Fleet, Concern::Guest("g")] {
+            let (door, due) = (scene.node("c1").token_door().unwrap(), Instant::now() + ms(1000));
+            let check =
+                async move { door.service.check_token(TOKEN, concern, due.into_std()).await };
+            door.life.spawn(check).await.unwrap().unwrap_err();
+        }
+    });
+}
+
+#[test]
+fn a_list_awaits_the_hosts_that_an_empty_ledger_knows_only_from_a_move() {
+    play(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        // Its reports arrive, but it can audit no host.
+        scene.record(A, Harm::HostDisturbed, ms(8000));
+        scene.fleet.wires.lose_all("heartbeat", ms(8000));
+        scene.roll_back(Backup::default()).await;
+        drop(reached);
+        sleep(ms(5000)).await;
+        let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+        let page = scene.operator.ask("guests", list).await.unwrap();
+        assert!(page.awaited.contains(&page.items[0].host), "{page:?}");
+    });
+}
+
+#[test]
+fn one_controllers_bad_path_retires_no_host() {
+    play_with_three_controllers(|scene| async move {
+        for controller in ["c0", "c1", "c2"] {
+            let cut = scene.cut(Some(controller), Some(A), ms(12_000)).await;
+            scene.cut(Some(A), Some(controller), ms(12_000)).await;
+            let door = scene.node(controller).fleet_door().unwrap();
+            let retired = door.life.spawn(async move { door.service.retire(A).await });
+            retired.await.unwrap().unwrap_err();
+            cut.await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_daemon_that_cannot_read_its_notes_does_not_start_without_their_revocations() {
+    play(|scene| async move {
+        let revoke = |api: Arc<dyn FleetService>| async move { api.revoke_token(TOKEN).await };
+        scene.operator.ask("revoke", revoke).await.unwrap();
+        sleep(ms(2000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(30_000)).await;
+        scene.node(A).disk.troubles.failing.fetch_add(1, Relaxed);
+        for _ in 0..20 {
+            scene.fault(Kind::KillHost, A, ms(10)).await;
+            sleep(ms(500)).await;
+            assert!(scene.node(A).guest_door().ok().is_none_or(|it| it.service.is_revoked(TOKEN)));
+        }
+        scene.node(A).disk.troubles.failing.fetch_sub(1, Relaxed);
+    });
+}
