@@ -47,7 +47,7 @@ pub struct Cordon {
     /// The name of the token that took it. Null for one from before 0.3.0, which is everybody's.
     pub owner: Option<String>,
     pub reason: Option<String>,
-    /// The drain that took it.
+    /// The drain or rollout that took it.
     pub drain: Option<String>,
     /// In seconds since 1970.
     pub since: f64,

@@ -22,6 +22,8 @@ pub enum Code {
     AlreadyExists,
     AlreadyMigrating,
     NoCapacity,
+    /// A rollout's host is not at that step of its turn.
+    NotReady,
     TooLate,
     /// The guest no longer remembers whether it has served this request.
     TooOld,
@@ -51,6 +53,7 @@ impl Code {
             | Self::AlreadyExists
             | Self::AlreadyMigrating
             | Self::NoCapacity
+            | Self::NotReady
             | Self::TooLate
             | Self::TooOld => 409,
         }

@@ -106,7 +106,7 @@ pub struct Page<T> {
 }
 
 #[async_trait]
-pub trait FleetService: GuestService {
+pub trait FleetService: GuestService + RolloutService {
     async fn census(&self) -> Result<Census>;
 
     async fn create_guest(&self, guest: NewGuest) -> Result<Guest>;

@@ -21,6 +21,7 @@ pub enum Chore {
     Question(AttemptId, Side),
     Host(String),
     Drain(DrainId),
+    Rollout(DrainId),
     Trim,
 }
 
@@ -70,6 +71,7 @@ impl Controller {
                 Chore::Question(id, side) => self.question(*id, *side, &alarm).boxed(),
                 Chore::Host(name) => self.tend_host(name, &alarm).boxed(),
                 Chore::Drain(id) => self.tend_drain(*id, &alarm).boxed(),
+                Chore::Rollout(id) => self.tend_rollout(*id, &alarm).boxed(),
                 Chore::Trim => self.trim(&alarm).boxed(),
             };
             work.await;

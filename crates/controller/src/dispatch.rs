@@ -124,7 +124,10 @@ impl Controller {
             self.planner.note(name);
         }
         if health_changed || host.outbound == 0 || !host.lost.is_empty() {
-            host.drains.keys().for_each(|id| self.attend_drain(view, *id));
+            // A turn may outlast its rollout's cancel.
+            let turns = host.mark.cordons.iter().filter(|cordon| host.mark.is_for_a_turn(cordon));
+            let all = host.drains.keys().copied().chain(turns.filter_map(|cordon| cordon.drain));
+            all.for_each(|id| self.attend_drain(view, id));
         }
     }
 
@@ -136,8 +139,12 @@ impl Controller {
     }
 
     fn attend_drain(&self, view: &View, id: DrainId) {
+        let is_rollout = view.drains.get(&id).is_some_and(|order| order.rollout.is_some());
+        if is_rollout {
+            self.rollout_news.notify_waiters();
+        }
         if self.inherits(view, &id.to_string()) {
-            self.wake(Chore::Drain(id));
+            self.wake(if is_rollout { Chore::Rollout(id) } else { Chore::Drain(id) });
         }
     }
 

@@ -30,6 +30,8 @@ pub enum Key {
     Attempt(AttemptId),
     Drain(DrainId),
     Turns(DrainId),
+    /// Why a rollout's waiting hosts get no turn.
+    Obstacles(DrainId),
     Evacuation(String),
     /// Of an uncordon, by its request.
     Receipt(u64),
@@ -96,6 +98,7 @@ impl Key {
             "drain" => Self::Drain(rest.parse().ok()?),
             "evacuation" => Self::Evacuation(rest.into()),
             "turns" => Self::Turns(rest.parse().ok()?),
+            "obstacles" => Self::Obstacles(rest.parse().ok()?),
             "receipt" => Self::Receipt(rest.parse().ok()?),
             "withdrawal" => {
                 let (guest, delivery) = rest.split_once('/')?;
@@ -136,6 +139,7 @@ impl fmt::Display for Key {
             Self::Drain(id) => write!(f, "drain/{id}"),
             Self::Evacuation(name) => write!(f, "evacuation/{name}"),
             Self::Turns(id) => write!(f, "turns/{id}"),
+            Self::Obstacles(id) => write!(f, "obstacles/{id}"),
             Self::Receipt(request) => write!(f, "receipt/{request}"),
             Self::Seat(Seat { pool: Pool::Fleet, number }) => write!(f, "seat/fleet/{number}"),
             Self::Seat(Seat { pool: Pool::Drain(id), number }) => write!(f, "seat/{id}/{number}"),

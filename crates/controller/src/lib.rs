@@ -30,6 +30,7 @@ mod record;
 mod records;
 mod recovery;
 mod request;
+mod rollouts;
 mod service;
 mod store;
 #[cfg(test)]
@@ -76,6 +77,8 @@ pub struct Controller {
     launching: Mutex<BTreeSet<AttemptId>>,
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
     audits: Semaphore,
+    /// Wakes the clients that wait for a rollout to change.
+    rollout_news: tokio::sync::Notify,
     vigil: Mutex<members::Vigil>,
 }
 
@@ -103,6 +106,7 @@ impl Controller {
             launching: Mutex::default(),
             presence: Mutex::default(),
             audits: Semaphore::new(MAX_AUDITS),
+            rollout_news: Default::default(),
             vigil: Mutex::new(members::Vigil::new()),
         });
         spawn(controller.clone().follow_ledger(ledger));

@@ -20,7 +20,7 @@ impl Endpoint for Controller {
 }
 
 impl Controller {
-    async fn admitted<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(crate) async fn admitted<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
         let _admitted = self.admission.other()?;
         self.store.check_loaded()?;
         call.await

@@ -61,6 +61,7 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         trimmed = trimmed.max(drain.version);
         edit.delete(Key::Drain(id));
         edit.delete(Key::Turns(id));
+        edit.delete(Key::Obstacles(id));
     }
     raise_floor(edit, trimmed);
 

@@ -57,6 +57,7 @@ impl Host {
         let is_current = stored.cordon_stamp(name) == registry.notes.record.cordon_stamp(name);
         Inventory {
             machine_boot: self.config.facts.machine.boot,
+            boot: self.boot,
             copies: registry.reports().collect(),
             attempts: registry.attempts.under_way(),
             arrivals: registry.arrivals(),

@@ -225,6 +225,7 @@ lists! {
     HostList { hosts: Host }
     MigrationList { migrations: Migration }
     DrainList { drains: Drain }
+    RolloutList { rollouts: stillpoint_api::Rollout }
 }
 
 /// Asks for an invitation.

@@ -4,8 +4,10 @@ pub mod access;
 mod bodies;
 mod client;
 mod clock;
+mod runner;
 mod server;
 
 pub use bodies::*;
 pub use client::{Client, ClientConfig, Download};
+pub use runner::Patcher;
 pub use server::{Api, ControllerSide, HostSide, Metrics, Reading, Registrar, openapi};

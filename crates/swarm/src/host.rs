@@ -19,6 +19,9 @@ use tokio::time::sleep;
 use crate::moves::LightPart;
 use crate::report::Sending;
 
+/// Its daemon never restarts.
+const BOOT: u64 = 1;
+
 pub struct LightHost {
     me: std::sync::Weak<Self>,
     dice: Entropy,
@@ -89,13 +92,12 @@ impl LightHost {
     }
 
     pub async fn beat(self: Arc<Self>) {
-        let boot = self.dice.draw();
         loop {
             let beat = {
                 let state = self.state.lock();
                 Heartbeat {
                     facts: self.facts.clone(),
-                    boot,
+                    boot: BOOT,
                     digest: digest(state.owned().map(|copy| (copy.guest.id, copy.generation))),
                     rescues: None,
                     has_deleted: false,
@@ -205,6 +207,7 @@ impl HostService for LightHost {
         let copies = state.copies.values().cloned().collect();
         Ok(Inventory {
             machine_boot: 0,
+            boot: BOOT,
             copies,
             attempts: Vec::new(),
             arrivals: Vec::new(),

@@ -108,6 +108,8 @@ pub struct Pulse {
 pub struct Inventory {
     /// [`MachineFacts::boot`] of the machine that answered, for an address may change hands.
     pub machine_boot: u64,
+    /// Of the daemon that answered.
+    pub boot: u64,
     pub copies: Vec<CopyReport>,
     /// Those in which it has a part now.
     pub attempts: Vec<crate::Signed<Attempt>>,

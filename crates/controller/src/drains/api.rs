@@ -52,7 +52,7 @@ fn terms(new: &NewDrain) -> DrainRecord {
 }
 
 /// Labels are not compared, since the hosts that have them change.
-fn is_repeat(first: &DrainRecord, new: &NewDrain) -> bool {
+pub fn is_repeat(first: &DrainRecord, new: &NewDrain) -> bool {
     let listed: BTreeSet<_> = first.hosts.iter().collect();
     let limits = |it: &DrainRecord| {
         let counts = [it.max_in_flight, it.per_host, it.per_destination, it.max_hosts_at_once];
@@ -61,7 +61,7 @@ fn is_repeat(first: &DrainRecord, new: &NewDrain) -> bool {
     new.hosts.iter().all(|name| listed.contains(name)) && limits(first) == limits(&terms(new))
 }
 
-fn check_count(view: &View, order: &DrainRecord) -> Result<()> {
+pub fn check_count(view: &View, order: &DrainRecord) -> Result<()> {
     let excess = if view.running_drains().count() >= MAX_RUNNING {
         format!("{MAX_RUNNING} drains are running; one drain can take many hosts")
     } else if view.drains.len() >= MAX_REMEMBERED {
@@ -92,7 +92,7 @@ impl Controller {
         let recorded = self.transact_for_client(|edit| {
             let view = edit.view;
             if let Some((id, first)) = view.drains.range(fresh.siblings(DrainId)).next() {
-                let is_repeat = is_repeat(first, &new);
+                let is_repeat = first.rollout.is_none() && is_repeat(first, &new);
                 return if is_repeat { Ok((*id, first.hosts.clone())) } else { Err(reused()) };
             }
             let (id, order) = (DrainId(fresh.value), self.draft(view, &new, caller)?);
@@ -109,7 +109,7 @@ impl Controller {
         self.report_drain(&id.to_string())
     }
 
-    fn check_numbers(&self, new: &NewDrain) -> Result<()> {
+    pub(crate) fn check_numbers(&self, new: &NewDrain) -> Result<()> {
         check_times(new.deadline.map(|span| span.0), new.max_blackout.map(|span| span.0))?;
         let limits = self.config.limits;
         let counts = [
@@ -133,8 +133,13 @@ impl Controller {
         Ok(())
     }
 
-    /// Turns the request into an order, with its labels resolved to hosts.
     fn draft(&self, view: &View, new: &NewDrain, caller: &str) -> Result<DrainRecord> {
+        let order = self.resolve(view, new, caller)?;
+        Ok(DrainRecord { follows: overlap::must_follow(view, &order)?, ..order })
+    }
+
+    /// Turns the request into an order, with its labels resolved to hosts.
+    pub(crate) fn resolve(&self, view: &View, new: &NewDrain, caller: &str) -> Result<DrainRecord> {
         let terms = terms(new);
         for name in new.hosts.iter().chain(&terms.prefer.names).chain(&terms.avoid.names) {
             self.host_named(view, name)?;
@@ -170,12 +175,12 @@ impl Controller {
         }
         let stamp = view.next_stamp(self.wall_ms());
         let (owner, lost_before) = (Some(caller.to_owned()), Some(lost_before));
-        let order = DrainRecord { stamp, version: stamp, owner, hosts, lost_before, ..terms };
-        Ok(DrainRecord { follows: overlap::must_follow(view, &order)?, ..order })
+        Ok(DrainRecord { stamp, version: stamp, owner, hosts, lost_before, ..terms })
     }
 
     fn drain_named<'a>(&self, view: &'a View, id: &str) -> Result<(DrainId, &'a DrainRecord)> {
         let found = id.parse().ok().and_then(|id| Some((id, &view.drains.get(&id)?.record)));
+        let found = found.filter(|(_, order)| order.rollout.is_none());
         found.ok_or_else(|| self.absent(view, "drain", id))
     }
 
@@ -229,7 +234,7 @@ impl Controller {
                     let order = &view.drains[id];
                     let concerns =
                         filter.host.as_ref().is_none_or(|host| order.hosts.contains(host));
-                    (concerns && (wants_ended || order.ended.is_none()))
+                    (concerns && order.rollout.is_none() && (wants_ended || order.ended.is_none()))
                         .then(|| describe(view, *id, order, is_behind, self.wall_ms()))
                         .filter(|drain| state.is_none_or(|state| word(&drain.state) == state))
                 },

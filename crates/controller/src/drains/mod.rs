@@ -1,7 +1,7 @@
 //! Drains. The order is one record, and each host's evacuation another. One controller plans the
 //! evacuations, each moves the guests of the hosts that it keeps, and any can report a drain.
 
-mod api;
+pub(crate) mod api;
 pub(crate) mod choice;
 pub(crate) mod evacuation;
 mod fit;

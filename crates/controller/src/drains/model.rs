@@ -29,7 +29,11 @@ pub struct Model {
 }
 
 fn standing(host: &HostEntry) -> Standing {
-    if host.takes_guests() { Standing::Open } else { Standing::Closed }
+    match (host.takes_guests(), host.is_waiting()) {
+        (false, _) => Standing::Closed,
+        (true, true) => Standing::Waiting,
+        (true, false) => Standing::Open,
+    }
 }
 
 /// Whether nothing is being done about it, or has to end first.

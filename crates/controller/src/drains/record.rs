@@ -35,6 +35,8 @@ pub struct DrainRecord {
     pub lost_before: Option<BTreeSet<GuestId>>,
     /// Kept here, since a lost guest may soon be recovered or deleted.
     pub lost: Vec<Loss>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<crate::rollouts::record::Rollout>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -144,7 +144,7 @@ pub fn describe(
 }
 
 /// Returns whether nothing on the host can move.
-pub(super) fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) -> bool {
+pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) -> bool {
     let (name, before) = (&host.name, blockers.len());
     let mut block = |guest: &str, reason| {
         blockers.push(Blocker { guest: guest.into(), host: name.clone(), reason })

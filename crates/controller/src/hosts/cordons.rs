@@ -190,7 +190,11 @@ fn choose(view: &View, host: &HostEntry, which: &Uncordon, caller: &str) -> Resu
     let named = match (&which.id, &which.drain) {
         (Some(_), Some(_)) => return Err(Problem::invalid("give id or drain, not both")),
         (None, None) if which.force => return Ok(all.collect()),
-        (None, None) => return unambiguous(name, all.filter(|it| is_own(it, caller)).collect()),
+        (None, None) => {
+            // A rollout may be rebooting the host, and ends its cordon itself.
+            let own = all.filter(|it| is_own(it, caller) && !host.mark.is_for_a_turn(it));
+            return unambiguous(name, own.collect());
+        }
         (Some(id), None) => all
             .find(|cordon| id.parse().ok() == Some(cordon.id))
             .ok_or_else(|| missing(format!("{id:?}")))?,

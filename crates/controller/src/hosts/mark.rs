@@ -32,6 +32,9 @@ pub struct Mark {
     /// Drains' cordons that were ended, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub ended: Vec<Cordon>,
+    /// Its parts in rollouts, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub turns: Vec<crate::rollouts::record::Turn>,
     /// The ledger's members that were on the machine when it was called safe to reboot.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub ledger_members: BTreeSet<String>,
@@ -100,7 +103,7 @@ impl Cordon {
         Self { id, owner: None, reason: None, drain: None, since, found_safe: false }
     }
 
-    fn of_drain(id: DrainId, order: &DrainRecord) -> Self {
+    pub fn of_drain(id: DrainId, order: &DrainRecord) -> Self {
         let (owner, reason) = (order.owner.clone(), order.reason.clone());
         Self { owner, reason, drain: Some(id), ..Self::new(CordonId(id.0), order.stamp) }
     }

@@ -7,7 +7,7 @@ mod api;
 mod audit;
 pub(crate) mod cordons;
 pub(crate) mod machine;
-mod majority;
+pub(crate) mod majority;
 pub(crate) mod mark;
 pub mod ownership;
 mod presence;

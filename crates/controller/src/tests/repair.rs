@@ -11,6 +11,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         attempts: Vec::new(),
         arrivals: Vec::new(),
         machine_boot: 0,
+        boot: 1,
         copies,
         deleted: Vec::new(),
         graves: Vec::new(),

@@ -157,7 +157,7 @@ impl View {
             Key::Mark(name) => {
                 let mark: Mark = write.decode()?.unwrap_or_default();
                 self.latest_stamp = self.latest_stamp.max(mark.stamp);
-                self.change_host(name, |host| host.mark = mark);
+                self.change_host(name, |host| host.set_mark(mark, write.now));
                 events.push(Event::Host(name.clone()));
             }
             Key::Status(name) => {
@@ -173,6 +173,10 @@ impl View {
                     self.turns.insert(*id, new);
                 }
             }
+            Key::Obstacles(id) => match write.decode()? {
+                Some(obstacles) => _ = self.obstacles.insert(*id, obstacles),
+                None => _ = self.obstacles.remove(id),
+            },
             Key::Receipt(request) => {
                 self.receipts.set(*request, write.decode()?, write.now);
                 events.push(Event::Finished);

@@ -19,6 +19,8 @@ pub struct HostEntry {
     /// Whether `record` was put right in the view's incarnation.
     pub audited: bool,
     pub mark: Mark,
+    /// When this controller saw a rollout hand it out, if it did.
+    pub handed_out: Option<tokio::time::Instant>,
     /// The daemon's, with those of `mark` over them.
     pub labels: Labels,
     pub status: Status,
@@ -59,11 +61,19 @@ pub struct Listing {
     stamp: Stamp,
     follows: bool,
     has_owner: bool,
+    is_rollout: bool,
+    is_stopped: bool,
 }
 
 impl Listing {
     pub fn of(order: &DrainRecord) -> Self {
-        Self { stamp: order.stamp, follows: order.follows, has_owner: order.owner.is_some() }
+        Self {
+            stamp: order.stamp,
+            follows: order.follows,
+            has_owner: order.owner.is_some(),
+            is_rollout: order.rollout.is_some(),
+            is_stopped: order.is_stopped(),
+        }
     }
 }
 
@@ -143,9 +153,26 @@ impl HostEntry {
             .saturating_sub(self.used_bytes + self.reserved_bytes + self.planned_bytes)
     }
 
-    /// The running drains whose cordons on it have not been ended.
+    pub(super) fn set_mark(&mut self, new: Mark, now: tokio::time::Instant) {
+        let handed_out = new.turns.iter().rfind(|turn| turn.is_handed_out());
+        self.handed_out = match handed_out {
+            Some(turn) if self.mark.is_emptying_for(turn.rollout) => Some(now),
+            _ => handed_out.and(self.handed_out),
+        };
+        self.mark = new;
+    }
+
+    /// Whether a rollout has yet to give it a turn.
+    pub fn is_waiting(&self) -> bool {
+        self.drains.iter().any(|(id, listing)| listing.is_rollout && self.mark.turn(*id).is_none())
+    }
+
+    /// The running drains whose cordons on it have not been ended, and a rollout that empties it.
     pub fn open_drains(&self) -> impl Iterator<Item = (DrainId, Listing)> {
         self.drains.iter().map(|(id, listing)| (*id, *listing)).filter(|(id, listing)| {
+            if listing.is_rollout {
+                return !listing.is_stopped && self.mark.is_emptying_for(*id);
+            }
             (listing.has_owner || listing.stamp > self.mark.lifted)
                 && self.mark.ended_cordon_of(*id).is_none()
         })

@@ -77,6 +77,7 @@ pub struct View {
     pub attempts: BTreeMap<AttemptId, Stored<AttemptRecord>>,
     pub drains: BTreeMap<DrainId, Stored<DrainRecord>>,
     pub turns: BTreeMap<DrainId, Turns>,
+    pub obstacles: BTreeMap<DrainId, crate::rollouts::record::Obstacles>,
     pub evacuations: evacuations::Evacuations,
     pub seats: seats::Seats,
     pub withdrawals: BTreeMap<(GuestId, DeliveryId), Stored<Request>>,

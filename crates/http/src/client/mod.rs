@@ -2,6 +2,7 @@
 
 mod backlog;
 mod failover;
+mod rollouts;
 mod server;
 mod withdrawal;
 
@@ -71,8 +72,12 @@ fn list_path(collection: &str, filter: &Filter) -> Result<String> {
 }
 
 fn path(collection: &str, name: &str, rest: &str) -> String {
+    format!("/v1/{collection}/{}{rest}", segment(name))
+}
+
+fn segment(name: &str) -> impl std::fmt::Display {
     const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
-    format!("/v1/{collection}/{}{rest}", utf8_percent_encode(name, RESERVED))
+    utf8_percent_encode(name, RESERVED)
 }
 
 fn stamp(request_id: &mut Option<String>) -> String {

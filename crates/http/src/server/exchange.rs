@@ -102,10 +102,37 @@ impl<S: Send + Sync> FromRequestParts<S> for Name {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
         let path = Path::<String>::from_request_parts(parts, state).await;
         let Path(name) = path.map_err(|cause| invalid("bad path", cause))?;
-        if name.len() > MAX_NAME_BYTES {
-            return Err(Problem::new(Code::NotFound, "nothing has a name or id that long").into());
-        }
-        Ok(Self(name))
+        Ok(Self(plausible(name)?))
+    }
+}
+
+fn plausible(name: String) -> Result<String, Problem> {
+    let too_long = || Problem::new(Code::NotFound, "nothing has a name or id that long");
+    (name.len() <= MAX_NAME_BYTES).then_some(name).ok_or_else(too_long)
+}
+
+/// The two names or ids in the path.
+pub struct Names(pub String, pub String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Names {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let path = Path::<(String, String)>::from_request_parts(parts, state).await;
+        let Path((first, second)) = path.map_err(|cause| invalid("bad path", cause))?;
+        Ok(Self(plausible(first)?, plausible(second)?))
+    }
+}
+
+/// The query.
+pub struct Options<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Options<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let query = Query::try_from_uri(&parts.uri).map_err(|cause| invalid("bad query", cause))?;
+        Ok(Self(query.0))
     }
 }
 
@@ -115,9 +142,8 @@ pub struct Narrowed(pub Filter);
 impl<S: Send + Sync> FromRequestParts<S> for Narrowed {
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
-        let Query::<Filter>(filter) =
-            Query::try_from_uri(&parts.uri).map_err(|cause| invalid("bad query", cause))?;
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let Options::<Filter>(filter) = Options::from_request_parts(parts, state).await?;
         let given = [
             ("guest", filter.guest.is_some()),
             ("drain", filter.drain.is_some()),
@@ -136,7 +162,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Narrowed {
 /// list for the few items that it asked for.
 pub fn narrows(key: &str, path: &str) -> bool {
     match key {
-        "guest" => !matches!(path, "/v1/hosts" | "/v1/drains"),
+        "guest" => !matches!(path, "/v1/hosts" | "/v1/drains" | "/v1/rollouts"),
         "drain" | "oldest_first" => path == "/v1/migrations",
         "state" => path != "/v1/snapshots",
         _ => true,

@@ -19,6 +19,7 @@ mod metrics;
 mod page;
 mod policy;
 mod relay;
+mod rollouts;
 mod snapshots;
 mod spec;
 mod tokens;
@@ -165,6 +166,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         guests::routes(),
         commands::routes(),
         fleet::routes(),
+        rollouts::routes(),
         handoffs::routes(),
         tokens::routes(),
         joining::routes(),

@@ -32,14 +32,18 @@ impl Policy {
             {
                 (Scope::Read, Lane::List)
             }
+            "/v1/rollouts" | "/v1/rollouts/{id}" if reads => (Scope::Read, Lane::List),
             _ if reads => (Scope::Read, Lane::Other),
             "/v1/guests" | "/v1/snapshots/{id}/restore" | "recover" => (Scope::Admin, Lane::Memory),
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),
             _ => (Scope::Admin, Lane::Other),
         };
-        // A drain may name 40,000 hosts. Nothing else has a list in it.
-        let max_body_bytes =
-            if route == "/v1/drains" && !reads { 4 << 20 } else { SMALL_BODY_BYTES };
+        // A drain or rollout may name 40,000 hosts. Nothing else has a list in it.
+        let max_body_bytes = if matches!(route, "/v1/drains" | "/v1/rollouts") && !reads {
+            4 << 20
+        } else {
+            SMALL_BODY_BYTES
+        };
         Self { scope, lane, max_body_bytes }
     }
 }

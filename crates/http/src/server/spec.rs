@@ -68,7 +68,7 @@ fn complete(path: &str, operation: &mut Operation) {
     if let Some(parameters) = &mut operation.parameters {
         parameters.retain(|it| !matches!(it, RefOr::T(key) if !narrows(&key.name, path)));
     }
-    if let Some((name, _)) = path.split_once('{').and_then(|(_, rest)| rest.split_once('}')) {
+    for (name, _) in path.split('{').filter_map(|rest| rest.split_once('}')) {
         let parameter = ParameterBuilder::new()
             .name(name)
             .parameter_in(ParameterIn::Path)

@@ -4,6 +4,7 @@ mod drain;
 mod guest;
 pub mod host;
 mod migration;
+mod rollout;
 mod snapshot;
 pub mod token;
 mod waiting;
@@ -31,6 +32,9 @@ pub enum Command {
     Migration(migration::Command),
     /// Empty hosts, and say when each is safe to reboot
     Drain(Box<drain::Command>),
+    /// Patch hosts in turn: empty each, run your command, and fill it again
+    #[command(subcommand)]
+    Rollout(rollout::Command),
     /// Manage the snapshots that `guest snapshot` takes
     #[command(subcommand)]
     Snapshot(snapshot::Command),
@@ -43,6 +47,7 @@ impl Command {
             Self::Migrate(command) => command.run(session).await,
             Self::Migration(command) => command.run(session).await,
             Self::Drain(command) => command.run(session).await,
+            Self::Rollout(command) => command.run(session).await,
             Self::Snapshot(command) => command.run(session).await,
         }
     }

@@ -29,6 +29,8 @@ mod oom;
 mod power;
 mod recovery;
 mod restarts;
+mod rollout_faults;
+mod rollouts;
 mod scenarios;
 mod settings;
 mod silence;

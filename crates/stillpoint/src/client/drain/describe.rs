@@ -1,6 +1,6 @@
 //! Drains, in words.
 
-use stillpoint_api::{Drain, DrainState, LostGuest};
+use stillpoint_api::{Blocker, Drain, DrainState, LostGuest};
 
 use crate::client::or_dash;
 use crate::terminal::{Table, bytes, seconds, word};
@@ -25,10 +25,10 @@ pub fn headline(drain: &Drain, stale_s: f64) -> String {
     parts.join(", ")
 }
 
-pub fn blockers(drain: &Drain) -> Table {
+pub fn blockers(blockers: &[Blocker]) -> Table {
     let mut table = Table::default();
     table.row(&[&"GUEST", &"HOST", &"BLOCKED BECAUSE"]);
-    for blocker in &drain.blockers {
+    for blocker in blockers {
         table.row(&[&blocker.guest, &blocker.host, &blocker.reason]);
     }
     table
@@ -72,7 +72,7 @@ pub fn describe(drain: &Drain) -> String {
         ]);
     }
     let mut tables = vec![facts, hosts];
-    tables.extend((!drain.blockers.is_empty()).then(|| blockers(drain)));
+    tables.extend((!drain.blockers.is_empty()).then(|| blockers(&drain.blockers)));
     tables.extend((!drain.lost.is_empty()).then(|| losses(drain.lost.iter())));
     tables.iter().map(Table::to_string).collect::<Vec<_>>().join("\n\n")
 }

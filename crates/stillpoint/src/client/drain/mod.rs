@@ -1,6 +1,6 @@
 //! `drain`.
 
-mod describe;
+pub(super) mod describe;
 mod watch;
 
 use std::path::{Path, PathBuf};
@@ -44,8 +44,9 @@ enum Verb {
     Cancel { id: String },
 }
 
+/// Which hosts to empty, and how.
 #[derive(Args)]
-struct Start {
+pub struct Order {
     /// The hosts to empty
     #[arg(value_name = "HOST", required_unless_present_any = ["hosts_file", "label"])]
     hosts: Vec<String>,
@@ -78,6 +79,14 @@ struct Start {
     /// Force this many copies at once from each host, which then share its link
     #[arg(long, value_name = "N")]
     per_host: Option<u32>,
+    #[command(flatten)]
+    repeatable: Repeatable,
+}
+
+#[derive(Args)]
+struct Start {
+    #[command(flatten)]
+    order: Order,
     /// Say what would block the drain and how long it would take, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -86,8 +95,6 @@ struct Start {
     detach: bool,
     #[command(flatten)]
     patience: Patience,
-    #[command(flatten)]
-    repeatable: Repeatable,
 }
 
 impl Command {
@@ -110,10 +117,10 @@ impl Command {
     }
 }
 
-impl Start {
-    async fn run(self, session: &Session) -> Result<()> {
+impl Order {
+    pub fn into_request(self) -> Result<NewDrain, Problem> {
         let listed = self.hosts_file.as_deref().map(hosts_in).transpose()?;
-        let new = NewDrain {
+        Ok(NewDrain {
             hosts: [self.hosts, listed.unwrap_or_default()].concat(),
             labels: distinct_labels(self.label)?,
             reason: self.reason,
@@ -125,9 +132,15 @@ impl Start {
             deadline: self.limits.deadline,
             max_blackout: self.limits.max_blackout,
             max_in_flight: self.max_in_flight,
-            dry_run: self.dry_run,
+            dry_run: false,
             request_id: self.repeatable.request_id,
-        };
+        })
+    }
+}
+
+impl Start {
+    async fn run(self, session: &Session) -> Result<()> {
+        let new = NewDrain { dry_run: self.dry_run, ..self.order.into_request()? };
         let drain = start("drain", session.client.start_drain(new)).await?;
         if self.dry_run {
             session.show(&drain, describe);

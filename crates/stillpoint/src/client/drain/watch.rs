@@ -62,14 +62,14 @@ impl Told {
                     false => format!("{} is not safe to reboot: its cordon was ended", host.name),
                 }));
                 if !failures.is_empty() && !drain.blockers.is_empty() {
-                    failures.push(blockers(drain).to_string());
+                    failures.push(blockers(&drain.blockers).to_string());
                 }
             }
             DrainState::Cancelled => failures
                 .push("the drain was cancelled; its cordons stay until they are ended".into()),
             DrainState::Running | DrainState::Blocked => failures.push(format!(
                 "the drain is blocked\n{}\n{}",
-                blockers(drain),
+                blockers(&drain.blockers),
                 how_to_go_on("drain", &drain.id)
             )),
         }

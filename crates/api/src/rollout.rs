@@ -1,0 +1,282 @@
+//! Rollouts: hosts take turns to be emptied, patched and returned.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Blocker, LostGuest, NewDrain, Span};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewRollout {
+    pub hosts: Vec<String>,
+    /// Also every host that has all of these labels.
+    #[serde(with = "serde_with::rust::maps_duplicate_key_is_error")]
+    pub labels: BTreeMap<String, String>,
+    /// The most hosts from `emptying` until `done`, with those that have failed. 1 by default.
+    pub max_hosts_down: Option<u32>,
+    /// More failed hosts than this halt the rollout.
+    pub max_failures: Option<u32>,
+    /// A host that stays `patching` for longer has failed. An hour by default.
+    pub patch_timeout: Option<Span>,
+    pub until: Option<Until>,
+    /// Changes nothing, and answers with the waves, the blockers and the expected time.
+    pub dry_run: bool,
+    /// What a dry run takes a patch to last. 5 minutes by default.
+    pub patch_time: Option<Span>,
+    /// This and the rest are as for a drain.
+    pub reason: Option<String>,
+    pub deadline: Option<Span>,
+    pub max_blackout: Option<Span>,
+    pub max_in_flight: Option<u32>,
+    pub per_host: Option<u32>,
+    pub per_destination: Option<u32>,
+    pub max_hosts_at_once: Option<u32>,
+    pub prefer: Vec<String>,
+    pub avoid: Vec<String>,
+    pub request_id: Option<String>,
+}
+
+impl NewRollout {
+    /// Its hosts, and how they are emptied.
+    pub fn drain(&self) -> NewDrain {
+        let it = self.clone();
+        NewDrain {
+            hosts: it.hosts,
+            labels: it.labels,
+            reason: it.reason,
+            deadline: it.deadline,
+            max_blackout: it.max_blackout,
+            max_in_flight: it.max_in_flight,
+            per_host: it.per_host,
+            per_destination: it.per_destination,
+            max_hosts_at_once: it.max_hosts_at_once,
+            prefer: it.prefer,
+            avoid: it.avoid,
+            dry_run: it.dry_run,
+            request_id: it.request_id,
+        }
+    }
+}
+
+impl From<NewDrain> for NewRollout {
+    fn from(it: NewDrain) -> Self {
+        Self {
+            hosts: it.hosts,
+            labels: it.labels,
+            reason: it.reason,
+            deadline: it.deadline,
+            max_blackout: it.max_blackout,
+            max_in_flight: it.max_in_flight,
+            per_host: it.per_host,
+            per_destination: it.per_destination,
+            max_hosts_at_once: it.max_hosts_at_once,
+            prefer: it.prefer,
+            avoid: it.avoid,
+            dry_run: it.dry_run,
+            request_id: it.request_id,
+            ..Self::default()
+        }
+    }
+}
+
+/// The end of a window: seconds since 1970, an RFC 3339 time, a duration from now such as `6h`, or
+/// the next `06:00` in UTC.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum Until {
+    Seconds(f64),
+    Text(String),
+}
+
+impl Until {
+    /// In milliseconds since 1970. A time of day is read in `zone`.
+    pub fn resolve(&self, now_ms: u64, zone: jiff::tz::TimeZone) -> Result<u64, String> {
+        let text = match self {
+            Self::Seconds(seconds) => return Ok((seconds * 1e3) as u64),
+            Self::Text(text) => text.trim(),
+        };
+        if let Ok(Span(from_now)) = Span::from_str(text) {
+            return Ok(now_ms + from_now.as_millis() as u64);
+        }
+        let next = || {
+            let now = jiff::Timestamp::try_from(UNIX_EPOCH + Duration::from_millis(now_ms))?;
+            let time = jiff::civil::Time::strptime("%H:%M", text)
+                .or_else(|_| jiff::civil::Time::strptime("%H:%M:%S", text))?;
+            let today = now.to_zoned(zone.clone()).date();
+            let on = |day: jiff::civil::Date| zone.to_timestamp(day.to_datetime(time));
+            if on(today)? > now { on(today) } else { on(today.tomorrow()?) }
+        };
+        match text.parse().or_else(|_| next()) {
+            Ok(time) => Ok(time.as_millisecond().max(0) as u64),
+            Err(_) => Err(format!(
+                "{text:.60} is not a time; write it like 06:00, 6h or 2030-01-31T06:00:00+01:00"
+            )),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RolloutState {
+    Running,
+    /// No host can get on. It keeps trying.
+    Blocked,
+    /// By a caller, or by the end of its window.
+    Paused,
+    /// Too many hosts have failed, or failed hosts hold all its turns.
+    Halted,
+    /// Every host is `done` or, within the budget, `failed`.
+    Done,
+    Cancelled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TurnState {
+    Waiting,
+    Emptying,
+    /// It is safe to reboot, for the caller whose `begin` succeeds.
+    Ready,
+    Patching,
+    Done,
+    Failed,
+}
+
+/// Times are in seconds since 1970.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Rollout {
+    pub id: String,
+    pub state: RolloutState,
+    /// Why it is paused or halted.
+    pub detail: Option<String>,
+    /// Changes with its `state` and its hosts'. Pass it as `seen` to wait for that.
+    pub version: String,
+    pub dry_run: bool,
+    pub max_hosts_down: u32,
+    pub max_failures: u32,
+    pub patch_timeout_s: f64,
+    pub until: Option<f64>,
+    pub hosts: Vec<RolloutHost>,
+    pub blockers: Vec<Blocker>,
+    pub lost: Vec<LostGuest>,
+    pub in_flight: u32,
+    /// Among the migrations that are still remembered. For a dry run, those that it expects.
+    pub moved_guests: u32,
+    pub since: f64,
+    pub elapsed_s: f64,
+    /// By the turns so far, and null until one has ended. For a dry run, the expected time.
+    pub time_left_s: Option<f64>,
+    /// For a dry run: the hosts that would be down together, in order.
+    pub waves: Vec<Vec<String>>,
+}
+
+impl Rollout {
+    pub fn hosts_in(&self, state: TurnState) -> impl Iterator<Item = &RolloutHost> {
+        self.hosts.iter().filter(move |host| host.state == state)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RolloutHost {
+    pub name: String,
+    pub state: TurnState,
+    /// Why it has failed, what it waits for after `finish`, or that it was retired unpatched.
+    pub detail: Option<String>,
+    /// Whether the rollout's cordon is on it.
+    pub cordoned: bool,
+    /// When it became `emptying`, `patching`, and `done` or `failed`.
+    pub emptying_at: Option<f64>,
+    pub patching_at: Option<f64>,
+    pub ended_at: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Seen {
+    /// While this is the rollout's `version`, the answer waits, for up to a second.
+    pub seen: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Finish {
+    /// Whether the host is patched and healthy.
+    pub ok: bool,
+    /// Why not, for the report. At most 200 bytes.
+    pub reason: Option<String>,
+    /// With `ok`: also if the host has failed, since it has been repaired.
+    #[serde(default)]
+    pub force: bool,
+    pub request_id: Option<String>,
+}
+
+impl Finish {
+    pub fn new(outcome: Result<(), String>) -> Self {
+        Self { ok: outcome.is_ok(), reason: outcome.err(), force: false, request_id: None }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ResumeRollout {
+    /// Without it, a window that has not ended stays, and one that has is dropped.
+    pub until: Option<Until>,
+    pub max_failures: Option<u32>,
+    pub request_id: Option<String>,
+}
+
+/// What a caller may tell a rollout as a whole.
+#[derive(Clone, Debug, PartialEq)]
+pub enum RolloutOrder {
+    Pause,
+    Resume(ResumeRollout),
+    Cancel,
+}
+
+#[async_trait::async_trait]
+pub trait RolloutService: Send + Sync {
+    /// `caller` is the name of the token, which owns the rollout's cordons.
+    async fn start_rollout(&self, new: NewRollout, caller: &str) -> crate::Result<Rollout>;
+    async fn rollout(&self, id: &str, seen: Seen) -> crate::Result<Rollout>;
+    async fn rollouts(&self, filter: crate::Filter) -> crate::Result<crate::Page<Rollout>>;
+    async fn steer_rollout(
+        &self,
+        id: &str,
+        order: RolloutOrder,
+        request_id: &str,
+    ) -> crate::Result<Rollout>;
+    /// Only `request_id` tells a repeat from a second caller.
+    async fn begin_patch(
+        &self,
+        id: &str,
+        host: &str,
+        request_id: &str,
+    ) -> crate::Result<RolloutHost>;
+    async fn finish_patch(&self, id: &str, host: &str, word: Finish) -> crate::Result<RolloutHost>;
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::tz::{TimeZone, offset};
+
+    use super::*;
+
+    #[test]
+    fn a_time_of_day_is_its_next_occurrence_in_the_zone() {
+        const HOUR: u64 = 3_600_000;
+        let at_22_utc = |text: &str, hours| {
+            Until::Text(text.into()).resolve(22 * HOUR, TimeZone::fixed(offset(hours)))
+        };
+        assert_eq!(at_22_utc("23:00", 0), Ok(23 * HOUR));
+        assert_eq!(at_22_utc("06:00", 0), Ok(30 * HOUR));
+        assert_eq!(at_22_utc("06:00", 3), Ok(27 * HOUR));
+        assert_eq!(at_22_utc("6h", 3), Ok(28 * HOUR));
+        assert_eq!(at_22_utc("1970-01-02T06:00:00+01:00", 3), Ok(29 * HOUR));
+        assert!(at_22_utc("25:00", 0).is_err() && at_22_utc("1970-01-02T06:00", 0).is_err());
+    }
+}

@@ -1,0 +1,163 @@
+//! Asks the planner which hosts go next, and how a whole rollout would go.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stillpoint_api::{Blocker, Rollout, RolloutState, TurnState};
+use stillpoint_planning::Turn;
+
+use super::report::describe;
+use super::standing::{Count, Standing};
+use crate::Controller;
+use crate::drains::model::needs_a_place;
+use crate::records::{DrainId, DrainRecord};
+use crate::view::HostEntry;
+
+/// Beyond one for each vacant turn, the hosts whose guests are copied for the planner at first.
+const SPARE_CANDIDATES: usize = 64;
+
+pub struct Question {
+    pub count: Count,
+    pub waiting: Vec<String>,
+    pub vacancies: usize,
+    /// What is left of the window.
+    pub within: Duration,
+}
+
+#[derive(Default)]
+pub struct Choice {
+    pub chosen: Vec<String>,
+    pub refused: BTreeMap<String, Vec<Blocker>>,
+    /// How many of those could be emptied, but not within the window.
+    pub too_slow: usize,
+}
+
+/// A wave ends when the first of its hosts has returned.
+fn waves(turns: &[Turn], patch_time: Duration, name: impl Fn(usize) -> String) -> Vec<Vec<String>> {
+    let (mut waves, mut end) = (Vec::<Vec<String>>::new(), Duration::ZERO);
+    for turn in turns {
+        let returned = turn.emptied + patch_time;
+        match waves.last_mut() {
+            Some(wave) if turn.start < end => {
+                wave.push(name(turn.host));
+                end = end.min(returned);
+            }
+            _ => {
+                waves.push(vec![name(turn.host)]);
+                end = returned;
+            }
+        }
+    }
+    waves
+}
+
+impl Controller {
+    pub(super) fn choose(&self, id: DrainId, question: &Question) -> Choice {
+        let all = &question.waiting[..];
+        let first = &all[..all.len().min(question.vacancies + SPARE_CANDIDATES)];
+        match self.choose_among(id, first, question) {
+            choice if choice.chosen.is_empty() && first.len() < all.len() => {
+                self.choose_among(id, all, question)
+            }
+            choice => choice,
+        }
+    }
+
+    fn choose_among(&self, id: DrainId, names: &[String], question: &Question) -> Choice {
+        let mut choice = Choice::default();
+        let (mut model, terms, unplanned) = {
+            let view = self.store.view();
+            let rollout = Standing::of(&view, id).filter(|_| !names.is_empty());
+            let Some(rollout) = rollout else { return choice };
+            let lacks_plan = |host: &&HostEntry| {
+                host.drain() == Some(id)
+                    && host.guests.iter().any(|(_, id)| needs_a_place(&view, &view.guests[id]))
+            };
+            let unplanned = Vec::from_iter(rollout.hosts().filter(lacks_plan).map(|it| &it.name));
+            let model = self.model(&view, names.iter().chain(unplanned.iter().copied()));
+            let terms = model.terms(&view, rollout.order);
+            let unplanned: Vec<_> = unplanned.iter().filter_map(|name| model.index(name)).collect();
+            (model, terms, unplanned)
+        };
+        // Hosts that have a turn already come first for the room.
+        model.fleet.evacuate(&Vec::from_iter(unplanned.into_iter().map(|host| (host, &terms))));
+        let mut waiting: Vec<usize> = names.iter().filter_map(|name| model.index(name)).collect();
+        let (mut refused, mut too_slow) = (Vec::new(), Vec::new());
+        while choice.chosen.len() < question.vacancies {
+            let next = model.fleet.next_host(&waiting, &terms, question.within);
+            let passed =
+                next.refused.iter().map(|it| it.0).chain(next.too_slow.iter().map(|it| it.0));
+            let passed: BTreeSet<usize> = passed.collect();
+            refused.extend(next.refused);
+            too_slow.extend(next.too_slow);
+            let Some(plan) = next.plan else { break };
+            waiting.retain(|host| *host != plan.host && !passed.contains(host));
+            choice.chosen.push(model.name(plan.host).clone());
+        }
+        choice.too_slow = too_slow.len();
+        for (host, _) in too_slow {
+            let (host, reason) =
+                (model.name(host), "it cannot be emptied within the window".into());
+            let blocker = Blocker { guest: String::new(), host: host.clone(), reason };
+            choice.refused.insert(host.clone(), vec![blocker]);
+        }
+        let view = self.store.view();
+        if let Some(order) = view.drains.get(&id) {
+            let blockers = |(host, refusals): &(usize, Vec<_>)| {
+                (model.name(*host).clone(), model.blockers(&view, refusals, order))
+            };
+            choice.refused.extend(refused.iter().map(blockers));
+        }
+        choice
+    }
+
+    pub(super) fn rehearse_rollout(
+        &self,
+        id: DrainId,
+        order: &DrainRecord,
+        patch_time: Duration,
+    ) -> Rollout {
+        let terms = order.rollout.as_ref().expect("the order is a rollout's");
+        let mut able = Vec::new();
+        let (mut reply, model, selection) = {
+            let view = self.store.view();
+            let rollout = Standing { view: &view, id, order, terms };
+            let mut reply = describe(rollout, self.wall_ms());
+            for host in rollout.hosts().filter(|it| rollout.state_of(it) == TurnState::Waiting) {
+                match rollout.blocker(host) {
+                    Some(blocker) => reply.blockers.push(blocker),
+                    None => able.push(host.name.clone()),
+                }
+            }
+            let model = self.model(&view, &able);
+            let selection = model.terms(&view, order);
+            (reply, model, selection)
+        };
+        let hosts: Vec<usize> = able.iter().filter_map(|name| model.index(name)).collect();
+        let at_once = terms.max_hosts_down as usize;
+        let night = model.fleet.clone().rehearse(&hosts, &selection, at_once, patch_time);
+        for (_, refusals) in &night.refused {
+            reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));
+        }
+        let window =
+            terms.until_ms.map(|end| Duration::from_millis(end.saturating_sub(order.stamp)));
+        let in_time = night.turns.iter().filter(|it| window.is_none_or(|end| it.emptied <= end));
+        (reply.state, reply.detail) = match in_time.count() {
+            _ if night.turns.len() < hosts.len() || !reply.blockers.is_empty() => {
+                (RolloutState::Blocked, None)
+            }
+            count if count < hosts.len() => {
+                let detail = format!("{count} of {} hosts fit the window", hosts.len());
+                (RolloutState::Paused, Some(detail))
+            }
+            _ => (RolloutState::Done, None),
+        };
+        Rollout {
+            dry_run: true,
+            moved_guests: night.moves as u32,
+            time_left_s: Some(night.time.as_secs_f64()),
+            waves: waves(&night.turns, patch_time, |host| model.name(host).clone()),
+            ..reply
+        }
+    }
+}

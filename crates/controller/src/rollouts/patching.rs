@@ -1,0 +1,192 @@
+//! What a runner says of one host: `begin` and `finish`.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Finish, Problem, Result, RolloutHost, TurnState, word};
+
+use super::record::Stage;
+use super::report::{describe_host, why_stopped};
+use super::standing::Standing;
+use super::turns;
+use crate::Controller;
+use crate::hosts::cordons::check_reason;
+use crate::hosts::machine::is_from_another;
+use crate::key::hash;
+use crate::record::Subject;
+use crate::records::DrainId;
+use crate::store::Edit;
+use crate::view::{HostEntry, View};
+
+const CALL_BUDGET: Duration = Duration::from_secs(1);
+
+/// Returns whether this request had the host already.
+pub fn begin(
+    edit: &mut Edit,
+    rollout: Standing,
+    host: &HostEntry,
+    claim: u64,
+    wall_ms: u64,
+) -> Result<bool> {
+    let (name, turn) = (&host.name, host.mark.turn(rollout.id));
+    let refuse = |code, why: &str| Err(Problem::new(code, format!("{name} {why}")));
+    let state = rollout.state_of(host);
+    match (state, turn) {
+        (_, Some(turn)) if turn.stage == Stage::Patching && turn.claim == Some(claim) => {
+            return Ok(true);
+        }
+        (TurnState::Patching, _) => return refuse(Code::AlreadyExists, "has been handed out"),
+        (TurnState::Done, _) => return refuse(Code::TooLate, "is done"),
+        (TurnState::Failed, _) => return refuse(Code::TooLate, "has failed"),
+        _ if rollout.order.ended.is_some() => {
+            return refuse(Code::TooLate, "has no turn, since the rollout was cancelled");
+        }
+        _ => {}
+    }
+    let count = rollout.count();
+    if let Some(stop) = rollout.stop(count, wall_ms) {
+        return refuse(
+            Code::NotReady,
+            &format!("must wait: {}", why_stopped(rollout, count, stop)),
+        );
+    }
+    if state != TurnState::Ready {
+        return refuse(Code::NotReady, &format!("is {}", word(&state)));
+    }
+    // A ledger that forgot may have got back more turns than there ever were at once.
+    if count.out() >= rollout.terms.max_hosts_down {
+        return refuse(Code::NotReady, "must wait: as many hosts as allowed may be down");
+    }
+    turns::hand_out(edit, rollout.id, host, claim, wall_ms);
+    Ok(false)
+}
+
+/// `answered` is the boot of a daemon that has answered since the runner spoke.
+pub fn finish(
+    edit: &mut Edit,
+    rollout: Standing,
+    host: &HostEntry,
+    said: &Finish,
+    answered: Option<u64>,
+    wall_ms: u64,
+) -> Result<()> {
+    let (id, name) = (rollout.id, &host.name);
+    let state = rollout.state_of(host);
+    let turn = host.mark.turn(id).filter(|turn| turn.stage != Stage::Emptying);
+    let Some(turn) = turn else {
+        let detail = format!("{name} is {}, and has not been handed out", word(&state));
+        return Err(Problem::new(Code::NotReady, detail));
+    };
+    match (turn.stage, said.ok) {
+        (Stage::Done, true) | (Stage::Failed, false) => {}
+        (Stage::Done, false) => return Err(Problem::new(Code::TooLate, format!("{name} is done"))),
+        (Stage::Failed, true) if !said.force => {
+            let failure = turn.failure.as_deref().unwrap_or_default();
+            let detail = format!("{name} has failed: {failure}. Once it is repaired, use force");
+            return Err(Problem::new(Code::TooLate, detail));
+        }
+        (_, false) => {
+            let failure = said.reason.as_deref().unwrap_or("its runner said so");
+            turns::fail(edit, id, host, failure, wall_ms);
+        }
+        (_, true) if is_back(host, answered) => turns::complete(edit, id, host, wall_ms),
+        (Stage::Failed, true) => {
+            return Err(Problem::new(Code::NotReady, format!("the daemon of {name} is not up")));
+        }
+        (Stage::Returning, true) => {}
+        (_, true) => turns::await_return(edit, id, host, wall_ms),
+    }
+    Ok(())
+}
+
+/// Whether the ledger has the daemon that has answered, and no reboot is still to come.
+pub fn is_back(host: &HostEntry, answered: Option<u64>) -> bool {
+    let will_go_down = host.problems().any(|problem| problem.code == "shutdown_due");
+    host.is_usable() && host.boot() == answered && !will_go_down
+}
+
+impl Controller {
+    fn turn_named<'v>(
+        &self,
+        view: &'v View,
+        id: &str,
+        name: &str,
+    ) -> Result<(Standing<'v>, &'v HostEntry)> {
+        let rollout = self.rollout_named(view, id)?;
+        let missing = || Problem::new(Code::NotFound, format!("the rollout has no host {name:?}"));
+        Ok((rollout, rollout.hosts().find(|host| host.name == name).ok_or_else(missing)?))
+    }
+
+    fn show_turn(&self, id: &str, name: &str) -> Result<RolloutHost> {
+        let view = self.store.view();
+        self.turn_named(&view, id, name).map(|(rollout, host)| describe_host(rollout, host))
+    }
+
+    pub(crate) async fn hand_out(
+        &self,
+        id: &str,
+        name: &str,
+        request: &str,
+    ) -> Result<RolloutHost> {
+        self.caught_up().await?;
+        let claimed = self.transact_for_client(|edit| {
+            let (rollout, host) = self.turn_named(edit.view, id, name)?;
+            begin(edit, rollout, host, hash(request), self.wall_ms())
+        });
+        let is_repeat = claimed.await?;
+        // No ledger calls the host ready before it has answered, so with this on its disk none can
+        // hand it out again. By the time of a repeat it may be rebooting.
+        let holders = self.spread([Subject::Host(name.into())], true).await;
+        if !holders.iter().any(|holder| holder == name || is_repeat) {
+            let detail = format!("{name} has not stored that it is handed out; repeat the request");
+            return Err(Problem::unreachable(detail));
+        }
+        let host = self.show_turn(id, name)?;
+        if host.state != TurnState::Patching {
+            return Err(Problem::new(Code::TooLate, format!("{name} is {}", word(&host.state))));
+        }
+        tracing::info!(rollout = id, host = name, "the host is handed out");
+        Ok(host)
+    }
+
+    pub(crate) async fn end_patch(
+        &self,
+        id: &str,
+        name: &str,
+        said: Finish,
+    ) -> Result<RolloutHost> {
+        check_reason(said.reason.as_deref())?;
+        self.caught_up().await?;
+        self.show_turn(id, name)?;
+        let answered = if said.ok { self.call_daemon(name).await } else { None };
+        let written = self.transact_for_client(|edit| {
+            let (rollout, host) = self.turn_named(edit.view, id, name)?;
+            finish(edit, rollout, host, &said, answered, self.wall_ms())
+        });
+        written.await?;
+        tracing::info!(rollout = id, host = name, ok = said.ok, "the patch has ended");
+        self.publish([Subject::Host(name.into())]).await;
+        self.show_turn(id, name)
+    }
+
+    /// Ends the turn of a host whose runner has said ok, if its daemon is up.
+    pub(super) async fn welcome(&self, id: DrainId, name: &str) {
+        let answered = self.call_daemon(name).await;
+        let written = self.store.transact(|edit| {
+            let host = edit.view.hosts.get(name).filter(|host| is_back(host, answered));
+            let is_due =
+                |it: &&HostEntry| it.mark.turn(id).is_some_and(|it| it.stage == Stage::Returning);
+            let host = host.filter(is_due);
+            Ok(host.map(|host| turns::complete(edit, id, host, self.wall_ms())).is_some())
+        });
+        if written.await.unwrap_or(false) {
+            self.publish([Subject::Host(name.into())]).await;
+        }
+    }
+
+    /// The boot of the host's daemon, if it answers. The ledger takes seconds to miss a dead one.
+    async fn call_daemon(&self, name: &str) -> Option<u64> {
+        let peer = self.store.view().hosts.get(name).filter(|host| host.is_usable())?.peer()?;
+        let found = self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new()).await.ok()?;
+        (!is_from_another(&self.store.view(), name, &found, None)).then_some(found.boot)
+    }
+}

@@ -1,0 +1,142 @@
+//! A rollout, as clients see it.
+
+use std::hash::{Hash, Hasher};
+
+use stillpoint_api::{Blocker, LostGuest, Rollout, RolloutHost, RolloutState, TurnState};
+
+use super::record::{Stage, Stop};
+use super::standing::{Count, Standing};
+use crate::drains::losses::{doubts, losses};
+use crate::drains::report::add_blockers;
+use crate::hosts::rescues::rescued;
+use crate::records::Ending;
+use crate::view::HostEntry;
+
+pub const CORDON_ENDED: &str = "its cordon was ended before its patch began";
+
+fn seconds(milliseconds: u64) -> f64 {
+    milliseconds as f64 / 1e3
+}
+
+pub fn describe_host(rollout: Standing, host: &HostEntry) -> RolloutHost {
+    let (state, turn) = (rollout.state_of(host), host.mark.turn(rollout.id));
+    let detail = match (state, turn.map(|turn| turn.stage)) {
+        (TurnState::Done, None | Some(Stage::Emptying)) if host.mark.retired => Some("retired"),
+        (_, Some(Stage::Returning)) => Some("its daemon has not come back yet"),
+        (TurnState::Failed, _) => turn.and_then(|it| it.failure.as_deref()).or(Some(CORDON_ENDED)),
+        _ => None,
+    };
+    RolloutHost {
+        name: host.name.clone(),
+        state,
+        detail: detail.map(Into::into),
+        cordoned: host.mark.cordon_for_turn(rollout.id).is_some(),
+        emptying_at: turn.map(|turn| seconds(turn.emptying_ms)),
+        patching_at: turn.and_then(|turn| turn.patching_ms).map(seconds),
+        ended_at: turn.and_then(|turn| turn.ended_ms).map(seconds),
+    }
+}
+
+pub fn why_stopped(rollout: Standing, count: Count, stop: Stop) -> String {
+    match stop {
+        Stop::Paused => "the rollout was paused".into(),
+        Stop::WindowEnded => "no more hosts can be emptied within the window".into(),
+        Stop::TooManyFailures if count.failed <= rollout.terms.max_failures => {
+            "too many hosts had failed, and the rollout has not been resumed".into()
+        }
+        Stop::TooManyFailures => format!(
+            "the hosts that have failed ({}) are more than max_failures ({})",
+            count.failed, rollout.terms.max_failures
+        ),
+    }
+}
+
+/// How it has ended, whether or not its record says so yet.
+pub fn ending(rollout: Standing, count: Count) -> Option<Ending> {
+    let is_done = count.waiting + count.emptying + count.patching == 0
+        && count.failed <= rollout.terms.max_failures
+        && !rollout.view.is_gathering()
+        && doubts(rollout.view, rollout.id, rollout.order).is_empty();
+    rollout.order.ended.or(is_done.then_some(Ending::Done))
+}
+
+/// Whether any host can get on, and why the others cannot.
+fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
+    let Standing { view, id, order, .. } = rollout;
+    if view.is_gathering() {
+        return (true, Vec::new());
+    }
+    let (mut can_advance, mut blockers) = (count.patching > 0, doubts(view, id, order));
+    for host in rollout.hosts().filter(|host| host.mark.is_emptying_for(id)) {
+        can_advance |= !add_blockers(view, host, &mut blockers);
+    }
+    let obstacles = view.obstacles.get(&id);
+    let still_waits = |it: &&Blocker| view.host_is(&it.host, |host| host.is_waiting());
+    blockers.extend(obstacles.iter().flat_map(|it| &it.blockers).filter(still_waits).cloned());
+    can_advance |= rollout.vacancies(count) > 0 && obstacles.is_none_or(|it| !it.is_stuck);
+    (can_advance, blockers)
+}
+
+/// In seconds, if the turns that are left go like those so far.
+fn time_left(rollout: Standing, count: Count) -> Option<f64> {
+    let turns = rollout.hosts().filter_map(|host| host.mark.turn(rollout.id));
+    let done = turns.filter(|turn| turn.stage == Stage::Done);
+    let lengths: Vec<u64> =
+        done.filter_map(|turn| Some(turn.ended_ms?.saturating_sub(turn.emptying_ms))).collect();
+    let mean = lengths.iter().sum::<u64>().checked_div(lengths.len() as u64)?;
+    let at_once = rollout.terms.max_hosts_down.saturating_sub(count.failed_and_down).max(1);
+    let waves = (count.waiting + count.emptying + count.patching).div_ceil(at_once);
+    Some(seconds(mean) * f64::from(waves))
+}
+
+pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
+    let Standing { view, id, order, terms } = rollout;
+    let count = rollout.count();
+    let ending = ending(rollout, count);
+    let (can_advance, blockers) =
+        if ending.is_some() { (false, Vec::new()) } else { blockers(rollout, count) };
+    let (state, detail) = match (ending, rollout.stop(count, wall_ms)) {
+        (Some(Ending::Done), _) => (RolloutState::Done, None),
+        (Some(Ending::Cancelled), _) => (RolloutState::Cancelled, None),
+        (None, Some(stop @ Stop::TooManyFailures)) => {
+            (RolloutState::Halted, Some(why_stopped(rollout, count, stop)))
+        }
+        (None, Some(stop)) => (RolloutState::Paused, Some(why_stopped(rollout, count, stop))),
+        _ if count.waiting > 0 && count.failed_and_down >= terms.max_hosts_down => {
+            (RolloutState::Halted, Some("hosts that have failed hold all its turns".into()))
+        }
+        _ if can_advance => (RolloutState::Running, None),
+        _ => (RolloutState::Blocked, None),
+    };
+    let hosts: Vec<_> = rollout.hosts().map(|host| describe_host(rollout, host)).collect();
+    let mut version = twox_hash::XxHash3_64::default();
+    state.hash(&mut version);
+    hosts.iter().for_each(|host| host.state.hash(&mut version));
+    let lost = losses(view, id, order).into_iter().map(|loss| LostGuest {
+        rescued: view.guests.get(&loss.id).and_then(|guest| rescued(view, guest)),
+        guest: loss.name,
+        guest_id: loss.id.to_string(),
+        host: loss.host,
+    });
+    let until = if order.ended.is_some() { order.version } else { wall_ms };
+    Rollout {
+        id: id.to_string(),
+        state,
+        detail,
+        version: format!("{:016x}", version.finish()),
+        dry_run: false,
+        max_hosts_down: terms.max_hosts_down,
+        max_failures: terms.max_failures,
+        patch_timeout_s: terms.patch_timeout.as_secs_f64(),
+        until: terms.until_ms.map(seconds),
+        hosts,
+        blockers,
+        lost: lost.collect(),
+        in_flight: view.in_flight.get(&id).map_or(0, |attempts| attempts.len() as u32),
+        moved_guests: view.moved.get(&id).map_or(0, |(guests, _)| *guests),
+        since: seconds(order.stamp),
+        elapsed_s: seconds(until.saturating_sub(order.stamp)),
+        time_left_s: time_left(rollout, count).filter(|_| state != RolloutState::Cancelled),
+        waves: Vec::new(),
+    }
+}

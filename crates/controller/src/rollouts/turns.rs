@@ -1,0 +1,126 @@
+//! The writes that start and end hosts' turns.
+
+use super::record::{Rollout, Stage, Turn};
+use super::standing::Standing;
+use crate::drains::losses;
+use crate::hosts::majority;
+use crate::hosts::mark::{self, Cordon, CordonId};
+use crate::key::Key;
+use crate::records::{DrainId, DrainRecord, Ending, Mark};
+use crate::store::Edit;
+use crate::view::HostEntry;
+
+/// Turns that are kept although their rollouts are not known to run. A ledger that forgets may get
+/// such a rollout back as running, and must not hand the host out again.
+const SPARE_TURNS: usize = 8;
+
+/// Rewritten by whatever adds to the hosts that are down, handed out or failed. So two decisions
+/// that each counted them cannot both be made.
+fn guard(edit: &mut Edit, id: DrainId) {
+    edit.touch(Key::name_guard(id.0 as u64));
+    edit.require(Key::Drain(id));
+}
+
+fn change(mark: &mut Mark, id: DrainId, change: impl FnOnce(&mut Turn)) {
+    mark.turns.iter_mut().find(|turn| turn.rollout == id).map(change);
+}
+
+pub fn start(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: u64) {
+    guard(edit, rollout.id);
+    mark::amend(edit, host, wall_ms, |mark| {
+        let spare = mark.turns.split_off(mark.turns.len().saturating_sub(SPARE_TURNS));
+        let holds = |turn: &Turn| mark.cordons.iter().any(|it| it.drain == Some(turn.rollout));
+        mark.turns.retain(|turn| host.drains.contains_key(&turn.rollout) || holds(turn));
+        mark.turns.extend(spare);
+        mark.turns.push(Turn {
+            rollout: rollout.id,
+            stage: Stage::Emptying,
+            emptying_ms: wall_ms,
+            patching_ms: None,
+            ended_ms: None,
+            claim: None,
+            failure: None,
+        });
+        let cordon = Cordon::of_drain(rollout.id, rollout.order);
+        mark.cordons.push(Cordon { since: mark.stamp, ..cordon });
+    });
+}
+
+pub fn hand_out(edit: &mut Edit, id: DrainId, host: &HostEntry, claim: u64, wall_ms: u64) {
+    guard(edit, id);
+    edit.require(Key::Host(host.name.clone()));
+    edit.require(Key::Status(host.name.clone()));
+    mark::amend(edit, host, wall_ms, |mark| {
+        change(mark, id, |turn| {
+            (turn.stage, turn.claim) = (Stage::Patching, Some(claim));
+            turn.patching_ms = Some(wall_ms);
+        })
+    });
+}
+
+pub fn await_return(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
+    mark::amend(edit, host, wall_ms, |mark| {
+        change(mark, id, |turn| {
+            (turn.stage, turn.failure, turn.ended_ms) = (Stage::Returning, None, None)
+        })
+    });
+}
+
+pub fn fail(edit: &mut Edit, id: DrainId, host: &HostEntry, failure: &str, wall_ms: u64) {
+    guard(edit, id);
+    mark::amend(edit, host, wall_ms, |mark| {
+        change(mark, id, |turn| {
+            (turn.stage, turn.ended_ms) = (Stage::Failed, Some(wall_ms));
+            turn.failure = Some(failure.to_owned());
+        })
+    });
+}
+
+pub fn complete(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
+    edit.require(Key::Host(host.name.clone()));
+    uncordon(edit, id, host, wall_ms, |mark| {
+        change(mark, id, |turn| {
+            (turn.stage, turn.failure, turn.ended_ms) = (Stage::Done, None, Some(wall_ms))
+        })
+    });
+}
+
+/// The host, which was never handed out, waits again.
+pub fn take_back(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
+    // Refuses a move that was planned while it still had its turn.
+    edit.touch(Key::HostGuard(host.name.clone()));
+    uncordon(edit, id, host, wall_ms, |mark| mark.turns.retain(|turn| turn.rollout != id));
+}
+
+fn uncordon(
+    edit: &mut Edit,
+    id: DrainId,
+    host: &HostEntry,
+    wall_ms: u64,
+    change: impl FnOnce(&mut Mark),
+) {
+    if !host.mark.ledger_members.is_empty() {
+        edit.touch(majority::guard());
+    }
+    mark::amend(edit, host, wall_ms, |mark| {
+        mark.end(&[CordonId(id.0)], host.emptied());
+        mark.ended.retain(|cordon| cordon.drain != Some(id));
+        change(mark);
+    });
+}
+
+/// Rewrites the order, if these terms, this ending or a lost guest are news.
+pub fn update(
+    edit: &mut Edit,
+    rollout: Standing,
+    terms: Rollout,
+    ended: Option<Ending>,
+    wall_ms: u64,
+) {
+    let Standing { view, id, order, .. } = rollout;
+    let lost = losses::to_record(view, id, order);
+    if ended.is_some() || terms != *rollout.terms || lost.len() > order.lost.len() {
+        let (version, rollout) = (view.next_stamp(wall_ms), Some(terms));
+        edit.put(Key::Drain(id), &DrainRecord { ended, version, lost, rollout, ..order.clone() });
+    }
+}

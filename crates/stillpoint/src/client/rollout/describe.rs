@@ -1,0 +1,113 @@
+//! Rollouts, in words.
+
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use stillpoint_api::{Rollout, RolloutHost, RolloutState, TurnState};
+
+use crate::client::drain::describe::{blockers, losses};
+use crate::client::or_dash;
+use crate::terminal::{Table, Tame, seconds, word};
+
+fn local_time(since_1970: f64) -> String {
+    let time = Timestamp::from_second(since_1970 as i64).unwrap_or(Timestamp::MAX);
+    time.to_zoned(TimeZone::system()).strftime("%F %T %Z").to_string()
+}
+
+fn join(tables: impl IntoIterator<Item = Option<Table>>) -> String {
+    tables.into_iter().flatten().map(|table| table.to_string()).collect::<Vec<_>>().join("\n\n")
+}
+
+fn counts(rollout: &Rollout) -> String {
+    use TurnState::*;
+    let count = |state| rollout.hosts_in(state).count();
+    let others = [Failed, Patching, Ready, Emptying, Waiting].into_iter();
+    let others =
+        others.filter(|it| count(*it) > 0).map(|it| format!(", {} {}", count(it), word(&it)));
+    format!("{} of {} hosts done{}", count(Done), rollout.hosts.len(), others.collect::<String>())
+}
+
+pub fn headline(rollout: &Rollout) -> String {
+    let mut parts = vec![counts(rollout)];
+    parts.extend((!rollout.lost.is_empty()).then(|| format!("{} guests lost", rollout.lost.len())));
+    let time_left_s = rollout.time_left_s.filter(|_| rollout.state == RolloutState::Running);
+    parts.extend(time_left_s.map(|left| format!("{} left", seconds(left))));
+    let first = rollout.blockers.first().filter(|_| rollout.state == RolloutState::Blocked);
+    parts.extend(first.map(|first| format!("blocked ({}: {})", first.host, first.reason)));
+    parts.join(", ")
+}
+
+pub fn outcome(host: &RolloutHost) -> String {
+    let detail = host.detail.as_ref().map(|detail| format!(": {detail}")).unwrap_or_default();
+    Tame(format!("{} is {}{detail}", host.name, word(&host.state))).to_string()
+}
+
+fn facts(rollout: &Rollout) -> Table {
+    let mut facts = Table::default();
+    facts.row(&[&"id", &rollout.id]).row(&[&"state", &word(&rollout.state)]);
+    rollout.detail.iter().for_each(|detail| _ = facts.row(&[&"because", detail]));
+    facts.row(&[&"hosts", &counts(rollout)]).row(&[&"started", &local_time(rollout.since)]);
+    rollout.until.iter().for_each(|until| _ = facts.row(&[&"until", &local_time(*until)]));
+    facts.row(&[&"guests moved", &rollout.moved_guests]);
+    if rollout.state != RolloutState::Done {
+        facts.row(&[&"time left", &or_dash(rollout.time_left_s.map(seconds))]);
+    }
+    facts
+}
+
+fn hosts<'a>(hosts: impl Iterator<Item = &'a RolloutHost>) -> Table {
+    let between = |from: Option<f64>, to: Option<f64>| {
+        or_dash(from.zip(to).map(|(from, to)| seconds((to - from).max(0.0))))
+    };
+    let mut table = Table::default();
+    table.row(&[&"HOST", &"STATE", &"TURN BEGAN", &"EMPTYING", &"PATCHING", &"NOTE"]);
+    for host in hosts {
+        table.row(&[
+            &host.name,
+            &word(&host.state),
+            &or_dash(host.emptying_at.map(local_time)),
+            &between(host.emptying_at, host.patching_at),
+            &between(host.patching_at, host.ended_at),
+            &or_dash(host.detail.as_ref()),
+        ]);
+    }
+    table
+}
+
+fn troubles(rollout: &Rollout) -> [Option<Table>; 2] {
+    [
+        (!rollout.blockers.is_empty()).then(|| blockers(&rollout.blockers)),
+        (!rollout.lost.is_empty()).then(|| losses(rollout.lost.iter())),
+    ]
+}
+
+pub fn describe(rollout: &Rollout) -> String {
+    let first = [Some(facts(rollout)), Some(hosts(rollout.hosts.iter()))];
+    join(first.into_iter().chain(troubles(rollout)))
+}
+
+/// Of the hosts, only those that need a look.
+pub fn report(rollout: &Rollout) -> String {
+    let mut facts = facts(rollout);
+    let done = || rollout.hosts_in(TurnState::Done);
+    let lengths = done().filter_map(|it| Some((it.ended_at? - it.emptying_at?, &it.name)));
+    if let Some((length, name)) = lengths.max_by(|a, b| a.0.total_cmp(&b.0)) {
+        facts.row(&[&"longest turn", &format!("{} ({name})", seconds(length))]);
+    }
+    if let Some(last) = done().filter_map(|host| host.ended_at).reduce(f64::max) {
+        facts.row(&[&"last host done", &local_time(last)]);
+    }
+    let is_odd = |host: &&RolloutHost| host.cordoned || host.detail.is_some();
+    let odd = rollout.hosts.iter().any(|it| is_odd(&it));
+    let odd = odd.then(|| hosts(rollout.hosts.iter().filter(is_odd)));
+    join([Some(facts), odd].into_iter().chain(troubles(rollout)))
+}
+
+pub fn rehearsal(rollout: &Rollout) -> String {
+    let (mut facts, mut waves) = (Table::default(), Table::default());
+    facts.row(&[&"dry run", &"nothing was changed"]).row(&[&"moves", &rollout.moved_guests]);
+    facts.row(&[&"expected time", &or_dash(rollout.time_left_s.map(seconds))]);
+    rollout.detail.iter().for_each(|detail| _ = facts.row(&[&"window", detail]));
+    waves.row(&[&"WAVE", &"HOSTS"]);
+    (1..).zip(&rollout.waves).for_each(|(number, wave)| _ = waves.row(&[&number, &wave.join(" ")]));
+    join([Some(facts), Some(waves)].into_iter().chain(troubles(rollout)))
+}

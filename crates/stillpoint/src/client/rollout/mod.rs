@@ -1,0 +1,196 @@
+//! `rollout`.
+
+mod describe;
+mod run;
+
+use std::ffi::OsString;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use jiff::tz::TimeZone;
+use stillpoint_api::{Finish, NewRollout, ResumeRollout, RolloutState, Span, Until};
+use stillpoint_http::RolloutList;
+
+use self::describe::{describe, headline, rehearsal, report};
+use self::run::{Patience, Program, run, verdict};
+use super::drain::Order;
+use super::waiting::start;
+use super::{Narrowing, Session};
+use crate::exit::Unfinished;
+use crate::terminal::{self, word};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Empty hosts in turn, and run a command for each when it is safe to reboot
+    Start(Box<Start>),
+    /// Run a command for the hosts of a rollout that has been started, as `start` does
+    Run {
+        id: String,
+        #[command(flatten)]
+        patience: Patience,
+        #[arg(last = true, required = true, value_name = "COMMAND")]
+        command: Vec<OsString>,
+    },
+    /// List recent rollouts
+    List(Narrowing),
+    /// Show a rollout's hosts and blockers
+    Show { id: String },
+    /// Show a rollout's progress until it ends or stops, and patch nothing
+    Watch {
+        id: String,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Hand out no more hosts. Patches that have begun go on
+    Pause { id: String },
+    /// Go on with a rollout that is paused or halted
+    Resume(Resume),
+    /// End a rollout. Patches that have begun go on, and failed hosts stay cordoned
+    Cancel { id: String },
+    /// Say what was patched, what failed and what is left. Exits with 0 only if all is done
+    Report { id: String },
+    /// Say by hand how a host's patch went, if its runner has died or the host has been repaired
+    Finish {
+        id: String,
+        host: String,
+        /// It is patched and healthy
+        #[arg(long, required_unless_present = "failed", conflicts_with = "failed")]
+        ok: bool,
+        /// It is not, for this reason
+        #[arg(long, value_name = "REASON")]
+        failed: Option<String>,
+        /// Also if it has failed before
+        #[arg(long, conflicts_with = "failed")]
+        force: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct Start {
+    /// The most hosts that are being emptied or patched, or have failed [default: 1]
+    #[arg(long, value_name = "N")]
+    max_hosts_down: Option<u32>,
+    #[command(flatten)]
+    budget: Budget,
+    /// A host whose patch takes longer has failed [default: 1h]
+    #[arg(long, value_name = "DURATION")]
+    patch_timeout: Option<Span>,
+    #[command(flatten)]
+    order: Order,
+    /// Give the waves, the time and the blockers, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// What a dry run takes a patch to last [default: 5m]
+    #[arg(long, value_name = "DURATION", requires = "dry_run")]
+    patch_time: Option<Span>,
+    /// Print the rollout's id and return at once. Hosts wait for `rollout run`
+    #[arg(long, conflicts_with = "command")]
+    detach: bool,
+    #[command(flatten)]
+    patience: Patience,
+    /// Runs once for each host, with STILLPOINT_HOST set. Exit code 0 means patched and healthy
+    #[arg(last = true, value_name = "COMMAND", required_unless_present_any = ["dry_run", "detach"])]
+    command: Vec<OsString>,
+}
+
+#[derive(Args)]
+pub struct Resume {
+    id: String,
+    #[command(flatten)]
+    budget: Budget,
+    #[command(flatten)]
+    patience: Patience,
+    /// Also run this for each host, as `start` does
+    #[arg(last = true, value_name = "COMMAND")]
+    command: Vec<OsString>,
+}
+
+#[derive(Args)]
+struct Budget {
+    /// Halt when more hosts than this have failed [default: 0, or as before]
+    #[arg(long, value_name = "N")]
+    max_failures: Option<u32>,
+    /// Begin no host that cannot be emptied by then: 06:00 in local time, 6h, or an RFC 3339 time
+    #[arg(long, value_name = "TIME", value_parser = until)]
+    until: Option<Until>,
+}
+
+/// Only this machine knows its user's time zone. A duration is left to the controller's clock.
+fn until(text: &str) -> Result<Until, String> {
+    let given = Until::Text(text.into());
+    if text.parse::<Span>().is_ok() {
+        return Ok(given);
+    }
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+    Ok(Until::Seconds(given.resolve(now_ms as u64, TimeZone::system())? as f64 / 1e3))
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let client = &session.client;
+        match self {
+            Self::Start(start) => start.run(session).await?,
+            Self::Run { id, patience, command } => {
+                run(session, &id, Program::find(command)?, patience).await?
+            }
+            Self::List(narrowing) => {
+                let page = client.rollouts(narrowing.into()).await?;
+                session.show_list::<RolloutList, _>(page, "ID STATE PROGRESS", |table, rollout| {
+                    table.row(&[&rollout.id, &word(&rollout.state), &headline(rollout)]);
+                });
+            }
+            Self::Show { id } => session.show(&client.rollout(&id).await?, describe),
+            Self::Watch { id, patience } => run(session, &id, None, patience).await?,
+            Self::Pause { id } => session.show(&client.pause_rollout(&id).await?, describe),
+            Self::Resume(Resume { id, budget, patience, command }) => {
+                let (program, Budget { until, max_failures }) = (Program::find(command)?, budget);
+                let resume = ResumeRollout { until, max_failures, request_id: None };
+                let rollout = client.resume_rollout(&id, resume).await?;
+                match program {
+                    Some(_) => run(session, &id, program, patience).await?,
+                    None => session.show(&rollout, describe),
+                }
+            }
+            Self::Cancel { id } => session.show(&client.cancel_rollout(&id).await?, describe),
+            Self::Report { id } => {
+                let rollout = client.rollout(&id).await?;
+                session.show(&rollout, report);
+                verdict(&rollout)?;
+            }
+            Self::Finish { id, host, failed, force, .. } => {
+                let said = Finish { force, ..Finish::new(failed.map_or(Ok(()), Err)) };
+                session.show(&client.finish_patch(&id, &host, &said).await?, describe::outcome);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Start {
+    async fn run(self, session: &Session) -> Result<()> {
+        let program = Program::find(self.command)?;
+        let new = NewRollout {
+            max_hosts_down: self.max_hosts_down,
+            max_failures: self.budget.max_failures,
+            patch_timeout: self.patch_timeout,
+            until: self.budget.until,
+            dry_run: self.dry_run,
+            patch_time: self.patch_time,
+            ..self.order.into_request()?.into()
+        };
+        let rollout = start("rollout", session.client.start_rollout(new)).await?;
+        if self.dry_run {
+            session.show(&rollout, rehearsal);
+            if rollout.state == RolloutState::Blocked {
+                return Err(Unfinished("the rollout would be blocked".into()).into());
+            }
+        } else if self.detach {
+            session.show(&rollout, |rollout| rollout.id.clone());
+        } else {
+            terminal::note(format!("rollout {}", rollout.id));
+            run(session, &rollout.id, program, self.patience).await?;
+        }
+        Ok(())
+    }
+}

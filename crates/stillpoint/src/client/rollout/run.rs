@@ -1,0 +1,214 @@
+//! Follows a rollout, and runs the operator's command for each of its hosts.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use rustix::process::{Pid, Signal, kill_process_group};
+use stillpoint_api::{Limit, Problem, Rollout, RolloutHost, RolloutState, Span, TurnState};
+use stillpoint_http::Patcher;
+use stillpoint_os::interrupted;
+
+use super::describe::{headline, outcome};
+use crate::client::Session;
+use crate::client::drain::describe::{blockers, losses};
+use crate::exit::Unfinished;
+use crate::terminal::{self, Progress, Tame, seconds, word};
+
+/// Nobody is awake to start a runner again, so it sits out a long repair of the controllers.
+const OUTAGE: Duration = Duration::from_secs(3600);
+
+#[derive(Args)]
+pub struct Patience {
+    /// Stop waiting once the rollout has been blocked for this long, or `forever`
+    #[arg(long, value_name = "DURATION", default_value = "1m")]
+    wait_blocked: Limit<Span>,
+}
+
+pub struct Program {
+    path: PathBuf,
+    arguments: Vec<OsString>,
+}
+
+impl Program {
+    /// Before any host is emptied for it, so that a misspelt command fails none.
+    pub fn find(mut words: Vec<OsString>) -> Result<Option<Self>, Problem> {
+        if words.is_empty() {
+            return Ok(None);
+        }
+        let name = words.remove(0);
+        let path = which::which(&name).map_err(|_| {
+            Problem::invalid(format!("{} is not a program that can be run", name.display()))
+        })?;
+        Ok(Some(Self { path, arguments: words }))
+    }
+}
+
+/// Ends a command that has overrun, with all that it started: it must not reboot the host later.
+struct Overrun(Option<Pid>);
+
+impl Drop for Overrun {
+    fn drop(&mut self) {
+        self.0.map(|group| kill_process_group(group, Signal::KILL));
+    }
+}
+
+struct Runner<'a> {
+    id: &'a str,
+    json: bool,
+    program: Option<Program>,
+    wait_blocked: Option<Span>,
+    seen: RefCell<Seen>,
+}
+
+struct Seen {
+    bar: Progress,
+    states: HashMap<String, TurnState>,
+    blocked_since: Option<Instant>,
+    /// A refusal that every further host would get too.
+    refusal: Option<Problem>,
+}
+
+impl Runner<'_> {
+    fn tell(&self, rollout: &Rollout) {
+        let seen = &mut *self.seen.borrow_mut();
+        for host in &rollout.hosts {
+            let old = seen.states.insert(host.name.clone(), host.state);
+            if old != Some(host.state) && matches!(host.state, TurnState::Done | TurnState::Failed)
+            {
+                let write = if self.json { terminal::note } else { terminal::print };
+                seen.bar.above(|| write(outcome(host)));
+            }
+        }
+        let done = rollout.hosts_in(TurnState::Done).count();
+        seen.bar.show(done as u64, (rollout.hosts.len() - done) as u64, &headline(rollout));
+    }
+}
+
+impl Patcher for Runner<'_> {
+    async fn patch(&self, host: &str) -> Result<(), String> {
+        let program = self.program.as_ref().expect("a watcher takes no host");
+        let mut command = tokio::process::Command::new(&program.path);
+        command.args(&program.arguments).stdin(Stdio::null()).stdout(std::io::stderr());
+        command.env("STILLPOINT_HOST", host).env("STILLPOINT_ROLLOUT", self.id);
+        // In a group of its own, so that Ctrl-C does not leave a host half patched.
+        let child = command.process_group(0).spawn();
+        let mut child = child.map_err(|cause| format!("its command did not start: {cause}"))?;
+        let mut overrun = Overrun(child.id().and_then(|id| Pid::from_raw(id as i32)));
+        let status =
+            child.wait().await.map_err(|cause| format!("its command was lost: {cause}"))?;
+        overrun.0 = None;
+        status.success().then_some(()).ok_or_else(|| format!("its command ended with {status}"))
+    }
+
+    fn takes_hosts(&self) -> bool {
+        self.program.is_some()
+    }
+
+    fn look(&self, rollout: &Rollout) -> ControlFlow<()> {
+        self.tell(rollout);
+        let seen = &mut *self.seen.borrow_mut();
+        let is_blocked = rollout.state == RolloutState::Blocked;
+        seen.blocked_since = is_blocked.then(|| seen.blocked_since.unwrap_or_else(Instant::now));
+        let waited = seen.blocked_since.zip(self.wait_blocked);
+        let goes_on = match rollout.state {
+            RolloutState::Running => true,
+            RolloutState::Blocked => waited.is_none_or(|(since, most)| since.elapsed() < most.0),
+            _ => false,
+        };
+        match goes_on && seen.refusal.is_none() {
+            true => ControlFlow::Continue(()),
+            false => ControlFlow::Break(()),
+        }
+    }
+
+    fn ended(&self, host: &str, answer: &Result<RolloutHost, Problem>) {
+        let Err(problem) = answer else { return };
+        let seen = &mut *self.seen.borrow_mut();
+        seen.bar.above(|| terminal::note(Tame(format!("{host}: {problem}"))));
+        if matches!(problem.code.status(), 401 | 403) {
+            seen.refusal = Some(problem.clone());
+        }
+    }
+}
+
+/// Without `--json`, stdout gets one line for each host that is done or has failed, and no other.
+pub async fn run(
+    session: &Session,
+    id: &str,
+    program: Option<Program>,
+    Patience { wait_blocked }: Patience,
+) -> Result<()> {
+    let seen =
+        Seen { bar: Progress::new(), states: HashMap::new(), blocked_since: None, refusal: None };
+    let (json, wait_blocked) = (session.json, wait_blocked.0);
+    let runner = Runner { id, json, program, wait_blocked, seen: seen.into() };
+    let (first, (tell, told)) = (interrupted(), tokio::sync::oneshot::channel());
+    let stop = async {
+        first.await;
+        _ = tell.send(interrupted());
+        if runner.takes_hosts() {
+            terminal::note(
+                "Waiting for the commands that have begun. Interrupt again to end them.",
+            );
+        }
+    };
+    let insisted = async {
+        match told.await {
+            Ok(second) => second.await,
+            Err(_) => std::future::pending().await,
+        }
+    };
+    // A wrong id or address is said at once, and not sat out.
+    let cannot = || format!("cannot follow the rollout {id}");
+    session.client.rollout(id).await.with_context(cannot)?;
+    tokio::select! {
+        ran = session.client.run_rollout(id, &runner, OUTAGE, stop) => ran.with_context(cannot)?,
+        () = insisted => return Err(anyhow!(
+            "interrupted. For each host that is still patching: stillpoint rollout finish {id} HOST"
+        )),
+    }
+    if let Some(refusal) = runner.seen.borrow_mut().refusal.take() {
+        return Err(refusal.into());
+    }
+    let rollout = session.client.rollout(id).await.with_context(cannot)?;
+    runner.tell(&rollout);
+    drop(runner);
+    if json {
+        terminal::print_json(&rollout);
+    }
+    verdict(&rollout)?;
+    let (hosts, time) = (rollout.hosts.len(), seconds(rollout.elapsed_s));
+    terminal::note(format!("{hosts} hosts done in {time}; guests moved: {}", rollout.moved_guests));
+    Ok(())
+}
+
+/// Only a rollout with every host done and no guest lost is a success.
+pub fn verdict(rollout: &Rollout) -> Result<(), Unfinished> {
+    let (id, mut lines) = (&rollout.id, Vec::new());
+    if rollout.state != RolloutState::Done {
+        let detail =
+            rollout.detail.as_ref().map(|detail| format!(": {detail}")).unwrap_or_default();
+        lines.push(format!("the rollout is {}{detail}", word(&rollout.state)));
+    }
+    lines.extend(rollout.hosts_in(TurnState::Failed).map(outcome));
+    if rollout.state == RolloutState::Blocked {
+        lines.push(blockers(&rollout.blockers).to_string());
+    }
+    if !rollout.lost.is_empty() {
+        lines.push(format!("guests were lost\n{}", losses(rollout.lost.iter())));
+    }
+    let verb = match rollout.state {
+        RolloutState::Running | RolloutState::Blocked => Some("run"),
+        RolloutState::Paused | RolloutState::Halted => Some("resume"),
+        RolloutState::Done | RolloutState::Cancelled => None,
+    };
+    lines.extend(verb.map(|verb| format!("To go on: stillpoint rollout {verb} {id} -- COMMAND")));
+    if lines.is_empty() { Ok(()) } else { Err(Unfinished(lines.join("\n"))) }
+}

@@ -1,0 +1,38 @@
+# Where a rollout keeps its hosts' turns
+
+## The problem
+
+A host must be handed to a patch command once, whichever runner or controller dies, and also after the ledger is lost.
+A night has 3,000 turns of four writes each, so none of those may grow with the rollout.
+
+## The options
+
+None was timed. They were compared by what they write, and by what a lost ledger gets back.
+
+| Where the turns are | A step writes | After a lost ledger |
+| --- | --- | --- |
+| In the rollout's record | All its hosts, to the ledger and to six carriers | The turn and the cordon come from different hosts, and can disagree. |
+| In a drain for each host | A drain and a mark | The same. Also, `max_in_flight` and lost guests would count for each host alone, and the list of drains would fill. |
+| In each host's mark | One mark | The turn and its cordon are one signed entry, and the host itself carries it. |
+
+## The choice
+
+The third. The rollout is one drain's record with further terms, and a host counts as that drain's only while its mark
+says `emptying`. Evacuations, limits on moves, lost guests, the majority of etcd and the signed record then needed no
+second version. The record lists the hosts, and is rewritten only by a pause, a halt, a resume, a lost guest and the end.
+
+`begin` answers only when the host has the new mark on its disk. No ledger calls a host safe before it has taken back that
+host's own entry, so none can hand it out again.
+
+The limit is exact because every write that adds a host down, handed out or failed rewrites one guard key.
+
+## Smaller decisions
+
+- **A pause takes turns back.** Letting them finish would reboot up to 150 more hosts after an operator said stop, or after
+  the patch had failed too often. Keeping them cordoned would hold their room all day. The cost is that a host emptied in vain may be refilled.
+- **A repeat of `begin` is refused once the patch has ended.** Other repeats get their first answer, but this answer
+  means "reboot it now", and the host may have guests again.
+- **`finish` calls the daemon.** The ledger shows a killed daemon as up for three seconds, which is longer than some patches.
+- **A silent host keeps its turn,** since it really is down. A host that is up and stuck gives it back.
+- **A dead runner's hosts are not offered to another.** Its commands may still be running.
+- **Readers wait on the server,** for a second at most. The client takes a server that answers nobody for two seconds for dead.
