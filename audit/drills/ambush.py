@@ -46,10 +46,12 @@ def spring(drill: Drill, guest: str, plan: Plan, rng: random.Random | None = Non
                 control.enter_context(drill.faults.during(*plan.control))
         stacks = [source, destination, control]
         stacks = rng.sample(stacks, 3) if rng else stacks
-        retiring = [host for _, kind, host in sides if kind == "retire"]
-        for host in retiring:
-            control.close()
-            replace_machine(drill, host)
+        for (_, kind, host), (other, _, _) in (sides, sides[::-1]):
+            if kind == "retire":
+                control.close()
+                retire(drill, host)
+                other.close()  # The name is not free until the move's other host has answered.
+                join_again(drill, host)
         for stack, gap in zip(stacks, plan.gaps_s, strict=True):
             time.sleep(gap)
             stack.close()
@@ -72,13 +74,17 @@ def strike(drill: Drill, stack: ExitStack, kind: str, host: str, move: Json) -> 
         stack.enter_context(drill.faults.during(kind, *hosts, guest=move["guest_id"]))
 
 
-def replace_machine(drill: Drill, host: str) -> None:
+def retire(drill: Drill, host: str) -> None:
     drill.client.forget_connections()
     deadline = time.monotonic() + EVENTUALLY_S
     while not (retired := drill.call("retire", host)).ok and time.monotonic() < deadline:
         time.sleep(0.2)
     drill.expect("a dead host can be retired", retired.ok, retired)
     drill.call("hosts")
+
+
+def join_again(drill: Drill, host: str) -> None:
+    deadline = time.monotonic() + EVENTUALLY_S
     joined, refusals = drill.lab.reinstall(drill.lab.nodes[host])
     drill.expect("an invitation made after the retirement ends it", joined, refusals)
     # The run has failed then, but the rest of it can still find more.
