@@ -226,7 +226,11 @@ pub fn abort_for_a_dead_destination(record: &Record, world: &World) -> Verdict {
     for migration in commits(record) {
         let MigrationLook { id, from, to, during, .. } = migration.first;
         // The source may have heard in time that the guest ran there, and been unable to say so.
-        if world.faults_of(from).next().is_some() {
+        let (began, last_open) = (migration.first.earliest_start(), migration.undecided_at().max());
+        if world.faults_of(from).any(|fault| {
+            Some(fault.from) <= last_open
+                && fault.until.is_none_or(|until| until.saturating_add(TAKEOVER) >= began)
+        }) {
             continue;
         }
         for (died, _) in
@@ -253,8 +257,15 @@ pub fn lose_only_with_the_machine(record: &Record, world: &World) -> Verdict {
         deaths.any(|(from, until)| from <= missing.at && until >= last_seen)
     };
     let named = |host: &&str| missing.host.as_deref().is_none_or(|named| named == *host);
-    // A saved guest may be shown on either host. `landings` asks for the fault that it needs.
-    if migrations(record).any(|migration| migration.landed() == Some(Landed::Saved)) {
+    // A saved guest may be shown on either host, and the copy that died may be on either.
+    let lost_a_copy = |migration: Migration| {
+        let MigrationLook { from, to, .. } = migration.first;
+        let harms =
+            |host| world.harms(host, Harm::HostDied).chain(world.harms(host, Harm::ProcessDied));
+        let mut deaths = harms(from).chain(harms(to));
+        deaths.any(|(from, until)| from <= missing.at && until >= migration.first.earliest_start())
+    };
+    if migrations(record).filter(|it| it.landed() == Some(Landed::Saved)).any(lost_a_copy) {
         return Ok(());
     }
     let owners = possible_owners(record, world, missing);
