@@ -404,6 +404,10 @@ fn a_dead_destination_does_not_commit() {
     let dead = |ms| Night::good().undecided_until(ms).and(fault("b", Harm::HostDied, 7, Some(8)));
     dead(1000).passes();
     dead(3000).breaks(P5, "long after \"b\" had died");
+    let of_source =
+        |from, until| dead(3000).and(fault("a", Harm::HostDisturbed, from, Some(until)));
+    of_source(7, 3000).passes();
+    of_source(80_000, 81_000).breaks(P5, "long after \"b\" had died");
 }
 
 #[test]
@@ -439,6 +443,8 @@ fn a_move_loses_no_guest_whose_source_lives_and_saves_none_without_a_death() {
     cost(Landed::Saved, "b", Harm::HostDied).passes();
     cost(Landed::Saved, "b", Harm::HostDisturbed).breaks(Promise::P6, "could have been kept");
     cost(Landed::Lost, "b", Harm::HostDied).breaks(Promise::P6, "could have been kept");
+    let saved = Night::good().verdict(|look| look.landed = Some(Landed::Saved)).and(missing("b"));
+    saved.and(fault("b", Harm::HostDied, 95_000, None)).breaks(P5, "no machine that may have");
 }
 
 #[test]
