@@ -101,3 +101,19 @@ def controller_is_cut_off(drill: Drill) -> None:
         drill.expect("one bad path retires no host", not retired.ok, retired)
     drill.wait_until_healed()
     drill.until("delete", guest, bool)
+
+
+def revocation_returns_to_an_empty_host(drill: Drill) -> None:
+    guest = drill.create("host-0")
+    issued = drill.must("new_token", name="long-gone", scope="read")
+    drill.must("revoke", issued["id"])
+    with (
+        drill.faults.during("empty_disk", "host-0"),
+        drill.faults.during("kill", *drill.lab.names("controller")),
+    ):
+        drill.client.forget_connections()
+    drill.until("look", guest, bool)
+    time.sleep(1.5)  # For a heartbeat.
+    drill.refused("unauthorized", drill.call("look", guest, "host-0", issued["token"]))
+    drill.wait_until_healed()
+    drill.must("delete", guest)
