@@ -9,6 +9,7 @@ mod moves;
 mod night;
 mod outage;
 mod report;
+mod rollout;
 #[cfg(test)]
 mod tests;
 mod worker;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
-use stillpoint_api::{DrainState, Filter, Limit, NewDrain, Span};
+use stillpoint_api::{DrainState, Filter, Limit, NewDrain, NewRollout, Span};
 use stillpoint_http::{Client, Pause};
 use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Needs, Process, Role, host_name};
 use stillpoint_os::interrupted;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, interval, sleep};
 
 use crate::outage::Outage;
 use crate::report::{HostLog, Report, now_s, peak_in_flight};
-use crate::worker::{GUESTS, MAX_HOSTS, guest_name};
+use crate::worker::{GUESTS, MAX_HOSTS, ROOMY, TIGHT, guest_name};
 use crate::workers::{Workers, address_of};
 
 const PATIENCE: Duration = Duration::from_secs(150);
@@ -43,6 +43,10 @@ pub struct SwarmArgs {
     /// Freeze those two for the rest of the drain instead, so that nothing is refused or closed
     #[arg(long, requires = "faults")]
     freeze: bool,
+    /// Roll the drained hosts instead, 1 in 20 at a time, with patches that last this long. Hosts
+    /// are then 85% full
+    #[arg(long, value_name = "DURATION", conflicts_with = "faults")]
+    rollout: Option<Span>,
     /// Before the drain, freeze all hosts for this long, and then all controllers
     #[arg(long, value_name = "DURATION")]
     outage: Option<Span>,
@@ -68,7 +72,8 @@ impl SwarmArgs {
         };
         let night = async {
             let cluster = Cluster::start(config).await?;
-            let workers = Workers::start(&cluster, &dir, self.hosts, self.copy_time)?;
+            let memory = if self.rollout.is_some() { TIGHT } else { ROOMY };
+            let workers = Workers::start(&cluster, &dir, self.hosts, self.copy_time, memory)?;
             let report =
                 Report { hosts: self.hosts, controllers: self.controllers, ..Report::default() };
             Night { args: &self, api: cluster.client(), cluster: &cluster, workers, report }
@@ -115,6 +120,11 @@ impl Night<'_> {
             per_host: Some(2),
             ..NewDrain::default()
         };
+        if let Some(patch_time) = self.args.rollout {
+            self.roll(order.hosts, patch_time).await?;
+            let after = self.workers.logs().await?;
+            return self.judge(&before, &after, &drained).await;
+        }
         let start = Instant::now();
         self.api.start_drain(NewDrain { dry_run: true, ..order.clone() }).await?;
         self.report.dry_run_s = start.elapsed().as_secs_f64();
@@ -128,6 +138,21 @@ impl Night<'_> {
         }
         self.judge(&before, &after, &drained).await?;
         self.start_cold().await
+    }
+
+    async fn roll(&mut self, hosts: Vec<String>, patch_time: Span) -> Result<()> {
+        let limit = hosts.len().div_ceil(20);
+        let order = NewRollout { hosts, max_hosts_down: Some(limit as u32), ..Default::default() };
+        let start = Instant::now();
+        let plan = self.api.start_rollout(NewRollout { dry_run: true, ..order.clone() }).await?;
+        self.report.dry_run_s = start.elapsed().as_secs_f64();
+        ensure!(plan.blockers.is_empty(), "the dry run is blocked: {:?}", plan.blockers[0]);
+        let start = Instant::now();
+        let most = crate::rollout::roll(&self.api, order, patch_time.0).await?;
+        (self.report.drain_s, self.report.most_hosts_down) = (start.elapsed().as_secs_f64(), most);
+        self.note_memory();
+        ensure!(most <= limit, "{most} hosts were down at once");
+        Ok(())
     }
 
     async fn join(&mut self) -> Result<()> {
@@ -261,17 +286,22 @@ impl Night<'_> {
                 (count + log.owned, sum.wrapping_add(log.id_sum))
             })
         };
+        let (to_move, is_rollout) = (drained.len() * GUESTS.len(), self.args.rollout.is_some());
+        report.moves_per_guest = report.committed as f64 / to_move as f64;
         let checks = [
             (total(before) == total(after), "a guest was lost or doubled"),
             (
-                drained.iter().all(|number| after[*number as usize].copies == 0),
+                is_rollout || drained.iter().all(|number| after[*number as usize].copies == 0),
                 "a drained host is not empty",
             ),
             (
                 after.iter().map(|log| (log.owned, log.id_sum)).eq(in_ledger),
                 "the ledger and the hosts disagree",
             ),
-            (report.committed == drained.len() * GUESTS.len(), "a guest did not move exactly once"),
+            (
+                report.committed == to_move || is_rollout && report.committed > to_move,
+                "a guest did not move exactly once",
+            ),
             (
                 report.peak_in_flight <= report.max_in_flight.into(),
                 "more were in flight than the limit",

@@ -98,6 +98,9 @@ pub struct Report {
     pub drain_s: f64,
     pub committed: usize,
     pub aborted: usize,
+    pub moves_per_guest: f64,
+    /// With `--rollout`.
+    pub most_hosts_down: usize,
     pub migrations_a_second: f64,
     pub max_in_flight: u32,
     pub peak_in_flight: i64,

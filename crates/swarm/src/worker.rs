@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use stillpoint_api::Span;
+use stillpoint_api::{Size, Span};
 use stillpoint_handoff::GuestId;
 use stillpoint_lab::host_name;
 use stillpoint_net::TlsNetwork;
@@ -42,7 +42,9 @@ pub const GUESTS: [(u16, u64); 15] = [
 ];
 
 /// Room for its own guests and another host's.
-const HOST_MEMORY: u64 = 512 << 30;
+pub const ROOMY: Size = Size(512 << 30);
+/// Its own guests fill 85% of this.
+pub const TIGHT: Size = Size(250 << 30);
 const LINK_BYTES_S: u64 = 1_250_000_000;
 
 pub fn guest_name(host: u32, number: usize) -> String {
@@ -65,6 +67,8 @@ pub struct WorkerArgs {
     gap: Span,
     #[arg(long)]
     copy_time: Span,
+    #[arg(long)]
+    memory: Size,
 }
 
 impl WorkerArgs {
@@ -104,7 +108,7 @@ impl WorkerArgs {
         let facts = HostFacts {
             address: network.local_addr().to_string(),
             api: String::new(),
-            memory_bytes: HOST_MEMORY,
+            memory_bytes: self.memory.0,
             link_bytes_s: Some(LINK_BYTES_S),
             labels: [("rack".to_owned(), (number / 40).to_string())].into(),
             ..HostFacts::default()

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use stillpoint_api::Span;
+use stillpoint_api::{Size, Span};
 use stillpoint_lab::{Cluster, Node, Process, Role};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
@@ -26,7 +26,13 @@ pub fn address_of(controller: Node) -> Option<String> {
 pub struct Workers(Vec<Child>);
 
 impl Workers {
-    pub fn start(cluster: &Cluster, dir: &Path, hosts: u32, copy_time: Span) -> Result<Self> {
+    pub fn start(
+        cluster: &Cluster,
+        dir: &Path,
+        hosts: u32,
+        copy_time: Span,
+        memory: Size,
+    ) -> Result<Self> {
         let controllers = cluster.nodes().into_iter().filter(|node| node.role == Role::Controller);
         let addresses: Vec<String> = controllers.filter_map(address_of).collect();
         let gap = Duration::from_secs(1) * hosts.div_ceil(HOSTS_EACH) / STARTS_A_SECOND;
@@ -40,6 +46,7 @@ impl Workers {
                     format!("--count={}", HOSTS_EACH.min(hosts - first)),
                 ])
                 .args([format!("--gap={}", Span(gap)), format!("--copy-time={copy_time}")])
+                .arg(format!("--memory={memory}"))
                 .stdin(Stdio::piped())
                 .stdout(Stdio::piped())
                 .kill_on_drop(true)

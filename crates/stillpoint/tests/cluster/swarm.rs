@@ -16,6 +16,13 @@ fn a_swarm_is_drained_while_a_controller_and_etcds_leader_die() {
     assert_eq!((&report["guests"], &report["committed"]), (&1200.into(), &90.into()));
 }
 
+#[test]
+fn a_nearly_full_swarm_is_rolled_with_about_one_move_a_guest() {
+    let report = swarm(&["--hosts=400", "--copy-time=20ms", "--rollout=100ms"]);
+    assert_eq!(report["most_hosts_down"], 2);
+    assert!(report["moves_per_guest"].as_f64().unwrap() < 1.1, "{report}");
+}
+
 /// With 30 sources, the frozen controller has none in one run of 190,000.
 #[test]
 fn a_frozen_controllers_drains_go_on_within_5_s() {
