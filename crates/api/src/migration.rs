@@ -101,6 +101,9 @@ pub struct Migration {
     pub to: String,
     /// The drain that started it.
     pub drain: Option<String>,
+    /// When it was recorded, in seconds since 1970.
+    #[serde(default)]
+    pub since: f64,
     pub deadline_s: f64,
     /// From its recording until its outcome, or until now.
     pub elapsed_s: f64,

@@ -40,6 +40,8 @@ pub enum Promise {
     P6,
     /// A host that is called safe to reboot has no guest on it.
     P7,
+    /// A rollout keeps its limits.
+    Limit,
 }
 
 /// A broken promise.

@@ -137,6 +137,10 @@ impl Cluster {
         Ok(self.member(name)?.daemon.describe())
     }
 
+    pub fn id(&self) -> &str {
+        &self.cluster_id
+    }
+
     /// The guest processes of one host or of all, kept and incoming copies included.
     pub fn guest_processes(&self, host: Option<&str>) -> Vec<Process> {
         processes::guests(&self.cluster_id, host)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::Scenario;
+use crate::format::Rolling;
 use crate::population::Member;
 
 #[derive(Default)]
@@ -29,15 +30,33 @@ impl Rack<'_> {
 impl Scenario {
     /// `None` if nothing has a limit.
     pub(crate) fn floor_s(&self, members: &[Member]) -> Option<f64> {
+        if let Some(table) = &self.rollout {
+            return Some(self.rollout_floor_s(table, members));
+        }
         [self.links_floor_s(members), self.uplinks_floor_s(members)]
             .into_iter()
             .flatten()
             .reduce(f64::max)
     }
 
-    fn links_floor_s(&self, members: &[Member]) -> Option<f64> {
+    fn link_bytes_s(&self) -> Option<u64> {
         let rates = [self.fleet().link.0, self.network().and_then(|network| network.link.0)];
-        let link = rates.into_iter().flatten().map(|rate| rate.0).min()?;
+        rates.into_iter().flatten().map(|rate| rate.0).min()
+    }
+
+    fn rollout_floor_s(&self, table: &Rolling, members: &[Member]) -> f64 {
+        let (fleet, hosts) = (self.fleet(), self.drained().count() as f64);
+        let used: u64 = members.iter().map(|member| member.spec.memory.0).sum();
+        let spare_hosts = fleet.hosts as u64 - used.div_ceil(fleet.host_memory.0);
+        let at_once = spare_hosts.clamp(1, table.max_hosts_down.get().into()) as f64;
+        // Every drained host has the same guests, so all turns are alike.
+        let total: u64 = members.iter().filter(|it| it.to_move).map(Member::nonzero_bytes).sum();
+        let emptying = self.link_bytes_s().map_or(0.0, |link| total as f64 / hosts / link as f64);
+        (hosts / at_once).ceil() * (emptying + table.patch_time.0.as_secs_f64())
+    }
+
+    fn links_floor_s(&self, members: &[Member]) -> Option<f64> {
+        let link = self.link_bytes_s()?;
         let total: u64 = members.iter().filter(|it| it.to_move).map(Member::nonzero_bytes).sum();
         // Every drained host has the same guests.
         let drained = self.drained().count();
@@ -94,6 +113,13 @@ mod tests {
         assert_eq!(floor_s(999, "unlimited", "link='50MiB/s'", "hosts=1"), Some(2.0));
         assert_eq!(floor_s(999, "25MiB/s", "link='50MiB/s'", "hosts=1"), Some(4.0));
         assert_eq!(floor_s(999, "100MiB/s", "link='50MiB/s'", "hosts=4"), Some(4.0));
+    }
+
+    #[test]
+    fn a_rollout_takes_whole_waves_of_as_many_hosts_as_there_is_room_for() {
+        let rolled = "hosts=6}\nrollout = {max_hosts_down=4, patch_time='3s'";
+        assert_eq!(floor_s(999, "50MiB/s", "", rolled), Some(10.0));
+        assert_eq!(floor_s(225, "50MiB/s", "", rolled), Some(15.0));
     }
 
     #[test]

@@ -30,6 +30,7 @@ pub struct Scenario {
     fleet: Spanned<Fleet>,
     network: Option<Spanned<Network>>,
     drain: Spanned<Drain>,
+    pub rollout: Option<Rolling>,
     guests: Vec<Spanned<Group>>,
     storm: Option<Spanned<Storm>>,
     #[serde(default)]
@@ -53,6 +54,16 @@ pub struct Drain {
     pub deadline: Option<Span>,
     pub max_in_flight: Option<u32>,
     pub per_host: Option<u32>,
+}
+
+/// Makes the drained hosts take turns.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rolling {
+    pub max_hosts_down: NonZero<u32>,
+    pub patch_time: Span,
+    pub max_failures: Option<u32>,
+    pub patch_timeout: Option<Span>,
 }
 
 /// Like guests. The workload's keys are spelt out, since `flatten` would hide where an error is.
@@ -254,11 +265,12 @@ impl Scenario {
             }
             _ => return rule(&self.drain, false, "give either drain.hosts or drain.racks"),
         };
-        let share = format!(
-            "drain.{key} is from 1 to {}, so that a host is left to take the guests, not {drained}",
-            all - 1
-        );
-        rule(&self.drain, (1..all).contains(&drained), share)?;
+        let (most, why) = match self.rollout {
+            Some(_) => (all, ""),
+            None => (all - 1, ", so that a host is left to take the guests"),
+        };
+        let share = format!("drain.{key} is from 1 to {most}{why}, not {drained}");
+        rule(&self.drain, (1..=most).contains(&drained), share)?;
         let zero = drain.deadline == Some(Span(Duration::ZERO));
         rule(&self.drain, !zero, "drain.deadline must be above zero")?;
         rule(&self.drain, drain.max_in_flight != Some(0), "drain.max_in_flight is at least 1")?;

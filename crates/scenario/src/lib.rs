@@ -17,6 +17,7 @@ mod population;
 mod recorder;
 mod report;
 mod retry;
+mod rolling;
 mod seed;
 mod silences;
 mod snapshot;

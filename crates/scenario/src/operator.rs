@@ -20,10 +20,10 @@ const POLL_EVERY: Duration = Duration::from_millis(1);
 const POLL_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
 /// With more guests left than this, and over two a host, the end is more than a slow poll away.
 const MANY_LEFT: u64 = 500;
-const ASK_WITHIN: Duration = Duration::from_secs(30);
+pub const ASK_WITHIN: Duration = Duration::from_secs(30);
 /// A drain that stands still this long, with no fault left to heal, gets its dead hosts retired.
 const RETIRE_AFTER: Duration = Duration::from_secs(3);
-const BLOCKED_FOR: Duration = Duration::from_secs(15);
+pub const BLOCKED_FOR: Duration = Duration::from_secs(15);
 
 pub struct Ending {
     /// `None` if the drain was given up.
@@ -31,7 +31,9 @@ pub struct Ending {
     pub blockers: Vec<Blocker>,
     /// The hosts that were called safe to reboot.
     pub emptied: Vec<String>,
-    id: String,
+    pub id: String,
+    /// Only for a rollout.
+    pub night: Option<crate::rolling::Night>,
 }
 
 pub struct Operator<'a> {
@@ -86,14 +88,20 @@ impl Operator<'_> {
         };
         let emptied =
             drain.hosts.into_iter().filter(|it| it.safe_to_reboot).map(|it| it.name).collect();
-        Ok(Ending { took, blockers: drain.blockers, emptied, id: drain.id })
+        Ok(Ending { took, blockers: drain.blockers, emptied, id: drain.id, night: None })
     }
 
     /// Stops a drain that was given up, and has the guests of dead hosts reported lost.
     pub async fn wind_up(&self, ending: &Ending) {
         // Whatever fails here shows in the inspection that follows.
         if ending.took.is_none() {
-            _ = persist_for(ASK_WITHIN, || self.client.cancel_drain(&ending.id)).await;
+            let cancel = || async {
+                match ending.night {
+                    Some(_) => self.client.cancel_rollout(&ending.id).await.map(drop),
+                    None => self.client.cancel_drain(&ending.id).await.map(drop),
+                }
+            };
+            _ = persist_for(ASK_WITHIN, cancel).await;
         }
         let dead = self.damage.lock().dead.clone();
         let retire =
@@ -101,7 +109,7 @@ impl Operator<'_> {
         stream::iter(dead).map(retire).buffer_unordered(CALLS_AT_ONCE).collect::<()>().await;
     }
 
-    fn request(&self) -> NewDrain {
+    pub fn request(&self) -> NewDrain {
         let drain = self.scenario.drain();
         NewDrain {
             hosts: self.scenario.drained_hosts(),
@@ -114,7 +122,7 @@ impl Operator<'_> {
     }
 
     /// Long enough for an attempt to fail at its deadline and another to take all of its own.
-    fn patience(&self) -> Duration {
+    pub fn patience(&self) -> Duration {
         2 * self.scenario.longest_deadline() + BLOCKED_FOR
     }
 

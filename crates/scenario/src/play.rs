@@ -22,6 +22,7 @@ use crate::operator::{Ending, Operator};
 use crate::population::Member;
 use crate::report::Evidence;
 use crate::retry::{Grace, persist_for};
+use crate::rolling::Roller;
 use crate::silences::Silences;
 use crate::storm::Storm;
 use crate::venue::{Stage, Venue};
@@ -56,6 +57,7 @@ pub async fn play_attached(
     narrator: &Narrator,
 ) -> Result<Run> {
     let members = scenario.population();
+    anyhow::ensure!(scenario.rollout.is_none(), "a rollout kills daemons, so it needs its own lab");
     let performance = Performance::new(scenario, &members, Venue::Attached(cluster), narrator)?;
     narrator.say(format!("Waiting for {} hosts", scenario.fleet().hosts));
     cluster.await_fleet(scenario, performance.recorder.client()).await?;
@@ -201,7 +203,13 @@ impl<'a> Performance<'a> {
         let operate = async {
             let show =
                 |drain: &Drain| narrator.show(&drain.hosts, guests_each, storm.pause_calls());
-            let ending = operator.drain(start, show).await;
+            let ending = match venue.own().zip(scenario.rollout.as_ref()) {
+                Some((cluster, table)) => {
+                    let (operator, links) = (&operator, &self.links);
+                    Roller { operator, cluster, recorder, links, table }.roll(start).await
+                }
+                None => operator.drain(start, show).await,
+            };
             storm.stop();
             let cpu = venue.daemon_cpu();
             over.cancel();

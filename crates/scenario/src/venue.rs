@@ -92,13 +92,20 @@ impl<'a> Venue<'a> {
     pub fn guests_left_on(self, emptied: &[String]) -> Vec<Violation> {
         let Some(cluster) = self.own() else { return Vec::new() };
         let searched = emptied.iter().take(HOSTS_SEARCHED);
-        let left = searched.flat_map(|host| cluster.guest_processes(Some(host)));
-        let badges = left.filter_map(|process| Badge::of_process(process.pid()));
+        searched.flat_map(|host| guests_on(cluster, host)()).collect()
+    }
+}
+
+/// The search for guests on a host that was called safe to reboot. It walks over all processes.
+pub fn guests_on(cluster: &Cluster, host: &str) -> impl FnOnce() -> Vec<Violation> + use<> {
+    let (cluster, host) = (cluster.id().to_owned(), host.to_owned());
+    move || {
+        let found = stillpoint_process::find_guests(&cluster, Some(&host));
         let violation = |Badge { host, shape, .. }| Violation {
             promise: Promise::P7,
             guest: shape.name,
             detail: format!("it has a process on {host}, which was called safe to reboot"),
         };
-        badges.map(violation).collect()
+        found.into_iter().filter_map(Badge::of_process).map(violation).collect()
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use serde::Serialize;
-use stillpoint_api::{Blocker, Code, Guest, Landed, Migration, Outcome};
+use stillpoint_api::{Blocker, Code, Guest, Landed, Migration, Outcome, TurnState};
 use stillpoint_history::Violation;
 use stillpoint_lab::SwitchStats;
 
@@ -22,6 +22,7 @@ use crate::links::Links;
 use crate::meters::{Calm, Metered};
 use crate::operator::Ending;
 use crate::population::Member;
+use crate::rolling::Night;
 use crate::storm::Tally;
 
 #[derive(Clone, Debug, Serialize)]
@@ -34,7 +35,9 @@ pub struct Report {
     pub ratio: Option<f64>,
     pub to_move: usize,
     pub moved: usize,
+    /// Guests or, for a rollout, hosts that are not done.
     pub left: usize,
+    pub most_hosts_down: usize,
     pub lost: usize,
     /// Those of the lost that `guest recover` can bring back.
     pub saved: usize,
@@ -98,9 +101,15 @@ impl Evidence<'_> {
     fn moved_and_left(&self) -> (Vec<&Member>, Vec<&Member>) {
         let drained: HashSet<String> = self.scenario.drained_hosts().into_iter().collect();
         let (mut moved, mut left) = (Vec::new(), Vec::new());
+        // In a rollout, guests end on hosts that have had their turns.
+        let has_left: HashSet<_> = self.ended(Outcome::Committed).map(|it| &it.guest).collect();
+        let stays = |guest: &Guest| match self.ending.night {
+            Some(_) => !has_left.contains(&guest.name),
+            None => drained.contains(&guest.host),
+        };
         for (member, look) in self.members.iter().zip(&self.last_looks).filter(|it| it.0.to_move) {
             match look {
-                Some(guest) if drained.contains(&guest.host) => left.push(member),
+                Some(guest) if stays(guest) => left.push(member),
                 Some(_) => moved.push(member),
                 None => {}
             }
@@ -169,6 +178,10 @@ impl Report {
             Impact::of(&chosen.map(|(_, cost)| cost).collect::<Vec<_>>())
         };
         let load = evidence.load();
+        let night = evidence.ending.night.as_ref();
+        let limits_broken = night.map_or(Vec::new(), |night| {
+            [night.broken.clone(), night.moves_out_of_turn(&evidence.migrations)].concat()
+        });
         let copy_cpu_s: f64 = evidence.metered.iter().flatten().map(|it| it.meter.copy_cpu_s).sum();
         Self {
             drain_s,
@@ -178,7 +191,10 @@ impl Report {
                 .map(|(drain, floor)| drain / floor),
             to_move: members.iter().filter(|member| member.to_move).count(),
             moved: moved.len(),
-            left: left.len(),
+            left: night.map_or(left.len(), |Night { rollout, .. }| {
+                rollout.hosts.len() - rollout.hosts_in(TurnState::Done).count()
+            }),
+            most_hosts_down: night.map_or(scenario.drained().count(), |it| it.most_hosts_down),
             lost: evidence.last_looks.iter().filter(|look| look.is_none()).count(),
             saved: evidence.migrations.iter().filter(|it| it.landed == Some(Landed::Saved)).count(),
             committed: evidence.ended(Outcome::Committed).count(),
@@ -207,7 +223,7 @@ impl Report {
             pause_refusals: storm.refusals.clone(),
             abort_reasons: evidence.abort_reasons(),
             blockers: if drain_s.is_some() { Vec::new() } else { evidence.ending.blockers },
-            promises_broken: evidence.promises_broken,
+            promises_broken: [evidence.promises_broken, limits_broken].concat(),
         }
     }
 

@@ -105,6 +105,18 @@ async fn a_run_reports_its_drain_and_its_history_can_be_checked_again() {
     assert!(code == Some(1) && broken.any(|it| it["promise"] == "P3"), "{verdict:#}");
 }
 
+#[tokio::test]
+async fn a_rollout_reports_its_hosts_and_its_own_floor() {
+    let table = "[rollout]\nmax_hosts_down = 2\npatch_time = '500ms'\n[drain]\nhosts = 4";
+    let dir = with_scenario(&SMALL.replace("[drain]\nhosts = 2", table));
+    let report = good_report_of(&dir, "lab run it.toml --json").await;
+    let figure = |pointer| figure(&report, pointer);
+    let counts = ["/to_move", "/moved", "/committed", "/left", "/most_hosts_down", "/lost"];
+    assert_eq!(counts.map(figure), [16.0, 16.0, 24.0, 0.0, 2.0, 0.0], "{report:#}");
+    assert_eq!(figure("/floor_s"), 2.0 * (f64::from(32 << 20) / 50e6 + 0.5));
+    assert!(figure("/ratio") > 1.0 && figure("/false_silences") == 0.0, "{report:#}");
+}
+
 /// Without a storm or reboots, since a guest that is held when it moves has no blackout.
 #[tokio::test]
 async fn guests_that_run_have_a_blackout_and_sleepers_have_none() {
