@@ -52,7 +52,7 @@ impl Operator {
     }
 
     /// This excuses no loss, since the host was called safe.
-    async fn reboot(&self, host: &str) {
+    pub async fn reboot(&self, host: &str) {
         let (fleet, node) = (&self.fleet, self.fleet.host(host));
         if !fleet.profile.reboots {
             return;
@@ -64,7 +64,7 @@ impl Operator {
         fleet.stage.record(Event::Fault(Fault { node, harm, from, until }));
     }
 
-    async fn rely_on(&self, host: &str, time: Duration) {
+    pub async fn rely_on(&self, host: &str, time: Duration) {
         let (stage, until) = (&self.fleet.stage, Instant::now() + time);
         stage.mark("drain: a job patches a host");
         while Instant::now() <= until {

@@ -9,6 +9,7 @@ mod control;
 mod deletions;
 mod handoffs;
 mod repeats;
+mod rollouts;
 mod withdrawals;
 
 use std::sync::Arc;
