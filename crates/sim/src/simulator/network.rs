@@ -70,7 +70,7 @@ pub struct Wires {
     mended: Notify,
     /// The next call of this name is lost without a trace.
     doomed: Mutex<Option<&'static str>>,
-    /// So is every call of this name, until then.
+    /// So is every call that contains this text, until then.
     banned: Mutex<Option<(&'static str, Instant)>>,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
@@ -117,8 +117,8 @@ impl Wires {
     }
 
     #[cfg(test)]
-    pub fn lose_all(&self, call: &'static str, time: Duration) {
-        *self.banned.lock() = Some((call, Instant::now() + time));
+    pub fn lose_all(&self, text: &'static str, time: Duration) {
+        *self.banned.lock() = Some((text, Instant::now() + time));
     }
 
     pub fn cut(&self, cut: Cut) {
@@ -222,9 +222,9 @@ impl Plug {
     async fn exchange(self, to: Peer, request: Bytes, budget: Duration) -> Result<Option<Bytes>> {
         let Self { wires, node: from, identity, .. } = self;
         let (stage, sent) = (&wires.stage, Instant::now());
-        let is_it = |call: &str| call == method(&request);
-        let is_banned = wires.banned.lock().is_some_and(|(call, end)| is_it(call) && sent < end);
-        if is_banned || wires.doomed.lock().take_if(|call| is_it(call)).is_some() {
+        let has = |text| String::from_utf8_lossy(&request).contains(text);
+        let is_banned = wires.banned.lock().is_some_and(|(text, end)| sent < end && has(text));
+        if is_banned || wires.doomed.lock().take_if(|call| *call == method(&request)).is_some() {
             std::future::pending::<()>().await;
         }
         wires.lose_by_chance(&from, &to.address).await?;

@@ -110,7 +110,7 @@ fn a_deletion_outlives_a_ledger_from_the_middle_of_the_guests_last_move() {
         scene.delete_through(CONTROLLER).await.unwrap();
         sleep(ms(3000)).await;
         // The ledger hears of the deletion first, and then of the move.
-        scene.fault(Kind::KillHost, A, ms(4000)).await;
+        scene.fault(Kind::KillHost, A, ms(8000)).await;
         scene.fleet.wires.lose_all("question", ms(3000));
         scene.roll_back(disk).await;
         scene.assert_stays_deleted().await;

@@ -213,9 +213,10 @@ fn a_question_that_outlives_the_ledger_does_not_bring_back_a_move_that_no_host_k
 fn a_move_lands_as_saved_though_its_guest_is_recovered_before_the_ledger_has_closed_it() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Verified, move_to(B)).await;
+        // The hosts can ask each other, and the ledger cannot get the source's word.
+        scene.fleet.wires.lose_all(r#""call_off":true"#, ms(5000));
         scene.fault(Kind::PowerOff, A, ms(10)).await;
         drop(reached);
-        scene.until_migration(&id, |it| it.outcome.is_some()).await;
         while scene.operator.recover(&scene.client).await.is_err() {
             sleep(ms(1)).await;
         }
