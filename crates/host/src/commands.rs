@@ -1,6 +1,7 @@
 //! Brings a call to the copy that has the right to run, waiting out a switch-over.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -54,11 +55,25 @@ impl Host {
         request: &Request,
         deadline: Instant,
     ) -> Result<Answer> {
+        self.submit_noting(guest, request, deadline, &AtomicBool::default()).await
+    }
+
+    /// `may_have_acted` is set if a process ends with the request unanswered.
+    async fn submit_noting(
+        &self,
+        guest: GuestId,
+        request: &Request,
+        deadline: Instant,
+        may_have_acted: &AtomicBool,
+    ) -> Result<Answer> {
         if let Some(called_off) = self.call_off_snapshot(guest, request, deadline).await {
             return called_off;
         }
         self.at_owner(guest, deadline, |copy| async move {
-            copy.machine.submit(request, deadline.saturating_duration_since(Instant::now())).await
+            let budget = deadline.saturating_duration_since(Instant::now());
+            let answer = copy.machine.submit(request, budget).await;
+            may_have_acted.fetch_or(matches!(answer, Err(MachineError::Gone)), Relaxed);
+            answer
         })
         .await
     }
@@ -82,9 +97,14 @@ impl Deliver for Host {
         request: &Request,
         deadline: Instant,
     ) -> Result<Answer> {
-        match self.submit(guest, request, deadline).await {
+        let may_have_acted = AtomicBool::default();
+        match self.submit_noting(guest, request, deadline, &may_have_acted).await {
             Err(left) if left.moved_to.is_some() && request.command == Command::Withdraw => {
                 self.uplink.call(|to| Box::pin(to.withdraw(guest, request.clone()))).await
+            }
+            // What it did has gone with the guest. A controller asks there, but a client may not.
+            Err(left) if left.moved_to.is_some() && may_have_acted.load(Relaxed) => {
+                Err(Problem::unreachable(format!("{left}, before it answered")))
             }
             outcome => outcome,
         }

@@ -209,6 +209,12 @@ impl Controller {
             return record.is_undecided().then(|| Duty::WaitUntil(overdue_at(record)));
         }
         if record.decision.is_stranded() {
+            // Neither host has more to say, so what they have said must do.
+            let mut expired = record.decision.clone();
+            expired.expire();
+            if !record.is_undecided() && expired != record.decision {
+                return Some(Duty::Amend(|_, record| record.decision.expire()));
+            }
             return Some(match is_lost(&view, record) {
                 Some(_) => Duty::Amend(|view, record| {
                     is_lost(view, record).into_iter().for_each(|lost| record.decision.close(lost));

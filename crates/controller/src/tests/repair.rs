@@ -166,10 +166,11 @@ fn one_host_can_neither_take_nor_delete_a_guest_that_another_runs() {
     let claim = holding(vec![fleet.copy_of(taken, 7, Role::Owner(None))]);
     let of_b = Inventory { deleted: vec![deleted], ..claim };
     for _ in 0..2 {
-        fleet.audit("b", &of_b);
-        fleet.audit("a", &of_a);
+        for (host, inventory) in [("b", &of_b), ("a", &of_a)] {
+            fleet.audit(host, inventory);
+            assert_eq!([taken, deleted].map(|id| fleet.placement(id)), [("a", 0, Life::Live); 2]);
+        }
     }
-    assert_eq!([taken, deleted].map(|id| fleet.placement(id)), [("a", 0, Life::Live); 2]);
     let codes = |fleet: &Fleet, host| Vec::from_iter(fleet.host(host).problems().map(|it| it.code));
     assert_eq!((codes(&fleet, "a"), codes(&fleet, "b")), (vec![], vec!["second_copy".into()]));
 

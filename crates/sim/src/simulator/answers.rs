@@ -121,7 +121,7 @@ impl Operator {
         }
         let name = self.mortal_host();
         let retired = self.ask("retire", |api| async move { api.retire(&name).await }).await?.host;
-        if retired.state == HostState::Retired {
+        if retired.state == HostState::Retired && !self.fleet.storm.is_deceived() {
             self.fleet.stage.fail(format_args!("{} answers, and is retired", retired.name));
         }
         Ok(())

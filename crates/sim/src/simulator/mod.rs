@@ -90,7 +90,9 @@ fn run<F: Future<Output = ()> + Send + 'static>(
     });
     let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };
     let violations = history.check().into_iter();
-    let violations = violations.filter(|it| !is_deceived || it.promise != Promise::P2);
+    // These two go by what the ledger reports. The truth has judged P6 itself.
+    let is_reported = |promise| matches!(promise, Promise::P2 | Promise::P6);
+    let violations = violations.filter(|it| !(is_deceived && is_reported(it.promise)));
     records.failures.extend(violations.map(|violation| violation.to_string()));
     records
 }
@@ -106,6 +108,7 @@ async fn play(fleet: Arc<Fleet>) {
     let work = [(); 2].map(|()| stage.outside.spawn(operator.clone().work()));
     let jobs = [
         stage.outside.spawn(operator.clone().patch()),
+        stage.outside.spawn(operator.clone().keep_watch()),
         stage.outside.spawn(operator.clone().inquire()),
         stage.outside.spawn(operator.clone().revoke()),
         stage.outside.spawn(operator.clone().recover_eagerly()),

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::clients::{Client, Habit, PATIENCE, RETRY_AFTER};
 use super::costs::Cost;
 use super::fleet::{Fleet, GUEST_BYTES, Node};
+use super::profile::KEEP_FINISHED;
 use super::stage::note;
 
 /// The name of its token.
@@ -162,6 +163,14 @@ impl Operator {
         }
     }
 
+    /// Sees each migration of a long storm before its record is trimmed.
+    pub async fn keep_watch(self: Arc<Self>) {
+        while self.fleet.stage.is_stormy() && self.fleet.profile.storm > KEEP_FINISHED {
+            sleep(KEEP_FINISHED / 6).await;
+            drop(self.watch().await);
+        }
+    }
+
     fn limits(&self) -> (Option<Span>, Option<Span>) {
         let dice = &self.fleet.stage.dice;
         (
@@ -270,16 +279,18 @@ impl Operator {
     }
 
     pub async fn retire_the_dead(&self) -> Result<()> {
+        // One host's refusal may wait for another's retirement.
+        let mut outcome = Ok(());
         for host in self.fleet.hosts.iter().filter(|host| host.is_written_off()) {
             let name = host.name.clone();
             let what = format!("retire {name}");
             match self.ask(&what, |api| async move { api.retire(&name).await }).await {
-                Err(problem) if problem.code != Code::NotFound => return Err(problem),
+                Err(problem) if problem.code != Code::NotFound => outcome = Err(problem),
                 Err(_) => {}
                 Ok(_) => drop(self.retired.lock().insert(host.name.clone())),
             }
         }
-        Ok(())
+        outcome
     }
 
     pub async fn sees_all_hosts(&self) -> bool {

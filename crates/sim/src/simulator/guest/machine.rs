@@ -198,7 +198,13 @@ impl Machine for Handle {
 
     async fn submit(&self, request: &Request, budget: Duration) -> Result<Answer> {
         let request = request.clone();
-        self.within(budget, move |copy, deadline| copy.submit(&request, deadline)).await
+        let lag = self.process.answers_late.lock().take();
+        let answer =
+            self.within(budget, move |copy, deadline| copy.submit(&request, deadline)).await;
+        match lag {
+            Some(lag) if timeout(lag, self.gone()).await.is_ok() => Err(MachineError::Gone),
+            _ => answer,
+        }
     }
 
     async fn order(&self, order: &Order, budget: Duration) -> Result<Answer> {

@@ -29,6 +29,8 @@ pub struct Process {
     pub pid: u32,
     pub shape: Shape,
     pub gone: CancellationToken,
+    /// Its answer to the next command takes this long, while it goes on serving others.
+    pub answers_late: Mutex<Option<Duration>>,
     copy: Mutex<Copy>,
     /// The freezes in force, and the calls that wait for them to end.
     frozen: Mutex<(u32, VecDeque<Job>)>,
@@ -114,11 +116,12 @@ impl Process {
             truth.recover(&copy, ticket.attempt, ticket.generation);
         }
         truth.observe(&copy);
-        let (gone, frozen, freezes_when) = Default::default();
+        let (gone, answers_late, frozen, freezes_when) = Default::default();
         Ok(Arc::new(Self {
             pid,
             shape: shape.clone(),
             gone,
+            answers_late,
             copy: Mutex::new(copy),
             frozen,
             freezes_when,

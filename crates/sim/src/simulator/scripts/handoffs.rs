@@ -258,3 +258,15 @@ fn a_move_that_lost_its_guest_is_closed_though_its_source_changes_controllers() 
         assert_eq!(scene.end_of(&id).await.1, Landed::Lost);
     });
 }
+
+#[test]
+fn a_move_whose_source_died_sealed_aborts_though_its_destination_has_no_trace() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Sealed, unhurried(B)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(1000)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        scene.fault(Kind::PowerOff, B, ms(10)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Lost));
+    });
+}

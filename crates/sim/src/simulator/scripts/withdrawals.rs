@@ -77,3 +77,18 @@ fn a_withdrawal_outlasts_a_ledger_that_has_forgotten_the_guest() {
         scene.until_copy(A, runs).await;
     });
 }
+
+#[test]
+fn a_pause_that_leaves_with_the_guest_before_it_is_answered_is_withdrawn() {
+    play(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::FinalPause, move_to(B)).await;
+        *scene.process().answers_late.lock() = Some(ms(500));
+        let go_on = async {
+            scene.until_copy(A, is_paused).await;
+            drop(reached);
+        };
+        let (refusal, ()) = tokio::join!(biased; scene.call(A, pause()), go_on);
+        assert!(refusal.unwrap_err().outcome_unknown());
+        scene.until_copy(B, runs).await;
+    });
+}
