@@ -63,11 +63,13 @@ impl Controller {
     pub(crate) async fn spread_name(&self, guest: &GuestRecord, exists: bool) {
         let name = guest_name(&guest.facts);
         let carriers = self.carriers_of_name(name.0).into_iter();
-        let calls = carriers.filter(|(host, _)| *host != guest.host).map(|(_, peer)| {
+        // Its own host is told too, since that speaks for the name after the guest has moved on.
+        let calls = carriers.map(|(host, peer)| {
+            let is_another = host != guest.host;
             let (add_name, remove_name) = (exists.then_some(name), (!exists).then_some(name));
             let (this, offer) =
                 (self.shared(), Offer { add_name, remove_name, ..Offer::default() });
-            spawn(async move { this.offer(&peer, &[], offer).await.is_ok() })
+            spawn(async move { this.offer(&peer, &[], offer).await.is_ok() && is_another })
         });
         let calls: FuturesUnordered<_> = calls.collect();
         // A name that one carrier has kept would hold up the create's next try.

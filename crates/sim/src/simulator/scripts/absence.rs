@@ -121,3 +121,22 @@ fn a_daemon_that_cannot_read_its_notes_does_not_start_without_their_revocations(
         scene.node(A).disk.troubles.failing.fetch_sub(1, Relaxed);
     });
 }
+
+#[test]
+fn a_host_that_a_new_guest_has_left_does_not_let_an_empty_ledger_create_it_again() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.fleet.wires.lose_all("heartbeat", ms(1000));
+        let guest =
+            NewGuest { name: "h".into(), request_id: Some("create-h".into()), ..the_guest() };
+        scene.operator.create_as(guest).await.unwrap();
+        let id = scene.start(NewMigration { guest: "h".into(), ..move_to(B) }).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        for host in [B, "h2"] {
+            scene.fault(Kind::KillHost, host, ms(20_000)).await;
+        }
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(10_000)).await;
+        assert!(scene.operator.repeat_create("h").await.unwrap_err().retryable);
+    });
+}
