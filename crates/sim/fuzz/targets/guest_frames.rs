@@ -4,8 +4,9 @@
 use std::io::{ErrorKind, Write};
 use std::os::unix::net::UnixStream;
 
+use stillpoint_machine::encoding;
 use stillpoint_process::frame::Inbox;
-use stillpoint_process::protocol::{Call, Reply};
+use stillpoint_process::protocol::{Numbered, Outcome, decode_call};
 
 libfuzzer_sys::fuzz_target!(|input: (bool, Vec<&[u8]>)| {
     let (as_calls, pieces) = input;
@@ -15,10 +16,10 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<&[u8]>)| {
     for piece in pieces {
         writer.write_all(piece).unwrap();
         let error = loop {
-            let taken = match as_calls {
-                true => inbox.next::<Call>(&reader).map(drop),
-                false => inbox.next::<Reply>(&reader).map(drop),
-            };
+            let taken = inbox.next(&reader).map(|body| match as_calls {
+                true => drop(decode_call(body)),
+                false => drop(encoding::decode::<Numbered<Outcome>>(body)),
+            });
             if let Err(error) = taken {
                 break error;
             }

@@ -70,10 +70,10 @@ impl Operator {
             let concern = guest.as_deref().map_or(Concern::Fleet, Concern::Guest);
             door.service.check_token(TOKEN, concern, due).await
         });
-        let verdict = verdict.await;
+        let verdict = verdict.await.ok();
         note!(stage, "thief <- {} {verdict:?}", controller.name);
         stage.mark("token: a revoked one is shown");
-        matches!(verdict, Ok(Ok(())))
+        matches!(verdict, Some(Ok(())))
     }
 
     /// A node that has yet to hear of the revocation, although a living host has it.
