@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_runstate::RunState;
 use utoipa::ToSchema;
 
-use crate::{Limit, Problem, Rate, Size, Span};
+use crate::{Limit, Problem, Rate, Rules, Size, Span, Spread};
 
 pub const VCPUS: std::ops::RangeInclusive<u16> = 2..=64;
 pub const MEMORY_BYTES: std::ops::RangeInclusive<u64> = 1 << 20..=1 << 40;
@@ -99,6 +99,25 @@ pub struct NewGuest {
     /// `running` by default. A guest that starts `paused` has one hold, which never lapses.
     pub state: Option<GuestState>,
     pub request_id: Option<String>,
+    // The rules are spelt out, since `flatten` would hide which key is wrong.
+    /// For selecting guests.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
+    /// Labels that its host must have.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub requires: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spread: Option<Spread>,
+    /// It is never moved, and blocks a drain by name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pinned: bool,
+    /// No move of it gets a higher limit on its blackout.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_blackout: Option<Span>,
+    /// The least share of its speed that a throttle leaves it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 0, maximum = 1)]
+    pub min_progress: Option<f64>,
     /// Set by a restore: the snapshot on `host` that supplies memory and workload.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore)]
@@ -121,10 +140,22 @@ impl NewGuest {
             host: None,
             state: None,
             request_id: None,
+            labels: BTreeMap::new(),
+            requires: BTreeMap::new(),
+            spread: None,
+            pinned: false,
+            max_blackout: None,
+            min_progress: None,
             snapshot: None,
             workload: Workload::default(),
             unknown: BTreeMap::new(),
         }
+    }
+
+    pub fn rules(&self) -> Rules {
+        let Self { labels, requires, spread, pinned, max_blackout, min_progress, .. } =
+            self.clone();
+        Rules { labels, requires, spread, pinned, max_blackout, min_progress }
     }
 
     pub fn check(&self) -> Result<(), Problem> {
@@ -144,6 +175,7 @@ impl NewGuest {
         if self.state == Some(GuestState::Lost) {
             return Err(Problem::invalid("state is running, paused or suspended"));
         }
+        self.rules().check()?;
         self.workload.check()
     }
 }
@@ -191,6 +223,12 @@ pub struct Guest {
     /// For a lost guest, the snapshot of its last copy, from which it can be recovered.
     #[serde(default)]
     pub rescued: Option<String>,
+    #[serde(flatten)]
+    pub rules: Rules,
+    /// A rule that it breaks where it is now, because rules or labels have changed since it got
+    /// there. Only a controller can tell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub broken_rule: Option<String>,
 }
 
 /// A guest as the ledger knows it. Listing asks no host.
@@ -207,6 +245,11 @@ pub struct GuestSummary {
     pub rescued: Option<String>,
     /// The migration that is under way, if any.
     pub migration: Option<String>,
+    #[serde(flatten)]
+    pub rules: Rules,
+    /// A rule that it breaks where it is now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub broken_rule: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -32,6 +32,11 @@ pub struct Host {
     pub memory_bytes: u64,
     pub used_bytes: u64,
     pub reserved_bytes: u64,
+    /// The most that it offers. Null if it has no limit.
+    #[serde(default)]
+    pub vcpus: Option<u32>,
+    #[serde(default)]
+    pub used_vcpus: u32,
     pub guests: u32,
     /// Null if the link has no limit.
     pub link_bytes_s: Option<u64>,

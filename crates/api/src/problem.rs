@@ -21,7 +21,9 @@ pub enum Code {
     NotFound,
     AlreadyExists,
     AlreadyMigrating,
+    /// No host, or not the named one, has the room or would keep the guest's rules.
     NoCapacity,
+    Pinned,
     /// A rollout's host is not at that step of its turn.
     NotReady,
     TooLate,
@@ -53,6 +55,7 @@ impl Code {
             | Self::AlreadyExists
             | Self::AlreadyMigrating
             | Self::NoCapacity
+            | Self::Pinned
             | Self::NotReady
             | Self::TooLate
             | Self::TooOld => 409,

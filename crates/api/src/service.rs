@@ -87,6 +87,8 @@ pub struct Filter {
     pub drain: Option<String>,
     /// Only what has this `state`, `phase` or `outcome`.
     pub state: Option<String>,
+    /// Only the guests or hosts that have all these labels, as `KEY=VALUE,KEY=VALUE`.
+    pub label: Option<String>,
     /// Migrations only: reverses their order.
     pub oldest_first: Option<bool>,
     /// The `next` of the page before.
@@ -94,6 +96,19 @@ pub struct Filter {
     /// The most items in the page. By default, all of them.
     #[param(minimum = 1)]
     pub limit: Option<u32>,
+}
+
+impl Filter {
+    /// A test of whether labels have all that `label` asks for.
+    pub fn label_test(&self) -> Result<impl Fn(&Labels) -> bool> {
+        let terms = self.label.iter().flat_map(|terms| terms.split(','));
+        let wanted: Option<Vec<_>> = terms.map(|term| term.split_once('=')).collect();
+        let wanted =
+            wanted.ok_or_else(|| Problem::invalid("write label as KEY=VALUE,KEY=VALUE"))?;
+        Ok(move |labels: &Labels| {
+            wanted.iter().all(|(key, value)| labels.get(*key).is_some_and(|has| has == value))
+        })
+    }
 }
 
 /// Part of a list. In JSON the items stand under the list's own name, such as `hosts`.
@@ -120,6 +135,7 @@ pub trait FleetService: GuestService + RolloutService {
     ) -> Result<Guest>;
     /// `guest` is a name or an id.
     async fn recover_guest(&self, guest: &str, order: Recover) -> Result<Guest>;
+    async fn change_guest(&self, guest: &str, change: GuestChange) -> Result<Guest>;
     async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>>;
 
     async fn migrate(&self, migration: NewMigration) -> Result<Migration>;
@@ -137,11 +153,15 @@ pub trait FleetService: GuestService + RolloutService {
     async fn cordon(&self, host: &str, new: NewCordon, caller: &str) -> Result<Cordoned>;
     async fn uncordon(&self, host: &str, which: Uncordon, caller: &str) -> Result<Host>;
     async fn host(&self, host: &str) -> Result<Host>;
+    async fn change_host(&self, host: &str, change: HostChange) -> Result<Host>;
     async fn retire(&self, host: &str) -> Result<Retirement>;
     async fn excuse(&self, host: &str) -> Result<Host>;
     /// Ends a retirement. Revoke the retired machine's certificates first.
     async fn reinstate(&self, host: &str) -> Result<()>;
     async fn host_stats(&self, host: &str) -> Result<HostStats>;
+
+    async fn change_rack(&self, rack: &str, change: RackChange) -> Result<Rack>;
+    async fn racks(&self) -> Result<RackList>;
 
     async fn snapshots(&self, filter: Filter) -> Result<SnapshotList>;
     async fn snapshot(&self, id: &str) -> Result<Snapshot>;

@@ -32,6 +32,7 @@ mod recovery;
 mod request;
 mod rollouts;
 mod service;
+mod settings;
 mod store;
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,6 @@
 //! The ledger's values, which are stored as JSON.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ pub use crate::drains::record::{DrainRecord, Ending, Turns};
 pub use crate::hosts::mark::Mark;
 use crate::hosts::ownership::Dispute;
 use crate::key::Seat;
+use crate::request::Served;
 
 /// The version of everything in this file. A controller refuses a ledger with a higher one, and
 /// raises a lower one, whose records it must therefore still read.
@@ -93,11 +94,22 @@ pub struct GuestRecord {
     /// For a lost guest, the snapshot of its last copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,
+    /// For a lost guest, the hosts on which a recovery may be starting it. Each keeps its room.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub recovering_on: BTreeSet<String>,
 }
 
 impl GuestRecord {
     pub fn new(facts: GuestFacts, host: String, generation: u64, life: Life) -> Self {
-        Self { facts, host, generation, life, dispute: None, rescued: None }
+        Self {
+            facts,
+            host,
+            generation,
+            life,
+            dispute: None,
+            rescued: None,
+            recovering_on: BTreeSet::new(),
+        }
     }
 }
 
@@ -106,6 +118,8 @@ impl GuestRecord {
 pub struct RulesRecord {
     pub stamp: Stamp,
     pub rules: Rules,
+    #[serde(default, skip_serializing_if = "Served::is_empty")]
+    pub served: Served,
 }
 
 /// It stays when the uplink is cleared, so that an older copy cannot set that again.
@@ -113,6 +127,8 @@ pub struct RulesRecord {
 pub struct RackRecord {
     pub stamp: Stamp,
     pub uplink_bytes_s: Option<u64>,
+    #[serde(default)]
+    pub served: Served,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
 use stillpoint_wire::Entropy;
 
 use crate::key::{Key, hash};
@@ -35,6 +36,25 @@ impl FreshId {
         if self.has_request {
             edit.touch(Key::name_guard((self.value >> 64) as u64));
         }
+    }
+}
+
+/// Hashes of the last few requests that changed a record, so that a late repeat of one does not
+/// undo a later one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Served(Vec<u64>);
+
+impl Served {
+    const REMEMBERED: usize = 8;
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// None for a repeat.
+    pub fn and(&self, request: u64) -> Option<Self> {
+        let kept = &self.0[self.0.len().saturating_sub(Self::REMEMBERED - 1)..];
+        (!self.0.contains(&request)).then(|| Self([kept, &[request]].concat()))
     }
 }
 

@@ -51,6 +51,10 @@ impl FleetService for Controller {
         self.admitted(self.recover(guest, order)).await
     }
 
+    async fn change_guest(&self, guest: &str, change: GuestChange) -> Result<Guest> {
+        self.admitted(self.set_rules(guest, change)).await
+    }
+
     async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
         self.admitted(self.list_guests(filter)).await
     }
@@ -101,6 +105,18 @@ impl FleetService for Controller {
 
     async fn host(&self, host: &str) -> Result<Host> {
         self.admitted(async { self.caught_up().await.and_then(|()| self.show_host(host)) }).await
+    }
+
+    async fn change_host(&self, host: &str, change: HostChange) -> Result<Host> {
+        self.admitted(self.set_host(host, change)).await
+    }
+
+    async fn change_rack(&self, rack: &str, change: RackChange) -> Result<Rack> {
+        self.admitted(self.set_uplink(rack, change)).await
+    }
+
+    async fn racks(&self) -> Result<RackList> {
+        self.admitted(self.list_racks()).await
     }
 
     async fn excuse(&self, host: &str) -> Result<Host> {

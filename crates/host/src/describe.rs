@@ -25,7 +25,10 @@ impl Host {
     pub(crate) async fn show_guest(&self, guest: GuestId, deadline: Instant) -> Result<Guest> {
         self.at_owner(guest, deadline, |copy| async move {
             let status = owners_status(&copy).await?;
-            Ok(describe(&self.config.name, copy.machine.shape(), copy.machine.pid(), status))
+            let shown =
+                describe(&self.config.name, copy.machine.shape(), copy.machine.pid(), status);
+            let rules = self.registry.lock().notes.record.rules(guest).unwrap_or_default();
+            Ok(Guest { rules, ..shown })
         })
         .await
     }
@@ -96,6 +99,8 @@ fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status
         reboots: state.reboots,
         moves: runstate::moves_of(state.generation),
         rescued: None,
+        rules: Default::default(),
+        broken_rule: None,
     }
 }
 

@@ -101,6 +101,7 @@ impl Host {
             entropy,
             snapshots,
         });
+        host.follow_link_setting();
         host.adopt(adopted, marks)?;
         spawn(host.clone().keep_notes());
         spawn(host.clone().resume_withdrawals());

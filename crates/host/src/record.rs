@@ -44,6 +44,15 @@ impl Notes {
 }
 
 impl Host {
+    pub(crate) fn follow_link_setting(&self) {
+        // Under the lock, so that of two changes the later one stands.
+        let registry = self.registry.lock();
+        self.config.link.set_limit(match registry.notes.record.link(&self.config.name) {
+            Some(limit) => limit.0.map(|rate| rate.0),
+            None => self.config.facts.link_bytes_s,
+        });
+    }
+
     pub(crate) async fn exchange_record(&self, offer: Offer) -> Result<Holdings> {
         let (name, durably) = (&self.config.name, offer.durably);
         let (holdings, edition, is_stored) = self.update(|registry| {
@@ -53,6 +62,7 @@ impl Host {
             notes.edition += u64::from(holdings.digests != before);
             (holdings, notes.edition, registry.stored_notes.edition == notes.edition)
         });
+        self.follow_link_setting();
         if !is_stored {
             self.notes_changed.notify_one();
         }

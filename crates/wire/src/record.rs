@@ -1,11 +1,13 @@
 //! The signed record: what hosts carry, so that a ledger that forgets can be given it back.
 //!
 //! Controllers sign each entry, and of two versions the higher wins. A host reads only its own
-//! entry's `cordoned`, and the subjects of revocations.
+//! entry's `cordoned` and `link`, its guests' rules, and the subjects of revocations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use stillpoint_api::{Limit, Rate, Rules};
+use stillpoint_handoff::GuestId;
 use twox_hash::XxHash3_64;
 
 use crate::Signed;
@@ -18,6 +20,10 @@ pub const MAX_BATCH_BYTES: usize = 2 << 20;
 
 pub fn host_subject(name: &str) -> String {
     format!("host/{name}")
+}
+
+pub fn rules_subject(guest: GuestId) -> String {
+    format!("rules/{guest}")
 }
 
 /// An entry of a higher rank wins, whatever its stamp. A host's rank is odd while it is retired.
@@ -36,6 +42,9 @@ pub struct Entry {
     /// In a host's entry: it refuses new guests, even those that were sent before the cordon.
     #[serde(default)]
     pub cordoned: bool,
+    /// In a host's entry: the limit that overrides its daemon's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link: Option<Limit<Rate>>,
 }
 
 impl Entry {
@@ -143,6 +152,7 @@ struct Held {
     signed: Signed<Entry>,
     label: Label,
     cordoned: bool,
+    link: Option<Limit<Rate>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -190,6 +200,20 @@ impl Carried {
 
     pub fn is_retired(&self, host: &str) -> bool {
         self.entries.get(&host_subject(host)).is_some_and(|own| own.label.version.rank % 2 == 1)
+    }
+
+    pub fn link(&self, host: &str) -> Option<Limit<Rate>> {
+        self.entries.get(&host_subject(host))?.link
+    }
+
+    /// None for a guest that has none.
+    pub fn rules(&self, guest: GuestId) -> Option<Rules> {
+        #[derive(Deserialize)]
+        struct Value {
+            rules: Rules,
+        }
+        let entry = self.entries.get(&rules_subject(guest))?.signed.unverified()?;
+        Some(serde_json::from_str::<Value>(&entry.value).ok()?.rules)
     }
 
     pub fn is_revoked(&self, token_id: &str) -> bool {
@@ -242,7 +266,8 @@ impl Carried {
         self.remove(&entry.subject);
         let label = entry.label();
         *self.sum_for(&entry.subject) ^= label.digest;
-        self.entries.insert(entry.subject, Held { signed, label, cordoned: entry.cordoned });
+        let Entry { subject, cordoned, link, .. } = entry;
+        self.entries.insert(subject, Held { signed, label, cordoned, link });
     }
 
     fn remove(&mut self, subject: &str) {

@@ -15,7 +15,7 @@ use super::rules::{Move, check_times, is_movable};
 use crate::Controller;
 use crate::key::{Key, Pool};
 use crate::paging::{split_cursor, wanted_state};
-use crate::placement::{Place, Wish, check_takes};
+use crate::placement::{Demand, Place, Wish, check_takes};
 use crate::records::{AttemptRecord, Life};
 use crate::request::{FreshId, reused};
 use crate::store::Edit;
@@ -28,6 +28,11 @@ const OUTCOME_PATIENCE: Duration = Duration::from_millis(100);
 
 /// How long a call waits for hosts to act on a verdict.
 const SETTLING: Duration = Duration::from_secs(1);
+
+const GLANCE: Duration = Duration::from_millis(5);
+
+/// How many destinations are tried when the caller named none.
+const MAX_HOSTS: usize = 3;
 
 /// A longer page of a list asks no source, and shows every undecided attempt as `preparing`.
 const MAX_ASKED: usize = 200;
@@ -119,30 +124,62 @@ impl Controller {
     pub(crate) async fn start_migration(&self, order: NewMigration) -> Result<Migration> {
         check_times(order.deadline.map(|span| span.0), order.max_blackout.map(|span| span.0))?;
         self.caught_up().await?;
+        // The attempts whose destinations have refused the guest, and those hosts.
+        let mut refusals: Vec<(AttemptId, String)> = Vec::new();
+        let id = loop {
+            let (id, is_new) = match (self.record_soon(&order, &refusals).await, refusals.last()) {
+                (Ok(recorded), _) => recorded,
+                (Err(problem), Some((last, _))) if !problem.outcome_unknown() => break *last,
+                (Err(problem), _) => return Err(problem),
+            };
+            if !is_new || order.to.is_some() || refusals.len() + 1 == MAX_HOSTS {
+                break id;
+            }
+            match self.refuser_of(id).await {
+                Some(host) => refusals.push((id, host)),
+                None => break id,
+            }
+        };
+        self.find(&id.to_string(), describe)
+    }
+
+    /// The attempt, and whether this call has recorded it.
+    async fn record_soon(
+        &self,
+        order: &NewMigration,
+        refusals: &[(AttemptId, String)],
+    ) -> Result<(AttemptId, bool)> {
         let fresh = FreshId::new(order.request_id.as_deref(), &self.entropy);
         let began = Instant::now();
         loop {
-            match self
-                .transact_for_client(|edit| {
-                    self.record_order(
-                        edit,
-                        &order,
-                        fresh,
-                        Instant::now() < began + OUTCOME_PATIENCE,
-                    )
-                })
-                .await
-            {
-                Ok(id) => return self.find(&id.to_string(), describe),
+            let record = |edit: &mut Edit| {
+                let may_wait = Instant::now() < began + OUTCOME_PATIENCE;
+                self.record_order(edit, order, fresh, refusals, may_wait)
+            };
+            match self.transact_for_client(record).await {
+                Ok(id) => return Ok((id, id == AttemptId(fresh.value))),
                 // The caller may have seen the last verdict before the hosts have acted on it.
                 Err(problem)
                     if problem.code == Code::SwitchingOver && Instant::now() < began + SETTLING =>
                 {
-                    sleep(Duration::from_millis(5)).await;
+                    sleep(GLANCE).await;
                 }
                 Err(problem) => return Err(problem),
             }
         }
+    }
+
+    /// The attempt's destination, if that soon refuses to prepare for the guest.
+    async fn refuser_of(&self, id: AttemptId) -> Option<String> {
+        let give_up = Instant::now() + SETTLING;
+        while self.launching.lock().contains(&id) && Instant::now() < give_up {
+            sleep(GLANCE).await;
+        }
+        let view = self.store.view();
+        let record = view.attempts.get(&id)?;
+        let is_refused = record.blame == Some(Side::Destination)
+            && record.decision.verdict() == Some(Verdict::Aborted);
+        is_refused.then(|| record.ticket().to.clone())
     }
 
     fn record_order(
@@ -150,10 +187,14 @@ impl Controller {
         edit: &mut Edit,
         order: &NewMigration,
         fresh: FreshId,
+        refusals: &[(AttemptId, String)],
         may_wait: bool,
     ) -> Result<AttemptId> {
         let view = edit.view;
-        if let Some((id, first)) = view.attempts.range(fresh.siblings(AttemptId)).next() {
+        let earlier = view.attempts.range(fresh.siblings(AttemptId));
+        let earlier = earlier.filter(|(id, _)| refusals.iter().all(|(refused, _)| refused != *id));
+        let rank = |it: &AttemptRecord| (it.blame != Some(Side::Destination), it.recorded_ms);
+        if let Some((id, first)) = earlier.max_by_key(|(_, record)| rank(record)) {
             let guest = &first.attempt.guest;
             let same_guest = guest.name == order.guest || order.guest.parse() == Ok(guest.id);
             let same = same_guest && order.to.as_ref().is_none_or(|to| *to == first.ticket().to);
@@ -180,6 +221,12 @@ impl Controller {
         if order.to.as_ref() == Some(&from.name) {
             return Err(Problem::invalid(format!("{name} is already on {}", from.name)));
         }
+        match view.check_may_move(guest) {
+            Err(wait) if wait.code == Code::AlreadyMigrating && may_wait => {
+                return Err(Problem::new(Code::SwitchingOver, wait));
+            }
+            judged => judged?,
+        }
         if !from.is_usable() {
             return Err(Problem::unsent(format!("{name} is on {}, which is silent", from.name)));
         }
@@ -195,16 +242,21 @@ impl Controller {
                 format!("{what} has as many migrations as its limit allows"),
             )
         };
+        let demand = Demand::of(view, &guest.facts)?;
+        let has_refused = |name: &str| refusals.iter().any(|(_, host)| host == name);
         let to = match &order.to {
-            Some(to) => check_takes(self.host_named(view, to)?, bytes)?,
-            None => match Wish::new(bytes, self.entropy.draw())
+            Some(to) => check_takes(self.host_named(view, to)?, &demand)?,
+            None => match Wish::of(&demand, self.entropy.draw()).shunning(&has_refused)
                 .leaving(from, limits.per_destination)
                 .place(view)
             {
-                Place::At(host) => host,
+                Place::At(host) if !has_refused(&host.name) => host,
                 Place::Busy => return Err(at_limit("every host with room")),
-                Place::NoRoom => {
-                    let detail = format!("no other host has {} free for {name}", Size(bytes));
+                Place::At(_) | Place::NoRoom => {
+                    let others = view.hosts.values().filter(|host| host.name != from.name);
+                    let detail = demand.obstacles(others).unwrap_or_else(|| {
+                        format!("no other host has {} free for {name}", Size(bytes))
+                    });
                     return Err(Problem::new(Code::NoCapacity, detail));
                 }
             },

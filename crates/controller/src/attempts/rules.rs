@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, DEFAULT_MAX_BLACKOUT, Problem, Progress, Result, default_deadline};
+use stillpoint_api::{Code, DEFAULT_MAX_BLACKOUT, Problem, Progress, Result};
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Landing, Mark, Side, Ticket, Verdict};
 use stillpoint_wire::{Attempt, Report};
 
@@ -65,6 +65,8 @@ impl Edit<'_> {
 pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) {
     let (facts, from, to) = (&step.guest.facts, &step.guest.host, &step.to.name);
     edit.require(Key::Guest(facts.id));
+    let rules = edit.view.rules.of(facts.id);
+    edit.guard_rules(facts.id, rules);
     for name in [from, to] {
         edit.touch(Key::HostGuard(name.clone()));
         edit.require(Key::Mark(name.clone()));
@@ -80,10 +82,13 @@ pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) {
         to: to.clone(),
         generation: step.guest.generation,
     };
+    let blackouts = [step.max_blackout, rules.max_blackout.map(|span| span.0)];
     let terms = Terms {
         drain: step.drain,
-        deadline: step.deadline.unwrap_or_else(|| default_deadline(facts.memory_bytes)),
-        max_blackout: step.max_blackout.unwrap_or(DEFAULT_MAX_BLACKOUT),
+        deadline: step.deadline.unwrap_or_else(|| {
+            edit.view.default_deadline(facts.memory_bytes, &edit.view.hosts[from], step.to)
+        }),
+        max_blackout: blackouts.into_iter().flatten().min().unwrap_or(DEFAULT_MAX_BLACKOUT),
         shares_link: step.shares_link,
         starter,
         source_boot: edit.view.hosts[from].boot().unwrap_or(0),

@@ -17,6 +17,7 @@ use super::traffic::Traffic;
 use crate::Limits;
 use crate::attempts::is_movable;
 use crate::key::Key;
+use crate::placement::Demand;
 use crate::records::{AttemptRecord, DrainId, DrainRecord, GuestRecord};
 use crate::view::{HostEntry, View};
 
@@ -76,6 +77,7 @@ impl<'a> Chooser<'a> {
             let stuck =
                 || stuck::of_guest(view, source, id, now).filter(|_| !is_movable(view, guest));
             let reason = (view.rules.of(id).pinned.then(|| PINNED.to_owned()))
+                .or_else(|| Demand::of(view, &guest.facts).err().map(|doubt| doubt.detail))
                 .or(refusal)
                 .or_else(stuck)
                 .or_else(|| setback?.blocker(now));
@@ -168,7 +170,7 @@ impl<'a> Chooser<'a> {
         if to.inbound >= asked.unwrap_or(u32::MAX).min(self.limits.per_destination)
             || guards.iter().any(self.is_claimed)
             || view.check_now(guest, to).is_err()
-            || view.is_group_moving(guest.facts.id)
+            || view.must_await_group(guest)
         {
             return Way::Busy;
         }

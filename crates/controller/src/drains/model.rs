@@ -117,7 +117,7 @@ impl Model {
             }
         }
         for group in groups {
-            let planned = |id| view.steps_of(id).map(move |(_, step)| (id, &step.to));
+            let planned = |id| view.steps_of(id).map(move |(_, step)| (id, &*step.to));
             for (id, name) in view.places_of(group).chain(view.rules.group(group).flat_map(planned))
             {
                 let Some(host) = model.index(name) else { continue };

@@ -18,7 +18,7 @@ use super::rations::{Rations, Stripe};
 use crate::Controller;
 use crate::attempts::Move;
 use crate::chores::Alarm;
-use crate::key::{Key, Pool, Seat, hash};
+use crate::key::{Key, Pool, Seat};
 use crate::records::{DrainId, Status};
 use crate::store::{Begun, Edit, Pending};
 use crate::view::HostEntry;
@@ -304,10 +304,6 @@ impl Mover {
         };
         outlook.note_move();
         edit.require(Key::Evacuation(name.to_owned()));
-        edit.require(Key::Rules(guest));
-        view.spread_of(guest)
-            .into_iter()
-            .for_each(|it| edit.touch(Key::name_guard(hash(it.group))));
         view.uplink_guards(&view.guests[&guest].host, &to).for_each(|guard| edit.touch(guard));
         let step = Move {
             id: AttemptId(controller.entropy.draw()),

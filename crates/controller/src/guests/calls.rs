@@ -97,11 +97,11 @@ impl Controller {
         })
     }
 
-    pub(super) async fn show_guest(&self, id: GuestId, deadline: Instant) -> Result<Guest> {
+    pub(crate) async fn show_guest(&self, id: GuestId, deadline: Instant) -> Result<Guest> {
         let call = |peer, budget| async move { self.host_client(&peer, budget).show(id).await };
         let problem = match self.follow(id, deadline, call).await {
             Err(problem) if problem.code == Code::Lost => problem,
-            outcome => return outcome,
+            outcome => return outcome.map(|guest| self.with_rules(id, guest)),
         };
         let view = self.store.view();
         let guest = view.guests.get(&id).ok_or(problem)?;
@@ -121,6 +121,8 @@ impl Controller {
             reboots: 0,
             moves: stillpoint_runstate::moves_of(guest.generation),
             rescued: rescued(&view, guest),
+            rules: view.rules.of(id).clone(),
+            broken_rule: None,
         })
     }
 
@@ -138,6 +140,7 @@ impl Controller {
                 Some(guest) => set_life(edit, guest, Life::Deleted),
                 None => {}
             }
+            edit.forget_rules(id);
             Ok(())
         });
         // A host reports its deletions until the ledger has noted them.

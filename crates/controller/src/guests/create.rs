@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Guest, GuestState, NewGuest, Problem, Result, Size};
+use stillpoint_api::{Code, Guest, GuestState, NewGuest, Problem, Result, Rules, Size};
 use stillpoint_handoff::GuestId;
 use stillpoint_wire::{COMMAND_BUDGET, GuestFacts};
 use tokio::time::Instant;
@@ -11,8 +11,8 @@ use super::time_to_fill;
 use crate::Controller;
 use crate::hosts::repair::set_life;
 use crate::key::{Key, hash};
-use crate::placement::{Place, Wish, check_takes};
-use crate::records::{GuestRecord, Life};
+use crate::placement::{Demand, Place, Wish, check_takes};
+use crate::records::{GuestRecord, Life, RulesRecord};
 use crate::request::{FreshId, reused};
 use crate::store::Edit;
 use crate::view::View;
@@ -118,32 +118,32 @@ impl Controller {
                 format!("there is already a guest named {:?}, on {}", new.name, other.host);
             return Err(Problem::new(Code::AlreadyExists, detail));
         }
+        let (id, rules) = (GuestId(fresh.value), new.rules());
+        let facts =
+            GuestFacts { id, name: new.name.clone(), vcpus: new.vcpus, memory_bytes: new.memory.0 };
+        view.check_may_join(id, &rules)?;
+        let demand = Demand::new(view, &facts, &rules)?;
         let host = match &new.host {
-            Some(name) => check_takes(self.host_named(view, name)?, new.memory.0)?,
+            Some(name) => check_takes(self.host_named(view, name)?, &demand)?,
             None => {
                 let has_refused = |name: &str| refusers.iter().any(|refuser| refuser == name);
-                match Wish::new(new.memory.0, self.entropy.draw())
-                    .shunning(&has_refused)
-                    .place(view)
-                {
+                match Wish::of(&demand, self.entropy.draw()).shunning(&has_refused).place(view) {
                     Place::At(host) => host,
-                    Place::Busy | Place::NoRoom => {
-                        let detail =
-                            format!("no host that takes guests has {} free", Size(new.memory.0));
-                        return Err(Problem::new(Code::NoCapacity, detail));
-                    }
+                    Place::Busy | Place::NoRoom => return Err(demand.fits_nowhere(view)),
                 }
             }
         };
-        let id = GuestId(fresh.value);
-        let facts =
-            GuestFacts { id, name: new.name.clone(), vcpus: new.vcpus, memory_bytes: new.memory.0 };
         let record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
         fresh.guard(edit);
         edit.touch(Key::name_guard(hash(&new.name)));
         edit.touch(Key::HostGuard(host.name.clone()));
         edit.require(Key::Mark(host.name.clone()));
         edit.put(Key::Guest(id), &record);
+        if rules != Rules::default() {
+            edit.guard_rules(id, &rules);
+            let (stamp, served) = (view.next_stamp(self.wall_ms()), Default::default());
+            edit.put(Key::Rules(id), &RulesRecord { stamp, rules: rules.clone(), served });
+        }
         Ok(Claim::Taken(record))
     }
 
@@ -170,8 +170,14 @@ impl Controller {
         self.spread_name(record, true).await;
         let budget = deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
         let first_epoch = self.first_epoch(&new.name);
-        let call = self.host_client(&peer, budget).create(id, new.clone(), first_epoch);
-        let outcome = self.unless_silent(&record.host, budget, call).await;
+        let outcome = async {
+            if new.rules() != Rules::default() {
+                self.entrust_rules(id).await?;
+            }
+            let call = self.host_client(&peer, budget).create(id, new.clone(), first_epoch);
+            self.unless_silent(&record.host, budget, call).await
+        };
+        let outcome = outcome.await;
         if outcome.as_ref().is_err_and(Problem::outcome_unknown) {
             return outcome;
         }
@@ -181,7 +187,10 @@ impl Controller {
         let noted = self.store.transact(|edit| {
             match (edit.view.guests.get(&id).map(|known| known.life), &outcome) {
                 (None | Some(Life::Starting), Ok(_)) => set_life(edit, record, Life::Live),
-                (Some(Life::Starting), Err(_)) => edit.delete(Key::Guest(id)),
+                (Some(Life::Starting), Err(_)) => {
+                    edit.delete(Key::Guest(id));
+                    edit.forget_rules(id);
+                }
                 _ => {}
             }
             Ok(())
@@ -190,7 +199,7 @@ impl Controller {
         let noted = noted.await.map_err(|problem| {
             Problem::unreachable(format!("the guest has started, but is not recorded: {problem}"))
         });
-        outcome.and_then(|guest| noted.map(|()| guest))
+        outcome.and_then(|guest| noted.map(|()| self.with_rules(id, guest)))
     }
 
     /// None if the earlier delivery came to nothing, and its record is gone.

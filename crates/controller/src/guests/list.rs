@@ -24,6 +24,8 @@ fn summarize(view: &View, guest: &Stored<GuestRecord>) -> GuestSummary {
         lost: view.is_lost(guest),
         rescued: crate::hosts::rescues::rescued(view, guest),
         migration: under_way.map(|record| record.ticket().attempt.to_string()),
+        rules: view.rules.of(guest.facts.id).clone(),
+        broken_rule: view.broken_rule(guest),
     }
 }
 
@@ -47,6 +49,7 @@ fn shortlist(view: &View, filter: &Filter) -> Option<Vec<GuestId>> {
 impl Controller {
     pub(crate) async fn list_guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
         let state = wanted_state(&filter, &STATES)?;
+        let has_labels = filter.label_test()?;
         self.caught_up().await?;
         let is_wanted = |guest: &GuestSummary| {
             filter.host.as_ref().is_none_or(|host| *host == guest.host)
@@ -67,7 +70,10 @@ impl Controller {
             pager.fill(
                 few.as_ref().unwrap_or(&view.names).range((start, Bound::Unbounded)),
                 |(name, id)| format!("{name}.{id}"),
-                |(_, id)| Some(summarize(view, &view.guests[id])).filter(is_wanted),
+                |(_, id)| {
+                    let is_selected = has_labels(&view.rules.of(*id).labels);
+                    is_selected.then(|| summarize(view, &view.guests[id])).filter(is_wanted)
+                },
             );
             Ok(())
         });

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use stillpoint_api::{Code, Guest, Problem, Recover, Result, Size, snapshot_host};
+use stillpoint_api::{Code, Guest, Problem, Recover, Result, snapshot_host};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{moves_of, recovered_generation};
 use stillpoint_wire::{COMMAND_BUDGET, Recovery, RescueReport, Traces};
@@ -18,8 +18,9 @@ use super::snapshots::HOSTS_AT_ONCE;
 use super::time_to_fill;
 use crate::Controller;
 use crate::key::Key;
-use crate::placement::{Place, Wish, check_takes};
+use crate::placement::{Demand, Place, Wish, check_takes, pinned};
 use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
 
 const ASK_BUDGET: Duration = Duration::from_secs(3);
 /// How many hosts are tried when the caller named none.
@@ -103,30 +104,39 @@ impl Controller {
         };
         let request_id =
             order.request_id.clone().unwrap_or_else(|| self.entropy.draw::<u128>().to_string());
-        let mut refusers = Vec::new();
+        let (mut refusers, mut last) = (Vec::new(), None);
         loop {
             let Some(choice) = self.choose_rescue(id, &order, &request_id).await? else {
                 return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
             };
             let Choice { keeper, rescue, claimed, generation } = choice;
-            let to = self.host_for(&rescue, &keeper, order.host.as_deref(), &refusers)?;
-            let (peer, request_id) = (self.peer_named(&keeper)?, request_id.clone());
+            let named = order.host.as_deref();
+            let reserve = |edit: &mut Edit| self.reserve_host(edit, id, &keeper, named, &refusers);
+            let peer = self.peer_named(&keeper)?;
+            // The last host's cause says more than that no other host has room.
+            let to = self.transact_for_client(reserve).await.map_err(|it| last.unwrap_or(it))?;
+            let request_id = request_id.clone();
             let recovery = Recovery { rescue, keeper: peer, to, claimed, generation, request_id };
-            self.host_client(&recovery.keeper, ASK_BUDGET).lend_rescue(recovery.clone()).await?;
-            match self.start_recovery(&recovery).await {
-                Ok(guest) => return self.note_recovery(&recovery).await.map(|()| guest),
-                Err(problem) => {
-                    refusers.push(recovery.to);
-                    let is_the_hosts = matches!(problem.code, Code::NoCapacity | Code::Failed);
-                    if !is_the_hosts || order.host.is_some() || refusers.len() == MAX_HOSTS {
-                        return Err(problem);
-                    }
-                    // Its cause says more than that no other host has room.
-                    if self.host_for(&recovery.rescue, &keeper, None, &refusers).is_err() {
-                        return Err(problem);
-                    }
-                }
+            let lent = self.host_client(&recovery.keeper, ASK_BUDGET).lend_rescue(recovery.clone());
+            if let Err(problem) = lent.await {
+                self.release_host(id, &recovery.to).await;
+                return Err(problem);
             }
+            let problem = match self.start_recovery(&recovery).await {
+                Ok(guest) => {
+                    self.note_recovery(&recovery).await?;
+                    return Ok(self.with_rules(id, guest));
+                }
+                Err(problem) if problem.outcome_unknown() => return Err(problem),
+                Err(problem) => problem,
+            };
+            self.release_host(id, &recovery.to).await;
+            refusers.push(recovery.to);
+            let is_the_hosts = matches!(problem.code, Code::NoCapacity | Code::Failed);
+            if !is_the_hosts || named.is_some() || refusers.len() == MAX_HOSTS {
+                return Err(problem);
+            }
+            last = Some(problem);
         }
     }
 
@@ -193,29 +203,65 @@ impl Controller {
         Ok(survey)
     }
 
-    fn host_for(
+    /// Chooses the host, and keeps the guest's place there from every other decision.
+    fn reserve_host(
         &self,
-        rescue: &RescueReport,
+        edit: &mut Edit,
+        id: GuestId,
         keeper: &str,
         named: Option<&str>,
         refusers: &[String],
     ) -> Result<String> {
-        let (view, bytes) = (self.store.view(), rescue.guest.memory_bytes);
-        if let Some(name) = named {
-            return Ok(check_takes(self.host_named(&view, name)?, bytes)?.name.clone());
+        let view = edit.view;
+        let guest = self.guest_named(view, &id.to_string())?;
+        if guest.life != Life::Lost {
+            return Err(Problem::unsent("another recovery has just started the guest"));
         }
+        let (rules, demand) = (view.rules.of(id), Demand::of(view, &guest.facts)?);
         let has_refused = |name: &str| refusers.iter().any(|refuser| refuser == name);
-        let keeper = [keeper.to_owned()];
-        let wish = Wish::new(bytes, self.entropy.draw()).shunning(&has_refused);
-        match (wish.place_among(&view, &keeper), wish.place(&view)) {
-            (Place::At(host), _) | (_, Place::At(host)) if !has_refused(&host.name) => {
-                Ok(host.name.clone())
-            }
-            _ => Err(Problem::new(
-                Code::NoCapacity,
-                format!("no host that takes guests has {} free", Size(bytes)),
-            )),
+        let home = &view.hosts[&guest.host];
+        if rules.pinned && (named.is_some_and(|it| it != home.name) || !home.takes_guests()) {
+            return Err(pinned(guest));
         }
+        let named = named.or(rules.pinned.then_some(&*home.name));
+        // What an earlier try reserved must not count against this one.
+        let reserved = guest.recovering_on.iter().map(|name| &view.hosts[name]).find(|host| {
+            named.is_none_or(|name| name == host.name)
+                && host.takes_guests()
+                && demand.check_rules(host).is_ok()
+        });
+        let wish = Wish::of(&demand, self.entropy.draw()).shunning(&has_refused);
+        let host = match (reserved, named) {
+            (Some(host), _) => host,
+            (None, Some(name)) => check_takes(self.host_named(view, name)?, &demand)?,
+            (None, None) => match (wish.place_among(view, &[keeper.into()]), wish.place(view)) {
+                (Place::At(host), _) | (_, Place::At(host)) => host,
+                _ => return Err(demand.fits_nowhere(view)),
+            },
+        };
+        if has_refused(&host.name) {
+            return Err(demand.fits_nowhere(view));
+        }
+        let mut record = guest.record.clone();
+        record.recovering_on.insert(host.name.clone());
+        edit.put(Key::Guest(id), &record);
+        edit.touch(Key::HostGuard(host.name.clone()));
+        edit.require(Key::Mark(host.name.clone()));
+        edit.guard_rules(id, rules);
+        Ok(host.name.clone())
+    }
+
+    /// If this fails, the room stays reserved until the guest is recovered or deleted.
+    async fn release_host(&self, id: GuestId, host: &str) {
+        let release = self.store.transact(|edit| {
+            if let Some(mut record) = edit.view.guests.get(&id).map(|it| it.record.clone())
+                && record.recovering_on.remove(host)
+            {
+                edit.put(Key::Guest(id), &record);
+            }
+            Ok(())
+        });
+        let _ = release.await;
     }
 
     async fn start_recovery(&self, recovery: &Recovery) -> Result<Guest> {

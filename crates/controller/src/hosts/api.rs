@@ -27,6 +27,8 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         memory_bytes: host.memory_bytes(),
         used_bytes: host.used_bytes,
         reserved_bytes: host.reserved_bytes + host.planned_bytes,
+        vcpus: host.vcpus(),
+        used_vcpus: host.used_vcpus,
         guests: host.guests.len() as u32,
         link_bytes_s: host.link_bytes_s(),
         labels: host.labels.clone(),
@@ -46,6 +48,7 @@ impl Controller {
 
     pub(crate) async fn list_hosts(&self, filter: Filter) -> Result<Page<Host>> {
         let state = wanted_state(&filter, &STATES)?;
+        let has_labels = filter.label_test()?;
         let has_state = |view: &View, host: &HostEntry| match state {
             None => true,
             Some("awaited") => view.awaits(&host.name),
@@ -63,7 +66,10 @@ impl Controller {
                 pager.fill(
                     hosts,
                     |host| host.name.clone(),
-                    |host| has_state(view, host).then(|| describe(view, host)),
+                    |host| {
+                        (has_state(view, host) && has_labels(&host.labels))
+                            .then(|| describe(view, host))
+                    },
                 );
                 Ok(())
             })

@@ -31,7 +31,7 @@ pub fn check_reason(reason: Option<&str>) -> Result<()> {
 }
 
 /// A ledger that has restarted may lack a cordon, and a new mark would then end it for good.
-fn check_known(view: &View, host: &HostEntry) -> Result<()> {
+pub fn check_known(view: &View, host: &HostEntry) -> Result<()> {
     let subject = Subject::Host(host.name.clone());
     let has_answered = |name: &str| view.host_is(name, |host| host.audited);
     if host.audited || host.mark.retired || view.record.carriers_of(&subject).any(has_answered) {

@@ -1,12 +1,13 @@
 //! What operators have said of a host: its cordons, its settings, and whether it is retired.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use stillpoint_api::{Limit, Rate};
+use stillpoint_api::{LabelChange, Limit, Rate};
 
 use crate::key::Key;
 use crate::records::{DrainId, DrainRecord, Stamp};
+use crate::request::Served;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
@@ -55,8 +56,9 @@ pub struct Mark {
 pub struct Settings {
     pub link: Option<Limit<Rate>>,
     /// None hides one of the daemon's.
-    pub labels: BTreeMap<String, Option<String>>,
+    pub labels: LabelChange,
     pub vcpus: Option<u32>,
+    pub served: Served,
 }
 
 impl Settings {

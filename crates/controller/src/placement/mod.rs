@@ -1,10 +1,12 @@
 //! Chooses a host for one guest, as a function of the view. A [`Wish`] finds one with an idle link
 //! and room to spare, without looking at the others. Drains plan whole hosts instead.
 
+mod rules;
 mod selector;
 
+pub use rules::{Demand, pinned};
 pub use selector::Selector;
-use stillpoint_api::{Code, HostState, Problem, Result, Size};
+use stillpoint_api::{Code, HostState, Problem, Result};
 
 use crate::view::{HostEntry, Shelf, View};
 
@@ -24,6 +26,7 @@ type Test<'a> = &'a dyn Fn(&str) -> bool;
 #[derive(Clone, Copy)]
 pub struct Wish<'a> {
     bytes: u64,
+    demand: Option<&'a Demand<'a>>,
     dice: u64,
     source: Option<&'a HostEntry>,
     max_inbound: u32,
@@ -33,7 +36,18 @@ pub struct Wish<'a> {
 
 impl<'a> Wish<'a> {
     pub fn new(bytes: u64, dice: u64) -> Self {
-        Self { bytes, dice, source: None, max_inbound: u32::MAX, is_shunned: &|_| false }
+        Self {
+            bytes,
+            demand: None,
+            dice,
+            source: None,
+            max_inbound: u32::MAX,
+            is_shunned: &|_| false,
+        }
+    }
+
+    pub fn of(demand: &'a Demand<'a>, dice: u64) -> Self {
+        Self { demand: Some(demand), ..Self::new(demand.bytes(), dice) }
     }
 
     pub fn leaving(self, source: &'a HostEntry, max_inbound: u32) -> Self {
@@ -105,6 +119,7 @@ impl<'a> Wish<'a> {
         host.takes_guests()
             && host.free_bytes() >= self.bytes
             && self.source.is_none_or(|source| source.name != host.name)
+            && self.demand.is_none_or(|demand| demand.check(host).is_ok())
             && !(self.is_shunned)(&host.name)
     }
 }
@@ -115,8 +130,8 @@ fn has_to_itself(view: &View, source: &HostEntry, host: &HostEntry) -> bool {
     own.count() == host.inbound as usize
 }
 
-/// Says why a host that the caller named cannot take `bytes`.
-pub fn check_takes(host: &HostEntry, bytes: u64) -> Result<&HostEntry> {
+/// Says why a host that the caller named cannot take the guest.
+pub fn check_takes<'h>(host: &'h HostEntry, demand: &Demand) -> Result<&'h HostEntry> {
     let name = &host.name;
     let problems: Vec<_> = host.problems().map(|problem| problem.detail).collect();
     let detail = match host.state() {
@@ -124,14 +139,10 @@ pub fn check_takes(host: &HostEntry, bytes: u64) -> Result<&HostEntry> {
         _ if host.is_cordoned() => format!("{name} is cordoned"),
         _ if !host.is_usable() => return Err(Problem::unsent(format!("{name} is silent"))),
         _ if !problems.is_empty() => format!("{name} takes no guests: {}", problems.join("; ")),
-        _ if host.free_bytes() < bytes => {
-            format!(
-                "{name} has {} free, and the guest needs {}",
-                Size(host.free_bytes()),
-                Size(bytes)
-            )
-        }
-        _ => return Ok(host),
+        _ => match demand.check(host) {
+            Ok(()) => return Ok(host),
+            Err(breach) => demand.describe(host, &breach),
+        },
     };
     Err(Problem::new(Code::NoCapacity, detail))
 }

@@ -34,10 +34,11 @@ const TELLING: Duration = Duration::from_secs(1);
 const MAX_TOLD: usize = 32;
 
 /// The subjects on which the host claims to know better than the ledger.
-fn news(view: &View, labels: &BTreeMap<String, Label>) -> Vec<String> {
-    let is_news = |(subject, label): &(&String, &Label)| {
-        let known = Subject::parse(subject).map(|subject| view.record.get(&subject));
-        known.is_some_and(|known| known.is_none_or(|known| label.version > known.label.version))
+fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String> {
+    let is_news = |(subject, label): &(&String, &Label)| match Subject::parse(subject) {
+        None => false,
+        Some(Subject::Rules(guest)) if view.has_outlived(guest, host) => false,
+        Some(it) => view.record.get(&it).is_none_or(|known| label.version > known.label.version),
     };
     labels.iter().filter(is_news).map(|(subject, _)| subject.clone()).collect()
 }
@@ -45,7 +46,7 @@ fn news(view: &View, labels: &BTreeMap<String, Label>) -> Vec<String> {
 impl View {
     /// What a host that `has` this should have. While the ledger may lack guests, it keeps its names.
     fn digests_for(&self, host: &str, has: Digests) -> Digests {
-        let all = self.record.digests(host);
+        let all = self.digests(host);
         let is_given = self.has_all_answers() || has.names == 0 && self.remembers_the_unanswered();
         Digests { names: if is_given { all.names } else { has.names }, ..all }
     }
@@ -72,7 +73,7 @@ impl Controller {
 
     /// Takes back what a host knows better, the first time that it answers this incarnation.
     pub(crate) async fn recall_from(&self, name: &str, peer: &Peer, has: Digests) -> Result<()> {
-        let expected = self.store.view().record.digests(name);
+        let expected = self.store.view().digests(name);
         if has == (Digests { names: has.names, ..expected }) {
             return Ok(());
         }
@@ -100,7 +101,7 @@ impl Controller {
         peer: &Peer,
         labels: &BTreeMap<String, Label>,
     ) -> Result<()> {
-        let mut want = news(&self.store.view(), labels);
+        let mut want = news(&self.store.view(), name, labels);
         for _ in 0..MAX_ROUNDS {
             if want.is_empty() {
                 return Ok(());
@@ -177,7 +178,7 @@ impl Controller {
             self.take_back(name, peer, &labels).await?;
 
             let view = self.store.view();
-            let share = view.record.share(name).filter(|_| has.share != expected.share);
+            let share = view.share(name).filter(|_| has.share != expected.share);
             let revocations = (has.revocations != expected.revocations)
                 .then(|| view.record.revocations())
                 .into_iter()
@@ -217,7 +218,7 @@ impl Controller {
             for subject in &subjects {
                 let Some(item) = view.record.get(subject) else { continue };
                 // One that has not answered may hold a cordon that its first entry would end.
-                let carriers = view.record.carriers_of(subject).map(|name| &view.hosts[name]);
+                let carriers = view.carriers_of(subject).into_iter().map(|name| &view.hosts[name]);
                 for host in carriers.filter(|host| host.audited) {
                     let Some(peer) = host.peer() else { continue };
                     let parcel = parcels.entry(host.name.clone()).or_insert((peer, Vec::new()));

@@ -31,7 +31,11 @@ pub struct Item {
 impl Item {
     pub fn new(subject: &Subject, version: Version, value: &[u8], cordoned: bool) -> Arc<Self> {
         let value = String::from_utf8_lossy(value).into_owned();
-        let entry = Entry { subject: subject.to_string(), version, value, cordoned };
+        let entry = Entry { subject: subject.to_string(), version, value, cordoned, link: None };
+        Self::of(entry)
+    }
+
+    fn of(entry: Entry) -> Arc<Self> {
         Arc::new(Self { label: entry.label(), entry, signed: OnceLock::new() })
     }
 
@@ -115,12 +119,18 @@ impl Index {
         Sector { first, last: end.unwrap_or(first).wrapping_sub(1) }
     }
 
-    /// What the host should carry, besides the revocations.
-    pub fn share(&self, host: &str) -> impl Iterator<Item = &Arc<Item>> {
+    /// The entries of the host's sector, and these `others`, each once.
+    pub(super) fn share(
+        &self,
+        host: &str,
+        others: impl Iterator<Item = Subject>,
+    ) -> impl Iterator<Item = &Arc<Item>> {
         let sector = self.sector(host);
         let start = (sector.first, Subject::Host(String::new()));
         let all = self.ring.range(start.clone()..).chain(self.ring.range(..start));
-        all.take_while(move |((at, _), _)| sector.contains(*at)).map(|(_, item)| item)
+        let inside = all.take_while(move |((at, _), _)| sector.contains(*at)).map(|(_, item)| item);
+        let outside = others.map(place).filter(move |(at, _)| !sector.contains(*at));
+        inside.chain(outside.filter_map(|place| self.ring.get(&place)))
     }
 
     pub fn revocations(&self) -> impl Iterator<Item = &Arc<Item>> {
@@ -160,12 +170,15 @@ impl Index {
         self.names.contains(name)
     }
 
-    /// What the host's heartbeats should say.
-    pub fn digests(&self, host: &str) -> Digests {
+    pub(super) fn digests<'a>(
+        &self,
+        host: &str,
+        share: impl Iterator<Item = &'a Arc<Item>>,
+    ) -> Digests {
         let sector = self.sector_of_names(host);
         Digests {
             own: self.own(host).label.digest,
-            share: self.share(host).fold(0, |sum, item| sum ^ item.label.digest),
+            share: share.fold(0, |sum, item| sum ^ item.label.digest),
             revocations: self.revocations_digest,
             names: Names::digest_of(sector, self.names_in(sector)),
         }
@@ -223,6 +236,11 @@ impl View {
                     let rank = 2 * host.mark.lives + u64::from(host.mark.retired);
                     let version = Version { rank, stamp: host.mark.stamp };
                     record.set(place.1.clone(), version, value, host.mark.is_cordoned());
+                    if let (Some(item), link @ Some(_)) =
+                        (record.ring.get_mut(&place), host.mark.settings.link)
+                    {
+                        *item = Item::of(Entry { link, ..item.entry.clone() });
+                    }
                 }
                 record.ring.entry(place).or_insert_with(|| Item::unmarked(name));
             }
@@ -230,6 +248,14 @@ impl View {
                 let drain = self.drains.get(id).filter(|drain| !record.floor.covers(drain));
                 let version = stamped(drain.map_or(0, |drain| drain.version));
                 record.set(Subject::Drain(*id), version, drain.and(value), false);
+            }
+            Key::Rules(id) => {
+                let version = stamped(self.rules.record(*id).map_or(0, |rules| rules.stamp));
+                record.set(Subject::Rules(*id), version, value, false);
+            }
+            Key::Rack(name) => {
+                let version = stamped(self.uplinks.get(name).map_or(0, |rack| rack.stamp));
+                record.set(Subject::Rack(name.clone()), version, value, false);
             }
             Key::Floor => {
                 self.latest_stamp = self.latest_stamp.max(record.floor.version);

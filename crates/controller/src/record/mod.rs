@@ -1,17 +1,20 @@
 //! The signed record: the part of the ledger that hosts carry, and give back when it forgets.
 //!
 //! Guests and attempts are found again by asking their hosts. Which hosts have joined, their
-//! cordons and retirements, drains and tokens exist only as records, so hosts carry signed copies.
+//! cordons, settings and retirements, drains, tokens, uplinks and guests' rules exist only as
+//! records, so hosts carry signed copies.
 //!
 //! Entries and hosts are placed on one ring by hash. A host carries the sector from its own entry
 //! to the sixth host after it, and every revocation. Each host is thus named by the five before it,
-//! so once every known host has answered, every host is known.
+//! so once every known host has answered, every host is known. A host also carries its own guests'
+//! rules, so the ledger has those back before it can move one of them.
 
 mod exchange;
 mod floor;
 mod index;
 mod names;
 mod restore;
+mod share;
 
 use std::fmt;
 
@@ -20,7 +23,8 @@ pub use index::Index;
 use index::Item;
 #[cfg(test)]
 pub use restore::restore;
-use stillpoint_wire::record::{REVOKED, host_subject};
+use stillpoint_handoff::GuestId;
+use stillpoint_wire::record::{REVOKED, host_subject, rules_subject};
 
 use crate::records::DrainId;
 
@@ -31,6 +35,8 @@ pub enum Subject {
     Host(String),
     Drain(DrainId),
     Floor,
+    Rules(GuestId),
+    Rack(String),
     Token(String),
     Revoked(String),
 }
@@ -43,6 +49,8 @@ impl Subject {
             "host" => Self::Host(rest.into()),
             "drain" => Self::Drain(rest.parse().ok()?),
             "floor" => Self::Floor,
+            "rules" => Self::Rules(rest.parse().ok()?),
+            "rack" => Self::Rack(rest.into()),
             "token" => Self::Token(rest.into()),
             "revoked" => Self::Revoked(rest.into()),
             _ => return None,
@@ -56,6 +64,8 @@ impl fmt::Display for Subject {
             Self::Host(name) => f.write_str(&host_subject(name)),
             Self::Drain(id) => write!(f, "drain/{id}"),
             Self::Floor => f.write_str("floor"),
+            Self::Rules(id) => f.write_str(&rules_subject(*id)),
+            Self::Rack(name) => write!(f, "rack/{name}"),
             Self::Token(id) => write!(f, "token/{id}"),
             Self::Revoked(id) => write!(f, "{REVOKED}{id}"),
         }

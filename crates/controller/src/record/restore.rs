@@ -5,7 +5,7 @@ use stillpoint_wire::record::Entry;
 
 use super::{Floor, Subject};
 use crate::key::Key;
-use crate::records::{DrainRecord, Mark};
+use crate::records::{DrainRecord, Mark, RackRecord, RulesRecord};
 use crate::store::Edit;
 
 /// Leaves room in a transaction's MiB for the largest entry.
@@ -43,6 +43,8 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     for (subject, entry) in news {
         let key = match subject {
             Subject::Host(name) if parse::<Mark>(entry).is_some() => Key::Mark(name),
+            Subject::Rules(id) if parse::<RulesRecord>(entry).is_some() => Key::Rules(id),
+            Subject::Rack(name) if parse::<RackRecord>(entry).is_some() => Key::Rack(name),
             Subject::Drain(id) => {
                 let Some(drain) = parse::<DrainRecord>(entry) else { continue };
                 let (floor, known) = (&view.record.floor, view.drains.get(&id));

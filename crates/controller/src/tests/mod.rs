@@ -88,14 +88,7 @@ impl Fleet {
     }
 
     fn add_guest(&mut self, host: &str, gibibytes: u64) -> GuestId {
-        let record = GuestRecord {
-            dispute: None,
-            rescued: None,
-            facts: self.new_guest(gibibytes),
-            host: host.into(),
-            generation: 0,
-            life: Life::Live,
-        };
+        let record = GuestRecord::new(self.new_guest(gibibytes), host.into(), 0, Life::Live);
         self.edit(|edit| edit.put(Key::Guest(record.facts.id), &record));
         record.facts.id
     }

@@ -17,7 +17,7 @@ impl Fleet {
     }
 
     fn share(&self, host: &str) -> Vec<Entry> {
-        self.view.record.share(host).map(|item| item.entry.clone()).collect()
+        self.view.share(host).map(|item| item.entry.clone()).collect()
     }
 
     fn restore(&mut self, entries: &[Entry]) {
@@ -49,7 +49,7 @@ fn any_host_of_a_small_cluster_brings_back_everything() {
     assert_eq!(fleet.view.drains[&id].record, old.view.drains[&id].record);
     assert!(fleet.host("a").is_cordoned() && fleet.host("b").mark.retired);
     assert_eq!(Vec::from_iter(fleet.view.unanswered()), ["a", "c"]);
-    assert_eq!(fleet.view.record.digests("c").share, old.view.record.digests("c").share);
+    assert_eq!(fleet.view.digests("c").share, old.view.digests("c").share);
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn hosts_carry_a_bounded_number_of_ended_drains() {
         let id = fleet.drain(&[], DrainRecord::default());
         fleet.end_drain(id);
         fleet.edit(|edit| raise_floor(edit, 0));
-        assert!(fleet.view.record.share("a").count() <= 1024 + HOSTS.len() + 1);
+        assert!(fleet.view.share("a").count() <= 1024 + HOSTS.len() + 1);
     }
     assert_eq!(fleet.view.drains.len(), 1100);
 }

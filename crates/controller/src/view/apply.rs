@@ -112,6 +112,7 @@ impl View {
             Key::Rules(id) => {
                 let record: Option<RulesRecord> = write.decode()?;
                 self.latest_stamp = self.latest_stamp.max(record.as_ref().map_or(0, |it| it.stamp));
+                self.finished.remove(&(self.revision_of(key), key.clone()));
                 self.rules.set(*id, record);
                 events.extend(self.guests.get(id).map(|guest| Event::Load(guest.host.clone())));
             }
@@ -200,6 +201,9 @@ impl View {
             Some(_) => self.revisions.insert(key.clone(), write.revision),
             None => self.revisions.remove(key),
         };
+        if let Key::Rules(id) = key {
+            self.index_rules(*id, write.now, events);
+        }
         Ok(())
     }
 
@@ -236,6 +240,7 @@ impl View {
             self.count_guest(&new, true, events);
             self.guests.insert(id, new);
         }
+        self.index_rules(id, write.now, events);
         self.count_steps(id, events);
         Ok(())
     }
@@ -259,6 +264,12 @@ impl View {
         toggle(&mut self.names, (guest.facts.name.clone(), id), add);
         if guest.life == Life::Lost {
             self.losses.count_guest(id, add);
+            for name in &guest.recovering_on {
+                self.change_host(name, |host| {
+                    shift(&mut host.reserved_bytes, bytes, add);
+                    shift(&mut host.reserved_vcpus, guest.facts.vcpus.into(), add);
+                });
+            }
         }
         self.change_host(&guest.host, |host| {
             match guest.life {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stillpoint_api::{HostState, Labels, RACK};
+use stillpoint_api::{HostState, Labels, RACK, merged};
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
 use stillpoint_wire::{Identity, Peer};
 
@@ -118,13 +118,8 @@ impl HostEntry {
 
     /// Follows a change of `record` or `mark`.
     pub(super) fn merge_labels(&mut self) {
-        self.labels = self.record.as_ref().map(|it| it.facts.labels.clone()).unwrap_or_default();
-        for (key, value) in &self.mark.settings.labels {
-            match value {
-                Some(value) => self.labels.insert(key.clone(), value.clone()),
-                None => self.labels.remove(key),
-            };
-        }
+        let own = self.record.as_ref().map(|record| &record.facts.labels);
+        self.labels = merged(own.unwrap_or(&Labels::new()), &self.mark.settings.labels);
     }
 
     /// The most that it offers, if it has a limit.

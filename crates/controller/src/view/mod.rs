@@ -2,8 +2,6 @@
 //!
 //! Only the ledger's watch changes it, so it is always a state that the ledger really had.
 
-#![allow(dead_code)]
-
 mod apply;
 mod evacuations;
 mod host;

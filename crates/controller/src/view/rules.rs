@@ -5,9 +5,12 @@ use std::sync::LazyLock;
 
 use stillpoint_api::Rules;
 use stillpoint_handoff::GuestId;
+use tokio::time::Instant;
 
 use super::apply::toggle;
-use crate::records::RulesRecord;
+use super::{Event, View};
+use crate::key::Key;
+use crate::records::{Life, RulesRecord};
 
 static NONE: LazyLock<Rules> = LazyLock::new(Rules::default);
 
@@ -20,6 +23,10 @@ pub struct RuleBook {
 impl RuleBook {
     pub fn of(&self, guest: GuestId) -> &Rules {
         self.records.get(&guest).map_or(&NONE, |record| &record.rules)
+    }
+
+    pub fn record(&self, guest: GuestId) -> Option<&RulesRecord> {
+        self.records.get(&guest)
     }
 
     /// Some may be lost or deleted, or on hosts that have not answered a new ledger.
@@ -40,5 +47,19 @@ impl RuleBook {
             }
         }
         self.records.extend(new.map(|new| (guest, new)));
+    }
+}
+
+impl View {
+    /// Rules without a guest are trimmed in time. Follows a write of either.
+    pub(super) fn index_rules(&mut self, id: GuestId, now: Instant, events: &mut Vec<Event>) {
+        let entry = (self.revision_of(&Key::Rules(id)), Key::Rules(id));
+        let has_guest = self.guests.get(&id).is_some_and(|guest| guest.life != Life::Deleted);
+        if has_guest || self.rules.record(id).is_none() {
+            self.finished.remove(&entry);
+        } else {
+            self.finished.entry(entry).or_insert(now);
+            events.push(Event::Finished);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod failover;
+mod placement;
 mod rollouts;
 mod server;
 mod withdrawal;

@@ -78,8 +78,12 @@ impl Call {
     }
 
     pub fn post(pace: Pace, path: String, body: &impl Serialize) -> Self {
+        Self::new(Method::POST, pace, path, body)
+    }
+
+    pub fn new(method: Method, pace: Pace, path: String, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("bodies have only string keys").into();
-        Self { pace, method: Method::POST, path, body }
+        Self { pace, method, path, body }
     }
 }
 

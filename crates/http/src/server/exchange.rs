@@ -148,6 +148,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Narrowed {
             ("guest", filter.guest.is_some()),
             ("drain", filter.drain.is_some()),
             ("state", filter.state.is_some()),
+            ("label", filter.label.is_some()),
             ("oldest_first", filter.oldest_first.is_some()),
         ];
         let is_stray = |key| !narrows(key, parts.uri.path());
@@ -164,6 +165,7 @@ pub fn narrows(key: &str, path: &str) -> bool {
     match key {
         "guest" => !matches!(path, "/v1/hosts" | "/v1/drains" | "/v1/rollouts"),
         "drain" | "oldest_first" => path == "/v1/migrations",
+        "label" => matches!(path, "/v1/guests" | "/v1/hosts"),
         "state" => path != "/v1/snapshots",
         _ => true,
     }

@@ -17,6 +17,7 @@ mod lanes;
 mod lobby;
 mod metrics;
 mod page;
+mod placement;
 mod policy;
 mod relay;
 mod rollouts;
@@ -167,6 +168,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Api>> {
         commands::routes(),
         fleet::routes(),
         rollouts::routes(),
+        placement::routes(),
         handoffs::routes(),
         tokens::routes(),
         joining::routes(),

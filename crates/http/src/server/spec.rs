@@ -53,8 +53,13 @@ pub fn openapi() -> Value {
 
 fn for_each_operation(document: &mut OpenApi, visit: impl Fn(&Method, &str, &mut Operation)) {
     for (path, item) in &mut document.paths.paths {
-        let (get, post, delete) = (&mut item.get, &mut item.post, &mut item.delete);
-        for (method, slot) in [(Method::GET, get), (Method::POST, post), (Method::DELETE, delete)] {
+        for (method, slot) in [
+            (Method::GET, &mut item.get),
+            (Method::POST, &mut item.post),
+            (Method::PUT, &mut item.put),
+            (Method::PATCH, &mut item.patch),
+            (Method::DELETE, &mut item.delete),
+        ] {
             slot.iter_mut().for_each(|operation| visit(&method, path, operation));
         }
     }

@@ -9,13 +9,16 @@ use stillpoint_api::{
 };
 use stillpoint_http::{Certification, HostList, Revoke};
 
-use super::{Narrowing, Repeatable, Session, or_dash};
+use super::placement::{SetHost, joined};
+use super::{Labelled, Repeatable, Session, or_dash};
 use crate::terminal::{Table, Tame, bytes, note, word};
 
 #[derive(Subcommand)]
 pub enum Command {
     /// List the cluster's hosts
-    List(Narrowing),
+    List(Labelled),
+    /// Change a host's link, labels or vCPUs, with no restart
+    Set(SetHost),
     /// Keep new guests off a host, until this cordon is ended
     Cordon {
         host: String,
@@ -67,6 +70,7 @@ impl Command {
                 problems.into_iter().filter(|_| !session.json).for_each(note);
                 return Ok(());
             }
+            Self::Set(set) => return set.run(session).await,
             Self::Cordon { host, reason, repeatable: Repeatable { request_id } } => {
                 let taken = client.cordon_with(&host, NewCordon { reason, request_id }).await?;
                 session.show(&taken, |it| format!("{} is cordoned", Tame(&it.host.name)));
@@ -160,7 +164,6 @@ fn describe_problems(host: &Host) -> impl Iterator<Item = String> {
 }
 
 fn add_row(table: &mut Table, host: &Host) {
-    let labels: Vec<_> = host.labels.iter().map(|(key, value)| format!("{key}={value}")).collect();
     let standing = match (host.cordoned, host.safe_to_reboot) {
         (_, true) => ", cordoned, safe to reboot",
         (true, false) => ", cordoned",
@@ -176,6 +179,6 @@ fn add_row(table: &mut Table, host: &Host) {
         &bytes(host.reserved_bytes),
         &bytes(host.memory_bytes),
         &Limit(host.link_bytes_s.map(Rate)),
-        &or_dash((!labels.is_empty()).then(|| labels.join(","))),
+        &or_dash(joined(&host.labels)),
     ]);
 }

@@ -4,6 +4,7 @@ mod drain;
 mod guest;
 pub mod host;
 mod migration;
+mod placement;
 mod rollout;
 mod snapshot;
 pub mod token;
@@ -38,6 +39,9 @@ pub enum Command {
     /// Manage the snapshots that `guest snapshot` takes
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// List racks, and set their uplinks
+    #[command(subcommand)]
+    Rack(placement::RackCommand),
 }
 
 impl Command {
@@ -48,6 +52,7 @@ impl Command {
             Self::Migration(command) => command.run(session).await,
             Self::Drain(command) => command.run(session).await,
             Self::Rollout(command) => command.run(session).await,
+            Self::Rack(command) => command.run(session).await,
             Self::Snapshot(command) => command.run(session).await,
         }
     }
@@ -132,6 +137,22 @@ pub struct Narrowing {
 impl From<Narrowing> for Filter {
     fn from(Narrowing { host, guest, state, limit, after }: Narrowing) -> Self {
         Self { host, guest, state, limit, after, ..Self::default() }
+    }
+}
+
+/// The flags of a list whose items have labels.
+#[derive(Args)]
+pub struct Labelled {
+    #[command(flatten)]
+    narrowing: Narrowing,
+    /// Only what has this label. May be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    label: Vec<String>,
+}
+
+impl From<Labelled> for Filter {
+    fn from(Labelled { narrowing, label }: Labelled) -> Self {
+        Self { label: (!label.is_empty()).then(|| label.join(",")), ..narrowing.into() }
     }
 }
 

@@ -26,6 +26,7 @@ mod lost_ledger;
 mod moves;
 mod network;
 mod oom;
+mod placement;
 mod power;
 mod recovery;
 mod restarts;

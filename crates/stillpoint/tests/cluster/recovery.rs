@@ -13,7 +13,7 @@ async fn four_hosts() -> Lab {
 }
 
 /// Moves `g` from A to B, whose machine dies when it may run the guest, and is retired.
-async fn lose_in_a_move(lab: &Lab) -> Snapshot {
+pub async fn lose_in_a_move(lab: &Lab) -> Snapshot {
     let (_, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
     lab.fault(FaultKind::PowerOff, B).await;
     drop(reached);
@@ -49,7 +49,7 @@ fn on(host: &str) -> Recover {
 }
 
 /// Waits out refusals that may pass.
-async fn recover(lab: &Lab, order: Recover) -> Result<Guest> {
+pub async fn recover(lab: &Lab, order: Recover) -> Result<Guest> {
     eventually("the recovery is answered", async || {
         match lab.api.recover("g", order.clone()).await {
             Err(problem) if problem.retryable => Err(problem.into()),

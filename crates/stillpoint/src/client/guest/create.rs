@@ -1,9 +1,12 @@
 //! The flags of `guest create`.
 
 use clap::Args;
-use stillpoint_api::{Content, GuestState, Limit, NewGuest, Rate, Size, Span, Workload, variant};
+use stillpoint_api::{
+    Content, GuestState, Limit, NewGuest, Problem, Rate, Size, Span, Workload, variant,
+};
 
 use crate::client::Repeatable;
+use crate::client::placement::RuleFlags;
 
 #[derive(Args)]
 pub struct Create {
@@ -21,6 +24,8 @@ pub struct Create {
     state: Option<GuestState>,
     #[command(flatten)]
     repeatable: Repeatable,
+    #[command(flatten, next_help_heading = "Rules")]
+    rules: RuleFlags,
     #[command(flatten, next_help_heading = "Workload")]
     workload: WorkloadFlags,
 }
@@ -57,8 +62,8 @@ struct WorkloadFlags {
 }
 
 impl Create {
-    pub fn into_request(self) -> NewGuest {
-        let Self { name, vcpus, memory, host, state, repeatable, workload: flags } = self;
+    pub fn into_request(self) -> Result<NewGuest, Problem> {
+        let Self { name, vcpus, memory, host, state, repeatable, rules, workload: flags } = self;
         let workload = Workload {
             seed: flags.seed,
             fill: flags.fill,
@@ -71,6 +76,12 @@ impl Create {
             reboot_every: flags.reboot_every,
         };
         let request_id = repeatable.request_id;
-        NewGuest { host, state, request_id, workload, ..NewGuest::new(name, vcpus, memory) }
+        rules.add_to(NewGuest {
+            host,
+            state,
+            request_id,
+            workload,
+            ..NewGuest::new(name, vcpus, memory)
+        })
     }
 }

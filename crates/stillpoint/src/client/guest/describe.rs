@@ -4,6 +4,7 @@ use stillpoint_api::{Guest, GuestState, GuestSummary, Recovered};
 use stillpoint_http::{History, Released};
 
 use crate::client::or_dash;
+use crate::client::placement::add_rules;
 use crate::terminal::{Table, Tame, bytes, seconds, word};
 
 pub fn created(guest: &Guest) -> Tame<String> {
@@ -26,8 +27,11 @@ pub fn released(released: &Released) -> String {
 pub fn add_row(table: &mut Table, guest: &GuestSummary, state: Option<&str>) {
     let moving = guest.migration.as_ref().map(|_| "moving");
     let saved = guest.rescued.as_ref().map(|_| "saved");
-    let words: Vec<_> =
-        [state.or(guest.lost.then_some("lost")), saved, moving].into_iter().flatten().collect();
+    let misplaced = guest.broken_rule.as_ref().map(|_| "misplaced");
+    let words: Vec<_> = [state.or(guest.lost.then_some("lost")), saved, moving, misplaced]
+        .into_iter()
+        .flatten()
+        .collect();
     let (state, memory) = (words.join(", "), bytes(guest.memory_bytes));
     let state = if state.is_empty() { "-" } else { &state };
     table.row(&[&guest.name, &guest.host, &state, &guest.vcpus, &memory, &guest.id]);
@@ -46,6 +50,7 @@ pub fn describe(guest: &Guest) -> String {
         .row(&[&"steps", &guest.steps.iter().sum::<u64>()])
         .row(&[&"reboots", &guest.reboots])
         .row(&[&"moves", &guest.moves]);
+    add_rules(&mut facts, &guest.rules, guest.broken_rule.as_ref());
     match why_not_running(guest).as_slice() {
         [] => facts.to_string(),
         reasons => format!("{facts}\n\nIt is not running, because:\n  {}", reasons.join("\n  ")),

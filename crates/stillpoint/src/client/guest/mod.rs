@@ -14,8 +14,9 @@ use stillpoint_http::{Deleted, GuestList, History, Plain, Renew, Resume, Wake};
 
 use self::create::Create;
 use self::describe::{add_row, chronicle, created, describe, recovered, released};
+use super::placement::SetGuest;
 use super::waiting::start;
-use super::{Narrowing, Repeatable, Session, snapshot};
+use super::{Labelled, Repeatable, Session, snapshot};
 use crate::exit::Unfinished;
 use crate::terminal::{Tame, word};
 
@@ -27,7 +28,9 @@ pub enum Command {
     /// Start a guest, and wait until its memory is filled
     Create(Box<Create>),
     /// List guests
-    List(Narrowing),
+    List(Labelled),
+    /// Change a guest's labels and rules
+    Set(Box<SetGuest>),
     /// Show a guest, and why it is not running
     Show { guest: String },
     /// Show a guest's latest changes of run state
@@ -117,11 +120,12 @@ impl Command {
         match self {
             Self::Create(create) => {
                 session.show(
-                    &start("guest", client.create_guest(create.into_request())).await?,
+                    &start("guest", client.create_guest(create.into_request()?)).await?,
                     created,
                 );
             }
             Self::List(narrowing) => list(session, narrowing.into()).await?,
+            Self::Set(set) => set.run(session).await?,
             Self::Show { guest } => session.show(&client.guest(&guest).await?, describe),
             Self::History { guest } => {
                 session.show(&History { events: client.history(&guest).await? }, chronicle);
