@@ -13,6 +13,9 @@ pub type Labels = BTreeMap<String, String>;
 /// The label that names a host's rack.
 pub const RACK: &str = "rack";
 
+/// Every placement of a member looks at all the others.
+pub const MAX_GROUP: usize = 256;
+
 pub const MAX_LABELS: usize = 32;
 const MAX_KEY_BYTES: usize = 63;
 const MAX_VALUE_BYTES: usize = 128;

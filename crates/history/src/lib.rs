@@ -40,6 +40,8 @@ pub enum Promise {
     P6,
     /// A host that is called safe to reboot has no guest on it.
     P7,
+    /// No two guests of a spread group share a host or a rack, or move at once.
+    Placement,
     /// A rollout keeps its limits.
     Limit,
 }

@@ -77,6 +77,8 @@ pub struct LabConfig {
     pub controllers: usize,
     /// Host `i` has the label `rack=r<i mod racks>`.
     pub racks: Option<NonZero<usize>>,
+    /// Each host's rack in place of that, unless it is empty.
+    pub host_racks: Vec<usize>,
     /// Puts each node in a network namespace. Faults of the network need it, and it costs speed.
     pub network: Option<Network>,
     /// Lets the lab answer the daemons' syncs, for [`FailSyncs`](crate::FaultKind::FailSyncs).
@@ -106,6 +108,7 @@ impl LabConfig {
             ledger: LedgerKind::Embedded,
             controllers: 1,
             racks: None,
+            host_racks: Vec::new(),
             network: None,
             fallible_syncs: false,
             steps: false,
@@ -135,7 +138,8 @@ impl LabConfig {
 
     /// Without racks, all hosts share one.
     pub(crate) fn rack_of(&self, host_number: usize) -> usize {
-        self.racks.map_or(0, |racks| host_number % racks)
+        let in_turn = self.racks.map_or(0, |racks| host_number % racks);
+        self.host_racks.get(host_number).copied().unwrap_or(in_turn)
     }
 
     fn check_values(&self) -> Result<(), Problem> {

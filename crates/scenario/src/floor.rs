@@ -27,6 +27,16 @@ impl Rack<'_> {
     }
 }
 
+/// The members of one move one after another.
+fn heaviest_spread_group(members: &[Member]) -> u64 {
+    let mut groups = BTreeMap::<_, u64>::new();
+    for member in members.iter().filter(|it| it.to_move) {
+        let Some(spread) = &member.spec.spread else { continue };
+        *groups.entry(&spread.group).or_default() += member.nonzero_bytes();
+    }
+    groups.into_values().max().unwrap_or(0)
+}
+
 impl Scenario {
     /// `None` if nothing has a limit.
     pub(crate) fn floor_s(&self, members: &[Member]) -> Option<f64> {
@@ -60,18 +70,21 @@ impl Scenario {
         let total: u64 = members.iter().filter(|it| it.to_move).map(Member::nonzero_bytes).sum();
         // Every drained host has the same guests.
         let drained = self.drained().count();
-        Some(total as f64 / link as f64 / drained.min(self.fleet().hosts - drained) as f64)
+        let on_a_link = total as f64 / drained.min(self.fleet().hosts - drained) as f64;
+        Some(on_a_link.max(heaviest_spread_group(members) as f64) / link as f64)
     }
 
     fn uplinks_floor_s(&self, members: &[Member]) -> Option<f64> {
-        let (uplink, count) = (self.network()?.uplink.0?.0 as f64, self.fleet().racks?);
+        let rates = [self.fleet().uplink, self.network().map(|network| network.uplink)];
+        let uplink = rates.into_iter().filter_map(|limit| limit?.0).min()?.0 as f64;
+        let rack_of = self.host_racks();
         let mut racks = BTreeMap::<_, Rack>::new();
         for host in (0..self.fleet().hosts).filter(|host| !self.is_drained(*host)) {
-            let rack = racks.entry(host % count).or_default();
+            let rack = racks.entry(rack_of[host]).or_default();
             rack.room = rack.room.saturating_add(self.fleet().host_memory.0);
         }
         for member in members {
-            let rack = racks.entry(member.host % count).or_default();
+            let rack = racks.entry(rack_of[member.host]).or_default();
             match member.to_move {
                 true => rack.movers.push(member),
                 false => rack.room -= member.spec.memory.0,
@@ -120,6 +133,22 @@ mod tests {
         let rolled = "hosts=6}\nrollout = {max_hosts_down=4, patch_time='3s'";
         assert_eq!(floor_s(999, "50MiB/s", "", rolled), Some(10.0));
         assert_eq!(floor_s(225, "50MiB/s", "", rolled), Some(15.0));
+    }
+
+    #[test]
+    fn a_told_uplink_and_a_spread_group_count_too() {
+        let floor_s = |fleet: &str, group: &str| {
+            let text = format!(
+                "fleet = {{hosts=6, link='100MiB/s', host_memory='100MiB'{fleet}}}
+                 drain = {{hosts=2}}
+                 guests = [{{name='db', per_host=1, vcpus=2, memory='100MiB', fill=1.0{group}}}]"
+            );
+            let scenario: Scenario = text.parse().unwrap();
+            scenario.floor_s(&scenario.population())
+        };
+        assert_eq!(floor_s("", ""), Some(1.0));
+        assert_eq!(floor_s("", ", replicas=2"), Some(2.0));
+        assert_eq!(floor_s(", racks=6, uplink='20MiB/s'", ""), Some(5.0));
     }
 
     #[test]

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use stillpoint_api::{
-    Content, GuestState, Limit, NewGuest, Problem, Rate, Size, Span, Workload, check_name,
+    Content, GuestState, Limit, MAX_GROUP, NewGuest, Problem, RackChange, Rate, Size, Span,
+    Workload, check_name,
 };
 use stillpoint_lab::{FaultKind, Network, Step, host_name};
 use toml::Spanned;
@@ -44,6 +45,9 @@ pub struct Fleet {
     pub link: Limit<Rate>,
     pub host_memory: Size,
     pub racks: Option<NonZero<usize>>,
+    #[serde(default)]
+    pub shuffle_racks: bool,
+    pub uplink: Option<Limit<Rate>>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -76,6 +80,7 @@ pub struct Group {
     pub on: On,
     pub vcpus: u16,
     pub memory: Size,
+    pub replicas: Option<usize>,
     state: Option<GuestState>,
     fill: Option<f64>,
     content: Option<Content>,
@@ -253,6 +258,13 @@ impl Scenario {
         rule(&self.fleet, fleet.link != Limit(Some(Rate(0))), "fleet.link must be above zero")?;
         let racks = fleet.racks.map(NonZero::get);
         rule(&self.fleet, racks <= Some(fleet.hosts), "fleet.racks is at most fleet.hosts")?;
+        let needs_racks = fleet.uplink.is_some() || fleet.shuffle_racks;
+        let cause = "fleet.uplink and fleet.shuffle_racks need fleet.racks";
+        rule(&self.fleet, racks.is_some() || !needs_racks, cause)?;
+        let cause = "fleet.shuffle_racks needs drain.hosts";
+        rule(&self.fleet, !fleet.shuffle_racks || drain.racks.is_none(), cause)?;
+        let told = RackChange { uplink: fleet.uplink, request_id: None }.check("r0");
+        told.map_err(|problem| (Some(self.fleet.span()), format!("fleet.{problem}")))?;
         if let Some(table) = &self.network {
             let checked = table.as_ref().check(racks.is_some());
             checked.map_err(|problem| (Some(table.span()), problem.detail))?;
@@ -289,6 +301,10 @@ impl Scenario {
                 .map_err(|problem| (Some(table.span()), about(&problem)))?;
             let repeated = self.groups().take(index).any(|other| other.name == group.name);
             rule(table, !repeated, about(&"an earlier group has this name"))?;
+            let places = self.fleet().racks.map_or(self.fleet().hosts, NonZero::get).min(MAX_GROUP);
+            let range = format!("replicas is from 1 to {places}, since each needs its own place");
+            let fits = group.replicas.is_none_or(|replicas| (1..=places).contains(&replicas));
+            rule(table, fits, about(&range))?;
             count = count.saturating_add(group.per_host.saturating_mul(hosts.len()));
             let too_many = format!("a scenario has at most {MAX_GUESTS} guests");
             rule(table, count <= MAX_GUESTS, about(&too_many))?;

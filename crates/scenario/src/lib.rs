@@ -12,6 +12,7 @@ mod links;
 mod meters;
 mod narrator;
 mod operator;
+mod placement;
 mod play;
 mod population;
 mod recorder;

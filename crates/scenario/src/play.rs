@@ -19,6 +19,7 @@ use crate::faults::{Damage, Saboteur};
 use crate::inspection::{CALLS_AT_ONCE, steps_often};
 use crate::links::Links;
 use crate::operator::{Ending, Operator};
+use crate::placement::Groups;
 use crate::population::Member;
 use crate::report::Evidence;
 use crate::retry::{Grace, persist_for};
@@ -73,6 +74,7 @@ struct Performance<'a> {
     links: Links,
     silences: Silences,
     damage: Mutex<Damage>,
+    groups: Mutex<Groups<'a>>,
     /// The last look at each migration, since a ledger may forget them.
     migrations: Mutex<BTreeMap<String, Migration>>,
 }
@@ -95,6 +97,7 @@ impl<'a> Performance<'a> {
             links,
             silences,
             damage,
+            groups: Mutex::new(Groups::new(scenario, members)),
             migrations,
         })
     }
@@ -138,10 +141,11 @@ impl<'a> Performance<'a> {
             Event::Fault(fault) => Some(fault),
             _ => None,
         });
+        let misplaced = self.groups.lock().check(members, &self.migrations.lock(), &last_looks);
         let report = Report::new(Evidence {
             scenario,
             members,
-            promises_broken: [history.check(), left_behind].concat(),
+            promises_broken: [history.check(), left_behind, misplaced].concat(),
             ending,
             calm,
             metered,
@@ -161,6 +165,8 @@ impl<'a> Performance<'a> {
 
     /// Makes the guests, and has each sum its memory.
     async fn populate(&self) -> Result<()> {
+        let tell = || self.scenario.tell_uplinks(self.recorder.client());
+        persist_for(CREATE_WITHIN, tell).await.context("cannot set the uplinks")?;
         let bytes = self.members.iter().map(|member| member.spec.memory.0).sum::<u64>();
         let memory = Size(bytes.next_multiple_of(1 << 20));
         self.narrator.say(format!("Making {} guests with {memory} of memory", self.members.len()));
@@ -255,6 +261,7 @@ impl<'a> Performance<'a> {
     async fn look_at_migrations(&self) -> Option<Vec<Migration>> {
         let migrations = self.recorder.migrations(Filter::default()).await.ok()?;
         self.migrations.lock().extend(migrations.iter().map(|it| (it.id.clone(), it.clone())));
+        self.groups.lock().look(&migrations);
         Some(migrations)
     }
 

@@ -39,7 +39,7 @@ impl Scenario {
         let mut seeds = stream(self.seed, Purpose::Contents);
         let mut members = Vec::new();
         for group in self.groups() {
-            let hosts = self.hosts_of(group);
+            let (hosts, first) = (self.hosts_of(group), members.len());
             for index in 0..group.per_host {
                 for &host in &hosts {
                     let mut spec = group.guest(host, index);
@@ -48,6 +48,7 @@ impl Scenario {
                     members.push(Member { spec, group: group.name.clone(), host, to_move });
                 }
             }
+            self.form_spread_groups(group, &mut members[first..]);
         }
         members
     }

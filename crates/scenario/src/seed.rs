@@ -15,6 +15,7 @@ pub enum Purpose {
     LateResumes,
     Faults,
     Campaign,
+    Racks,
 }
 
 pub fn stream(seed: u64, purpose: Purpose) -> Dice {

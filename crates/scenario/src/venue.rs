@@ -45,6 +45,7 @@ impl Stage {
             ledger: self.ledger,
             controllers: self.controllers,
             racks: fleet.racks,
+            host_racks: scenario.host_racks(),
             network: scenario.network().cloned().or(drops.then(Network::default)),
             fallible_syncs: scenario.faults().any(|fault| fault.kind == FaultKind::FailSyncs),
             steps: scenario.faults().any(|fault| fault.when.is_some()),

@@ -246,7 +246,8 @@ impl Controller {
         let has_refused = |name: &str| refusals.iter().any(|(_, host)| host == name);
         let to = match &order.to {
             Some(to) => check_takes(self.host_named(view, to)?, &demand)?,
-            None => match Wish::of(&demand, self.entropy.draw()).shunning(&has_refused)
+            None => match Wish::of(&demand, self.entropy.draw())
+                .shunning(&has_refused)
                 .leaving(from, limits.per_destination)
                 .place(view)
             {

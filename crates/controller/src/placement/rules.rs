@@ -2,7 +2,7 @@
 
 use std::mem::discriminant;
 
-use stillpoint_api::{Code, Problem, Result, Rules, Size};
+use stillpoint_api::{Code, MAX_GROUP, Problem, Result, Rules, Size};
 use stillpoint_handoff::{GuestId, Side};
 use stillpoint_planning::{Breach, Needs, Offer, Spread, check};
 use stillpoint_wire::GuestFacts;
@@ -11,9 +11,6 @@ use crate::key::{Key, hash};
 use crate::records::{AttemptRecord, GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
-
-/// Every placement of a member looks at all the others.
-const MAX_GROUP: usize = 256;
 
 /// What a guest asks of its host, given where the rest of its group is.
 pub struct Demand<'a> {

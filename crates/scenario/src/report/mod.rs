@@ -42,6 +42,8 @@ pub struct Report {
     /// Those of the lost that `guest recover` can bring back.
     pub saved: usize,
     pub committed: usize,
+    /// Null if no guest has to move.
+    pub moves_per_guest: Option<f64>,
     pub aborted: usize,
     pub peak_in_flight: u64,
     pub faults_unfired: usize,
@@ -183,13 +185,15 @@ impl Report {
             [night.broken.clone(), night.moves_out_of_turn(&evidence.migrations)].concat()
         });
         let copy_cpu_s: f64 = evidence.metered.iter().flatten().map(|it| it.meter.copy_cpu_s).sum();
+        let to_move = members.iter().filter(|member| member.to_move).count();
+        let committed = evidence.ended(Outcome::Committed).count();
         Self {
             drain_s,
             floor_s,
             ratio: drain_s
                 .zip(floor_s.filter(|floor| *floor > 0.0))
                 .map(|(drain, floor)| drain / floor),
-            to_move: members.iter().filter(|member| member.to_move).count(),
+            to_move,
             moved: moved.len(),
             left: night.map_or(left.len(), |Night { rollout, .. }| {
                 rollout.hosts.len() - rollout.hosts_in(TurnState::Done).count()
@@ -197,7 +201,8 @@ impl Report {
             most_hosts_down: night.map_or(scenario.drained().count(), |it| it.most_hosts_down),
             lost: evidence.last_looks.iter().filter(|look| look.is_none()).count(),
             saved: evidence.migrations.iter().filter(|it| it.landed == Some(Landed::Saved)).count(),
-            committed: evidence.ended(Outcome::Committed).count(),
+            committed,
+            moves_per_guest: (to_move > 0).then(|| committed as f64 / to_move as f64),
             aborted: evidence.ended(Outcome::Aborted).count(),
             peak_in_flight: links.peak_in_flight(),
             faults_unfired: scenario.faults().count().saturating_sub(evidence.faults_fired),

@@ -66,7 +66,12 @@ impl Report {
             if self.saved > 0 { format!(", of which {} saved", self.saved) } else { String::new() };
         row(f, "Guests", format!("{moved} of {to_move} moved, {left} left, {lost} lost{saved}"))?;
         let in_flight = format!("at most {peak_in_flight} in flight");
-        row(f, "Migrations", format!("{committed} committed, {aborted} aborted, {in_flight}"))?;
+        let each = figure(self.moves_per_guest, 2);
+        row(
+            f,
+            "Migrations",
+            format!("{committed} committed ({each} a guest), {aborted} aborted, {in_flight}"),
+        )?;
         list(f, self.abort_reasons.iter().map(|(reason, count)| format!("{count} x {reason}")))?;
         let (rate, mib, cpu) =
             (figure(self.gbit_s, 2), self.wire_bytes >> 20, figure(self.engine_cpu_s, 2));
