@@ -157,6 +157,9 @@ pub struct AttemptRecord {
     /// The host that made it fail, if that is known.
     pub blame: Option<Side>,
     pub progress: Option<Progress>,
+    /// A repeat of its request has been answered with it, so no other host is tried in its place.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_answer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -149,7 +149,9 @@ impl Controller {
         order: &NewMigration,
         refusals: &[(AttemptId, String)],
     ) -> Result<(AttemptId, bool)> {
-        let fresh = FreshId::new(order.request_id.as_deref(), &self.entropy);
+        let mut fresh = FreshId::new(order.request_id.as_deref(), &self.entropy);
+        // A repeat then finds the last try by its id.
+        fresh.value = refusals.last().map_or(fresh.value, |(last, _)| last.0.saturating_add(1));
         let began = Instant::now();
         loop {
             let record = |edit: &mut Edit| {
@@ -191,14 +193,24 @@ impl Controller {
         may_wait: bool,
     ) -> Result<AttemptId> {
         let view = edit.view;
-        let earlier = view.attempts.range(fresh.siblings(AttemptId));
-        let earlier = earlier.filter(|(id, _)| refusals.iter().all(|(refused, _)| refused != *id));
-        let rank = |it: &AttemptRecord| (it.blame != Some(Side::Destination), it.recorded_ms);
-        if let Some((id, first)) = earlier.max_by_key(|(_, record)| rank(record)) {
+        let is_replaced = |id: &AttemptId, record: &AttemptRecord| {
+            !record.is_answer && refusals.last().is_some_and(|(refused, _)| refused == id)
+        };
+        let latest = view.attempts.range(fresh.siblings(AttemptId)).next_back();
+        if let Some((id, first)) = latest.filter(|(id, record)| !is_replaced(id, record)) {
             let guest = &first.attempt.guest;
             let same_guest = guest.name == order.guest || order.guest.parse() == Ok(guest.id);
             let same = same_guest && order.to.as_ref().is_none_or(|to| *to == first.ticket().to);
-            return if same { Ok(*id) } else { Err(reused()) };
+            if !same {
+                return Err(reused());
+            }
+            // The first delivery may be about to try another host, and so give another answer.
+            if order.to.is_none() && !first.is_answer && !first.has_moved() {
+                fresh.guard(edit);
+                let answer = AttemptRecord { is_answer: true, ..first.record.clone() };
+                edit.put(Key::Attempt(*id), &answer);
+            }
+            return Ok(*id);
         }
         let guest = self.guest_named(view, &order.guest)?;
         let (name, bytes, from) =

@@ -114,6 +114,7 @@ fn rebuilt(attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
         reason: None,
         blame: None,
         progress: None,
+        is_answer: false,
     }
 }
 
