@@ -103,3 +103,49 @@ async fn a_cancelled_drain_ends_its_moves_and_keeps_its_cordon() {
     let host = lab.host(A).await;
     assert!(host.cordoned && host.guests == 3, "{host:?}");
 }
+
+fn on(host: usize, name: &str, memory: &str) -> NewGuest {
+    NewGuest { host: Some(format!("host-{host}")), ..full(&format!("{name}-{host}"), memory) }
+}
+
+#[tokio::test]
+async fn a_drain_with_room_for_half_its_hosts_empties_those_and_goes_on_as_they_return() {
+    let lab = Lab::with(|config| (config.hosts, config.host_memory) = (6, unit("32MiB"))).await;
+    for (host, name) in (0..4).flat_map(|host| ["a", "b", "c", "d"].map(|name| (host, name))) {
+        lab.create(on(host, name, "8MiB")).await;
+    }
+    let id = lab.drain(&[A, B, C, "host-3"]).await;
+    let blocked = lab.wait_for_drain(&id, DrainState::Blocked).await;
+    assert_eq!(Vec::from_iter(blocked.hosts.iter().map(|host| host.guests_left)), [0, 0, 4, 4]);
+    for host in [A, B] {
+        lab.api.uncordon(host).await.unwrap();
+    }
+    assert_eq!(lab.wait_for_drain(&id, DrainState::Done).await.moved_guests, 16);
+}
+
+#[tokio::test]
+async fn a_small_guest_is_moved_aside_for_a_large_one() {
+    let lab = Lab::with(|config| (config.hosts, config.host_memory) = (3, unit("32MiB"))).await;
+    for guest in [on(0, "large", "28MiB"), on(1, "small", "8MiB"), on(2, "other", "16MiB")] {
+        lab.create(guest).await;
+    }
+    let id = lab.drain(&[A]).await;
+    assert_eq!(lab.wait_for_drain(&id, DrainState::Done).await.moved_guests, 2);
+    lab.assert_at("large-0", B, GuestState::Running).await;
+    lab.assert_at("small-1", C, GuestState::Running).await;
+}
+
+/// Each takes 2.7 s alone, and all three would take 8 s together.
+#[tokio::test]
+async fn large_guests_with_tight_deadlines_take_turns_at_their_one_destination() {
+    let lab = Lab::with(|config| (config.hosts, config.link) = (4, unit("100Mbit"))).await;
+    for host in 0..3 {
+        lab.create(NewGuest { state: Some(GuestState::Suspended), ..on(host, "g", "32MiB") }).await;
+    }
+    let hosts = [A, B, C].map(String::from).into();
+    let order = NewDrain { hosts, deadline: Some(unit("7s")), ..NewDrain::default() };
+    let id = lab.api.start_drain(order).await.unwrap().id;
+    lab.wait_for_drain(&id, DrainState::Done).await;
+    let moves = lab.api.migrations(Filter::default()).await.unwrap().items;
+    assert_eq!(moves.len(), 3, "{moves:?}");
+}

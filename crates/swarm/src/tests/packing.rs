@@ -74,3 +74,26 @@ async fn sources_do_not_share_a_destination_while_another_is_idle() {
     }
     assert!(rig.logs().iter().all(|log| log.longest_idle_s() == 0.0), "no link waited for a plan");
 }
+
+/// The ten hosts to empty hold about as much as the others have free, and mostly in small holes.
+#[tokio::test(start_paused = true)]
+async fn unequal_hosts_at_95_percent_are_drained_by_making_room() {
+    for seed in 0..5 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut shape = |memory: u64| {
+            let (mut guests, mut room) = (Vec::new(), memory * 95 / 100);
+            while room >= 2 {
+                let size = *[2, 4, 8, 8, 16, 16, 32, 64].choose(random).unwrap();
+                guests.extend(room.checked_sub(size).map(|_| size));
+                room = room.checked_sub(size).unwrap_or(room);
+            }
+            (memory, guests)
+        };
+        let shapes: Vec<Shape> = (0..240).map(|host| shape([128, 256, 512][host % 3])).collect();
+        let rig = Rig::start(3, Limits::default(), &shapes).await;
+        let drain = rig.outcome(&rig.drain(0..10, NewDrain::default()).await).await;
+        assert_eq!((drain.state, drain.blockers), (DrainState::Done, vec![]), "seed {seed}");
+        let guests: usize = shapes[..10].iter().map(|(_, guests)| guests.len()).sum();
+        println!("{} moves for {guests} guests in {} s", drain.moved_guests, drain.elapsed_s);
+    }
+}
