@@ -1,5 +1,7 @@
 # Placement: links first, and packing only when room is scarce
 
+Drains now [plan whole hosts](evacuations.md). The planner keeps these three fits, and tries them in the same order.
+
 A drain is as fast as its busiest link, so two sources must not feed one destination while another is
 idle. A nearly full fleet wants the opposite: everything into the tightest hole. And several controllers
 choose at once, from views that are milliseconds apart.

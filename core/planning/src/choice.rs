@@ -96,6 +96,13 @@ impl Fleet {
             }
             best
         };
+        // No other host can beat a link of its own that has nothing against it.
+        let kept = best_of(&mut own.iter().map(|(host, _)| *host)).filter(|_| fit == Fit::Idlest);
+        if let Some((false, is_other, false, false, 0, _, _, 0, host)) = kept
+            && is_other == terms.preferred.is_empty()
+        {
+            return Some(host);
+        }
         let sampled = own.iter().map(|(host, _)| *host).chain(self.sample(guest, terms, fit));
         match best_of(&mut { sampled }) {
             Some((false, .., host)) => Some(host),

@@ -33,6 +33,9 @@ const MAX_WRITES: usize = 128;
 const SWEEP: Duration = Duration::from_millis(250);
 const SWEEP_PER_PLAN: Duration = Duration::from_micros(500);
 
+/// For a plan that the fleet had changed under, or that the ledger did not take.
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
 /// Planning copies the fleet, so it is done less often in a large one.
 const REST_PER_HOST: Duration = Duration::from_micros(10);
 
@@ -88,6 +91,9 @@ impl Controller {
                 refused = self.make_plans(names, &mut fruitless, &mut again).await;
                 let hosts = self.store.view().hosts.len() as u32;
                 sleep(REST_PER_HOST * hosts).await;
+            }
+            if !again.is_empty() {
+                sweep_at = sweep_at.min(Instant::now() + RETRY_AFTER);
             }
             let is_idle = {
                 let view = self.store.view();
