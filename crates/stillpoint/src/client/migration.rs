@@ -17,7 +17,7 @@ use crate::terminal::{Progress, Table, Tame, bytes, seconds, word};
 /// The limits of each migration.
 #[derive(Args)]
 pub struct Limits {
-    /// Abort a migration that takes longer [default: 60s, plus 20s a GiB]
+    /// Abort a migration that takes longer [default: 60s, plus 20s a GiB; more on a slow path]
     #[arg(long, value_name = "DURATION")]
     pub deadline: Option<Span>,
     /// The longest that the final pause may stop a guest [default: 300ms]
