@@ -38,6 +38,11 @@ An empty ledger that no host has reached looks like a new cluster's, and must ta
 A mark that hosts had once joined would lock the administrator out if all were gone. Controllers keep the revoked ids beside their
 key instead.
 
+At first a host that carried nothing ended the wait, so that a new cluster was ready at once. That was wrong. The audit wiped
+the ledger and one host together, and when that host reported first, living guests were `not_found` in 2 tries of 6, cordons
+were gone, and a repeated create started a second guest. Now every first answer starts a gathering. It costs a new cluster
+two seconds, once. A marker that `init` leaves would save them, but an old disk would bring the marker back.
+
 A bare floor for ended drains would also bury a drain that is older than the floor and still runs. The floor
 therefore lists those.
 

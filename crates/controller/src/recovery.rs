@@ -35,7 +35,7 @@ const MAX_NAMED: usize = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
-    /// The ledger began empty and no host has shown a past, so there is nothing to gather.
+    /// The ledger began empty and no host has answered, so there is nothing to gather.
     New,
     Gathering,
     Gathered,
@@ -169,13 +169,10 @@ pub fn set_stage(edit: &mut Edit, stage: Stage) {
     edit.put(Key::Stage, &StageRecord { incarnation: edit.view.incarnation, stage });
 }
 
-/// An empty ledger learns from the first hosts to answer whether the cluster is a new one.
-pub fn note_first_answer(edit: &mut Edit, has_past: bool) {
-    let recovery = &edit.view.recovery;
-    match recovery.stage {
-        None | Some(Stage::New) if has_past => set_stage(edit, Stage::Gathering),
-        None if !recovery.has_hosts => set_stage(edit, Stage::New),
-        _ => {}
+/// Even a host that carries nothing starts a gathering: it may have lost its disk with the ledger.
+pub fn note_first_answer(edit: &mut Edit) {
+    if matches!(edit.view.recovery.stage, None | Some(Stage::New)) {
+        set_stage(edit, Stage::Gathering);
     }
 }
 
@@ -215,19 +212,27 @@ impl Controller {
                 continue;
             }
             let (incarnation, began) = (self.store.view().incarnation, Instant::now());
-            let step = |edit: &mut Edit| {
-                let (view, recovery) = (edit.view, &edit.view.recovery);
-                if !view.is_gathering() || view.incarnation != incarnation {
-                    return Ok(true);
-                }
-                let heartbeats = if recovery.unanswered.is_empty() { 2 } else { 3 };
-                let quiet = recovery.last_news.map_or(began, |news| news.max(began)).elapsed();
-                if quiet >= heartbeat_interval(view) * heartbeats || began.elapsed() >= LONGEST {
-                    set_stage(edit, if recovery.has_hosts { Stage::Gathered } else { Stage::New });
-                }
-                Ok(false)
+            let is_on = |view: &View| view.is_gathering() && view.incarnation == incarnation;
+            let is_due = |view: &View| {
+                let heartbeats = if view.recovery.unanswered.is_empty() { 2 } else { 3 };
+                let quiet = view.recovery.last_news.map_or(began, |news| news.max(began)).elapsed();
+                quiet >= heartbeat_interval(view) * heartbeats || began.elapsed() >= LONGEST
             };
-            while !self.store.transact(step).await.unwrap_or(false) {
+            let end = |edit: &mut Edit| {
+                if is_on(edit.view) && is_due(edit.view) {
+                    let has_hosts = edit.view.recovery.has_hosts;
+                    set_stage(edit, if has_hosts { Stage::Gathered } else { Stage::New });
+                }
+                Ok(())
+            };
+            while is_on(&self.store.view()) {
+                if is_due(&self.store.view()) {
+                    self.introduce_strangers().await;
+                    if self.store.transact(end).await.is_ok() && !is_on(&self.store.view()) {
+                        self.deal_first_shares().await;
+                        break;
+                    }
+                }
                 sleep(Duration::from_millis(100)).await;
             }
             if let Err(waiting) = self.store.view().all_answered("some answers wait") {
@@ -248,7 +253,7 @@ impl Controller {
         }
     }
 
-    /// Whether a ledger that has restarted may have cordons wrong. A new cluster has none.
+    /// Whether a ledger that has restarted may have cordons wrong.
     pub(crate) fn may_lack_cordons(&self) -> bool {
         let view = self.store.view();
         view.is_gathering() && (!view.hosts.is_empty() || view.recovery.stage.is_some())

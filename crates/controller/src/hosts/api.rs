@@ -74,7 +74,7 @@ impl Controller {
                 Ok(())
             })
         };
-        // Asked afterwards, since the first sign of a past can come during the read.
+        // Asked afterwards, since the first host can come during the read.
         let first = page().await?;
         if !self.may_lack_cordons() {
             return Ok(first);

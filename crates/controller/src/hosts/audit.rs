@@ -11,7 +11,7 @@ use super::repair::{self, Evidence};
 use super::{rescues, safety};
 use crate::Controller;
 use crate::key::Key;
-use crate::record::{Index, Subject};
+use crate::record::Subject;
 use crate::records::HostRecord;
 use crate::recovery::{note_agreement, note_first_answer, note_unknown_copies};
 use crate::store::Edit;
@@ -153,10 +153,9 @@ impl Controller {
 
     /// Before the host counts as having answered, the ledger has all of the record that it carries.
     async fn hear_first(&self, name: &str, peer: &Peer, inventory: &Inventory) -> Result<()> {
-        let has_past = !inventory.copies.is_empty() || Index::shows_a_past(name, inventory.record);
         let noted = self.store.transact_in_batches(|edit| {
             if !edit.view.host_is(name, |host| host.audited) {
-                note_first_answer(edit, has_past);
+                note_first_answer(edit);
             }
         });
         noted.await?;

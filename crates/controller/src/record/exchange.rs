@@ -200,6 +200,31 @@ impl Controller {
         Ok(has)
     }
 
+    /// Tells hosts of each other before a new cluster takes guests, in case its ledger is lost at once.
+    pub(crate) async fn introduce_strangers(&self) {
+        let hosts: Vec<_> = {
+            let view = self.store.view();
+            let joined = view.hosts.keys().filter(|name| view.record.has_joined(name));
+            joined.take(MAX_TOLD).map(|name| Subject::Host(name.to_string())).collect()
+        };
+        self.publish(hosts).await;
+    }
+
+    /// Spares a small cluster the wait for its next heartbeats, once the ring is whole.
+    pub(crate) async fn deal_first_shares(&self) {
+        let hosts: Vec<_> = {
+            let view = self.store.view();
+            let usable = view.hosts.values().filter(|host| host.is_usable()).take(MAX_TOLD);
+            usable.filter_map(|host| Some((host.name.clone(), host.peer()?))).collect()
+        };
+        let exchanges = hosts.iter().map(|(name, peer)| async {
+            let has = self.offer(peer, &[], Offer::default()).await?.digests;
+            self.note_digests(name, self.tell_all(name, peer, has).await?);
+            Ok::<_, Problem>(())
+        });
+        join_all(exchanges).await;
+    }
+
     /// Gives these entries' carriers a moment to learn of them.
     pub(crate) async fn publish(&self, subjects: impl IntoIterator<Item = Subject>) {
         self.spread(subjects, false).await;

@@ -91,12 +91,6 @@ impl Index {
         self.ring.get(&host_place(host)).cloned().unwrap_or_else(|| Item::unmarked(host))
     }
 
-    /// Whether a host that carries this has been told more than that it exists.
-    pub fn shows_a_past(host: &str, has: Digests) -> bool {
-        let is_unmarked = has.own == 0 || has.own == Item::unmarked(host).label.digest;
-        !is_unmarked || has.share != has.own || has.revocations != 0
-    }
-
     pub fn has_joined(&self, host: &str) -> bool {
         self.ring.contains_key(&host_place(host))
     }

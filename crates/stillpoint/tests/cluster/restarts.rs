@@ -64,6 +64,34 @@ async fn a_ledger_with_an_empty_disk_learns_the_guests_from_the_hosts() {
 }
 
 #[tokio::test]
+async fn a_wiped_host_that_reports_first_does_not_speak_for_the_others() {
+    let lab = Lab::start().await;
+    let guest = lab.create(small("vm")).await;
+    let frozen = [lab.fault(FaultKind::Freeze, A).await, lab.fault(FaultKind::Freeze, C).await];
+    for fault in [lab.fault(FaultKind::Wipe, B).await, lab.fault(FaultKind::Wipe, CONTROLLER).await]
+    {
+        lab.undo(fault).await.unwrap();
+    }
+    let is_up =
+        || std::fs::read_to_string(lab.log_of(CONTROLLER)).unwrap().matches("is up").count();
+    eventually("B has reported", async || {
+        anyhow::Context::context((is_up() > 3).then_some(()), "no")
+    })
+    .await;
+
+    let thaw = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        for fault in frozen {
+            lab.undo(fault).await.unwrap();
+        }
+    };
+    match tokio::join!(lab.api.guest("vm"), thaw).0 {
+        Ok(found) => assert_eq!(found.id, guest.id),
+        Err(problem) => assert_eq!(problem.code, Code::Unreachable, "{problem}"),
+    }
+}
+
+#[tokio::test]
 async fn guests_outlive_every_daemon_and_every_disk_at_once() {
     guests_outlive(FaultKind::Wipe, &[A, B, C, CONTROLLER]).await;
 }

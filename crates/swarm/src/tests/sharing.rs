@@ -98,12 +98,15 @@ async fn finished_records_are_trimmed() {
 
 /// Every host calls the first controller first, so the others learn only from the ledger.
 #[tokio::test(start_paused = true)]
-async fn no_controller_takes_an_empty_ledger_for_a_new_cluster_once_a_host_has_guests() {
-    for (guests, code) in [(1, Code::Unreachable), (0, Code::NotFound)] {
+async fn no_controller_takes_an_empty_ledger_for_a_new_cluster_before_all_hosts_could_report() {
+    for guests in [1, 0] {
         let rig = Rig::begin(3, Limits::default(), &roomy(2, guests)).await;
-        sleep(SECOND / 2).await;
-        for (api, _) in &rig.controllers {
-            assert_eq!(api.guest_call("unheard-of", GuestCall::Show).await.unwrap_err().code, code);
+        for (wait, code) in [(SECOND / 2, Code::Unreachable), (SECOND * 3, Code::NotFound)] {
+            sleep(wait).await;
+            for (api, _) in &rig.controllers {
+                let shown = api.guest_call("unheard-of", GuestCall::Show).await;
+                assert_eq!(shown.unwrap_err().code, code);
+            }
         }
     }
 }
