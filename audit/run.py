@@ -68,6 +68,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("late commands do not act", late.commands_expire),
     ("a cut-off controller steps aside", access.controller_is_cut_off),
     ("absence needs evidence", absence.waits_for_a_host),
+    ("one empty host speaks for no other", absence.outlasts_an_empty_host),
     ("a host relearns revocations", access.revocation_returns_to_an_empty_host),
     ("the source loses power", outages.source_loses_power),
 ]

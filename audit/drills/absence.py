@@ -1,6 +1,11 @@
-"""The drill for "Absence" in docs/guarantees.md: the ledger is wiped while a host is away."""
+"""Drills for "Absence" in docs/guarantees.md, on a ledger that is wiped."""
+
+import time
 
 from audit.drills.drill import Drill
+
+# A healthy host may take this long to send its next heartbeat.
+HEARTBEAT_S = 1.0
 
 
 def waits_for_a_host(drill: Drill) -> None:
@@ -27,3 +32,21 @@ def waits_for_a_host(drill: Drill) -> None:
     drill.must("delete_snapshot", snapshot)
     drill.must("snapshots")
     drill.must("delete", guest)
+
+
+def outlasts_an_empty_host(drill: Drill) -> None:
+    """The first host to report has lost its disk too, so it knows of no other."""
+    guest = drill.create("host-1")
+    with drill.faults.during("freeze_daemon", *drill.lab.names("host")[1:]):
+        with (
+            drill.faults.during("empty_disk", *drill.lab.ledger_nodes()),
+            drill.faults.during("empty_disk", "host-0"),
+        ):
+            drill.client.forget_connections()
+        thaw = time.monotonic() + HEARTBEAT_S
+        while time.monotonic() < thaw:
+            look = drill.call("look", guest)
+            drill.expect("a living guest is not denied", look.code != "not_found", look)
+            time.sleep(0.02)
+    drill.wait_until_healed()
+    drill.until("delete", guest, bool)
