@@ -37,3 +37,20 @@ The first idea was to set the dirty limit to that share of the free dirty rate. 
 pages: a slower guest hits a dirty page less often, so its speed falls by more than the limit. The engine instead
 measures steps, starts at the free dirty rate and comes down by at most a quarter in each window. It costs one more call
 to the guest for each read of the dirty log, only for guests that have the rule.
+
+A 32 MiB guest that wrote 200 MiB/s was moved over a 32 MiB/s link, with a limit of 100 ms. Its steps were read from
+outside every 200 ms, once for each row.
+
+| `min_progress` | Skew | Lowest share of its speed | Outcome |
+| --- | --- | --- | --- |
+| none | 0 | 0.05 | committed in 1.6 s |
+| 0.1 | 0 | 0.11 | committed in 2.6 s |
+| 0.1 | 1 | 0.11 | committed in 1.7 s |
+| 0.5 | 0 | 0.52 | aborted after 2.7 s |
+| 0.5 | 1 | 0.55 | aborted after 2.8 s |
+
+## Trying another host
+
+The first version let a repeat of the request take whichever try was the latest. The simulator then had a repeat answered
+with the refused try, while the first delivery went on to a second. A repeat now marks the try that it is answered with,
+and no other follows that one.
