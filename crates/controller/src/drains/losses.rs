@@ -25,7 +25,12 @@ fn missing<'v>(view: &'v View, id: DrainId, order: &DrainRecord) -> Vec<&'v Stor
     }
     let named: BTreeSet<GuestId> = order.lost.iter().map(|loss| loss.id).collect();
     let is_old = |guest| order.lost_before.as_ref().is_some_and(|before| before.contains(&guest));
-    let is_drained = |name: &str| view.host_is(name, |host| host.is_drained_by(id));
+    let is_drained = |name: &str| {
+        view.host_is(name, |host| match order.rollout {
+            Some(_) => host.drains.contains_key(&id) && !host.mark.is_done_in(id),
+            None => host.is_drained_by(id),
+        })
+    };
     let is_concerned = |record: &AttemptRecord| {
         let lasted_ms = record.elapsed.map(|elapsed| elapsed.as_millis() as u64);
         let was_open = lasted_ms.is_none_or(|lasted| record.recorded_ms + lasted >= order.stamp);

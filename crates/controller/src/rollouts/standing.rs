@@ -16,6 +16,10 @@ impl Mark {
         self.cordons.iter().find(|cordon| cordon.drain == Some(id))
     }
 
+    pub fn is_done_in(&self, id: DrainId) -> bool {
+        self.turn(id).is_some_and(|turn| turn.stage == Stage::Done)
+    }
+
     pub fn is_emptying_for(&self, id: DrainId) -> bool {
         self.turn(id).is_some_and(|turn| turn.stage == Stage::Emptying)
             && self.cordon_for_turn(id).is_some()
@@ -91,7 +95,10 @@ impl<'v> Standing<'v> {
     pub fn state_of(self, host: &HostEntry) -> TurnState {
         let cordon = host.mark.cordon_for_turn(self.id);
         match host.mark.turn(self.id).map(|turn| turn.stage) {
-            None | Some(Stage::Emptying) if host.mark.retired => TurnState::Done,
+            // Its guests are lost a moment later, and the rollout must still be there to say so.
+            None | Some(Stage::Emptying) if host.mark.retired && host.guests.is_empty() => {
+                TurnState::Done
+            }
             None if self.order.ended == Some(Ending::Done) => TurnState::Done,
             None => TurnState::Waiting,
             Some(Stage::Emptying) if cordon.is_none() => TurnState::Failed,

@@ -52,6 +52,8 @@ struct Setback {
 pub struct Tender {
     /// Of the order. A resume gives every host a new try.
     version: Stamp,
+    /// How long each patch had lasted at some instant.
+    patches: BTreeMap<String, (Duration, Instant)>,
     stuck_since: BTreeMap<String, Instant>,
     setbacks: BTreeMap<String, Setback>,
     /// Why the hosts that were last looked at got no turn.
@@ -62,13 +64,16 @@ pub struct Tender {
     changed: BTreeSet<String>,
 }
 
-/// By this controller's own clock if it saw the patch begin, since the wall clock may jump.
-fn time_patching(host: &HostEntry, turn: &Turn, wall_ms: u64) -> Duration {
-    let by_wall = Duration::from_millis(wall_ms.saturating_sub(turn.patching_ms.unwrap_or(0)));
-    host.handed_out.map_or(by_wall, |seen| seen.elapsed())
-}
-
 impl Tender {
+    /// The wall clock may jump, so it is read only once, and only for the part of a patch that this
+    /// controller did not see.
+    fn time_patching(&mut self, host: &HostEntry, turn: &Turn, wall_ms: u64) -> Duration {
+        let unseen = Duration::from_millis(wall_ms.saturating_sub(turn.patching_ms.unwrap_or(0)));
+        let first = host.handed_out.map_or((unseen, Instant::now()), |at| (Duration::ZERO, at));
+        let (before, since) = self.patches.entry(host.name.clone()).or_insert(first);
+        *before + since.elapsed()
+    }
+
     /// Ends the turns that must end, and records what follows for the rollout as a whole.
     pub fn review(&mut self, edit: &mut Edit, rollout: Standing, wall_ms: u64) {
         let Standing { id, order, terms, .. } = rollout;
@@ -95,7 +100,7 @@ impl Tender {
             } else if turn.is_handed_out() && host.mark.retired {
                 turns::fail(edit, id, host, "it was retired", wall_ms);
             } else if turn.is_handed_out()
-                && time_patching(host, turn, wall_ms) > terms.patch_timeout
+                && self.time_patching(host, turn, wall_ms) > terms.patch_timeout
             {
                 let what = match turn.stage {
                     Stage::Returning => "its daemon did not come back",
@@ -267,11 +272,13 @@ impl Controller {
             tender.refused.remove(name);
             tender.stuck_since.remove(name);
         }
-        let is_out_of_time = too_slow == question.count.waiting as usize;
+        let Count { waiting, emptying, patching, .. } = question.count;
+        // A host that returns may yet make a turn shorter.
+        let is_out_of_time = too_slow == waiting as usize && emptying + patching == 0;
         let given = self.amend_rollout(id, |edit, rollout| {
             give_turns(edit, rollout, &chosen, self.wall_ms());
             let is_current = rollout.order.version == tender.version && rollout.is_open();
-            if is_out_of_time && is_current && rollout.count().emptying == 0 {
+            if is_out_of_time && is_current {
                 let terms = Rollout { stop: Some(Stop::WindowEnded), ..rollout.terms.clone() };
                 turns::update(edit, rollout, terms, None, self.wall_ms());
             }

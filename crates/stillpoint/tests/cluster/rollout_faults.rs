@@ -156,3 +156,22 @@ async fn the_limits_hold_while_controllers_the_leader_a_runner_and_a_host_fail()
         lab.checksum(&guest).await;
     }
 }
+
+#[tokio::test]
+async fn a_rollout_names_the_guests_of_a_host_that_died_waiting() {
+    let lab = Lab::start().await;
+    lab.settle(&[A]).await;
+    let _dead = lab.fault(FaultKind::PowerOff, A).await;
+    eventually("it is silent", async || {
+        ensure!(lab.host(A).await.state == HostState::Silent);
+        Ok(())
+    })
+    .await;
+    let id = lab.roll(rolling(&[A, B])).await;
+    assert_eq!(lab.patch_next(&id).await, B);
+    lab.cli(&format!("rollout watch {id} --wait-blocked 0s")).await.assert_fails(1, "is silent");
+    lab.api.retire(A).await.unwrap();
+    let rollout = lab.until_rollout(&id, |it| it.state == RolloutState::Done).await;
+    assert_eq!(rollout.lost.len(), 2);
+    lab.cli(&format!("rollout report {id}")).await.assert_fails(1, "guests were lost");
+}

@@ -55,13 +55,8 @@ fn an_invitation_admits_one_host_to_one_cluster_for_a_while() {
     assert!(site.ok(&join(&invitation)).starts_with("Joined as b"));
 }
 
-#[test]
-fn a_fleet_forms_on_etcd_and_outlives_its_first_controller() {
-    let mut site = Site::new();
+fn start_etcd(site: &mut Site) {
     let etcd = stillpoint_etcd::find_program().unwrap();
-    site.ok("init --address @21 --etcd @31,@32,@33 --dir first");
-    site.refused("add etcd-member --address @34 --dir first --out m", 2, "not among");
-    site.start("controller --config first/controller.toml");
     for member in 31..=33 {
         // On one machine, members dial each other from 127.0.0.1.
         site.ok(&format!(
@@ -72,6 +67,29 @@ fn a_fleet_forms_on_etcd_and_outlives_its_first_controller() {
             etcd.display()
         ));
     }
+}
+
+#[test]
+fn a_rollout_patches_the_hosts_that_carry_etcd_one_at_a_time() {
+    let mut site = Site::new();
+    site.ok("init --address @21 --etcd @31,@32,@33 --dir first");
+    site.start("controller --config first/controller.toml");
+    start_etcd(&mut site);
+    (31..=33).for_each(|member| site.join_and_start(&format!("h{member}"), &format!("@{member}")));
+    // It fails if another runs beside it.
+    std::fs::write(site.path("patch"), "mkdir down && sleep 1 && rmdir down").unwrap();
+    let output = site.output("rollout start --label rack=12 --max-hosts-down 3 -- sh patch");
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(str::from_utf8(&output.stdout).unwrap().matches("is done").count(), 3);
+}
+
+#[test]
+fn a_fleet_forms_on_etcd_and_outlives_its_first_controller() {
+    let mut site = Site::new();
+    site.ok("init --address @21 --etcd @31,@32,@33 --dir first");
+    site.refused("add etcd-member --address @34 --dir first --out m", 2, "not among");
+    site.start("controller --config first/controller.toml");
+    start_etcd(&mut site);
     site.ok("add controller --address @22 --dir first --out second");
     site.start("controller --config second/controller.toml");
     site.join_and_start("early", "@41");

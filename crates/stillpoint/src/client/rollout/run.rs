@@ -24,11 +24,14 @@ use crate::terminal::{self, Progress, Tame, seconds, word};
 /// Nobody is awake to start a runner again, so it sits out a long repair of the controllers.
 const OUTAGE: Duration = Duration::from_secs(3600);
 
+const WAIT_BLOCKED: Span = Span(Duration::from_secs(60));
+
 #[derive(Args)]
 pub struct Patience {
-    /// Stop waiting once the rollout has been blocked for this long, or `forever`
-    #[arg(long, value_name = "DURATION", default_value = "1m")]
-    wait_blocked: Limit<Span>,
+    /// Stop waiting once the rollout has been blocked for this long, or `forever` [default: until
+    /// its window ends, or else 1m]
+    #[arg(long, value_name = "DURATION")]
+    wait_blocked: Option<Limit<Span>>,
 }
 
 pub struct Program {
@@ -63,7 +66,7 @@ struct Runner<'a> {
     id: &'a str,
     json: bool,
     program: Option<Program>,
-    wait_blocked: Option<Span>,
+    wait_blocked: Option<Limit<Span>>,
     seen: RefCell<Seen>,
 }
 
@@ -116,7 +119,8 @@ impl Patcher for Runner<'_> {
         let seen = &mut *self.seen.borrow_mut();
         let is_blocked = rollout.state == RolloutState::Blocked;
         seen.blocked_since = is_blocked.then(|| seen.blocked_since.unwrap_or_else(Instant::now));
-        let waited = seen.blocked_since.zip(self.wait_blocked);
+        let by_default = rollout.until.is_none().then_some(WAIT_BLOCKED);
+        let waited = seen.blocked_since.zip(self.wait_blocked.map_or(by_default, |given| given.0));
         let goes_on = match rollout.state {
             RolloutState::Running => true,
             RolloutState::Blocked => waited.is_none_or(|(since, most)| since.elapsed() < most.0),
@@ -147,7 +151,7 @@ pub async fn run(
 ) -> Result<()> {
     let seen =
         Seen { bar: Progress::new(), states: HashMap::new(), blocked_since: None, refusal: None };
-    let (json, wait_blocked) = (session.json, wait_blocked.0);
+    let json = session.json;
     let runner = Runner { id, json, program, wait_blocked, seen: seen.into() };
     let (first, (tell, told)) = (interrupted(), tokio::sync::oneshot::channel());
     let stop = async {
