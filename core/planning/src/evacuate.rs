@@ -238,13 +238,15 @@ impl Fleet {
                 && !self.residents[*host].is_empty()
                 && matches!(self.check(guest, *host), Err(Breach::Memory | Breach::Vcpus))
         };
+        // In a large fleet, most hosts' guests are not known here.
+        let roomiest = |waits: bool| {
+            let all = self.by_room.range((waits, 0, 0)..=(waits, u64::MAX, usize::MAX)).rev();
+            let known = all.map(|(.., host)| *host).filter(|it| !self.residents[*it].is_empty());
+            known.take(HOLES * HOLES)
+        };
         let mut holes: Vec<usize> = match self.labelled_for(guest) {
             Some(labelled) => labelled.iter().copied().filter(could_take).collect(),
-            None => (self.by_room.range(..(true, 0, 0)).rev().take(HOLES * HOLES))
-                .chain(self.by_room.range((true, 0, 0)..).rev().take(HOLES * HOLES))
-                .map(|(.., host)| *host)
-                .filter(could_take)
-                .collect(),
+            None => roomiest(false).chain(roomiest(true)).filter(could_take).collect(),
         };
         holes.sort_by_key(|host| Reverse(self.hosts[*host].free_bytes));
         holes.truncate(HOLES);

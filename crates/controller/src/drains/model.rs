@@ -95,7 +95,8 @@ impl Model {
         roomy.retain(|at| {
             hosts[*at].standing != Standing::Closed && !entries[*at].guests.is_empty()
         });
-        roomy.sort_by_key(|at| Reverse(hosts[*at].free_bytes));
+        // In the order in which the planner looks at them.
+        roomy.sort_by_key(|at| Reverse((hosts[*at].free_bytes, *at)));
         let named = names.into_iter().filter_map(|name| model.index(name));
         let loaded: BTreeSet<usize> = named.chain(roomy.into_iter().take(MAKING_ROOM)).collect();
         let mut groups = BTreeSet::new();

@@ -16,10 +16,11 @@ fn a_swarm_is_drained_while_a_controller_and_etcds_leader_die() {
     assert_eq!((&report["guests"], &report["committed"]), (&1200.into(), &90.into()));
 }
 
+/// No host has room for the largest guest, and there are more hosts than the planner loads.
 #[test]
 fn a_nearly_full_swarm_is_rolled_with_about_one_move_a_guest() {
-    let report = swarm(&["--hosts=400", "--copy-time=20ms", "--rollout=100ms"]);
-    assert_eq!(report["most_hosts_down"], 2);
+    let report = swarm(&["--hosts=800", "--copy-time=20ms", "--rollout=100ms"]);
+    assert_eq!(report["most_hosts_down"], 3);
     assert!(report["moves_per_guest"].as_f64().unwrap() < 1.1, "{report}");
 }
 
