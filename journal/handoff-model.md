@@ -66,3 +66,18 @@ died. One let a process take back a guest that had just been given. One dropped 
 - After a lifted pause, a longer one whose end the source never saw was reported with the first one's length.
   The figure is now withheld while a pause is open.
 - The file of an overtaken save stayed behind if the guest had left.
+
+## Found by the fault table
+
+All of etcd's disks faked their syncs and lost power, on a machine at a load above 100. They came back after the
+deadline, with the source's `given` and without its `kept`. A controller decided on that old word before its own
+questions were answered, so the move read `committed` and landed on its source, though both hosts were well.
+The model allows this, because it lets the deadline fall on any word and knows no silence.
+
+| Option | Cost |
+| --- | --- |
+| Never decide on one word in a record of another incarnation | With one silent host, the outcome waits for that host. It also misses a ledger that was only away. |
+| Wait a fixed time after loading a record | The same miss, and a question's pause can outlast the wait. |
+| Ask both hosts, record any news, and then decide | With a silent host, a quarter of the deadline's margin, or 2 s once the deadline has passed. |
+
+I chose the third. A host that takes longer than that to answer still counts as silent.

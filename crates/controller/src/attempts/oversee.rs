@@ -9,6 +9,7 @@ use stillpoint_runstate::moves_of;
 use stillpoint_wire::Peer;
 use tokio::time::Instant;
 
+use super::question::QUESTION_BUDGET;
 use super::rules::amend;
 use crate::Controller;
 use crate::chores::Alarm;
@@ -117,6 +118,8 @@ enum Duty {
         abort_at: Instant,
     },
     Amend(fn(&View, &mut AttemptRecord)),
+    /// Give the hosts this long to answer, and then let one's word do.
+    Expire(Duration),
     Audit(String, GuestId),
     WaitUntil(Instant),
 }
@@ -152,6 +155,21 @@ impl Controller {
         self.store.transact(amend).await
     }
 
+    /// A recorded word may be old, if the ledger was away or has lost writes. So the hosts are asked
+    /// first, and only one that is silent now goes unheard.
+    async fn expire(&self, id: AttemptId, patience: Duration) -> Result<()> {
+        let asked_in = self.store.view().incarnation;
+        let ask = |side| self.refresh_word(id, side, patience);
+        let (source, destination) = tokio::join!(biased; ask(Side::Source), ask(Side::Destination));
+        source.and(destination)?;
+        let expire = |view: &View, record: &mut AttemptRecord| {
+            if view.incarnation == asked_in {
+                record.decision.expire();
+            }
+        };
+        self.amend_known(id, expire).await
+    }
+
     pub(crate) async fn oversee(&self, id: AttemptId, alarm: &Alarm) {
         let mut checked = Vec::new();
         while let Some(duty) = self.duty(id, &checked) {
@@ -162,6 +180,7 @@ impl Controller {
                 }
                 Duty::CallOff(grounds) => self.call_off(id, &grounds).await,
                 Duty::Amend(change) => self.amend_known(id, change).await,
+                Duty::Expire(patience) => self.expire(id, patience).await,
                 Duty::Audit(source, guest) => {
                     self.suspect(&source);
                     let is_found_out = |view: &View| {
@@ -235,15 +254,19 @@ impl Controller {
     }
 
     fn duty_once_called_off(&self, view: &View, record: &Stored<AttemptRecord>) -> Option<Duty> {
-        let mut expires_at = record.since + REBUILT_DEADLINE;
+        let (mut expires_at, mut patience) = (record.since + REBUILT_DEADLINE, CHECK_BUDGET);
         if let Some(terms) = &record.terms {
             expires_at = terms.abort_at(record.since);
+            let mut age = record.since.elapsed();
             if record.inherited {
                 // Only the wall clock knows its age. If that is wrong, one host's word counts early.
-                let age = Duration::from_millis(self.wall_ms().saturating_sub(record.recorded_ms));
+                age = age
+                    .max(Duration::from_millis(self.wall_ms().saturating_sub(record.recorded_ms)));
                 let left = terms.deadline.saturating_sub(terms.margin() + age);
                 expires_at = expires_at.min(Instant::now() + left);
             }
+            // Once the deadline has been missed, haste gains nothing.
+            patience = if age < terms.deadline { terms.margin() / 4 } else { QUESTION_BUDGET };
         }
         if Instant::now() < expires_at {
             return Some(Duty::WaitUntil(expires_at));
@@ -253,7 +276,7 @@ impl Controller {
         }
         let mut expired = record.decision.clone();
         expired.expire();
-        expired.verdict().map(|_| Duty::Amend(|_, record| record.decision.expire()))
+        expired.verdict().map(|_| Duty::Expire(patience))
     }
 
     fn duty_in_flight(

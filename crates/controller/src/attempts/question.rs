@@ -13,7 +13,7 @@ use crate::chores::{Alarm, Chore};
 use crate::records::AttemptRecord;
 use crate::view::{Stored, View};
 
-const QUESTION_BUDGET: Duration = Duration::from_secs(2);
+pub(super) const QUESTION_BUDGET: Duration = Duration::from_secs(2);
 
 /// After a move both hosts report unasked, so questions would only double the calls.
 const MOVE_GRACE: Duration = Duration::from_millis(500);
@@ -31,6 +31,19 @@ struct Question {
     has_moved: bool,
     state: HostState,
     peer: Option<Peer>,
+}
+
+impl Question {
+    async fn ask(&self, controller: &Controller, side: Side, budget: Duration) -> Result<Report> {
+        match (self.state, &self.peer) {
+            (HostState::Retired, _) => Ok(Report::finished(Mark::NoTrace)),
+            (_, Some(peer)) => {
+                let to = controller.host_client(peer, budget);
+                to.question(self.attempt.clone(), side, self.heard, true).await
+            }
+            (_, None) => Err(Problem::unsent("the host has not reported")),
+        }
+    }
 }
 
 /// A daemon that has run since before the attempt has lost no mark. If it has none, it never began.
@@ -59,25 +72,33 @@ impl Controller {
         let grace_ends = Instant::now() + MOVE_GRACE;
         let mut pause = FIRST_PAUSE;
         while let Some(question) = self.next_question(id, side) {
-            let Question { attempt, heard, has_moved, state, peer } = question;
-            if has_moved && Instant::now() < grace_ends {
+            if question.has_moved && Instant::now() < grace_ends {
                 alarm.sleep_until(grace_ends).await;
                 continue;
             }
-            let report = match (state, peer) {
-                (HostState::Retired, _) => Ok(Report::finished(Mark::NoTrace)),
-                (_, Some(peer)) => {
-                    let to = self.host_client(&peer, QUESTION_BUDGET);
-                    to.question(attempt.clone(), side, heard, true).await
-                }
-                (_, None) => Err(Problem::unsent("the host has not reported")),
-            };
-            if let Ok(report) = report {
-                let _ = self.hear(&attempt, side, &report).await;
+            if let Ok(report) = question.ask(self, side, QUESTION_BUDGET).await {
+                let _ = self.hear(&question.attempt, side, &report).await;
             }
-            alarm.sleep(if state == HostState::Silent { SILENT_PAUSE } else { pause }).await;
+            let is_silent = question.state == HostState::Silent;
+            alarm.sleep(if is_silent { SILENT_PAUSE } else { pause }).await;
             pause = (pause * 2).min(LONGEST_PAUSE);
         }
+    }
+
+    /// Asks one host once. It fails only if the host has news, and that cannot be recorded.
+    pub(super) async fn refresh_word(
+        &self,
+        id: AttemptId,
+        side: Side,
+        budget: Duration,
+    ) -> Result<()> {
+        let Some(question) = self.next_question(id, side) else { return Ok(()) };
+        let Ok(report) = question.ask(self, side, budget).await else { return Ok(()) };
+        let known = self.store.view().attempts.get(&id).and_then(|it| it.decision.word(side));
+        if known == Some(report.statement.word) {
+            return Ok(());
+        }
+        self.hear(&question.attempt, side, &report).await
     }
 
     fn next_question(&self, id: AttemptId, side: Side) -> Option<Question> {

@@ -128,3 +128,46 @@ fn a_move_survives_being_started_by_a_controller_that_has_only_just_restarted() 
         }
     });
 }
+
+/// Starts a move whose source waits, with its `given` in the ledger, until the token is dropped.
+async fn give(scene: &Scene) -> (String, oneshot::Sender<()>) {
+    let order = NewMigration { deadline: Some(Span(ms(2000))), ..move_to(B) };
+    let (id, reached) = scene.hold_at(Step::Given, order).await;
+    sleep(ms(200)).await;
+    assert!(scene.record_of("attempt/").await.contains("given"));
+    (id, reached)
+}
+
+/// The destination renounces, the source takes the guest back, and the deadline passes.
+async fn take_back(scene: &Scene, reached: oneshot::Sender<()>) {
+    sleep(ms(600)).await;
+    drop(reached);
+    scene.until_copy(A, runs).await;
+    sleep(ms(2000)).await;
+}
+
+#[test]
+fn a_controller_that_returns_after_the_deadline_does_not_commit_on_an_old_word() {
+    let script = |scene: Scene| async move {
+        let (id, reached) = give(&scene).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(3000)).await;
+        take_back(&scene, reached).await;
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
+    };
+    play(script);
+    play_on_etcd(script);
+}
+
+#[test]
+fn a_ledger_that_is_rolled_back_after_the_deadline_does_not_commit_on_an_old_word() {
+    let script = |scene: Scene| async move {
+        let (id, reached) = give(&scene).await;
+        let disk = scene.fleet.store.memory.backup();
+        take_back(&scene, reached).await;
+        scene.roll_back(disk).await;
+        sleep(ms(3000)).await;
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
+    };
+    play(script);
+    play_on_etcd(script);
+}
