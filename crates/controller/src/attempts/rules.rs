@@ -152,9 +152,12 @@ pub fn amend(
             _ => Duration::from_millis(wall_ms.saturating_sub(new.recorded_ms)),
         });
     }
-    // One that waits for a silent host must not hold up other hosts' moves.
-    if !new.decision.is_in_flight() || new.decision.is_over() {
+    if !new.is_undecided() {
         new.seats.clear();
+    } else if !new.decision.is_in_flight() || new.decision.is_over() {
+        // One that waits for a silent host must not hold up the whole fleet's moves. Its guest may
+        // be stopped, though, so it still counts against its own drain's limit.
+        new.seats.retain(|seat| seat.pool != Pool::Fleet);
     }
     let held = old.iter().flat_map(|old| &old.seats);
     held.filter(|seat| !new.seats.contains(seat)).for_each(|seat| edit.delete(Key::Seat(*seat)));

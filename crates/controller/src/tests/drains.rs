@@ -364,3 +364,33 @@ fn a_drain_stays_done_while_its_host_reboots_but_the_host_does_not_stay_safe() {
     fleet.silence("a");
     assert_eq!(stands(&fleet), (DrainState::Done, false));
 }
+
+#[test]
+fn a_move_counts_against_its_drains_limit_until_it_has_an_outcome() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8)]);
+    let guest = fleet.add_guest("a", 2);
+    let drain = fleet.drain(&["a"], DrainRecord::default());
+    let (id, pools) = (AttemptId(100), [Pool::Drain(drain), Pool::Fleet]);
+    fleet.edit(|edit| {
+        let step = Move {
+            id,
+            guest: &edit.view.guests[&guest],
+            to: &edit.view.hosts["x"],
+            drain: Some(drain),
+            deadline: None,
+            max_blackout: None,
+            shares_link: false,
+            seats: pools.map(|pool| edit.free_seat(pool, 1, 0).unwrap()).into(),
+        };
+        record(edit, step, 1, 0);
+    });
+    let attempt = fleet.view.attempts[&id].attempt.clone();
+    let free = |fleet: &Fleet| pools.map(|pool| fleet.view.seats.free(pool, 1, 0).count());
+    assert_eq!(free(&fleet), [0, 0]);
+    fleet.decide(&attempt, |it| it.hear(Side::Source, HostMark::Given.into()));
+    assert_eq!(free(&fleet), [0, 1]);
+    fleet.abort(&attempt);
+    assert_eq!((free(&fleet), fleet.report(drain).in_flight), ([0, 1], 1));
+    fleet.decide(&attempt, Decision::expire);
+    assert_eq!((free(&fleet), fleet.report(drain).in_flight), ([1, 1], 0));
+}

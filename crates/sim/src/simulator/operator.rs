@@ -318,12 +318,12 @@ impl Operator {
         Ok((migrations.items, hosts.items))
     }
 
-    /// An attempt gives up its seat once it is called off, or has no more pages to move.
+    /// An attempt counts until it has an outcome, or is done without one.
     fn check_limits(&self, migrations: &[Migration]) {
         for (drain, limit) in self.most_in_flight.lock().iter() {
             let is_in_flight = |it: &&Migration| {
-                (it.outcome, &it.reason, it.drain.as_ref()) == (None, &None, Some(drain))
-                    && !matches!(it.progress.phase, Phase::SwitchingOver | Phase::Done)
+                (it.outcome, it.drain.as_ref()) == (None, Some(drain))
+                    && it.progress.phase != Phase::Done
             };
             let in_flight = migrations.iter().filter(is_in_flight).count();
             if in_flight > *limit as usize && !self.fleet.storm.ledger_forgot.load(Relaxed) {
