@@ -51,6 +51,20 @@ run, but cannot serve together, stands aside for 3 s, and then each other in tur
 since there is none. Turns by rank alone were too slow: 4 of 10 runs still had no majority after 60 s. With the
 leader first, none of 10 failed.
 
+## Good for a disk, wrong for a reader
+
+Controllers at first took the supervisor's burden of proof: a member was used unless it was outvoted. At a load of
+100 to 200, a test read a falsified value. The code had four ways to get there, and the log does not say which it took:
+
+- nobody else connected within 1 s;
+- a read missed its 1 s, in either of the two looks;
+- a hash failed, or followed another compaction, and counted as agreement;
+- a later comparison that the others missed cleared a member that had been outvoted.
+
+Longer limits would only make these rarer. Now a member is used once a majority of the configured members has given
+its hash, and the comparison is repeated until then. The price: a controller that reaches only a minority can use no new
+connection, although that member could serve it. The supervisor's rule stays, since there a doubt must cost no disk.
+
 ## A test on two cores
 
 `etcds_leader_fails_just_before_commit` failed on two cores in two ways. One was a stall of over 2 s, from an

@@ -4,6 +4,7 @@
 //! outvote it, it goes on serving its own past as if it were theirs. Two members of one store give
 //! revisions that never fall from one read to the next, and the same hash for the same revision.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -28,6 +29,8 @@ pub(crate) enum Depth {
 pub(crate) struct Tally {
     pub against: usize,
     pub with: usize,
+    /// Of the latter, those that were shown to hold the same store. A missing hash shows nothing.
+    pub matching: usize,
 }
 
 impl Tally {
@@ -45,7 +48,7 @@ pub(crate) async fn tally(members: &[&Connection], depth: Depth) -> Vec<Option<T
         return first;
     }
     let milder = |(first, second): (Option<Tally>, Option<Tally>)| {
-        Some(std::cmp::min_by_key(first?, second?, |tally| tally.against))
+        Some(std::cmp::min_by_key(first?, second?, |it| (it.against, Reverse(it.matching))))
     };
     first.into_iter().zip(look(members, depth).await).map(milder).collect()
 }
@@ -67,6 +70,17 @@ impl Sample {
             || other.earlier > self.later
             || hashes.is_some_and(|(a, b)| a.compact_revision == b.compact_revision && a != b)
     }
+
+    fn matches(&self, other: &Self) -> bool {
+        self.hash.is_some() && self.hash == other.hash && !self.differs_from(other)
+    }
+
+    fn tally(&self, samples: &[Option<Self>]) -> Tally {
+        let others = || samples.iter().flatten().filter(|other| !std::ptr::eq(*other, self));
+        let against = others().filter(|other| self.differs_from(other)).count();
+        let matching = others().filter(|other| self.matches(other)).count();
+        Tally { against, with: others().count() - against, matching }
+    }
 }
 
 async fn look(members: &[&Connection], depth: Depth) -> Vec<Option<Tally>> {
@@ -76,8 +90,12 @@ async fn look(members: &[&Connection], depth: Depth) -> Vec<Option<Tally>> {
         Some(Sample { cluster_id, earlier: earlier.revision, later: revision, hash: None })
     }))
     .await;
-    if depth == Depth::Hashes && samples.iter().flatten().count() > 1 {
-        let revision = samples.iter().flatten().map(|sample| sample.later).min().unwrap_or(0);
+    // An outvoted member's revision may be one that the others have compacted.
+    let credible = samples.iter().flatten().filter(|sample| !sample.tally(&samples).is_outvoted());
+    if let Some(revision) = credible.map(|sample| sample.later).min()
+        && depth == Depth::Hashes
+        && samples.iter().flatten().count() > 1
+    {
         join_all(members.iter().zip(&mut samples).map(|(member, sample)| async move {
             let Some(sample) = sample else { return };
             let hash = timeout(HASH_TIME, member.call(HashStore { revision })).await;
@@ -85,11 +103,7 @@ async fn look(members: &[&Connection], depth: Depth) -> Vec<Option<Tally>> {
         }))
         .await;
     }
-    let count = |own: &Sample| {
-        let against = samples.iter().flatten().filter(|other| own.differs_from(other)).count();
-        Tally { against, with: (samples.iter().flatten().count() - against).saturating_sub(1) }
-    };
-    samples.iter().map(|sample| sample.as_ref().map(count)).collect()
+    samples.iter().map(|sample| Some(sample.as_ref()?.tally(&samples))).collect()
 }
 
 async fn read(member: &Connection) -> Option<Header> {

@@ -11,7 +11,7 @@ use tonic::Code;
 
 use crate::connection::{Connection, Health, Route};
 use crate::layout::Layout;
-use crate::shunning::Comparison;
+use crate::shunning::{Comparison, Verdict};
 use crate::trust::{self, Doubt};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -32,7 +32,7 @@ const GRACE: Duration = Duration::from_millis(100);
 
 /// How long a member that holds another store is left alone, before it is compared again.
 const SHUNNING_TIME: Duration = Duration::from_secs(10);
-const UNVOUCHED: &str = "no controller has vouched for it yet";
+const UNVOUCHED: &str = "it has yet to be matched with a majority of the members, and vouched for";
 const ANOTHER_STORE: &str = "it holds another store than other members do";
 
 /// A trusted connection to a member that can serve.
@@ -142,21 +142,23 @@ impl Session {
                 Ok(health) => health,
                 Err(error) => return error,
             };
+            let verdict = self.comparison.verdict(member);
             if !health.can_serve() {
                 let lack = if health.is_learner { "it is a learner" } else { "it has no leader" };
                 publish(Err(unavailable(lack)));
-            } else if self.comparison.is_outvoted(member) {
+            } else if verdict == Verdict::Outvoted {
                 is_trusted = false;
                 tracing::error!("{}: {ANOTHER_STORE}, and is not used", connection.url);
                 publish(Err(unavailable(ANOTHER_STORE)));
                 let _ = timeout(SHUNNING_TIME, self.comparison.cleared(member)).await;
                 self.comparison.leave(member);
-            } else if is_trusted {
+            } else if is_trusted && verdict == Verdict::Matches {
                 publish(Ok(Seat { connection: connection.clone(), health }));
             } else {
                 publish(Err(unavailable(UNVOUCHED)));
-                match self.admit(member, &connection, health).await {
-                    Ok(is_admitted) => is_trusted = is_admitted,
+                match self.admit(member, &connection, health, is_trusted).await {
+                    Ok(true) => is_trusted = true,
+                    Ok(false) => sleep(CHECK_EVERY).await,
                     Err(error) => return error,
                 }
                 continue;
@@ -170,30 +172,51 @@ impl Session {
         }
     }
 
-    /// False if the member holds another store, or if nobody has vouched for it yet.
+    /// False if its store is not known to match a majority's, or if nobody has vouched for it yet.
     async fn admit(
         &self,
         member: usize,
         connection: &Arc<Connection>,
         health: Health,
+        is_trusted: bool,
     ) -> Result<bool> {
         let no_writes = |_| unavailable("it takes no writes");
         let knock = timeout(CHOICE_TIME, trust::knock(connection, &self.layout)).await;
         let knocked_at = knock.map_err(no_writes)??;
         // After the knock: a member that is ahead skips entries, and differs only once it applies one.
-        let outvoted = self.comparison.enter(member, connection).await;
-        if outvoted.contains(&member) {
+        let verdicts = self.comparison.enter(member, connection).await;
+        let has_used_another_store = self.unseat_unmatched(&verdicts);
+        if verdicts[member] != Verdict::Matches {
             return Ok(false);
         }
-        if outvoted.iter().any(|other| self.seats.borrow()[*other].is_ok()) {
+        if has_used_another_store {
             let doubt =
                 timeout(CHOICE_TIME, trust::cast_doubt(connection, Doubt::Divergence, health.term))
                     .await;
             doubt.map_err(no_writes)??;
         }
+        if is_trusted {
+            return Ok(true);
+        }
         let can_answer = || best(&self.seats.borrow()).is_some();
         let earn = trust::earn(connection, &self.layout, knocked_at, can_answer);
         Ok(timeout(CHOICE_TIME, earn).await.ok().transpose()?.is_some())
+    }
+
+    /// At once, since their own checks may be slow. Returns whether any of them was outvoted.
+    fn unseat_unmatched(&self, verdicts: &[Verdict]) -> bool {
+        let mut was_any_outvoted = false;
+        for (member, verdict) in verdicts.iter().enumerate() {
+            let Ok(seat) = self.seats.borrow()[member].clone() else { continue };
+            let reason = match verdict {
+                Verdict::Matches => continue,
+                Verdict::Unknown => UNVOUCHED,
+                Verdict::Outvoted => ANOTHER_STORE,
+            };
+            was_any_outvoted |= *verdict == Verdict::Outvoted;
+            self.publish(member, Err(unavailable(format!("{}: {reason}", seat.connection.url))));
+        }
+        was_any_outvoted
     }
 
     fn publish(&self, member: usize, new: Result<Seat>) {

@@ -276,10 +276,17 @@ async fn a_disk_that_is_newer_only_by_elections_is_replaced() {
     let ledger = cluster.open().await;
     eventually(async || ledger.commit(put("before", "kept")).await.ok()).await;
     cluster.run(2).await;
+    // Nor may a controller use it before that disk is gone.
+    let source = Etcd::connect(&cluster.config()).unwrap();
+    let is_used = async || {
+        let members = source.open().await.ok()?.members().await.ok()?;
+        members.iter().any(|member| member.name == "m2" && member.is_serving).then_some(())
+    };
+    eventually(is_used).await;
+    assert!(!mark.exists());
     write_thirty(&cluster).await;
     assert_one_store(&cluster).await;
     assert_eq!(read(&*cluster.open().await, "before").await.unwrap().value, "kept");
-    assert!(!mark.exists());
 }
 
 #[tokio::test]

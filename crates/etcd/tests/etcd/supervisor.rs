@@ -204,6 +204,28 @@ async fn a_member_with_another_store_is_not_used_even_as_leader() {
 }
 
 #[tokio::test]
+async fn a_member_is_not_used_while_the_others_are_too_slow_to_compare_it_with() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    falsify_first(&mut cluster).await;
+    cluster.run(0).await;
+    cluster.retire_supervisor(0);
+    cluster.leader().await;
+    // The others keep it serving, but never answer this controller.
+    let ip = cluster.members[0].listen.ip();
+    let silent = [(); 2].map(|()| std::net::TcpListener::bind((ip, 0)).unwrap());
+    let mut config = cluster.config();
+    for (url, port) in config.urls[1..].iter_mut().zip(&silent) {
+        *url = format!("https://{}", port.local_addr().unwrap());
+    }
+    let source = Etcd::connect(&config).unwrap();
+    eventually(async || match source.open().await {
+        Ok(_) => panic!("it was used, and gave {:?}", value(&source, "key").await),
+        Err(error) => error.to_string().contains("matched with a majority").then_some(()),
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_machine_is_replaced_by_one_with_a_new_address() {
     let (mut cluster, _) = ledger_with_a_key::<3>().await;
     cluster.kill(2);
