@@ -233,8 +233,28 @@ impl HostService for LightHost {
         not_simulated()
     }
 
-    async fn show(&self, _: Context, _: GuestId) -> Result<Guest> {
-        not_simulated()
+    async fn show(&self, _: Context, id: GuestId) -> Result<Guest> {
+        let copy = self.state.lock().copies.get(&id).cloned();
+        let copy = copy.ok_or_else(|| Problem::new(Code::NotHere, "the guest is not here"))?;
+        Ok(Guest {
+            id: id.to_string(),
+            name: copy.guest.name,
+            host: self.name.clone(),
+            pid: None,
+            vcpus: copy.guest.vcpus,
+            memory_bytes: copy.guest.memory_bytes,
+            state: GuestState::Running,
+            executing: false,
+            epoch: 0,
+            holds: Vec::new(),
+            suspended_at: None,
+            steps: Vec::new(),
+            reboots: 0,
+            moves: copy.generation,
+            rescued: None,
+            rules: Default::default(),
+            broken_rule: None,
+        })
     }
 
     async fn history(&self, _: Context, _: GuestId) -> Result<Vec<Event>> {

@@ -15,6 +15,7 @@ use tokio::time::{Instant, interval, sleep};
 
 use crate::outage::Outage;
 use crate::report::{HostLog, Report, now_s, peak_in_flight};
+use crate::rollout;
 use crate::worker::{GUESTS, MAX_HOSTS, ROOMY, TIGHT, guest_name};
 use crate::workers::{Workers, address_of};
 
@@ -44,7 +45,7 @@ pub struct SwarmArgs {
     #[arg(long, requires = "faults")]
     freeze: bool,
     /// Roll the drained hosts instead, 1 in 20 at a time, with patches that last this long. Hosts
-    /// are then 85% full
+    /// are then 85% full, and a third of the guests are in spread groups
     #[arg(long, value_name = "DURATION", conflicts_with = "faults")]
     rollout: Option<Span>,
     /// Before the drain, freeze all hosts for this long, and then all controllers
@@ -141,6 +142,7 @@ impl Night<'_> {
     }
 
     async fn roll(&mut self, hosts: Vec<String>, patch_time: Span) -> Result<()> {
+        rollout::form_groups(&self.api, self.args.hosts).await?;
         let limit = hosts.len().div_ceil(20);
         let order = NewRollout { hosts, max_hosts_down: Some(limit as u32), ..Default::default() };
         let start = Instant::now();
@@ -148,11 +150,11 @@ impl Night<'_> {
         self.report.dry_run_s = start.elapsed().as_secs_f64();
         ensure!(plan.blockers.is_empty(), "the dry run is blocked: {:?}", plan.blockers[0]);
         let start = Instant::now();
-        let most = crate::rollout::roll(&self.api, order, patch_time.0).await?;
+        let most = rollout::roll(&self.api, order, patch_time.0).await?;
         (self.report.drain_s, self.report.most_hosts_down) = (start.elapsed().as_secs_f64(), most);
         self.note_memory();
         ensure!(most <= limit, "{most} hosts were down at once");
-        Ok(())
+        rollout::check_groups(&self.api).await
     }
 
     async fn join(&mut self) -> Result<()> {

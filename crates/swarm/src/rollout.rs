@@ -5,13 +5,43 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use stillpoint_api::{NewRollout, Rollout, RolloutState};
+use stillpoint_api::{Filter, GuestChange, NewRollout, RACK, Rollout, RolloutState, Spread};
 use stillpoint_http::{Client, Patcher};
+use stillpoint_scenario::persist_for;
 use tokio::time::{Instant, sleep};
+
+use crate::worker::{GUESTS, HOSTS_A_RACK, guest_name};
 
 /// For one host to change its state.
 const PATIENCE: Duration = Duration::from_secs(150);
+
+const CHANGES_AT_ONCE: usize = 128;
+
+/// Puts every third guest in a group of three, with its likes in the two racks beside its own.
+pub async fn form_groups(api: &Client, hosts: u32) -> Result<()> {
+    let indexes = || (1..GUESTS.len()).step_by(3);
+    let members = (0..hosts).flat_map(|host| indexes().map(move |index| (host, index)));
+    let join = async |(host, index)| {
+        let group = format!("g{}-{}-{index}", host / HOSTS_A_RACK / 3, host % HOSTS_A_RACK);
+        let spread = Some(Some(Spread { group, by: RACK.into() }));
+        let (name, change) =
+            (guest_name(host, index), GuestChange { spread, ..Default::default() });
+        persist_for(PATIENCE, || api.change_guest(&name, change.clone())).await.map(drop)
+    };
+    Ok(stream::iter(members).map(join).buffer_unordered(CHANGES_AT_ONCE).try_collect().await?)
+}
+
+pub async fn check_groups(api: &Client) -> Result<()> {
+    let mut places = BTreeSet::new();
+    for guest in api.guests(Filter::default()).await?.items {
+        let rack = guest.host.trim_start_matches("host-").parse::<u32>()? / HOSTS_A_RACK;
+        let is_alone = guest.rules.spread.is_none_or(|it| places.insert((it.group, rack)));
+        ensure!(is_alone, "{} shares a rack with another of its group", guest.name);
+    }
+    Ok(())
+}
 
 struct Runner {
     patch_time: Duration,

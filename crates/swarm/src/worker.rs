@@ -21,6 +21,7 @@ use crate::report::HostLog;
 /// Each host has an address of its own from here on. Labs never claim these.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 255, 0, 1);
 pub const MAX_HOSTS: u32 = 65_000;
+pub const HOSTS_A_RACK: u32 = 40;
 
 /// The guests of every host: vCPUs, and GiB of memory.
 pub const GUESTS: [(u16, u64); 15] = [
@@ -110,7 +111,7 @@ impl WorkerArgs {
             api: String::new(),
             memory_bytes: self.memory.0,
             link_bytes_s: Some(LINK_BYTES_S),
-            labels: [("rack".to_owned(), (number / 40).to_string())].into(),
+            labels: [("rack".to_owned(), (number / HOSTS_A_RACK).to_string())].into(),
             ..HostFacts::default()
         };
         let host = LightHost::new(

@@ -218,6 +218,27 @@ async fn a_host_whose_guest_has_no_place_waits_and_takes_no_turn() {
 }
 
 #[tokio::test]
+async fn a_host_that_gets_stuck_gives_its_turn_to_another() {
+    let lab = Lab::with(|config| config.hosts = 4).await;
+    lab.settle(&[A, B]).await;
+    let trap = lab.trap(Step::Copying, |_| true).unwrap();
+    let id = lab.roll(NewRollout { max_in_flight: Some(1), ..rolling(&[A, B]) }).await;
+    let reached = patiently("the first move", trap.sprung()).await;
+    let (stuck, moving) = (reached.attempt.ticket.from.clone(), &reached.attempt.guest.name);
+    let stays = format!("{stuck}-{}", u8::from(moving.ends_with("-0")));
+    let pin = |pinned| GuestChange { pinned: Some(Some(pinned)), ..GuestChange::default() };
+    lab.api.change_guest(&stays, pin(true)).await.unwrap();
+    drop(reached);
+
+    assert_ne!(lab.patch_next(&id).await, stuck);
+    let blocked = lab.until_rollout(&id, |it| it.state == Blocked).await;
+    assert!(blocked.blockers[0].guest == stays && blocked.blockers[0].reason.contains("pinned"));
+    assert!(lab.cordoned().await.unwrap().is_empty());
+    lab.api.change_guest(&stays, pin(false)).await.unwrap();
+    assert_eq!(lab.patch_next(&id).await, stuck);
+}
+
+#[tokio::test]
 async fn a_dry_run_counts_on_the_hosts_that_return() {
     let lab = Lab::with(|config| (config.hosts, config.host_memory) = (4, unit("64MiB"))).await;
     for host in [A, B, C] {
