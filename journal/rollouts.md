@@ -36,3 +36,17 @@ The limit is exact because every write that adds a host down, handed out or fail
 - **A silent host keeps its turn,** since it really is down. A host that is up and stuck gives it back.
 - **A dead runner's hosts are not offered to another.** Its commands may still be running.
 - **Readers wait on the server,** for a second at most. The client takes a server that answers nobody for two seconds for dead.
+
+## What went wrong
+
+- The patch timeout fell back on the wall clock after a controller's restart. In the simulator that clock jumped back
+  42 days, and a host stayed `patching`. The wall clock is now read once, for the part that the controller did not see.
+- A swarm of 400 hosts at 85% full rolled well, and one of 8,000 moved no guest in three minutes. The planner loads the guests
+  of 256 hosts, and looked for holes among 144 others that tied with them. After the fix, 4,000 hosts without spread groups
+  took 1.003 moves a guest, with no abort.
+
+## Where a turn's time goes
+
+In `rollout-full` without its spread groups, in a debug build at a load of about 90, most turns lost 10 to 25 ms before the
+next host was cordoned, 5 to 30 ms before its first move, and 15 to 50 ms from its last move to `begin`. A patch of 2 s took 2.13
+to 2.48 s. In the four that were traced, most of the excess was the daemon's own start.
