@@ -32,6 +32,10 @@ So the swarm's drain takes 0.4 s longer. Planning accounts for 0.05 s of that; t
 A source still keeps up to three attempts recorded, and does not ask for its next move itself. That keeps `night` at
 1.04. A controller whose view lags still slows the hosts that it keeps.
 
+At ccd363b, on the same kind of machine, `racks` took 1.094, 1.093 and 1.095 times its floor, and with shuffled labels 1.080,
+1.082 and 1.086. No move aborted, and no guest moved twice. The swarm of 40,000 was stopped after 160 s on a disturbed
+machine, without figures.
+
 ## Fleets of unequal hosts
 
 `cargo run --release -p stillpoint-planning --example fleets` rehearses rollouts through hosts of 128, 256 and 512 GiB,
