@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, checksum_text};
 use stillpoint_handoff::part::Condition;
-use stillpoint_handoff::{Mark, Side};
+use stillpoint_handoff::{Mark, Side, Word};
 use stillpoint_machine::{MachineError, Origin};
 use stillpoint_runstate::Tenure;
 use stillpoint_transfer::{Inbound, read_greeting};
 use stillpoint_wire::{
     CopyReport, Identity, Mandate, PeerClient, Plan, Prepared, Role, Stream, spawn,
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::warn;
 
 use super::trace::Label;
@@ -24,7 +24,7 @@ use crate::registry::Registry;
 /// The source and the controller know better why a deadline passed, so they get to say it first.
 const DEADLINE_GRACE: Duration = Duration::from_millis(500);
 
-/// A process that has not checked its copy by then is taken to be frozen, and is ended.
+/// A process that has not checked its copy by then is taken to be frozen, and the move is called off.
 const VERIFY_WITHIN: Duration = Duration::from_secs(2);
 
 /// Sooner than the network closes an idle connection.
@@ -150,8 +150,7 @@ impl Host {
             () = sleep_until(deadline) => return Err(Failure::Deadline),
         };
         part.find(Condition::Verifying);
-        let arrived = timeout(VERIFY_WITHIN, part.copy.machine.arrive(&saved)).await;
-        let arrived = arrived.unwrap_or(Err(MachineError::Silent));
+        let arrived = self.while_needed(part, part.copy.machine.arrive(&saved)).await;
         if let Ok(found) | Err(MachineError::Mismatch { found, .. }) = arrived {
             let mut progress = part.trace.progress.lock();
             progress.source_checksum = Some(checksum_text(saved.checksum));
@@ -174,10 +173,34 @@ impl Host {
 
     /// Finds out whether an adopted copy had been verified.
     pub(super) async fn examine(&self, part: &Part) {
-        let state = timeout(VERIFY_WITHIN, self.refresh(&part.copy)).await;
-        part.find(match state.map(|state| state.map(|state| state.tenure)) {
-            Ok(Ok(Tenure::Arrived(_))) => Condition::Verified,
+        let state = self.while_needed(part, self.refresh(&part.copy)).await;
+        part.find(match state.map(|state| state.tenure) {
+            Ok(Tenure::Arrived(_)) => Condition::Verified,
             _ => Condition::Broken,
         });
+    }
+
+    /// Waits for a process to say whether its copy is whole. A silent one may have the last whole
+    /// copy, so it is given up only once the source has kept the guest, or has died unsealed.
+    async fn while_needed<T>(
+        &self,
+        part: &Part,
+        answer: impl Future<Output = Result<T, MachineError>>,
+    ) -> Result<T, MachineError> {
+        let frees_it =
+            |word: Word| matches!((word.mark, word.died), (Mark::Kept, false) | (Mark::Open, true));
+        let until_needless = async {
+            sleep(VERIFY_WITHIN).await;
+            part.fail(MachineError::Silent.into());
+            if let Some(inbound) = &part.inbound {
+                inbound.announce(Err(part.trace.reason().unwrap_or_default()));
+            }
+            self.ask_peer_until(part, |part| part.peer().is_some_and(frees_it)).await;
+        };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            () = until_needless => Err(MachineError::Silent),
+        }
     }
 }

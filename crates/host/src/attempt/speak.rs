@@ -34,11 +34,18 @@ async fn keep_asking<F: Future<Output = ()>>(ask: impl Fn() -> F) {
 }
 
 impl Host {
-    /// Asks the other host, directly and through a controller, for as long as this one waits for it.
+    /// Asks the other host for as long as this one waits for it.
     pub(super) async fn ask_peer_in_doubt(&self, part: &Part) {
         let is_in_doubt = |part: &Part| {
             rules::Part::depends_on_peer(part.mark()) && part.condition() != Condition::Gone
         };
+        if is_in_doubt(part) {
+            self.ask_peer_until(part, |part| !is_in_doubt(part)).await;
+        }
+    }
+
+    /// Asks directly and through a controller.
+    pub(super) async fn ask_peer_until(&self, part: &Part, is_enough: impl Fn(&Part) -> bool) {
         let hear = |answer: Result<Report>| {
             if let Ok(Report { statement, .. }) = answer {
                 part.hear(statement.word, statement.running_for);
@@ -65,12 +72,10 @@ impl Host {
             }
             tokio::join!(biased; directly, through_a_controller);
         };
-        if is_in_doubt(part) {
-            tokio::select! {
-                biased;
-                () = part.until(|part| (!is_in_doubt(part)).then_some(())) => {}
-                () = ask => {}
-            }
+        tokio::select! {
+            biased;
+            () = part.until(|part| is_enough(part).then_some(())) => {}
+            () = ask => {}
         }
     }
 

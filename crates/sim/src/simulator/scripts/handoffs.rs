@@ -270,3 +270,42 @@ fn a_move_whose_source_died_sealed_aborts_though_its_destination_has_no_trace() 
         assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Lost));
     });
 }
+
+#[test]
+fn a_restarted_destination_keeps_a_frozen_copy_whose_source_has_died() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        scene.fault(Kind::FreezeGuest, B, ms(8000)).await;
+        scene.fault(Kind::KillHost, B, ms(10)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        drop(reached);
+        scene.until_copy(B, runs).await;
+        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+    });
+}
+
+#[test]
+fn a_copy_that_freezes_in_its_check_is_saved_if_its_source_has_lost_power() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Sealed, unhurried(B)).await;
+        scene.fault(Kind::FreezeGuest, B, ms(8000)).await;
+        drop(reached);
+        sleep(ms(500)).await;
+        scene.fault(Kind::PowerOff, A, ms(100)).await;
+        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+    });
+}
+
+#[test]
+fn a_copy_that_freezes_in_its_check_is_ended_once_its_source_has_gone_on() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Sealed, unhurried(B)).await;
+        let copy = scene.node(B).computer.processes().remove(0);
+        scene.fault(Kind::FreezeGuest, B, ms(8000)).await;
+        drop(reached);
+        assert!(scene.until_copy(A, runs).await < ms(2200));
+        sleep(ms(500)).await;
+        assert!(copy.gone.is_cancelled());
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
+    });
+}
