@@ -71,8 +71,12 @@ impl Host {
         }
         self.at_owner(guest, deadline, |copy| async move {
             let budget = deadline.saturating_duration_since(Instant::now());
+            let seal = copy.seal();
             let answer = copy.machine.submit(request, budget).await;
-            may_have_acted.fetch_or(matches!(answer, Err(MachineError::Gone)), Relaxed);
+            // A copy that stayed sealed until the guest had left took no command.
+            let was_shut = seal.is_some() && seal == copy.seal() && copy.moved_to.lock().is_some();
+            may_have_acted
+                .fetch_or(matches!(answer, Err(MachineError::Gone)) && !was_shut, Relaxed);
             answer
         })
         .await

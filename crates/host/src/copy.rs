@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use stillpoint_handoff::AttemptId;
 use stillpoint_machine::{Machine, Result, Shape};
 use stillpoint_runstate::{State, Tenure};
 use stillpoint_wire::{CopyReport, GuestFacts, Role};
@@ -43,6 +44,14 @@ impl GuestCopy {
 
     pub fn has_right(&self) -> bool {
         self.state.lock().as_ref().is_some_and(|state| state.tenure.has_right())
+    }
+
+    /// The attempt for which it was last seen sealed.
+    pub fn seal(&self) -> Option<AttemptId> {
+        match &self.state.lock().as_ref()?.tenure {
+            Tenure::Sealed(ticket) => Some(ticket.attempt),
+            _ => None,
+        }
     }
 
     pub fn is_doomed(&self) -> bool {

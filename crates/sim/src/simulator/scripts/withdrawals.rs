@@ -92,3 +92,17 @@ fn a_pause_that_leaves_with_the_guest_before_it_is_answered_is_withdrawn() {
         scene.until_copy(B, runs).await;
     });
 }
+
+#[test]
+fn a_pause_that_only_a_sealed_copy_has_seen_is_told_where_the_guest_went() {
+    play(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        *scene.process().answers_late.lock() = Some(ms(500));
+        let go_on = async {
+            sleep(ms(20)).await;
+            drop(reached);
+        };
+        let (refusal, ()) = tokio::join!(biased; scene.call(A, pause()), go_on);
+        assert_eq!(refusal.unwrap_err().moved_to.as_deref(), Some(B));
+    });
+}
