@@ -88,6 +88,10 @@ fn a_list_awaits_the_hosts_that_an_empty_ledger_knows_only_from_a_move() {
         let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
         let page = scene.operator.ask("guests", list).await.unwrap();
         assert!(page.awaited.contains(&page.items[0].host), "{page:?}");
+        let list =
+            |api: Arc<dyn FleetService>| async move { api.snapshots(Filter::default()).await };
+        let unlisted = scene.operator.ask("snapshots", list).await.unwrap().unlisted;
+        assert!(unlisted.iter().any(|it| it.host == page.items[0].host), "{unlisted:?}");
     });
 }
 
