@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::choice::{Choice, Chooser, Hindrances};
 use super::outlook::Outlook;
+use super::planner;
 use super::rations::{Rations, Stripe};
 use crate::Controller;
 use crate::attempts::Move;
@@ -278,6 +279,9 @@ impl Mover {
             Ok(step) if has_turn => step,
             Ok(_) => return Next::LookAt(now + BLOCKED_RETRY),
             Err(Next::LookAt(again)) => {
+                if !controller.inherits(view, planner::SUBJECT) {
+                    planner::drop_outdated(edit, &controller.setbacks.lock(), name);
+                }
                 return Next::LookAt(due.into_iter().chain(retry_at).fold(again, Instant::min));
             }
             Err(Next::Nothing) => return due.map_or(Next::Nothing, Next::LookAt),

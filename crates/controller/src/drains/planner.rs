@@ -251,6 +251,22 @@ pub fn is_sound(
         && can_fit()
 }
 
+/// For a mover that will not take a step. The planner may have missed the abort, and think it sound.
+pub fn drop_outdated(edit: &mut Edit, setbacks: &Setbacks, name: &str) {
+    let (view, now) = (edit.view, Instant::now());
+    let is_outdated = |step: &Step| {
+        step.is_pending(view)
+            && setbacks.outdates(view, step, now)
+            && !is_in_transit(view, step.guest)
+            && !step.is_under_way(view)
+    };
+    if view.evacuations.plans.get(name).is_some_and(|plan| plan.steps.iter().any(is_outdated))
+        && let Need::Trim(kept) = need(view, setbacks, name)
+    {
+        write(edit, name, kept.as_ref());
+    }
+}
+
 pub fn write(edit: &mut Edit, name: &str, plan: Option<&Evacuation>) {
     // Refuses it if one of its steps has been started meanwhile.
     edit.require(Key::HostGuard(name.to_owned()));

@@ -7,6 +7,7 @@ mod absence;
 mod captures;
 mod control;
 mod deletions;
+mod drains;
 mod handoffs;
 mod repeats;
 mod rollouts;

@@ -1,0 +1,39 @@
+//! Drains whose work is shared between controllers.
+
+use super::*;
+use crate::simulator::operator::OWNER;
+
+/// Each controller misses one abort on each host, so one of them is the planner and not its mover.
+#[test]
+fn a_drain_goes_on_after_an_abort_that_its_planner_did_not_see() {
+    play_with_three_controllers(|scene| async move {
+        for controller in ["c0", "c1", "c2"] {
+            for (host, next) in [(A, B), (B, "h2"), ("h2", A)] {
+                let (sprung, token) = oneshot::channel();
+                *scene.fleet.storm.trap.lock() = Some((Step::Copying, sprung));
+                let order = NewDrain { hosts: vec![host.into()], ..NewDrain::default() };
+                let start =
+                    |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+                let drain = scene.operator.ask("drain", start).await.unwrap().id;
+                let reached = token.await.unwrap();
+                let frozen = scene.fault(Kind::FreezeController, controller, ms(1500)).await;
+                scene.fault(Kind::LedgerRestarts, controller, ms(0)).await;
+                frozen.await.unwrap();
+                drop(reached);
+                sleep(ms(15_000)).await;
+                assert!(scene.node(host).computer.processes().is_empty(), "{host} kept its guest");
+
+                let which = Uncordon { drain: Some(drain), ..Uncordon::default() };
+                let end = |api: Arc<dyn FleetService>| async move {
+                    api.uncordon(host, which, OWNER).await
+                };
+                scene.operator.ask("uncordon", end).await.unwrap();
+                if scene.node(next).computer.processes().is_empty() {
+                    let id = scene.start(move_to(next)).await;
+                    assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+                }
+                sleep(ms(500)).await;
+            }
+        }
+    });
+}
