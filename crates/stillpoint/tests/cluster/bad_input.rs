@@ -143,3 +143,14 @@ async fn a_malformed_frame_ends_only_its_own_connection() {
     assert_unchanged(&lab, &before).await;
     lab.move_to("g", B).await;
 }
+
+#[tokio::test]
+async fn a_fault_that_cannot_hit_its_node_is_refused() {
+    for (arguments, cause) in [
+        ("--node ledger --fault kill_guest", "no such fault"),
+        ("--fault melt", "the faults are kill,"),
+        ("--with wipe", "NODE:FAULT"),
+    ] {
+        run(&mut stillpoint(&format!("lab table {arguments}"))).await.assert_fails(2, cause);
+    }
+}

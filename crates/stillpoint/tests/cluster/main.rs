@@ -37,4 +37,3 @@ mod settings;
 mod silence;
 mod snapshots;
 mod swarm;
-mod table;

@@ -1,8 +1,10 @@
 //! A slice of the fault table. `stillpoint lab table` plays all of it.
+//!
+//! These tests run some fifty labs at once, which fills 32 cores. They are a program of their own so
+//! that they and the other tests do not starve each other past their time limits.
 
+use tempfile::TempDir;
 use tokio::process::Command;
-
-use crate::harness::*;
 
 const USUAL: &str = "--fault kill,power_off,freeze,partition";
 const ON_ETCD: &str = "--ledger etcd --controllers 3";
@@ -10,8 +12,8 @@ const OF_A_DISK: &str = "--fault fail_syncs,fake_syncs,roll_back,wipe";
 
 /// Returns where each case left its guest.
 async fn play(arguments: &str, cases: usize) -> Vec<String> {
-    let dir = scratch();
-    let mut command = Command::new(PROGRAM);
+    let dir = TempDir::with_prefix_in("lab-", env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_stillpoint"));
     command.args(["lab", "table", "--json", "--duration", "2500ms", "--jobs", "4", "--dir"]);
     let output = command.arg(dir.path()).args(arguments.split(' ')).output().await.unwrap();
     if !output.status.success() {
@@ -83,15 +85,4 @@ async fn no_disk_of_all_etcds_members_runs_a_guest_twice_or_stops_it() {
 async fn a_recovery_that_the_ledger_forgets_starts_no_second_copy() {
     let faults = "--node destination --fault power_off --with ledger:roll_back,ledger:wipe";
     assert_eq!(play(&format!("--step committed {faults}"), 2).await, ["saved"; 2]);
-}
-
-#[tokio::test]
-async fn a_fault_that_cannot_hit_its_node_is_refused() {
-    for (arguments, cause) in [
-        ("--node ledger --fault kill_guest", "no such fault"),
-        ("--fault melt", "the faults are kill,"),
-        ("--with wipe", "NODE:FAULT"),
-    ] {
-        run(&mut stillpoint(&format!("lab table {arguments}"))).await.assert_fails(2, cause);
-    }
 }
