@@ -3,7 +3,7 @@
 ## The problem
 
 The history checker was written beside the engine, and can share its assumptions. The audit in
-`audit/` was written by a model from the documents and the API's replies alone. It has no failpoints,
+`testing/audit/` was written by a model from the documents and the API's replies alone. It has no failpoints,
 no proxies and no record from the vCPUs, so it had to find other ways to aim, to time and to judge.
 
 ## Reaching the switch-over from outside

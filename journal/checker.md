@@ -27,7 +27,7 @@ The checker still accepts histories without it, by the same code that handles lo
 stop has a range of epochs in which it is surely in force, and a wider one in which it may be.
 
 One guest with 1,165,855 events, a tenth of the replies lost, is checked in 4.3 s on one core of a
-busy machine (`cargo test --release -p stillpoint-history --test generated -- --nocapture`).
+busy machine (`cargo test --release -p stillpoint-checker --test generated -- --nocapture`).
 
 ## No shared clock
 

@@ -11,7 +11,7 @@ for that count, not for each thread, so a vCPU that is asleep or preempted outsi
 The questions were how to make sure that vCPUs are outside, and how to wake them.
 
 The last section overturns the relay and the hints. The first variants are in commit 1dc319f, behind an environment variable. The figures are from
-`cargo bench -p stillpoint-guest -- gate` on a quiet 32-core AMD EPYC virtual machine with Linux
+`cargo bench -p stillpoint-synthetic -- gate` on a quiet 32-core AMD EPYC virtual machine with Linux
 6.18: real guest processes whose vCPUs write as fast as they can, paused every 4 ms or so for 2 s.
 Times are round trips through the driver. Where a variant ran twice, both runs are given.
 

@@ -93,7 +93,7 @@ next, which could not answer in the time left. A clear refusal became an unknown
 ## Can the table fail?
 
 The first full table passed all 320 cases, which proves little until it is seen to fail. We built four
-of the patches in `crates/sim/planted` into the binary, and played 24 cases on each
+of the patches in `testing/sim/planted` into the binary, and played 24 cases on each
 (`--step sealed,verified --node source,destination,ledger --fault partition`).
 
 | Planted bug | Cases that failed |

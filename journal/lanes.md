@@ -26,7 +26,7 @@ A lane reads pages while vCPUs write them. A torn page is harmless, since its wr
 afterwards, but `memcpy` there is a data race in Rust. So guest memory is a slice of `AtomicU64`.
 The compiler does not vectorise atomics, and a profile of a drain showed it.
 
-One lane over a 4 GiB guest, in GB/s, round trips included (`cargo bench -p stillpoint-guest --
+One lane over a 4 GiB guest, in GB/s, round trips included (`cargo bench -p stillpoint-synthetic --
 memory`, quiet 32-core AMD EPYC virtual machine, one run each; the variants are in commit 1dc319f):
 
 | | Read, in order | Read, scattered | Write, in order | Write, scattered |

@@ -8,7 +8,7 @@ like a limit of its TLS, and it would have made an easy headline.
 
 ## What was tried
 
-One run each of `bench/versus_qemu.py` on a quiet 32-core machine, with AES-128-GCM instead of
+One run each of `testing/bench/versus_qemu.py` on a quiet 32-core machine, with AES-128-GCM instead of
 GnuTLS's default of AES-256. The settings are in commit e432429.
 
 Fifteen guests of 256 MiB at 10 Gb/s, with a downtime limit of 1 ms:

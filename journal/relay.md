@@ -22,7 +22,7 @@ crosses both queues, and also waits for a controller that is short of CPU.
 Reading slowly helps only if the sender then sends slowly, so the window from host to controller mattered as much as the
 pacing. Commit 086e598 has each on a switch.
 
-The night is `bench/survivor.py --mbit 55`, two runs each. The other columns are single runs of 6 s on a four-host lab, in
+The night is `testing/bench/survivor.py --mbit 55`, two runs each. The other columns are single runs of 6 s on a four-host lab, in
 which `curl` fetched files of 256 MiB without a break while one guest was paused 20 times a second.
 
 | | Night: `ratio` | Stall p99 | Files that arrived | Pause p90, 32 fetches on 100 Mb/s | One fetch on loopback |

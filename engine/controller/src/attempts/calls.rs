@@ -1,0 +1,75 @@
+//! What hosts ask of a controller.
+
+use async_trait::async_trait;
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_protocol::{
+    Attempt, COMMAND_BUDGET, Context, ControllerService, Deliver, Heartbeat, Identity, Pulse,
+    Report, Signed, Statement,
+};
+use stillpoint_runstate::{Answer, Command, Request};
+use tokio::time::Instant;
+
+use crate::Controller;
+use crate::key::Key;
+
+fn forbidden(detail: impl std::fmt::Display) -> Problem {
+    Problem::new(Code::Forbidden, detail)
+}
+
+impl Controller {
+    /// The calling host, unless it has been retired.
+    fn caller<'a>(&self, context: &'a Context) -> Result<&'a str> {
+        let Identity::Host(name) = &context.from else {
+            return Err(forbidden("only hosts make this call"));
+        };
+        if self.store.view().host_is(name, |host| host.mark.retired) {
+            return Err(forbidden(format!("{name} has been retired")));
+        }
+        Ok(name)
+    }
+}
+
+#[async_trait]
+impl ControllerService for Controller {
+    async fn heartbeat(&self, context: Context, beat: Heartbeat) -> Result<Pulse> {
+        if self.store.check_loaded().is_err() {
+            self.store.wait_for(Key::Format, Instant::now() + context.budget / 2, |_| true).await;
+            self.store.check_loaded()?;
+        }
+        let name =
+            self.caller(&context).inspect_err(|_| self.tell_retired(&context.from, &beat))?;
+        self.take_heartbeat(name, beat, context.budget).await
+    }
+
+    async fn clear(&self, context: Context, attempt: Attempt) -> Result<()> {
+        self.clear_attempt(self.caller(&context)?, &attempt).await
+    }
+
+    async fn report(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        signed: Option<Signed<Attempt>>,
+        report: Report,
+    ) -> Result<()> {
+        self.note_report(self.caller(&context)?, &attempt, signed, &report).await
+    }
+
+    async fn relay(&self, context: Context, attempt: Attempt, word: Statement) -> Result<Report> {
+        self.relay_word(self.caller(&context)?, attempt, word, context.budget).await
+    }
+
+    async fn settled(&self, context: Context, attempts: Vec<AttemptId>) -> Result<Vec<AttemptId>> {
+        self.caller(&context)?;
+        self.settled_among(attempts).await
+    }
+
+    async fn withdraw(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
+        self.caller(&context)?;
+        if request.command != Command::Withdraw {
+            return Err(forbidden("a host may pass on only withdrawals"));
+        }
+        self.deliver(guest, &request, Instant::now() + context.budget.min(COMMAND_BUDGET)).await
+    }
+}

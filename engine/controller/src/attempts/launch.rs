@@ -1,0 +1,101 @@
+//! Tells an attempt's two hosts to begin.
+
+use std::time::Duration;
+
+use stillpoint_api::Problem;
+use stillpoint_handoff::Side;
+use stillpoint_protocol::{Mandate, Peer, Plan, Prepared, spawn};
+use tokio::time::Instant;
+
+use super::TICKETS;
+use super::oversee::{Grounds, RETRY_AFTER};
+use crate::Controller;
+use crate::chores::Chore;
+use crate::records::AttemptRecord;
+use crate::view::{Stored, View};
+
+const SEND_BUDGET: Duration = Duration::from_secs(10);
+
+/// Daemons draw theirs from 64 random bits.
+const NO_BOOT: u64 = 0;
+
+impl Controller {
+    /// Tells both hosts, once. The watch shows a recording exactly once, even if the reply to the
+    /// transaction was lost, so that is where this is called from.
+    pub(crate) fn launch(&self, view: &View, record: &Stored<AttemptRecord>) {
+        let (source, destination) =
+            (&view.hosts[&record.ticket().from], &view.hosts[&record.ticket().to]);
+        let (Some(terms), Some(from), Some(to)) =
+            (&record.terms, source.peer(), destination.peer())
+        else {
+            return;
+        };
+        // The source gives up first, since it knows better why.
+        let deadline = terms.abort_at(record.since + terms.margin() / 2) - terms.margin();
+        let plan = Plan {
+            attempt: record.attempt.clone(),
+            time_left: Duration::ZERO,
+            max_blackout: terms.max_blackout,
+            min_progress: view.rules.of(record.attempt.guest.id).min_progress,
+            link_bytes_s: source.link_bytes_s().into_iter().chain(destination.link_bytes_s()).min(),
+            shares_link: terms.shares_link,
+        };
+        let (controller, id) = (self.shared(), record.ticket().attempt);
+        self.launching.lock().insert(id);
+        spawn(async move {
+            if let Err(grounds) = controller.start_copy(plan, from, to, deadline).await {
+                // Ends with the attempt, which its deadline decides at the latest.
+                while controller.call_off(id, &grounds).await.is_err() {
+                    tokio::time::sleep(RETRY_AFTER).await;
+                }
+            }
+            controller.launching.lock().remove(&id);
+            controller.wake(Chore::Oversee(id));
+        });
+    }
+
+    async fn start_copy(
+        &self,
+        plan: Plan,
+        from: Peer,
+        to: Peer,
+        deadline: Instant,
+    ) -> Result<(), Grounds> {
+        let ticket = &plan.attempt.ticket;
+        let plan_now = || {
+            let view = self.store.view();
+            let record = view.attempts.get(&ticket.attempt);
+            let wanted = record
+                .is_some_and(|r| !r.decision.is_over() && !r.decision.is_orphan(view.incarnation));
+            let time_left = deadline.saturating_duration_since(Instant::now());
+            (wanted && !time_left.is_zero()).then(|| Plan { time_left, ..plan.clone() })
+        };
+        let signed = self.config.key.sign(TICKETS, &plan.attempt);
+        let mandate = |peer: &Peer| Mandate { signed: signed.clone(), peer: peer.clone() };
+        let budget = crate::guests::time_to_fill(plan.attempt.guest.memory_bytes);
+        let prepare = async |boot| match plan_now() {
+            Some(now) => self.host_client(&to, budget).prepare(now, mandate(&from), boot).await,
+            None => Ok(Prepared::Ready),
+        };
+        // The first call only learns the daemon's boot. If it could make a copy, it might do so, be
+        // served again after a reboot, and so bring on a second copy.
+        let prepared = match prepare(NO_BOOT).await {
+            Ok(Prepared::Restarted { boot }) => prepare(boot).await,
+            prepared => prepared,
+        };
+        let restarted = || Problem::unreachable("its daemon has just restarted");
+        prepared
+            .and_then(|it| (it == Prepared::Ready).then_some(()).ok_or_else(restarted))
+            .map_err(|problem| {
+                (
+                    format!("{} could not take the guest: {problem}", ticket.to),
+                    Some(Side::Destination),
+                )
+            })?;
+        let Some(now) = plan_now() else { return Ok(()) };
+        self.host_client(&from, SEND_BUDGET).send(now, mandate(&to)).await.map_err(|problem| {
+            self.suspect(&ticket.from);
+            (format!("{} could not send the guest: {problem}", ticket.from), Some(Side::Source))
+        })
+    }
+}

@@ -1,0 +1,310 @@
+//! Watches over an attempt: calls it off when it cannot succeed, gives it an outcome by its
+//! deadline, and closes it if its guest went on at neither host.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, HostState, Result, Span};
+use stillpoint_handoff::{AttemptId, GuestId, Mark, Side};
+use stillpoint_protocol::Peer;
+use stillpoint_runstate::moves_of;
+use tokio::time::Instant;
+
+use super::question::QUESTION_BUDGET;
+use super::rules::amend;
+use crate::Controller;
+use crate::chores::Alarm;
+use crate::key::Key;
+use crate::records::{AttemptRecord, Ending, GuestRecord, Life, Terms};
+use crate::store::Edit;
+use crate::view::{Stored, View};
+
+const CHECK_BUDGET: Duration = Duration::from_millis(500);
+pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// A destination that has restarted, and has no part in the attempt by then, has lost it.
+const PREPARE_WITHIN: Duration = Duration::from_secs(1);
+
+/// The deadline of an attempt that was rebuilt from a host's word, which does not give one.
+const REBUILT_DEADLINE: Duration = Duration::from_secs(3);
+
+const AUDIT_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// Why an attempt must end, and whose fault that is.
+pub(super) type Grounds = (String, Option<Side>);
+
+impl Terms {
+    /// Time for the outcome to be written before the deadline.
+    pub(super) fn margin(&self) -> Duration {
+        (self.deadline / 10).clamp(Duration::from_millis(10), Duration::from_secs(1))
+    }
+
+    /// From the recording, as this controller saw it. One that loaded the record later cannot know
+    /// its age, and relies on the source, which has the deadline too.
+    pub(super) fn abort_at(&self, since: Instant) -> Instant {
+        since + self.deadline.saturating_sub(self.margin())
+    }
+}
+
+/// When every controller steps in, in case the one that oversees the attempt is cut off.
+fn overdue_at(record: &Stored<AttemptRecord>) -> Instant {
+    let terms = record.terms.as_ref();
+    terms.map_or(record.since + REBUILT_DEADLINE, |it| it.abort_at(record.since) + it.margin() / 4)
+}
+
+fn grounds_to_call_off(view: &View, record: &Stored<AttemptRecord>) -> Option<Grounds> {
+    let terms = record.terms.as_ref().filter(|_| !record.decision.is_orphan(view.incarnation));
+    let Some(terms) = terms else { return Some(("the ledger restarted during it".into(), None)) };
+    for side in [Side::Destination, Side::Source] {
+        let host = &view.hosts[record.host(side)];
+        let trouble = match host.state() {
+            HostState::Retired => "was retired",
+            HostState::Silent => "went silent",
+            HostState::Up if record.decision.has_finished(side) => "has lost its copy",
+            HostState::Up => continue,
+        };
+        return Some((format!("{} {trouble}", host.name), Some(side)));
+    }
+    let drain = terms.drain.and_then(|id| view.drains.get(&id));
+    let guest = view.guests.get(&record.attempt.guest.id);
+    let reason = if drain.is_some_and(|drain| drain.ended == Some(Ending::Cancelled)) {
+        "the drain was cancelled".to_owned()
+    } else if guest.is_none_or(|guest| guest.life == Life::Deleted) {
+        "the guest was deleted".to_owned()
+    } else if Instant::now() >= terms.abort_at(record.since) {
+        format!("it did not finish within its deadline of {}", Span(terms.deadline))
+    } else {
+        return None;
+    };
+    Some((reason, None))
+}
+
+/// Of a stranded attempt's guest: whether it is lost, with no later move. None until its source has
+/// been audited, and while the guest may be on a host that has not answered.
+fn is_lost(view: &View, record: &AttemptRecord) -> Option<bool> {
+    let guest = view.guests.get(&record.attempt.guest.id);
+    let ticket = record.ticket();
+    if guest.is_some_and(|guest| has_been_lost(view, record, guest)) {
+        return Some(true);
+    }
+    match guest.filter(|guest| (guest.generation, &guest.host) == (ticket.generation, &ticket.from))
+    {
+        Some(guest) if guest.life == Life::Live => None,
+        Some(guest) if guest.life == Life::Lost => view.is_lost(guest).then_some(true),
+        _ => Some(false),
+    }
+}
+
+/// Whether the attempt cost a guest that has been recovered or deleted before it was closed.
+fn has_been_lost(view: &View, record: &AttemptRecord, guest: &GuestRecord) -> bool {
+    let (decision, began_at) = (&record.decision, record.ticket().generation);
+    let recoveries = |generation| generation - moves_of(generation);
+    let is_latest = !decision.is_orphan(view.incarnation)
+        || moves_of(guest.generation) <= moves_of(began_at) + 1;
+    let was_lost = Side::BOTH.iter().any(|side| decision.mark(*side) == Some(Mark::Saved))
+        || decision.word(Side::Source).is_some_and(|word| word.died);
+    is_latest
+        && (recoveries(guest.generation) > recoveries(began_at)
+            || guest.life == Life::Deleted && was_lost)
+}
+
+enum Duty {
+    CallOff(Grounds),
+    /// Ask this run of the host's daemon whether it has its part. The daemon has restarted, perhaps
+    /// before the attempt began; or the starter is gone, and may not have told it.
+    Check {
+        side: Side,
+        peer: Peer,
+        boot: u64,
+        abort_at: Instant,
+    },
+    Amend(fn(&View, &mut AttemptRecord)),
+    /// Give the hosts this long to answer, and then let one's word do.
+    Expire(Duration),
+    Audit(String, GuestId),
+    WaitUntil(Instant),
+}
+
+impl Controller {
+    /// Whether this controller looks after the attempt now.
+    pub(super) fn attends(&self, view: &View, record: &Stored<AttemptRecord>) -> bool {
+        self.oversees(view, record) || record.is_undecided() && overdue_at(record) <= Instant::now()
+    }
+
+    /// Aborts an attempt that was never cleared. Of any other, the hosts decide.
+    pub(super) async fn call_off(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
+        let call_off = |view: &View, record: &mut AttemptRecord| {
+            if !record.decision.is_over() {
+                record.decision.call_off(view.incarnation);
+                record.explain(Some(reason));
+                record.blame = *blame;
+            }
+        };
+        self.amend_known(id, call_off).await
+    }
+
+    async fn amend_known(
+        &self,
+        id: AttemptId,
+        change: impl Fn(&View, &mut AttemptRecord),
+    ) -> Result<()> {
+        let amend = |edit: &mut Edit| {
+            let view = edit.view;
+            let Some(record) = view.attempts.get(&id) else { return Ok(()) };
+            amend(edit, &record.attempt, self.wall_ms(), |record| change(view, record)).map(drop)
+        };
+        self.store.transact(amend).await
+    }
+
+    /// A recorded word may be old, if the ledger was away or has lost writes. So the hosts are asked
+    /// first, and only one that is silent now goes unheard.
+    async fn expire(&self, id: AttemptId, patience: Duration) -> Result<()> {
+        let asked_in = self.store.view().incarnation;
+        let ask = |side| self.refresh_word(id, side, patience);
+        let (source, destination) = tokio::join!(biased; ask(Side::Source), ask(Side::Destination));
+        source.and(destination)?;
+        let expire = |view: &View, record: &mut AttemptRecord| {
+            if view.incarnation == asked_in {
+                record.decision.expire();
+            }
+        };
+        self.amend_known(id, expire).await
+    }
+
+    pub(crate) async fn oversee(&self, id: AttemptId, alarm: &Alarm) {
+        let mut checked = Vec::new();
+        while let Some(duty) = self.duty(id, &checked) {
+            let done = match duty {
+                Duty::WaitUntil(until) => {
+                    alarm.sleep_until(until).await;
+                    continue;
+                }
+                Duty::CallOff(grounds) => self.call_off(id, &grounds).await,
+                Duty::Amend(change) => self.amend_known(id, change).await,
+                Duty::Expire(patience) => self.expire(id, patience).await,
+                Duty::Audit(source, guest) => {
+                    self.suspect(&source);
+                    let is_found_out = |view: &View| {
+                        view.attempts.get(&id).is_none_or(|record| is_lost(view, record).is_some())
+                    };
+                    let until = Instant::now() + AUDIT_AGAIN_AFTER;
+                    self.store.wait_for(Key::Guest(guest), until, is_found_out).await;
+                    continue;
+                }
+                Duty::Check { side, peer, boot, abort_at } => {
+                    let left = || abort_at.saturating_duration_since(Instant::now());
+                    match self.host_client(&peer, CHECK_BUDGET.min(left())).progress(id).await {
+                        Err(problem) if problem.code != Code::Unreachable => {
+                            let host = if side == Side::Source { "source" } else { "destination" };
+                            let reason = format!(
+                                "its {host} restarted, or its controller stopped before starting it"
+                            );
+                            self.call_off(id, &(reason, None)).await
+                        }
+                        Err(_) => {
+                            alarm.sleep(RETRY_AFTER.min(left())).await;
+                            continue;
+                        }
+                        Ok(_) => {
+                            checked.push((side, boot));
+                            continue;
+                        }
+                    }
+                }
+            };
+            if done.is_err() {
+                alarm.sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    fn duty(&self, id: AttemptId, checked: &[(Side, u64)]) -> Option<Duty> {
+        let view = self.store.view();
+        let record = view.attempts.get(&id)?;
+        if !self.attends(&view, record) {
+            // Its source may yet pass to this controller, which nothing would then wake.
+            if record.decision.is_stranded() {
+                return Some(Duty::WaitUntil(Instant::now() + AUDIT_AGAIN_AFTER));
+            }
+            return record.is_undecided().then(|| Duty::WaitUntil(overdue_at(record)));
+        }
+        if record.decision.is_stranded() {
+            // Neither host has more to say, so what they have said must do.
+            let mut expired = record.decision.clone();
+            expired.expire();
+            if !record.is_undecided() && expired != record.decision {
+                return Some(Duty::Amend(|_, record| record.decision.expire()));
+            }
+            return Some(match is_lost(&view, record) {
+                Some(_) => Duty::Amend(|view, record| {
+                    is_lost(view, record).into_iter().for_each(|lost| record.decision.close(lost));
+                }),
+                None => Duty::Audit(record.ticket().from.clone(), record.attempt.guest.id),
+            });
+        }
+        if !record.is_undecided() {
+            return None;
+        }
+        if record.decision.is_over() {
+            return self.duty_once_called_off(&view, record);
+        }
+        match grounds_to_call_off(&view, record) {
+            Some(grounds) => Some(Duty::CallOff(grounds)),
+            None => Some(self.duty_in_flight(&view, record, record.terms.as_ref()?, checked)),
+        }
+    }
+
+    fn duty_once_called_off(&self, view: &View, record: &Stored<AttemptRecord>) -> Option<Duty> {
+        let (mut expires_at, mut patience) = (record.since + REBUILT_DEADLINE, CHECK_BUDGET);
+        if let Some(terms) = &record.terms {
+            expires_at = terms.abort_at(record.since);
+            let mut age = record.since.elapsed();
+            if record.inherited {
+                // Only the wall clock knows its age. If that is wrong, one host's word counts early.
+                age = age
+                    .max(Duration::from_millis(self.wall_ms().saturating_sub(record.recorded_ms)));
+                let left = terms.deadline.saturating_sub(terms.margin() + age);
+                expires_at = expires_at.min(Instant::now() + left);
+            }
+            // Once the deadline has been missed, haste gains nothing.
+            patience = if age < terms.deadline { terms.margin() / 4 } else { QUESTION_BUDGET };
+        }
+        if Instant::now() < expires_at {
+            return Some(Duty::WaitUntil(expires_at));
+        }
+        if !self.oversees(view, record) {
+            self.wake_questions(view, record);
+        }
+        let mut expired = record.decision.clone();
+        expired.expire();
+        expired.verdict().map(|_| Duty::Expire(patience))
+    }
+
+    fn duty_in_flight(
+        &self,
+        view: &View,
+        record: &Stored<AttemptRecord>,
+        terms: &Terms,
+        checked: &[(Side, u64)],
+    ) -> Duty {
+        let abort_at = terms.abort_at(record.since);
+        let is_launching = self.launching.lock().contains(&record.ticket().attempt);
+        let launched_here = self.started(record) && !record.inherited;
+        let told = [
+            (Side::Source, launched_here.then_some(terms.source_boot)),
+            (Side::Destination, Some(terms.destination_boot)),
+        ];
+        // A host that has yet to be told has no part either.
+        let prepared_by = record.since + PREPARE_WITHIN;
+        let awaits_prepare = is_launching && Instant::now() < prepared_by;
+        let is_told = |side| if side == Side::Source { !is_launching } else { !awaits_prepare };
+        let check = told.into_iter().filter(|(side, _)| is_told(*side)).find_map(|(side, told)| {
+            let host = &view.hosts[record.host(side)];
+            let boot = host
+                .boot()
+                .filter(|boot| Some(*boot) != told && !checked.contains(&(side, *boot)))?;
+            Some(Duty::Check { side, peer: host.peer()?, boot, abort_at })
+        });
+        let until = if awaits_prepare { abort_at.min(prepared_by) } else { abort_at };
+        check.unwrap_or(Duty::WaitUntil(until))
+    }
+}

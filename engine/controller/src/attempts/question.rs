@@ -1,0 +1,146 @@
+//! Questions an attempt's hosts until it is settled, and records what they say.
+
+use std::time::Duration;
+
+use stillpoint_api::{HostState, Problem, Result};
+use stillpoint_handoff::{AttemptId, Landing, Mark, Side};
+use stillpoint_protocol::{Attempt, Peer, Report, Statement};
+use tokio::time::Instant;
+
+use super::rules::{amend, cut_short};
+use crate::Controller;
+use crate::chores::{Alarm, Chore};
+use crate::records::AttemptRecord;
+use crate::view::{Stored, View};
+
+pub(super) const QUESTION_BUDGET: Duration = Duration::from_secs(2);
+
+/// After a move both hosts report unasked, so questions would only double the calls.
+const MOVE_GRACE: Duration = Duration::from_millis(500);
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// A silent host's return wakes its questions, so they are repeated only now and then.
+const SILENT_PAUSE: Duration = Duration::from_secs(30);
+
+struct Question {
+    attempt: Attempt,
+    /// The other host's last word.
+    heard: Option<Statement>,
+    has_moved: bool,
+    state: HostState,
+    peer: Option<Peer>,
+}
+
+impl Question {
+    async fn ask(&self, controller: &Controller, side: Side, budget: Duration) -> Result<Report> {
+        match (self.state, &self.peer) {
+            (HostState::Retired, _) => Ok(Report::finished(Mark::NoTrace)),
+            (_, Some(peer)) => {
+                let to = controller.host_client(peer, budget);
+                to.question(self.attempt.clone(), side, self.heard, true).await
+            }
+            (_, None) => Err(Problem::unsent("the host has not reported")),
+        }
+    }
+}
+
+/// A daemon that has run since before the attempt has lost no mark. If it has none, it never began.
+fn has_never_begun(record: &AttemptRecord, side: Side, report: &Report) -> bool {
+    record.terms.as_ref().is_some_and(|terms| {
+        let boot = if side == Side::Source { terms.source_boot } else { terms.destination_boot };
+        report.never_began_in == Some(boot)
+    })
+}
+
+impl Controller {
+    pub(crate) fn wake_questions(&self, view: &View, record: &Stored<AttemptRecord>) {
+        for side in Side::BOTH.into_iter().filter(|side| self.must_question(view, record, *side)) {
+            self.wake(Chore::Question(record.ticket().attempt, side));
+        }
+    }
+
+    fn must_question(&self, view: &View, record: &Stored<AttemptRecord>, side: Side) -> bool {
+        let decision = &record.decision;
+        decision.is_over() && !decision.has_finished(side) && self.attends(view, record)
+    }
+
+    /// Questions one host until it has nothing left of the attempt. This is also how it learns that
+    /// the attempt is called off.
+    pub(crate) async fn question(&self, id: AttemptId, side: Side, alarm: &Alarm) {
+        let grace_ends = Instant::now() + MOVE_GRACE;
+        let mut pause = FIRST_PAUSE;
+        while let Some(question) = self.next_question(id, side) {
+            if question.has_moved && Instant::now() < grace_ends {
+                alarm.sleep_until(grace_ends).await;
+                continue;
+            }
+            if let Ok(report) = question.ask(self, side, QUESTION_BUDGET).await {
+                let _ = self.hear(&question.attempt, side, &report).await;
+            }
+            let is_silent = question.state == HostState::Silent;
+            alarm.sleep(if is_silent { SILENT_PAUSE } else { pause }).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
+    }
+
+    /// Asks one host once. It fails only if the host has news, and that cannot be recorded.
+    pub(super) async fn refresh_word(
+        &self,
+        id: AttemptId,
+        side: Side,
+        budget: Duration,
+    ) -> Result<()> {
+        let Some(question) = self.next_question(id, side) else { return Ok(()) };
+        let Ok(report) = question.ask(self, side, budget).await else { return Ok(()) };
+        let known = self.store.view().attempts.get(&id).and_then(|it| it.decision.word(side));
+        if known == Some(report.statement.word) {
+            return Ok(());
+        }
+        self.hear(&question.attempt, side, &report).await
+    }
+
+    fn next_question(&self, id: AttemptId, side: Side) -> Option<Question> {
+        let view = self.store.view();
+        let record = view.attempts.get(&id).filter(|it| self.must_question(&view, it, side))?;
+        let host = view.hosts.get(record.host(side))?;
+        Some(Question {
+            attempt: record.attempt.clone(),
+            heard: record.decision.word(side.other()).map(Statement::from),
+            has_moved: record.decision.landed() == Some(Landing::Destination),
+            state: host.state(),
+            peer: host.peer(),
+        })
+    }
+
+    /// Records a host's word.
+    pub(super) async fn hear(&self, attempt: &Attempt, side: Side, report: &Report) -> Result<()> {
+        let word = report.statement.word;
+        if !word.mark.is_of(side) {
+            return Err(Problem::invalid("that mark is the other side's"));
+        }
+        let heard = self.store.transact(|edit| {
+            let change = |record: &mut AttemptRecord| {
+                match has_never_begun(record, side, report) {
+                    true => record.decision.never_began(side),
+                    false => record.decision.hear(side, word),
+                }
+                record.explain(report.reason.as_deref());
+                if let (Mark::Saved, Some(reason)) = (word.mark, &report.reason) {
+                    // It says where the copy went.
+                    record.reason = Some(cut_short(reason));
+                }
+                if let Some(figures) = &report.progress {
+                    record.absorb(side, figures);
+                }
+            };
+            let decision = amend(edit, attempt, self.wall_ms(), change)?;
+            if let (Mark::Saved, Some(snapshot)) = (word.mark, &report.rescued) {
+                crate::hosts::rescues::note(edit, attempt, snapshot);
+            }
+            Ok(decision)
+        });
+        heard.await.map(drop)
+    }
+}

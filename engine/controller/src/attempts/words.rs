@@ -1,0 +1,144 @@
+//! What hosts ask of a controller about their attempts.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::{AttemptId, GuestId, Mark, Side};
+use stillpoint_protocol::{Attempt, CopyReport, Inventory, Report, Signed, Statement};
+use tokio::time::Instant;
+
+use super::TICKETS;
+use super::rules::amend;
+use crate::Controller;
+use crate::key::Key;
+use crate::records::AttemptRecord;
+use crate::view::View;
+
+/// After a move both hosts report at the same moment, often to different controllers. The source's
+/// word waits this long for the destination's, rather than conflict with it.
+const DESTINATION_FIRST: Duration = Duration::from_millis(50);
+
+fn side_of(host: &str, attempt: &Attempt) -> Result<Side> {
+    let side = Side::BOTH.into_iter().find(|side| side.host(&attempt.ticket) == host);
+    side.ok_or_else(|| Problem::new(Code::Forbidden, format!("{host} has no part in this attempt")))
+}
+
+impl Controller {
+    /// False if the ledger does not have the attempt. Another controller may just have recorded it.
+    async fn knows(&self, id: AttemptId) -> Result<bool> {
+        let knows = || self.store.view().attempts.contains_key(&id);
+        if !knows() {
+            self.store.sync().await?;
+        }
+        Ok(knows())
+    }
+
+    /// Lets a source stop its guest. It does not wait for the view.
+    pub(crate) async fn clear_attempt(&self, host: &str, attempt: &Attempt) -> Result<()> {
+        let id = attempt.ticket.attempt;
+        if side_of(host, attempt)? != Side::Source {
+            return Err(Problem::new(Code::Forbidden, "only the source asks for clearance"));
+        }
+        self.knows(id).await?;
+        let cleared = self.store.transact_urgently(|edit| {
+            let (incarnation, mut is_cleared) = (edit.view.incarnation, false);
+            let record = edit.view.attempts.get(&id);
+            if record.is_none_or(|record| record.decision.is_orphan(incarnation)) {
+                return Err(Problem::new(Code::TooLate, "the ledger restarted during it"));
+            }
+            let clear =
+                |record: &mut AttemptRecord| is_cleared = record.decision.clear(incarnation);
+            amend(edit, attempt, self.wall_ms(), clear)?;
+            is_cleared.then_some(()).ok_or_else(|| Problem::new(Code::TooLate, "it was called off"))
+        });
+        cleared.await
+    }
+
+    pub(crate) async fn note_report(
+        &self,
+        host: &str,
+        attempt: &Attempt,
+        signed: Option<Signed<Attempt>>,
+        report: &Report,
+    ) -> Result<()> {
+        let (id, side) = (attempt.ticket.attempt, side_of(host, attempt)?);
+        let is_signed = || {
+            let signed = signed.and_then(|signed| self.config.key.verify(TICKETS, &signed));
+            signed.as_ref() == Some(attempt)
+        };
+        if !self.knows(id).await? && !is_signed() {
+            return Err(Problem::new(Code::Forbidden, "no controller has signed this attempt"));
+        }
+        if report.statement.word.mark == Mark::Left {
+            let is_heard = |view: &View| {
+                view.attempts.get(&id).is_none_or(|it| it.decision.word(side.other()).is_some())
+            };
+            let until = Instant::now() + DESTINATION_FIRST;
+            self.store.wait_for(Key::Attempt(id), until, is_heard).await;
+        }
+        self.hear(attempt, side, report).await
+    }
+
+    /// Those of a host's attempts that it may give back to the ledger.
+    pub(crate) fn forgotten_attempts(&self, host: &str, all: &[Signed<Attempt>]) -> Vec<Attempt> {
+        let is_new =
+            |attempt: Attempt| !self.store.view().attempts.contains_key(&attempt.ticket.attempt);
+        let new = all.iter().filter(|signed| signed.unverified().is_some_and(is_new));
+        let signed = new.filter_map(|signed| self.config.key.verify(TICKETS, signed));
+        signed.filter(|attempt| side_of(host, attempt).is_ok()).collect()
+    }
+
+    /// Those of a host's guests that the ledger has elsewhere, and whose ticket shows how they came.
+    pub(crate) fn proven_arrivals(&self, host: &str, inventory: &Inventory) -> Vec<GuestId> {
+        let is_news = |Attempt { guest, ticket }: Attempt| {
+            let has = |copy: &CopyReport| {
+                (copy.guest.id, copy.generation) == (guest.id, ticket.generation + 1)
+            };
+            let is_elsewhere =
+                self.store.view().guests.get(&guest.id).is_some_and(|it| it.host != host);
+            is_elsewhere && ticket.to == host && inventory.copies.iter().any(has)
+        };
+        let news =
+            inventory.arrivals.iter().filter(|signed| signed.unverified().is_some_and(is_news));
+        news.filter_map(|signed| Some(self.config.key.verify(TICKETS, signed)?.guest.id)).collect()
+    }
+
+    /// Carries a host's word to the other, and brings the answer back. It needs no ledger, unless that
+    /// host has no trace.
+    pub(crate) async fn relay_word(
+        &self,
+        host: &str,
+        attempt: Attempt,
+        statement: Statement,
+        budget: Duration,
+    ) -> Result<Report> {
+        let side = side_of(host, &attempt)?.other();
+        let recorded = || {
+            let view = self.store.view();
+            let record = view.attempts.get(&attempt.ticket.attempt);
+            record.filter(|record| record.attempt == attempt).and_then(|it| it.decision.word(side))
+        };
+        if let Some(word) = recorded().filter(|word| word.finished) {
+            return Ok(Report::of(word));
+        }
+        let peer = self.store.view().hosts.get(side.host(&attempt.ticket)).and_then(|it| it.peer());
+        let peer = peer.ok_or_else(|| Problem::unsent("the other host has not reported"))?;
+        let to = self.host_client(&peer, budget.mul_f64(0.75));
+        match to.question(attempt.clone(), side, Some(statement), false).await {
+            // What it told the ledger before it lost its marks may let the asker's copy go on.
+            Ok(answer) if answer.statement.word.mark == Mark::NoTrace => {
+                self.store.sync().await?;
+                Ok(Report::of(answer.statement.word.merged_with(recorded())))
+            }
+            answer => answer.or_else(|problem| recorded().map(Report::of).ok_or(problem)),
+        }
+    }
+
+    /// Those of a host's attempts whose marks nobody needs any more.
+    pub(crate) async fn settled_among(&self, mut ids: Vec<AttemptId>) -> Result<Vec<AttemptId>> {
+        self.caught_up().await?;
+        let view = self.store.view();
+        ids.retain(|id| view.attempts.get(id).is_none_or(|record| record.decision.is_settled()));
+        Ok(ids)
+    }
+}

@@ -1,0 +1,85 @@
+//! One task for each thing that needs attention, and none for the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use stillpoint_handoff::{AttemptId, Side};
+use stillpoint_protocol::spawn;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Controller;
+use crate::records::DrainId;
+
+/// Each looks at the view, does what is due, and ends when nothing is or will be.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Chore {
+    Oversee(AttemptId),
+    Question(AttemptId, Side),
+    Host(String),
+    Drain(DrainId),
+    Rollout(DrainId),
+    Trim,
+}
+
+#[derive(Default)]
+pub struct Chores(Mutex<BTreeMap<Chore, Arc<Alarm>>>);
+
+/// Tells a chore to look again. A ring while it is busy is not lost.
+#[derive(Default)]
+pub struct Alarm(Notify);
+
+impl Alarm {
+    pub fn ring(&self) {
+        self.0.notify_one();
+    }
+
+    pub async fn wait(&self) {
+        self.0.notified().await;
+    }
+
+    pub async fn sleep_until(&self, until: Instant) {
+        let _ = timeout_at(until, self.wait()).await;
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        self.sleep_until(Instant::now() + duration).await;
+    }
+}
+
+impl Controller {
+    /// Starts the chore, or makes it look again.
+    pub(crate) fn wake(&self, chore: Chore) {
+        let mut chores = self.chores.0.lock();
+        if let Some(alarm) = chores.get(&chore) {
+            return alarm.ring();
+        }
+        let alarm = Arc::<Alarm>::default();
+        chores.insert(chore.clone(), alarm.clone());
+        drop(chores);
+        spawn(self.shared().work_on(chore, alarm));
+    }
+
+    async fn work_on(self: Arc<Self>, chore: Chore, alarm: Arc<Alarm>) {
+        loop {
+            // Boxed, so that a task is as large as its own kind and not as the largest.
+            let work = match &chore {
+                Chore::Oversee(id) => self.oversee(*id, &alarm).boxed(),
+                Chore::Question(id, side) => self.question(*id, *side, &alarm).boxed(),
+                Chore::Host(name) => self.tend_host(name, &alarm).boxed(),
+                Chore::Drain(id) => self.tend_drain(*id, &alarm).boxed(),
+                Chore::Rollout(id) => self.tend_rollout(*id, &alarm).boxed(),
+                Chore::Trim => self.trim(&alarm).boxed(),
+            };
+            work.await;
+            let mut chores = self.chores.0.lock();
+            if alarm.wait().now_or_never().is_none() {
+                chores.remove(&chore);
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What a controller is started with.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use stillpoint_api::Migration;
+use stillpoint_protocol::SigningKey;
+
+/// Dates records for people to read. No deadline rests on it, so it may jump.
+pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
+
+pub type MigrationObserver = Arc<dyn Fn(&Migration) + Send + Sync>;
+
+/// Stores the ids of all revoked tokens. It must not block.
+pub type RevocationObserver = Arc<dyn Fn(&BTreeSet<String>) + Send + Sync>;
+
+#[derive(Clone)]
+pub struct ControllerConfig {
+    /// Where hosts and other controllers reach this one, as `HOST:PORT`.
+    pub address: String,
+    /// Signs what hosts carry for the controllers. Every controller has the same.
+    pub key: SigningKey,
+    pub wall_clock: WallClock,
+    pub limits: Limits,
+    /// How long finished migrations and drains, and deleted guests, are remembered.
+    pub keep_finished: Duration,
+    /// Called by one controller when both hosts have confirmed a migration's outcome. It must be
+    /// quick, and must not call the controller.
+    pub on_migration_end: Option<MigrationObserver>,
+    /// What `on_revocation` was last given. An empty ledger that no host reaches has nothing else.
+    pub revoked: BTreeSet<String>,
+    pub on_revocation: Option<RevocationObserver>,
+}
+
+/// The most undecided migrations, whoever asked for them. Give every controller the same.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub fleet: u32,
+    pub per_source: u32,
+    pub per_destination: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { fleet: 10_000, per_source: 64, per_destination: 64 }
+    }
+}
+
+impl ControllerConfig {
+    pub const KEEP_FINISHED: Duration = Duration::from_secs(12 * 3600);
+
+    /// The defaults, with the system's clock.
+    pub fn new(address: impl Into<String>, key: SigningKey) -> Self {
+        Self {
+            address: address.into(),
+            key,
+            wall_clock: Arc::new(SystemTime::now),
+            limits: Limits::default(),
+            keep_finished: Self::KEEP_FINISHED,
+            on_migration_end: None,
+            revoked: BTreeSet::new(),
+            on_revocation: None,
+        }
+    }
+}

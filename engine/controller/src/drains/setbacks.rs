@@ -1,0 +1,178 @@
+//! What recent aborts teach: when to try a guest again, and where not to send it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stillpoint_handoff::{GuestId, Side, Verdict};
+use stillpoint_store::Revision;
+use tokio::time::Instant;
+
+use super::evacuation::Step;
+use super::pace::Pace;
+use crate::key::Key;
+use crate::records::{AttemptRecord, DrainId};
+use crate::view::{Stored, View};
+
+const FIRST_WAIT: Duration = Duration::from_millis(50);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+/// A destination that was at fault is a last resort for this long.
+const SHUN_FOR: Duration = Duration::from_secs(5);
+
+/// A source that could not send is probably restarting, and would fail its other guests too.
+const SOURCE_REST: Duration = Duration::from_millis(250);
+
+/// A guest blocks its drain once it has failed this often, for longer than a host takes to restart
+/// or to be found silent.
+const BLOCKING_FAILURES: u32 = 3;
+const BLOCKING_TIME: Duration = Duration::from_secs(6);
+
+/// A guest that has used up its deadline this often, with nothing else wrong, is left alone: each try
+/// throttles it. The rest doubles with each further one.
+const VAIN_TRIES: u32 = 3;
+const FIRST_REST: Duration = Duration::from_secs(600);
+const LONGEST_REST: Duration = Duration::from_secs(4 * 3600);
+
+/// Its host's drain, boot and link, and the revision of its rules.
+type Occasion = (Option<DrainId>, Option<u64>, Option<u64>, Revision);
+
+const REMEMBERED_DESTINATIONS: usize = 4;
+
+pub struct Setback {
+    /// A new drain, a source that has restarted, or new limits give the guest a fresh start.
+    occasion: Occasion,
+    noted: Revision,
+    vain_tries: u32,
+    failures: u32,
+    since: Instant,
+    pub retry_at: Instant,
+    pub tried: Vec<String>,
+    /// It may have failed for want of the whole link, so its next try has that.
+    goes_alone: bool,
+    reason: String,
+}
+
+impl Setback {
+    pub fn blocker(&self, now: Instant) -> Option<String> {
+        let is_left_alone = self.vain_tries >= VAIN_TRIES;
+        let blocks = self.failures >= BLOCKING_FAILURES && now >= self.since + BLOCKING_TIME;
+        (blocks || is_left_alone).then(|| {
+            let rest = if is_left_alone { "; it is left alone for now" } else { "" };
+            format!(
+                "{} attempts have failed; the last because {}{rest}",
+                self.failures, self.reason
+            )
+        })
+    }
+}
+
+/// Every controller keeps its own. One that starts afresh costs a retry and no more.
+#[derive(Default)]
+pub struct Setbacks {
+    guests: BTreeMap<GuestId, Setback>,
+    /// Until when each host is left alone.
+    resting: BTreeMap<String, (Instant, Revision)>,
+    pub pace: Pace,
+}
+
+fn occasion(view: &View, guest: GuestId) -> Occasion {
+    let found = view.guests.get(&guest).and_then(|it| Some((it, view.hosts.get(&it.host)?)));
+    found.map_or_else(Occasion::default, |(guest, host)| {
+        (
+            host.drain(),
+            host.boot(),
+            host.link_bytes_s(),
+            view.revision_of(&Key::Rules(guest.facts.id)),
+        )
+    })
+}
+
+impl Setbacks {
+    pub fn note_verdict(&mut self, view: &View, record: &Stored<AttemptRecord>, now: Instant) {
+        match record.decision.verdict() {
+            Some(Verdict::Aborted) => self.note_abort(view, record, now),
+            _ => self.pace.note_commit(view, record, now),
+        }
+    }
+
+    pub fn note_abort(&mut self, view: &View, record: &AttemptRecord, now: Instant) {
+        if let Some(side) = record.blame {
+            let rest = if side == Side::Source { SOURCE_REST } else { SHUN_FOR };
+            self.resting.insert(record.host(side).to_owned(), (now + rest, view.revision));
+        }
+        let id = record.attempt.guest.id;
+        let occasion = occasion(view, id);
+        let makes_room = occasion.0.is_none() && view.steps_of(id).next().is_some();
+        if record.drain().is_none() || record.drain() != occasion.0 && !makes_room {
+            return;
+        }
+        let old = self.guests.remove(&id).filter(|old| old.occasion == occasion);
+        let mut vain_tries = old.as_ref().map_or(0, |old| old.vain_tries);
+        let (failures, since, mut tried) =
+            old.map_or((1, now, Vec::new()), |old| (old.failures + 1, old.since, old.tried));
+        tried.insert(0, record.ticket().to.clone());
+        tried.truncate(REMEMBERED_DESTINATIONS);
+        let times = record.elapsed.zip(record.terms.as_ref());
+        let was_slow = times.is_some_and(|(elapsed, terms)| elapsed >= terms.deadline / 2);
+        let goes_alone = record.blame.is_none() && (was_slow || failures > 1);
+        let had_link = |it: &stillpoint_api::Progress| it.sent_bytes > 0 && it.link_retries == 0;
+        let was_vain = was_slow && goes_alone && record.progress.as_ref().is_some_and(had_link);
+        vain_tries += u32::from(was_vain);
+        let doubled = |first: Duration, times| first.saturating_mul(2u32.saturating_pow(times));
+        let wait = match vain_tries.checked_sub(VAIN_TRIES).filter(|_| was_vain) {
+            Some(further) => doubled(FIRST_REST, further).min(LONGEST_REST),
+            None => doubled(FIRST_WAIT, failures - 1).min(LONGEST_WAIT),
+        };
+        let setback = Setback {
+            occasion,
+            noted: view.revision,
+            vain_tries,
+            failures,
+            since,
+            retry_at: now + wait,
+            tried,
+            goes_alone,
+            reason: record.reason.clone().unwrap_or_else(|| "a host ended it".into()),
+        };
+        self.guests.insert(id, setback);
+    }
+
+    /// Whether no room is kept for the guest until its next try.
+    pub fn is_left_alone(&self, view: &View, guest: GuestId, now: Instant) -> bool {
+        self.of(view, guest).is_some_and(|it| it.retry_at > now && it.blocker(now).is_some())
+    }
+
+    /// Whether its guest or its destination has done badly since the step was planned.
+    pub fn outdates(&self, view: &View, step: &Step, now: Instant) -> bool {
+        let blamed = self.resting.get(&step.to).filter(|(until, _)| *until > now);
+        let setbacks = [
+            self.of(view, step.guest).map(|setback| setback.noted),
+            blamed.map(|(_, revision)| *revision),
+            self.pace.slow_since(&step.to, now),
+        ];
+        // A revision that is yet to come is of a ledger that has been lost.
+        setbacks.into_iter().flatten().any(|noted| step.planned < noted && noted <= view.revision)
+    }
+
+    pub fn resting(&self, now: Instant) -> impl Iterator<Item = &String> {
+        self.resting.iter().filter(move |(_, (until, _))| *until > now).map(|(name, _)| name)
+    }
+
+    pub fn of(&self, view: &View, guest: GuestId) -> Option<&Setback> {
+        self.guests.get(&guest).filter(|setback| setback.occasion == occasion(view, guest))
+    }
+
+    pub fn goes_alone(&self, view: &View, guest: GuestId) -> bool {
+        self.of(view, guest).is_some_and(|setback| setback.goes_alone)
+    }
+
+    pub fn rests_until(&self, host: &str, now: Instant) -> Option<Instant> {
+        self.resting.get(host).map(|(until, _)| *until).filter(|until| *until > now)
+    }
+
+    pub fn forget_the_past(&mut self, view: &View, now: Instant) {
+        self.guests.retain(|id, setback| setback.occasion == occasion(view, *id));
+        self.resting.retain(|_, (until, _)| *until > now);
+        self.pace.forget_the_past(now);
+    }
+}

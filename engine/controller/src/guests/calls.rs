@@ -1,0 +1,153 @@
+//! The calls on one guest.
+
+use async_trait::async_trait;
+use stillpoint_api::{
+    Code, Guest, GuestCall, GuestReply, GuestService, GuestState, Problem, Result,
+};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, SnapshotTry};
+use tokio::time::Instant;
+
+use super::{DOUBLE_CHECK, time_to_fill};
+use crate::Controller;
+use crate::hosts::repair::set_life;
+use crate::hosts::rescues::rescued;
+use crate::records::Life;
+
+#[async_trait]
+impl GuestService for Controller {
+    async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
+        let deadline = Instant::now() + COMMAND_BUDGET;
+        let _admitted = match call {
+            GuestCall::Command(_) => self.admission.command()?,
+            _ => self.admission.other()?,
+        };
+        self.store.check_loaded()?;
+        let look_up =
+            || self.guest_named(&self.store.view(), guest).map(|found| found.facts.clone());
+        // Before `not_found`: another controller may have just given the name to a new guest.
+        let look_up_afresh = async || {
+            let doubt = format!("the ledger does not answer, so {guest:?} may exist");
+            self.double_check(DOUBLE_CHECK, &doubt).await?;
+            let facts = look_up()?;
+            let has_time = deadline.saturating_duration_since(Instant::now()) >= DOUBLE_CHECK;
+            has_time.then_some(facts).ok_or_else(|| Problem::unsent("the guest was found too late"))
+        };
+        let facts = match look_up() {
+            Err(problem) if problem.code == Code::NotFound => look_up_afresh().await?,
+            found => found?,
+        };
+        match self.call_guest(&facts, call.clone(), deadline).await {
+            Err(gone) if gone.code == Code::NotFound => match look_up_afresh().await {
+                Ok(other) if other.id != facts.id => {
+                    let outcome = self.call_guest(&other, call, deadline).await;
+                    outcome.map_err(|problem| Problem { unsent: false, ..problem })
+                }
+                _ => Err(gone),
+            },
+            outcome => outcome,
+        }
+    }
+
+    fn is_revoked(&self, token_id: &str) -> bool {
+        self.store.view().tokens.is_revoked(token_id)
+    }
+}
+
+impl Controller {
+    async fn call_guest(
+        &self,
+        guest: &GuestFacts,
+        call: GuestCall,
+        deadline: Instant,
+    ) -> Result<GuestReply> {
+        let id = guest.id;
+        let long = Instant::now() + time_to_fill(guest.memory_bytes);
+        Ok(match call {
+            GuestCall::Show => GuestReply::Guest(Box::new(self.show_guest(id, deadline).await?)),
+            GuestCall::History => {
+                let call =
+                    |peer, budget| async move { self.host_client(&peer, budget).history(id).await };
+                GuestReply::History(self.follow(id, deadline, call).await?)
+            }
+            GuestCall::Command(call) => {
+                let answer = self.courier.send(&self.shared(), id, call, deadline).await?;
+                GuestReply::Answer { guest_id: id.to_string(), answer }
+            }
+            GuestCall::Delete => {
+                self.delete_guest(id, long).await?;
+                GuestReply::Deleted
+            }
+            GuestCall::Checksum => {
+                let call = |peer, budget| async move {
+                    self.host_client(&peer, budget).checksum(id).await
+                };
+                GuestReply::Checksums(self.follow(id, long, call).await?)
+            }
+            GuestCall::Meter { restart } => {
+                let call = |peer, budget| async move {
+                    self.host_client(&peer, budget).meter(id, restart).await
+                };
+                GuestReply::Meter(self.follow(id, deadline, call).await?)
+            }
+            GuestCall::Snapshot { request_id, caller, max_hold } => {
+                let first = SnapshotTry { request_id, caller, max_hold, after: None };
+                GuestReply::Snapshot(self.snapshot_guest(guest, first).await?)
+            }
+        })
+    }
+
+    pub(crate) async fn show_guest(&self, id: GuestId, deadline: Instant) -> Result<Guest> {
+        let call = |peer, budget| async move { self.host_client(&peer, budget).show(id).await };
+        let problem = match self.follow(id, deadline, call).await {
+            Err(problem) if problem.code == Code::Lost => problem,
+            outcome => return outcome.map(|guest| self.with_rules(id, guest)),
+        };
+        let view = self.store.view();
+        let guest = view.guests.get(&id).ok_or(problem)?;
+        Ok(Guest {
+            id: id.to_string(),
+            name: guest.facts.name.clone(),
+            host: guest.host.clone(),
+            pid: None,
+            vcpus: guest.facts.vcpus,
+            memory_bytes: guest.facts.memory_bytes,
+            state: GuestState::Lost,
+            executing: false,
+            epoch: 0,
+            holds: Vec::new(),
+            suspended_at: None,
+            steps: Vec::new(),
+            reboots: 0,
+            moves: stillpoint_runstate::moves_of(guest.generation),
+            rescued: rescued(&view, guest),
+            rules: view.rules.of(id).clone(),
+            broken_rule: None,
+        })
+    }
+
+    async fn delete_guest(&self, id: GuestId, deadline: Instant) -> Result<()> {
+        let call = |peer, budget| async move { self.host_client(&peer, budget).delete(id).await };
+        let was_lost = match self.follow(id, deadline, call).await {
+            Err(problem) if problem.code == Code::Lost => true,
+            outcome => outcome.map(|()| false)?,
+        };
+        let noted = self.store.transact(|edit| {
+            match edit.view.guests.get(&id).filter(|guest| guest.life != Life::Deleted) {
+                Some(guest) if was_lost && guest.life != Life::Lost => {
+                    return Err(Problem::unsent("the guest has just been found again"));
+                }
+                Some(guest) => set_life(edit, guest, Life::Deleted),
+                None => {}
+            }
+            edit.forget_rules(id);
+            Ok(())
+        });
+        // A host reports its deletions until the ledger has noted them.
+        noted.await.or_else(|problem| if was_lost { Err(problem) } else { Ok(()) })?;
+        if was_lost {
+            self.outdate_rescue(id).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,225 @@
+//! Creates a guest: takes its name and its room in the ledger, and then tells its host.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Guest, GuestState, NewGuest, Problem, Result, Rules, Size};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts};
+use tokio::time::Instant;
+
+use super::time_to_fill;
+use crate::Controller;
+use crate::hosts::repair::set_life;
+use crate::key::{Key, hash};
+use crate::placement::{Demand, Place, Wish, check_takes};
+use crate::records::{GuestRecord, Life, RulesRecord};
+use crate::request::{FreshId, reused};
+use crate::store::Edit;
+use crate::view::View;
+
+/// How many hosts are tried when the caller named none.
+const MAX_HOSTS: usize = 3;
+
+/// Where a guest whose name was used before starts. A guest that starts at zero never gets this
+/// far, and the gate counts to 2^44.
+const LATER_EPOCHS: std::ops::Range<u64> = 1 << 40..1 << 43;
+
+enum Claim {
+    Taken(GuestRecord),
+    /// An earlier delivery of the request has done so.
+    Repeat(GuestId),
+}
+
+impl Controller {
+    pub(crate) async fn create(&self, new: NewGuest) -> Result<Guest> {
+        new.check()?;
+        self.caught_up().await?;
+        let deadline = Instant::now() + time_to_fill(new.memory.0);
+        let mut refusers = Vec::new();
+        loop {
+            let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
+            if self.store.view().guests.range(fresh.siblings(GuestId)).next().is_none() {
+                self.check_not_forgotten(&new.name).await?;
+            }
+            let record = match self
+                .transact_for_client(|edit| self.claim(edit, &new, fresh, &refusers))
+                .await?
+            {
+                Claim::Taken(record) => record,
+                Claim::Repeat(id) => match self.once_created(id, deadline).await? {
+                    Some(guest) => return Ok(guest),
+                    None => continue,
+                },
+            };
+            match self.start_on_host(&record, &new, deadline).await {
+                Err(problem) if problem.unsent || problem.code == Code::NoCapacity => {
+                    refusers.push(record.host);
+                    if new.host.is_some() || refusers.len() == MAX_HOSTS {
+                        return Err(problem);
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub(crate) async fn restore(
+        &self,
+        snapshot: &str,
+        name: String,
+        state: Option<GuestState>,
+        request_id: String,
+    ) -> Result<Guest> {
+        let file = match self.show_snapshot(snapshot).await {
+            Ok(file) => file,
+            // A repeat needs neither the file nor its host, which the guest may have left.
+            Err(problem) => return self.made_by(&request_id, &name).await?.ok_or(problem),
+        };
+        let new = NewGuest {
+            host: Some(file.host),
+            snapshot: Some(file.id),
+            state,
+            request_id: Some(request_id),
+            ..NewGuest::new(name, file.vcpus, Size(file.memory_bytes))
+        };
+        self.create(new).await
+    }
+
+    /// The guest that an earlier delivery of the request has made.
+    async fn made_by(&self, request_id: &str, name: &str) -> Result<Option<Guest>> {
+        self.caught_up().await?;
+        let ids = FreshId::new(Some(request_id), &self.entropy).siblings(GuestId);
+        let first = self.store.view().guests.range(ids).next().map(|(_, it)| it.facts.clone());
+        match first {
+            Some(first) if first.name != name => Err(reused()),
+            Some(first) => {
+                self.once_created(first.id, Instant::now() + time_to_fill(first.memory_bytes)).await
+            }
+            None => self.check_not_forgotten(name).await.map(|()| None),
+        }
+    }
+
+    fn claim(
+        &self,
+        edit: &mut Edit,
+        new: &NewGuest,
+        fresh: FreshId,
+        refusers: &[String],
+    ) -> Result<Claim> {
+        let view = edit.view;
+        if let Some((id, first)) = view.guests.range(fresh.siblings(GuestId)).next() {
+            let facts = &first.facts;
+            let same = (&facts.name, facts.vcpus, facts.memory_bytes)
+                == (&new.name, new.vcpus, new.memory.0);
+            return if same { Ok(Claim::Repeat(*id)) } else { Err(reused()) };
+        }
+        if let Some(other) = view.guests_named(&new.name).next() {
+            let detail =
+                format!("there is already a guest named {:?}, on {}", new.name, other.host);
+            return Err(Problem::new(Code::AlreadyExists, detail));
+        }
+        let (id, rules) = (GuestId(fresh.value), new.rules());
+        let facts =
+            GuestFacts { id, name: new.name.clone(), vcpus: new.vcpus, memory_bytes: new.memory.0 };
+        view.check_may_join(id, &rules)?;
+        let demand = Demand::new(view, &facts, &rules)?;
+        let host = match &new.host {
+            Some(name) => check_takes(self.host_named(view, name)?, &demand)?,
+            None => {
+                let has_refused = |name: &str| refusers.iter().any(|refuser| refuser == name);
+                match Wish::of(&demand, self.entropy.draw()).shunning(&has_refused).place(view) {
+                    Place::At(host) => host,
+                    Place::Busy | Place::NoRoom => return Err(demand.fits_nowhere(view)),
+                }
+            }
+        };
+        let record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
+        fresh.guard(edit);
+        edit.touch(Key::name_guard(hash(&new.name)));
+        edit.touch(Key::HostGuard(host.name.clone()));
+        edit.require(Key::Mark(host.name.clone()));
+        edit.put(Key::Guest(id), &record);
+        if rules != Rules::default() {
+            edit.guard_rules(id, &rules);
+            let (stamp, served) = (view.next_stamp(self.wall_ms()), Default::default());
+            edit.put(Key::Rules(id), &RulesRecord { stamp, rules: rules.clone(), served });
+        }
+        Ok(Claim::Taken(record))
+    }
+
+    /// Zero, unless an earlier guest may have had the name, and given out stamps under it.
+    fn first_epoch(&self, name: &str) -> u64 {
+        let view = self.store.view();
+        let has_lost_guests = view.revision_of(&Key::NamesLost) != 0
+            || view.unanswered().any(|host| view.host_is(host, |host| host.record.is_none()));
+        if !has_lost_guests && !view.used_names.may_contain(name) {
+            return 0;
+        }
+        LATER_EPOCHS.start + self.entropy.draw::<u64>() % (LATER_EPOCHS.end - LATER_EPOCHS.start)
+    }
+
+    /// Sends `create`, once for each id: a second could start a guest again that has since moved on.
+    /// If its outcome is unknown, the host's audits settle the record.
+    async fn start_on_host(
+        &self,
+        record: &GuestRecord,
+        new: &NewGuest,
+        deadline: Instant,
+    ) -> Result<Guest> {
+        let (id, peer) = (record.facts.id, self.peer_named(&record.host)?);
+        self.spread_name(record, true).await;
+        let budget = deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
+        let first_epoch = self.first_epoch(&new.name);
+        let outcome = async {
+            if new.rules() != Rules::default() {
+                self.entrust_rules(id).await?;
+            }
+            let call = self.host_client(&peer, budget).create(id, new.clone(), first_epoch);
+            self.unless_silent(&record.host, budget, call).await
+        };
+        let outcome = outcome.await;
+        if outcome.as_ref().is_err_and(Problem::outcome_unknown) {
+            return outcome;
+        }
+        if outcome.is_err() {
+            self.spread_name(record, false).await;
+        }
+        let noted = self.store.transact(|edit| {
+            match (edit.view.guests.get(&id).map(|known| known.life), &outcome) {
+                (None | Some(Life::Starting), Ok(_)) => set_life(edit, record, Life::Live),
+                (Some(Life::Starting), Err(_)) => {
+                    edit.delete(Key::Guest(id));
+                    edit.forget_rules(id);
+                }
+                _ => {}
+            }
+            Ok(())
+        });
+        // A guest that was acknowledged must be reported lost if its host dies, not unknown.
+        let noted = noted.await.map_err(|problem| {
+            Problem::unreachable(format!("the guest has started, but is not recorded: {problem}"))
+        });
+        outcome.and_then(|guest| noted.map(|()| self.with_rules(id, guest)))
+    }
+
+    /// None if the earlier delivery came to nothing, and its record is gone.
+    async fn once_created(&self, id: GuestId, deadline: Instant) -> Result<Option<Guest>> {
+        let host = self.store.view().guests.get(&id).map(|guest| guest.host.clone());
+        let Some(host) = host else { return Ok(None) };
+        let is_over =
+            |view: &View| view.guests.get(&id).is_none_or(|guest| guest.life != Life::Starting);
+        let wait = async {
+            if !self.store.wait_for(Key::Guest(id), deadline, is_over).await {
+                return Err(Problem::unreachable(format!(
+                    "{host} has not finished creating the guest"
+                )));
+            }
+            Ok(self.store.view().guests.contains_key(&id))
+        };
+        let budget = deadline.saturating_duration_since(Instant::now());
+        if !self.unless_silent(&host, budget, wait).await? {
+            return Ok(None);
+        }
+        self.show_guest(id, Instant::now() + COMMAND_BUDGET).await.map(Some)
+    }
+}

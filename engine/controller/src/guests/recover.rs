@@ -1,0 +1,311 @@
+//! Brings a lost guest back from its saved copy.
+//!
+//! This is the one step at which a wrong ledger could run a guest twice. So the ledger only ever
+//! refuses it, and what allows it is every host's word, asked for afresh.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use stillpoint_api::{Code, Guest, Problem, Recover, Result, snapshot_host};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{COMMAND_BUDGET, Recovery, RescueReport, Traces};
+use stillpoint_runstate::{moves_of, recovered_generation};
+use tokio::time::Instant;
+use tracing::warn;
+
+use super::snapshots::HOSTS_AT_ONCE;
+use super::time_to_fill;
+use crate::Controller;
+use crate::key::Key;
+use crate::placement::{Demand, Place, Wish, check_takes, pinned};
+use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
+
+const ASK_BUDGET: Duration = Duration::from_secs(3);
+/// How many hosts are tried when the caller named none.
+const MAX_HOSTS: usize = 3;
+const MAX_NAMED: usize = 20;
+
+/// What the hosts know of one guest. Those that know nothing are left out.
+#[derive(Default)]
+struct Survey {
+    traces: BTreeMap<String, Traces>,
+    /// With the cause.
+    unanswered: BTreeMap<String, String>,
+}
+
+/// A saved copy that nothing speaks against.
+#[derive(PartialEq)]
+struct Choice {
+    keeper: String,
+    rescue: RescueReport,
+    claimed: u64,
+    generation: u64,
+}
+
+impl Survey {
+    fn has_served(&self, request_id: &str) -> bool {
+        self.traces.values().any(|traces| traces.recovered_by.as_deref() == Some(request_id))
+    }
+
+    fn choose(&self, guest: &GuestRecord, excused: &[String]) -> Result<Choice> {
+        let name = &guest.facts.name;
+        if let Some((host, _)) = self.traces.iter().find(|(_, traces)| traces.has_process) {
+            return Err(Problem::unsent(format!("a copy of {name} is alive on {host}")));
+        }
+        let awaited = self.unanswered.iter().filter(|(host, _)| !excused.contains(host));
+        let mut awaited = awaited.map(|(host, cause)| format!("{host} ({cause})"));
+        let mut named = awaited.by_ref().take(MAX_NAMED).collect::<Vec<_>>().join(", ");
+        if let more @ 1.. = awaited.count() {
+            named += &format!(" and {more} more");
+        }
+        if !named.is_empty() {
+            return Err(Problem::unsent(format!(
+                "{name} may be on a host that does not answer: {named}. Wait for it, retire it, \
+                 or excuse it if you know that {name} is not there"
+            )));
+        }
+
+        let rescues = self.traces.iter().flat_map(|(host, traces)| {
+            traces.rescues.iter().map(move |rescue| (host, traces.claimed, rescue))
+        });
+        let Some((keeper, claimed, rescue)) =
+            rescues.max_by_key(|(.., it)| (it.generation, it.epoch))
+        else {
+            let detail = format!("no host that answers has an unused saved copy of {name}");
+            return Err(Problem::new(Code::Lost, detail));
+        };
+        let outdated_below = self.traces.values().map(|traces| traces.outdated_below);
+        // The attempt's own destination may have been recorded, as the next generation.
+        if outdated_below.fold(guest.generation.saturating_sub(1), u64::max) > rescue.generation {
+            return Err(Problem::new(
+                Code::TooLate,
+                format!(
+                    "{name} has moved, or been recovered, since {0} was saved. To start a new guest \
+                     from that older state, restore the snapshot {0}",
+                    rescue.snapshot
+                ),
+            ));
+        }
+        let highest = self.traces.values().map(|traces| traces.claimed).fold(0, u64::max);
+        let generation = recovered_generation(rescue.generation, highest);
+        Ok(Choice { keeper: keeper.clone(), rescue: rescue.clone(), claimed, generation })
+    }
+}
+
+impl Controller {
+    pub(crate) async fn recover(&self, guest: &str, order: Recover) -> Result<Guest> {
+        self.caught_up().await?;
+        let id = {
+            let view = self.store.view();
+            order.excuse.iter().try_for_each(|host| self.host_named(&view, host).map(drop))?;
+            self.guest_named(&view, guest)?.facts.id
+        };
+        let request_id =
+            order.request_id.clone().unwrap_or_else(|| self.entropy.draw::<u128>().to_string());
+        let (mut refusers, mut last) = (Vec::new(), None);
+        loop {
+            let Some(choice) = self.choose_rescue(id, &order, &request_id).await? else {
+                return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
+            };
+            let Choice { keeper, rescue, claimed, generation } = choice;
+            let named = order.host.as_deref();
+            let reserve = |edit: &mut Edit| self.reserve_host(edit, id, &keeper, named, &refusers);
+            let peer = self.peer_named(&keeper)?;
+            // The last host's cause says more than that no other host has room.
+            let to = self.transact_for_client(reserve).await.map_err(|it| last.unwrap_or(it))?;
+            let request_id = request_id.clone();
+            let recovery = Recovery { rescue, keeper: peer, to, claimed, generation, request_id };
+            let lent = self.host_client(&recovery.keeper, ASK_BUDGET).lend_rescue(recovery.clone());
+            if let Err(problem) = lent.await {
+                self.release_host(id, &recovery.to).await;
+                return Err(problem);
+            }
+            let problem = match self.start_recovery(&recovery).await {
+                Ok(guest) => {
+                    self.note_recovery(&recovery).await?;
+                    return Ok(self.with_rules(id, guest));
+                }
+                Err(problem) if problem.outcome_unknown() => return Err(problem),
+                Err(problem) => problem,
+            };
+            self.release_host(id, &recovery.to).await;
+            refusers.push(recovery.to);
+            let is_the_hosts = matches!(problem.code, Code::NoCapacity | Code::Failed);
+            if !is_the_hosts || named.is_some() || refusers.len() == MAX_HOSTS {
+                return Err(problem);
+            }
+            last = Some(problem);
+        }
+    }
+
+    /// None if an earlier delivery of the request has started the guest.
+    async fn choose_rescue(
+        &self,
+        id: GuestId,
+        order: &Recover,
+        request_id: &str,
+    ) -> Result<Option<Choice>> {
+        let guest = self.guest_named(&self.store.view(), &id.to_string())?.record.clone();
+        let not_lost = || {
+            let detail = format!("{} is not lost: it is on {}", guest.facts.name, guest.host);
+            Err(Problem::new(Code::TooLate, detail))
+        };
+        let was_never_recovered = moves_of(guest.generation) == guest.generation;
+        if guest.life != Life::Lost && was_never_recovered {
+            return not_lost();
+        }
+        let first = self.survey(id, |_| false).await?;
+        if first.has_served(request_id) {
+            return match guest.life {
+                Life::Lost if first.traces.values().any(|traces| traces.has_process) => {
+                    Err(Problem::unreachable("the guest has started, but is not recorded yet"))
+                }
+                _ => Ok(None),
+            };
+        }
+        if guest.life != Life::Lost {
+            return not_lost();
+        }
+        let choice = first.choose(&guest, &order.excuse)?;
+        // The recovery that made the keeper's claim shows as a process only to whoever asks later.
+        let second = self.survey(id, |host| first.unanswered.contains_key(host)).await?;
+        if second.choose(&guest, &order.excuse)? != choice {
+            return Err(Problem::unsent("another recovery of the guest is under way"));
+        }
+        for host in first.unanswered.keys().chain(second.unanswered.keys()) {
+            warn!(guest = guest.facts.name, host, "recovering without the word of an excused host");
+        }
+        Ok(Some(choice))
+    }
+
+    /// Asks every host that is not retired, silent or not.
+    async fn survey(&self, id: GuestId, is_skipped: impl Fn(&str) -> bool) -> Result<Survey> {
+        self.caught_up().await?;
+        let hosts = self.hosts_after("", |host| !is_skipped(host));
+        let ask = |(name, peer, _)| async move {
+            let traces = match peer {
+                Some(peer) => self.host_client(&peer, ASK_BUDGET).traces(id).await,
+                None => Err(Problem::unsent("it has not reported to this ledger")),
+            };
+            (name, traces)
+        };
+        let mut answers = stream::iter(hosts).map(ask).buffered(HOSTS_AT_ONCE);
+        let mut survey = Survey::default();
+        while let Some((host, answer)) = answers.next().await {
+            match answer {
+                Ok(traces) if traces == Traces::default() => {}
+                Ok(traces) => drop(survey.traces.insert(host, traces)),
+                Err(problem) => drop(survey.unanswered.insert(host, problem.detail)),
+            }
+        }
+        Ok(survey)
+    }
+
+    /// Chooses the host, and keeps the guest's place there from every other decision.
+    fn reserve_host(
+        &self,
+        edit: &mut Edit,
+        id: GuestId,
+        keeper: &str,
+        named: Option<&str>,
+        refusers: &[String],
+    ) -> Result<String> {
+        let view = edit.view;
+        let guest = self.guest_named(view, &id.to_string())?;
+        if guest.life != Life::Lost {
+            return Err(Problem::unsent("another recovery has just started the guest"));
+        }
+        let (rules, demand) = (view.rules.of(id), Demand::of(view, &guest.facts)?);
+        let has_refused = |name: &str| refusers.iter().any(|refuser| refuser == name);
+        let home = &view.hosts[&guest.host];
+        if rules.pinned && (named.is_some_and(|it| it != home.name) || !home.takes_guests()) {
+            return Err(pinned(guest));
+        }
+        let named = named.or(rules.pinned.then_some(&*home.name));
+        // What an earlier try reserved must not count against this one.
+        let reserved = guest.recovering_on.iter().map(|name| &view.hosts[name]).find(|host| {
+            named.is_none_or(|name| name == host.name)
+                && host.takes_guests()
+                && demand.check_rules(host).is_ok()
+        });
+        let wish = Wish::of(&demand, self.entropy.draw()).shunning(&has_refused);
+        let host = match (reserved, named) {
+            (Some(host), _) => host,
+            (None, Some(name)) => check_takes(self.host_named(view, name)?, &demand)?,
+            (None, None) => match (wish.place_among(view, &[keeper.into()]), wish.place(view)) {
+                (Place::At(host), _) | (_, Place::At(host)) => host,
+                _ => return Err(demand.fits_nowhere(view)),
+            },
+        };
+        if has_refused(&host.name) {
+            return Err(demand.fits_nowhere(view));
+        }
+        let mut record = guest.record.clone();
+        record.recovering_on.insert(host.name.clone());
+        edit.put(Key::Guest(id), &record);
+        edit.touch(Key::HostGuard(host.name.clone()));
+        edit.require(Key::Mark(host.name.clone()));
+        edit.guard_rules(id, rules);
+        Ok(host.name.clone())
+    }
+
+    /// If this fails, the room stays reserved until the guest is recovered or deleted.
+    async fn release_host(&self, id: GuestId, host: &str) {
+        let release = self.store.transact(|edit| {
+            if let Some(mut record) = edit.view.guests.get(&id).map(|it| it.record.clone())
+                && record.recovering_on.remove(host)
+            {
+                edit.put(Key::Guest(id), &record);
+            }
+            Ok(())
+        });
+        let _ = release.await;
+    }
+
+    async fn start_recovery(&self, recovery: &Recovery) -> Result<Guest> {
+        // The file is copied, and then read.
+        let budget = 2 * time_to_fill(recovery.rescue.guest.memory_bytes);
+        let peer = self.peer_named(&recovery.to)?;
+        let call = self.host_client(&peer, budget).recover(recovery.clone());
+        self.unless_silent(&recovery.to, budget, call).await
+    }
+
+    /// Keeps a new ledger from finding a deleted guest again. If this fails, an audit does the same.
+    pub(super) async fn outdate_rescue(&self, deleted: GuestId) {
+        let rescued =
+            self.store.view().guests.get(&deleted).and_then(|guest| guest.rescued.clone());
+        if let Some(Ok(peer)) =
+            rescued.as_deref().and_then(snapshot_host).map(|host| self.peer_named(host))
+        {
+            let _ = self.host_client(&peer, ASK_BUDGET).outdate_rescues(deleted, u64::MAX).await;
+        }
+    }
+
+    /// If this fails, the host's next audit does the same.
+    async fn note_recovery(&self, recovery: &Recovery) -> Result<()> {
+        let Recovery { rescue, to, generation, .. } = recovery;
+        let (id, facts) = (rescue.guest.id, rescue.guest.clone());
+        let record = GuestRecord::new(facts, to.clone(), *generation, Life::Live);
+        let noted = self.store.transact(|edit| {
+            let known = edit.view.guests.get(&id);
+            if known.is_some_and(|known| known.life == Life::Deleted) {
+                return Ok(false);
+            }
+            if known.is_none_or(|known| known.generation < *generation) {
+                edit.put(Key::Guest(id), &record);
+                edit.touch(Key::HostGuard(to.clone()));
+            }
+            Ok(true)
+        });
+        let noted = noted.await.map_err(|problem| {
+            Problem::unreachable(format!("the guest has started, but is not recorded: {problem}"))
+        });
+        if noted? {
+            return Ok(());
+        }
+        self.host_client(&self.peer_named(to)?, ASK_BUDGET).delete(id).await?;
+        Err(Problem::new(Code::NotFound, format!("{} has been deleted", rescue.guest.name)))
+    }
+}

@@ -1,0 +1,193 @@
+//! Finds a guest's host, and follows the guest if it moves. For a living guest it reads only the
+//! view, so it works while the ledger is down.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{COMMAND_BUDGET, Peer};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::DOUBLE_CHECK;
+use crate::Controller;
+use crate::key::Key;
+use crate::records::{GuestRecord, Life};
+use crate::view::{Stored, View};
+
+/// How many `moved_to` hints are followed in a row. Stale ones can form a ring.
+const MAX_HOPS: u32 = 4;
+
+/// A call with less time than this would only turn a clear refusal into an unknown outcome.
+const LEAST_BUDGET: Duration = Duration::from_millis(100);
+
+/// How long a call that may take long looks for a guest that is between hosts.
+const LONGEST_SEARCH: Duration = Duration::from_secs(3);
+
+fn as_sent(problem: Problem, has_left: bool) -> Problem {
+    Problem { unsent: problem.unsent && !has_left, ..problem }
+}
+
+/// Where the guest most likely is, and the other host of its attempt, if it has one.
+fn hosts_of<'a>(view: &'a View, guest: &'a GuestRecord) -> (&'a str, Option<&'a str>) {
+    let moving = view.open_attempts(guest.facts.id).find(|it| it.decision.is_in_transit());
+    (&guest.host, moving.map(|record| &*record.ticket().to))
+}
+
+impl Controller {
+    /// By name or id.
+    pub(crate) fn guest_named<'a>(
+        &self,
+        view: &'a View,
+        name: &str,
+    ) -> Result<&'a Stored<GuestRecord>> {
+        let found = match name.parse::<GuestId>() {
+            Ok(id) => view.guests.get(&id).filter(|guest| guest.life != Life::Deleted),
+            Err(_) => {
+                let mut alive = view.guests_named(name).filter(|guest| guest.life != Life::Lost);
+                match (alive.next(), alive.next()) {
+                    (Some(one), Some(other)) => {
+                        let (one, other) = (one.facts.id, other.facts.id);
+                        return Err(Problem::invalid(format!(
+                            "both {one} and {other} are named {name:?}; use an id"
+                        )));
+                    }
+                    (only, _) => only.or_else(|| view.guests_named(name).next()),
+                }
+            }
+        };
+        found.ok_or_else(|| self.absent(view, "guest", name))
+    }
+
+    pub(crate) fn likeliest_host<'a>(&self, view: &'a View, guest: &str) -> Option<&'a str> {
+        Some(hosts_of(view, self.guest_named(view, guest).ok()?).0)
+    }
+
+    fn whereabouts(&self, id: GuestId, has_left: bool) -> Result<(String, Option<String>)> {
+        let view = self.store.view();
+        match view.guests.get(&id) {
+            Some(guest) if guest.life == Life::Deleted => {
+                Err(Problem::new(Code::NotFound, format!("{} has been deleted", guest.facts.name)))
+            }
+            Some(guest) if guest.life == Life::Lost => Err(view.lost(guest)),
+            Some(guest) => {
+                let (host, other) = hosts_of(&view, guest);
+                Ok((host.to_owned(), other.map(str::to_owned)))
+            }
+            None if has_left => {
+                Err(Problem::unreachable("the ledger has just forgotten the guest"))
+            }
+            None => Err(self.absent(&view, "guest", &id.to_string())),
+        }
+    }
+
+    /// Brings the view up to date `within` so long, or refuses with `doubt`.
+    pub(crate) async fn double_check(&self, within: Duration, doubt: &str) -> Result<()> {
+        timeout(within, self.store.sync()).await.map_err(|_| Problem::unsent(doubt))?
+    }
+
+    /// Makes `call` on the host that has the guest. It tries again only after an answer that shows
+    /// that the call did nothing, and never answers `not_here`.
+    pub(crate) async fn follow<T, F: Future<Output = Result<T>>>(
+        &self,
+        id: GuestId,
+        deadline: Instant,
+        call: impl Fn(Peer, Duration) -> F,
+    ) -> Result<T> {
+        let search_ends = (deadline - LEAST_BUDGET).min(Instant::now() + LONGEST_SEARCH);
+        let (mut hint, mut hops, mut pause) = (None, 0, Duration::from_millis(1));
+        // The network may serve a refused call a second time, so only a call that never left is unsent.
+        let (mut has_left, mut has_tried_other) = (false, false);
+        loop {
+            let found = match self.whereabouts(id, has_left) {
+                // Another controller may have just acknowledged its deletion.
+                Err(problem) if problem.code == Code::Lost => {
+                    let left = search_ends.saturating_duration_since(Instant::now());
+                    let doubt = "the ledger does not say whether it is lost or deleted";
+                    let synced = self.double_check(left.min(DOUBLE_CHECK), doubt).await;
+                    synced.and_then(|()| self.whereabouts(id, has_left))
+                }
+                found => found,
+            };
+            let (placed, heading) = found.map_err(|problem| as_sent(problem, has_left))?;
+            let host: String = hint.take().unwrap_or_else(|| placed.clone());
+            let outcome = match self.peer_named(&host) {
+                Ok(peer) => {
+                    let budget = deadline.saturating_duration_since(Instant::now());
+                    self.unless_silent(&host, budget, call(peer, budget)).await
+                }
+                Err(problem) => Err(Problem::unsent(problem)),
+            };
+            has_left |= !outcome.as_ref().is_err_and(|problem| problem.unsent);
+            let refusal = match outcome {
+                Err(problem) if matches!(problem.code, Code::NotHere | Code::NotFound) => {
+                    hint = problem.moved_to.or(heading).filter(|next| *next != host);
+                    if host == placed && (hint.is_none() || pause > Duration::from_millis(50)) {
+                        self.suspect(&host);
+                    }
+                    Problem::unreachable(format!(
+                        "the guest is not on {placed}, and has not been found elsewhere yet"
+                    ))
+                }
+                Err(problem) if problem.code == Code::SwitchingOver => problem,
+                // The guest may run on its destination, unknown to a ledger that is away.
+                Err(problem)
+                    if problem.unsent
+                        && host == placed
+                        && !has_tried_other
+                        && heading.is_some() =>
+                {
+                    (hint, has_tried_other) = (heading, true);
+                    problem
+                }
+                Err(problem)
+                    if problem.unsent
+                        && !self.whereabouts(id, has_left).is_ok_and(|(now, _)| now == host) =>
+                {
+                    problem
+                }
+                outcome => return outcome.map_err(|problem| as_sent(problem, has_left)),
+            };
+            hops += 1;
+            if hint.is_none() || hops > MAX_HOPS {
+                (hint, hops) = (None, 0);
+                let has_news = |view: &View| {
+                    view.guests.get(&id).is_none_or(|guest| {
+                        hosts_of(view, guest).0 != placed
+                            || matches!(guest.life, Life::Lost | Life::Deleted)
+                    })
+                };
+                self.store
+                    .wait_for(Key::Guest(id), search_ends.min(Instant::now() + pause), has_news)
+                    .await;
+                pause = (pause * 2).min(Duration::from_millis(200));
+            }
+            if Instant::now() >= search_ends {
+                return Err(as_sent(refusal, has_left));
+            }
+        }
+    }
+
+    /// Cuts a long call short if its host is, or falls, silent.
+    pub(super) async fn unless_silent<T>(
+        &self,
+        host: &str,
+        budget: Duration,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if budget <= COMMAND_BUDGET {
+            return call.await;
+        }
+        let silence = async {
+            let is_silent = |view: &View| !view.host_is(host, |host| host.is_up());
+            self.store
+                .wait_for(Key::Host(host.to_owned()), Instant::now() + budget, is_silent)
+                .await;
+            sleep(COMMAND_BUDGET).await;
+        };
+        tokio::select! {
+            biased;
+            outcome = call => outcome,
+            () = silence => Err(Problem::unreachable(format!("{host} is silent"))),
+        }
+    }
+}

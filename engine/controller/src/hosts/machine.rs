@@ -1,0 +1,170 @@
+//! A host is one machine. This decides which, when another reports under its name.
+//!
+//! Believing the wrong one would call the first one's guests lost, and the host safe to reboot.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::Incarnation;
+use stillpoint_protocol::{Heartbeat, HostFacts, Inventory, Pulse};
+use tokio::time::timeout;
+
+use crate::Controller;
+use crate::key::Key;
+use crate::records::{HostRecord, Rival};
+use crate::store::Edit;
+use crate::view::{HostEntry, View};
+
+/// One is enough to flag the host, and the others are noted as it goes.
+const MAX_RIVALS: usize = 8;
+
+impl Controller {
+    /// Refuses the heartbeat of any machine but the host's own. Only a machine that is new to the
+    /// ledger, or has rebooted, waits for a write.
+    pub(crate) async fn take_heartbeat(
+        &self,
+        name: &str,
+        beat: Heartbeat,
+        budget: Duration,
+    ) -> Result<Pulse> {
+        self.check_machine(name, &beat, budget / 2).await?;
+        Ok(self.on_heartbeat(name, beat))
+    }
+
+    async fn check_machine(&self, name: &str, beat: &Heartbeat, patience: Duration) -> Result<()> {
+        let has_guests = beat.digest != 0;
+        {
+            let view = self.store.view();
+            check_not_renamed(&view, name, &beat.facts)?;
+            if is_on_record(&view, name, &beat.facts) {
+                return Ok(());
+            }
+        }
+        let judged = self.store.transact(|edit| Ok(judge(edit, name, &beat.facts, has_guests)));
+        timeout(patience, judged).await.map_err(|_| {
+            Problem::unreachable(format!("the ledger has not yet noted which machine is {name}"))
+        })??
+    }
+}
+
+/// Whether an inventory is from another machine than the ledger's, or than the one being filed.
+pub fn is_from_another(
+    view: &View,
+    name: &str,
+    inventory: &Inventory,
+    unfiled: Option<&(HostFacts, u64)>,
+) -> bool {
+    let filed = record_of(view, name);
+    let expected = filed.map(|it| &it.facts).into_iter().chain(unfiled.map(|(facts, _)| facts));
+    let mut known = expected.map(|facts| &facts.machine).filter(|machine| !machine.is_unknown());
+    filed.is_some_and(|record| record.was_retired)
+        || known.any(|machine| machine.boot != inventory.machine_boot)
+}
+
+fn record_of<'a>(view: &'a View, name: &str) -> Option<&'a HostRecord> {
+    Some(&view.hosts.get(name)?.record.as_ref()?.record)
+}
+
+fn is_on_record(view: &View, name: &str, new: &HostFacts) -> bool {
+    record_of(view, name).is_none_or(|HostRecord { facts: old, was_retired, .. }| {
+        !was_retired
+            && (old.machine.boot == new.machine.boot
+                || old.machine.is_unknown() && old.address == new.address)
+    })
+}
+
+/// A daemon that has taken the place of another name's would not count that name's guests.
+fn check_not_renamed(view: &View, name: &str, facts: &HostFacts) -> Result<()> {
+    let was_here = |other: &&String| {
+        view.host_is(other, |host| !host.is_vacant())
+            && record_of(view, other).is_some_and(|other| other.facts.address == facts.address)
+    };
+    facts.machine.other_names.iter().find(was_here).map_or(Ok(()), |old| {
+        Err(Problem::new(
+            Code::Forbidden,
+            format!(
+                "{name} has the address of {old}, whose guests still run on this machine; \
+                 start the daemon as {old}, and drain it first"
+            ),
+        ))
+    })
+}
+
+/// Any one mark can change across a reboot. A clone has at least its own address and cards, and a
+/// reinstalled machine its own system and folder.
+fn look_alike(old: &HostFacts, new: &HostFacts) -> bool {
+    let (then, now) = (&old.machine, &new.machine);
+    let changes = [
+        old.address != new.address,
+        then.system != now.system,
+        then.folder != now.folder,
+        then.cards != now.cards,
+    ];
+    changes.into_iter().filter(|changed| *changed).count() <= 1
+}
+
+/// Gives the name to a machine that is not on record, or says why not.
+pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> Result<()> {
+    let view = edit.view;
+    let Some(old) = record_of(view, name).filter(|_| !is_on_record(view, name, new)) else {
+        return Ok(());
+    };
+    let (host, then) = (&view.hosts[name], &old.facts.machine);
+    let mut record = old.clone();
+    if old.was_retired {
+        if has_guests && (then.is_unknown() || then.boot == new.machine.boot) {
+            let detail = format!("this machine still runs guests from before {name} was retired");
+            return Err(Problem::new(Code::Forbidden, detail + "; reboot it"));
+        }
+        (record.facts, record.was_retired) = (new.clone(), false);
+        edit.put(Key::Host(name.to_owned()), &record);
+        return Ok(());
+    }
+    let known = old.rivals.iter().position(|rival| {
+        rival.facts.machine.boot == new.machine.boot || look_alike(&rival.facts, new)
+    });
+    let has_stopped = old.silent || old.facts.address == new.address;
+    // Where the record says nothing, only guests show that this is the machine that had them.
+    let is_the_same =
+        has_stopped && if then.is_unknown() { has_guests } else { look_alike(&old.facts, new) };
+    let may_succeed = match host.audited {
+        // A name that stands for no guests may pass on. One with guests needs it, to be drained.
+        true => host.is_vacant() && (has_stopped || has_guests),
+        // Only a machine that had the name can have guests, so this ledger may be from before that.
+        false => has_stopped && has_guests && known.is_none(),
+    };
+
+    if let Some(known) = known.filter(|_| is_the_same || may_succeed || !has_guests) {
+        record.rivals.remove(known);
+    }
+    if is_the_same || may_succeed {
+        (record.facts, record.silent) = (new.clone(), true);
+        if has_guests && !is_the_same {
+            // Until its guests are recorded it looks vacant, and the other would take the name back.
+            record.audited = Incarnation::default();
+        }
+        edit.require(Key::HostGuard(name.to_owned()));
+        edit.put(Key::Host(name.to_owned()), &record);
+        return Ok(());
+    }
+    if has_guests && host.audited && known.is_none() && record.rivals.len() < MAX_RIVALS {
+        tracing::warn!(host = name, address = new.address, "a second machine has this name");
+        record.rivals.push(Rival { facts: new.clone() });
+    }
+    if record != *old {
+        edit.put(Key::Host(name.to_owned()), &record);
+    }
+    Err(refusal(host, old))
+}
+
+fn refusal(host: &HostEntry, record: &HostRecord) -> Problem {
+    let (name, address) = (&host.name, &record.facts.address);
+    let advice = match record.silent {
+        true => format!(
+            "which is silent and may still run guests; start it, or if it is dead for good, \
+             retire {name} and join this machine anew"
+        ),
+        false => "which is up; give this machine a name of its own".to_owned(),
+    };
+    Problem::new(Code::Forbidden, format!("{name} is another machine, at {address}, {advice}"))
+}

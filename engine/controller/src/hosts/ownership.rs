@@ -1,0 +1,121 @@
+//! What one host's word may change about a guest that the ledger has on another.
+//!
+//! A host speaks for itself, and for attempts whose signed ticket names it. Anything else that it
+//! says of a guest is noted as a dispute, and counts only once the guest's own host has not got it.
+
+use serde::{Deserialize, Serialize};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{CopyReport, GuestFacts, Role};
+
+use super::repair::Evidence;
+use crate::attempts::is_in_transit;
+use crate::key::Key;
+use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
+use crate::view::Stored;
+
+/// Another host says that it runs the guest, or has deleted it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dispute {
+    pub host: String,
+    pub generation: u64,
+    pub is_deleted: bool,
+    /// The recorded host has since said that it runs the guest too.
+    pub is_contested: bool,
+}
+
+/// Takes in that the audited host has this copy.
+pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
+    let (view, id, host) = (edit.view, copy.guest.id, evidence.host);
+    let found = GuestRecord::new(copy.guest.clone(), host.into(), copy.generation, Life::Live);
+    let known = match (&copy.role, view.guests.get(&id)) {
+        (Role::Owner(_) | Role::Starting, None) => return put(edit, found),
+        (Role::Owner(_), Some(known)) if known.revision <= evidence.revision => known,
+        _ => return,
+    };
+    let is_older = copy.generation < known.generation;
+    let has_ticket = || copy.generation > known.generation && evidence.arrived.contains(&id);
+    if (known.host.as_str(), known.generation, known.life) == (host, copy.generation, Life::Live) {
+        contest(edit, known);
+    } else if known.host == host || !is_older && !is_placed(known) || has_ticket() {
+        put(edit, found);
+    } else if !is_in_transit(view, id) {
+        dispute(edit, known, host, copy.generation, false);
+    }
+}
+
+/// Takes in that the audited host has deleted this guest. `facts` are for a ledger that lacks it.
+pub fn note_deletion(edit: &mut Edit, host: &str, id: GuestId, facts: Option<&GuestFacts>) {
+    let view = edit.view;
+    let is_first_audit = !view.host_is(host, |host| host.audited);
+    match (view.guests.get(&id), facts) {
+        (Some(known), _) if known.life == Life::Deleted => {}
+        (Some(known), _) if known.host == host || is_first_audit && !is_placed(known) => {
+            let facts = known.facts.clone();
+            put(edit, GuestRecord::new(facts, host.into(), known.generation, Life::Deleted));
+        }
+        (Some(known), _) if is_placed(known) => dispute(edit, known, host, known.generation, true),
+        (None, Some(facts)) => {
+            put(edit, GuestRecord::new(facts.clone(), host.into(), 0, Life::Deleted));
+        }
+        _ => {}
+    }
+}
+
+/// Its host has not got the guest. Returns whether another's word accounts for that.
+pub fn yield_to_dispute(edit: &mut Edit, guest: &GuestRecord) -> bool {
+    let dispute = guest.dispute.as_ref().filter(|it| it.generation >= guest.generation);
+    let Some(dispute) = dispute.filter(|it| !(it.is_deleted && it.is_contested)) else {
+        return false;
+    };
+    let life = if dispute.is_deleted { Life::Deleted } else { Life::Live };
+    put(
+        edit,
+        GuestRecord::new(guest.facts.clone(), dispute.host.clone(), dispute.generation, life),
+    );
+    true
+}
+
+/// Ends the disputes over guests that the audited host no longer says that it runs.
+pub fn drop_disputes(edit: &mut Edit, evidence: &Evidence) {
+    let view = edit.view;
+    let has = |id: &GuestId| evidence.inventory.copies.iter().any(|copy| copy.guest.id == *id);
+    let disputed = view.hosts.get(evidence.host).into_iter().flat_map(|host| host.disputed.keys());
+    for guest in disputed.filter(|id| !has(id)).map(|id| &view.guests[id]) {
+        let key = Key::Guest(guest.facts.id);
+        if guest.revision <= evidence.revision && !edit.is_full() && !edit.has_written(&key) {
+            edit.put(key, &GuestRecord { dispute: None, ..guest.record.clone() });
+        }
+    }
+}
+
+fn is_placed(guest: &GuestRecord) -> bool {
+    matches!(guest.life, Life::Starting | Life::Live)
+}
+
+fn put(edit: &mut Edit, guest: GuestRecord) {
+    if guest.life != Life::Deleted {
+        edit.touch(Key::HostGuard(guest.host.clone()));
+    }
+    edit.put(Key::Guest(guest.facts.id), &guest);
+}
+
+/// The first stands, so that two hosts cannot keep the ledger busy.
+fn dispute(edit: &mut Edit, known: &GuestRecord, host: &str, generation: u64, is_deleted: bool) {
+    if known.dispute.as_ref().is_none_or(|old| old.host == host && is_deleted && !old.is_deleted) {
+        let is_contested = !is_placed(known);
+        let dispute = Some(Dispute { host: host.into(), generation, is_deleted, is_contested });
+        edit.put(Key::Guest(known.facts.id), &GuestRecord { dispute, ..known.clone() });
+    }
+}
+
+fn contest(edit: &mut Edit, known: &Stored<GuestRecord>) {
+    let Some(old) = known.dispute.clone().filter(|it| !it.is_contested) else { return };
+    let (guest, hosts) = (&known.facts.name, [&known.host, &old.host]);
+    match old.is_deleted {
+        true => tracing::error!(guest, ?hosts, "one host runs a guest that another calls deleted"),
+        false => tracing::error!(guest, ?hosts, "two hosts say that they run one guest"),
+    }
+    let dispute = Some(Dispute { is_contested: true, ..old });
+    edit.put(Key::Guest(known.facts.id), &GuestRecord { dispute, ..known.record.clone() });
+}

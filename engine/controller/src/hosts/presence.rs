@@ -1,0 +1,102 @@
+//! Heartbeats. They stay in this controller's memory, and never wait for the ledger.
+
+use std::time::Duration;
+
+use stillpoint_api::OldestHold;
+use stillpoint_handoff::Incarnation;
+use stillpoint_protocol::record::Digests;
+use stillpoint_protocol::{Heartbeat, HostFacts, Pulse};
+use tokio::time::Instant;
+
+use crate::Controller;
+use crate::chores::Chore;
+use crate::view::View;
+
+/// A second, and longer in a large fleet, so that there are at most 10,000 heartbeats a second.
+pub fn heartbeat_interval(view: &View) -> Duration {
+    Duration::from_secs(view.tally.hosts.div_ceil(10_000).max(1) as u64)
+}
+
+/// What this controller has heard from one host.
+#[derive(Default)]
+pub struct Presence {
+    pub heard: Option<Instant>,
+    /// Facts and a boot that the ledger does not have yet.
+    pub unfiled: Option<(HostFacts, u64)>,
+    /// Of its part of the signed record.
+    pub digests: Option<Digests>,
+    pub oldest_hold: Option<OldestHold>,
+    pub wants_audit: bool,
+    pub wants_record: bool,
+    /// Whether its last heartbeat disagreed with the ledger.
+    differed: bool,
+    /// The last incarnation that has had exactly this host's guests.
+    pub agreed: Option<Incarnation>,
+}
+
+impl Controller {
+    pub(super) fn with_presence<T>(&self, name: &str, work: impl FnOnce(&mut Presence) -> T) -> T {
+        let mut all = self.presence.lock();
+        match all.get_mut(name) {
+            Some(presence) => work(presence),
+            None => work(all.entry(name.to_owned()).or_default()),
+        }
+    }
+
+    pub(crate) fn note_digests(&self, name: &str, digests: Digests) {
+        self.with_presence(name, |presence| presence.digests = Some(digests));
+    }
+
+    /// Asks for an audit, since the host did not have what the ledger says.
+    pub(crate) fn suspect(&self, name: &str) {
+        self.with_presence(name, |presence| presence.wants_audit = true);
+        self.wake(Chore::Host(name.to_owned()));
+    }
+
+    pub(crate) fn on_heartbeat(&self, name: &str, beat: Heartbeat) -> Pulse {
+        let view = self.store.view();
+        let host = view.hosts.get(name);
+        let is_audited = host.is_some_and(|host| host.audited);
+        let is_filed = is_audited
+            && host.and_then(|host| host.record.as_ref()).is_some_and(|record| {
+                let has_come_home = record.keeper.is_some() && self.inherits(&view, name);
+                !record.silent
+                    && record.boot == beat.boot
+                    && record.facts == beat.facts
+                    && !has_come_home
+            });
+        let agrees = host.is_some_and(|host| host.digest == beat.digest && host.starting == 0);
+        // While guests come and go, the two are often a moment apart.
+        let is_busy = host.is_some_and(|host| !host.attempts.is_empty() || host.starting > 0);
+        let has_news = host.zip(beat.snapshots).is_some_and(|(it, new)| it.snapshots.digest != new);
+        let is_unsure = host.is_some_and(|host| host.account.is_unsure);
+        let is_told = view.is_told(name, beat.record);
+
+        let rescues_differ = super::rescues::differ(&view, name, beat.rescues.as_deref());
+
+        let has_work = self.with_presence(name, |presence| {
+            let differs = !agrees && (presence.differed || !is_busy);
+            presence.wants_audit |=
+                !is_filed || differs || beat.has_deleted || has_news || is_unsure || rescues_differ;
+            presence.wants_record = is_filed && !is_told;
+            presence.differed = !agrees;
+            presence.heard = Some(Instant::now());
+            presence.digests = Some(beat.record);
+            presence.oldest_hold = beat.oldest_hold;
+            presence.unfiled = (!is_filed).then_some((beat.facts, beat.boot));
+            // An attempt from an old disk may yet give it a guest that has long moved on.
+            if agrees && is_filed && !is_busy {
+                presence.agreed = Some(view.incarnation);
+            }
+            presence.wants_audit || presence.wants_record
+        });
+        if has_work {
+            self.wake(Chore::Host(name.to_owned()));
+        }
+        let mut controllers = view.succession(name);
+        if !controllers.contains(&self.config.address) {
+            controllers.push(self.config.address.clone());
+        }
+        Pulse { interval: heartbeat_interval(&view), controllers, is_stale: self.is_stale() }
+    }
+}

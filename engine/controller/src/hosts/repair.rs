@@ -1,0 +1,131 @@
+//! Puts the ledger's guests and attempts right from one host's inventory.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stillpoint_handoff::{GuestId, Incarnation};
+use stillpoint_protocol::{Attempt, Inventory, Role};
+use stillpoint_store::Revision;
+use tokio::time::Instant;
+
+use super::ownership;
+use crate::attempts::{is_in_transit, rebuild};
+use crate::key::Key;
+use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
+use crate::view::{Stored, View};
+
+/// A guest whose process has not appeared by then is given up.
+const CREATION_GRACE: Duration = Duration::from_secs(10);
+
+/// An inventory, and how the view stood just before it was asked for. It says nothing about a
+/// record that was written later.
+#[derive(Clone, Copy)]
+pub struct Evidence<'a> {
+    pub host: &'a str,
+    pub inventory: &'a Inventory,
+    pub incarnation: Incarnation,
+    pub revision: Revision,
+    pub asked: Instant,
+    /// The guests that the host was told not to create any more.
+    pub barred: &'a [GuestId],
+    /// The inventory's attempts that the ledger lacks, and whose signed tickets name the host.
+    pub attempts: &'a [Attempt],
+    /// Guests that the ledger has elsewhere, and that came to the host by a signed ticket.
+    pub arrived: &'a [GuestId],
+}
+
+/// The order to create these may still be on its way, so the host is told to refuse it.
+pub fn overdue_creations(view: &View, name: &str) -> Vec<GuestId> {
+    let host = view.hosts.get(name).filter(|host| host.starting > 0);
+    let guests = host.into_iter().flat_map(|host| &host.guests).map(|(_, id)| &view.guests[id]);
+    let overdue =
+        guests.filter(|it| it.life == Life::Starting && it.since.elapsed() >= CREATION_GRACE);
+    overdue.map(|guest| guest.facts.id).collect()
+}
+
+/// Adds repairs until the edit is full. `trusts_absence` is false while a missing guest may have
+/// made a move that the ledger forgot.
+pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_ms: u64) {
+    let (view, inventory) = (edit.view, evidence.inventory);
+    note_lost_names(edit, inventory);
+    for copy in &inventory.copies {
+        if !edit.is_full() {
+            ownership::note_copy(edit, evidence, copy);
+        }
+    }
+    for attempt in evidence.attempts {
+        if !edit.is_full() {
+            let _ = rebuild(edit, attempt, wall_ms);
+        }
+    }
+    let graves = inventory.graves.iter().map(|facts| (facts.id, Some(facts)));
+    for (id, facts) in graves.chain(inventory.deleted.iter().map(|id| (*id, None))) {
+        if !edit.is_full() {
+            ownership::note_deletion(edit, evidence.host, id, facts);
+        }
+    }
+    ownership::drop_disputes(edit, evidence);
+
+    let present: BTreeSet<GuestId> = inventory.copies.iter().map(|copy| copy.guest.id).collect();
+    let placed = view.hosts.get(evidence.host).into_iter().flat_map(|host| &host.guests);
+    for (_, id) in placed.filter(|(_, id)| !present.contains(id)) {
+        let guest = &view.guests[id];
+        if !trusts_absence
+            || guest.revision > evidence.revision
+            || edit.is_full()
+            || edit.has_written(&Key::Guest(*id))
+        {
+            continue;
+        }
+        if guest.life == Life::Live || evidence.barred.contains(id) {
+            give_up(edit, guest);
+        }
+    }
+}
+
+/// A ledger that has forgotten one guest may have forgotten others, of which no host knows.
+fn note_lost_names(edit: &mut Edit, inventory: &Inventory) {
+    let view = edit.view;
+    let owned = inventory.copies.iter().filter(|copy| matches!(copy.role, Role::Owner(_)));
+    let mut guests = owned.map(|copy| &copy.guest).chain(&inventory.graves);
+    let has_forgotten = guests
+        .any(|it| !view.guests.contains_key(&it.id) && !view.used_names.may_contain(&it.name));
+    if has_forgotten && view.revision_of(&Key::NamesLost) == 0 {
+        edit.touch(Key::NamesLost);
+    }
+}
+
+/// Gives up the guests of a retired host.
+pub fn bury(edit: &mut Edit, name: &str) {
+    let view = edit.view;
+    for (_, id) in view.hosts.get(name).into_iter().flat_map(|host| &host.guests) {
+        if !edit.is_full() {
+            give_up(edit, &view.guests[id]);
+        }
+    }
+}
+
+/// The guest is not on its host. It is lost, unless an attempt may have taken it elsewhere.
+fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>) {
+    if ownership::yield_to_dispute(edit, guest) {
+        return;
+    }
+    if guest.life == Life::Starting {
+        edit.delete(Key::Guest(guest.facts.id));
+    } else if !is_in_transit(edit.view, guest.facts.id) {
+        tracing::warn!(guest = guest.facts.name, host = guest.host, "the guest's process is gone");
+        set_life(edit, guest, Life::Lost);
+    }
+}
+
+pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
+    edit.put(Key::Guest(guest.facts.id), &GuestRecord { life, ..guest.clone() });
+}
+
+/// Those of a host's deletions that it need not report again.
+pub fn noted_deletions(view: &View, deleted: &[GuestId]) -> Vec<GuestId> {
+    let is_noted =
+        |id: &GuestId| view.guests.get(id).is_none_or(|guest| guest.life == Life::Deleted);
+    deleted.iter().copied().filter(is_noted).collect()
+}

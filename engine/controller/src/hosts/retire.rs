@@ -1,0 +1,138 @@
+//! What an administrator may say of a host that does not answer.
+
+use std::time::Duration;
+
+use stillpoint_api::{GivenUp, Host, Problem, Result, Retirement, SnapshotsKept};
+use stillpoint_protocol::{Heartbeat, Identity, Peer, snapshots_digest, spawn};
+use tokio::time::{Instant, sleep};
+
+use super::{heartbeat_interval, mark, repair};
+use crate::Controller;
+use crate::key::Key;
+use crate::record::Subject;
+use crate::recovery::Account;
+use crate::store::Edit;
+use crate::view::{HostEntry, View};
+
+const CALL_BUDGET: Duration = Duration::from_millis(1500);
+
+/// How long a call waits for a host that has only just died to be found silent.
+const PATIENCE: Duration = Duration::from_secs(7);
+
+/// A host's own controller alone calls it silent. If another hears the host, it has undone that
+/// within this many heartbeats.
+const HEARTBEATS_TO_OBJECT: u32 = 2;
+
+/// The ledger knows a host's snapshots only so that retiring it can name them.
+#[derive(Debug, Default)]
+pub struct Snapshots {
+    kept: SnapshotsKept,
+    pub digest: u64,
+}
+
+impl Snapshots {
+    pub fn new(kept: SnapshotsKept) -> Self {
+        Self { digest: snapshots_digest(&kept), kept }
+    }
+
+    pub fn note(edit: &mut Edit, host: &str, kept: &SnapshotsKept) {
+        let known = edit.view.hosts.get(host).map_or(0, |host| host.snapshots.digest);
+        if known != snapshots_digest(kept) {
+            edit.put(Key::Snapshots(host.into()), kept);
+        }
+    }
+}
+
+/// Whether no controller hears the host.
+fn is_unheard(view: &View, host: &HostEntry) -> bool {
+    let objections = heartbeat_interval(view) * HEARTBEATS_TO_OBJECT;
+    host.record.as_ref().is_none_or(|record| {
+        record.silent && (view.members.len() <= 1 || record.written.elapsed() >= objections)
+    })
+}
+
+fn given_up(view: &View, host: &HostEntry) -> Option<GivenUp> {
+    host.record.as_ref()?;
+    let ids = host.guests.iter().map(|(_, id)| id).chain(&host.lost);
+    let mut guests: Vec<_> = ids.map(|id| view.guests[id].facts.name.clone()).collect();
+    guests.sort();
+    Some(GivenUp { guests, snapshots: host.snapshots.kept.clone() })
+}
+
+impl Controller {
+    pub(crate) async fn retire_host(&self, name: &str) -> Result<Retirement> {
+        let (arrived, deadline) = (Instant::now(), Instant::now() + PATIENCE);
+        self.caught_up().await?;
+        let (peer, filed) = {
+            let view = self.store.view();
+            let host = self.host_named(&view, name)?;
+            (host.peer().filter(|_| !host.mark.retired), view.revision)
+        };
+        let alive = || Problem::invalid(format!("{name} is alive; drain it and stop it first"));
+        if let Some(peer) = peer
+            && self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new()).await.is_ok()
+        {
+            return Err(alive());
+        }
+        // This controller's own path to the host proves nothing, so the ledger must agree.
+        let retire = || {
+            self.store.transact(|edit| {
+                let (view, host) = (edit.view, self.host_named(edit.view, name)?);
+                if host.mark.retired {
+                    return Ok(true);
+                }
+                let heard = self.with_presence(name, |presence| presence.heard);
+                let is_back = host.is_up() && view.revision_of(&Key::Host(name.into())) > filed;
+                if is_back || heard > Some(arrived + CALL_BUDGET) {
+                    return Err(alive());
+                }
+                if is_unheard(view, host) {
+                    edit.require(Key::Host(name.into()));
+                    mark::amend(edit, host, self.wall_ms(), |mark| mark.retired = true);
+                }
+                Ok(edit.has_written(&Key::Mark(name.into())))
+            })
+        };
+        while !retire().await? {
+            if Instant::now() >= deadline {
+                return Err(Problem::unsent(format!(
+                    "{name} does not answer this controller, but another may still hear it; \
+                     it can be retired once it is listed as silent"
+                )));
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        tracing::warn!(host = name, "the host is retired");
+        self.store.transact_in_batches(|edit| repair::bury(edit, name)).await?;
+        self.publish([Subject::Host(name.into())]).await;
+        let host = self.show_host(name)?;
+        let view = self.store.view();
+        Ok(Retirement { host, gave_up: given_up(&view, &view.hosts[name]) })
+    }
+
+    /// A retired host that still calls gets its own entry, and then tells any ledger that forgets.
+    pub(crate) fn tell_retired(&self, from: &Identity, beat: &Heartbeat) {
+        let Identity::Host(name) = from.clone() else { return };
+        let peer = Peer { identity: from.clone(), address: beat.facts.address.clone() };
+        let (this, has) = (self.shared(), beat.record);
+        spawn(async move { this.tell_own(&name, &peer, has).await });
+    }
+
+    /// Stops this incarnation from waiting for the host.
+    pub(crate) async fn excuse_host(&self, name: &str) -> Result<Host> {
+        self.caught_up().await?;
+        let excused = self.store.transact(|edit| {
+            let (view, host) = (edit.view, self.host_named(edit.view, name)?);
+            if view.awaits(name) {
+                let (incarnation, excused) = (view.incarnation, true);
+                let account = Account { incarnation, excused, ..host.account };
+                edit.put(Key::Account(name.into()), &account);
+            }
+            Ok(view.awaits(name))
+        });
+        if excused.await? {
+            tracing::warn!(host = name, "the host is excused, so answers no longer wait for it");
+        }
+        self.show_host(name)
+    }
+}

@@ -1,0 +1,92 @@
+//! Calls a host safe to reboot, or says why an empty one is not.
+
+use stillpoint_api::Result;
+use stillpoint_protocol::Inventory;
+use stillpoint_store::Member;
+
+use super::repair::Evidence;
+use super::{majority, mark};
+use crate::key::Key;
+use crate::records::{Emptied, Stamp, Status};
+use crate::store::Edit;
+use crate::view::{HostEntry, View};
+
+/// A host that has not taken in its cordon by then blocks its drain.
+const TELLING_MS: u64 = 6000;
+
+/// Whether an inventory may change what is said of the host.
+pub fn is_in_question(view: &View, host: &HostEntry) -> bool {
+    let is_settled = host.is_safe_to_reboot(view.incarnation)
+        && host.mark.cordons.iter().all(|cordon| cordon.found_safe)
+        && host.mark.ledger_members.is_empty();
+    host.is_usable() && host.mark.is_cordoned() && host.is_vacant() && !is_settled
+}
+
+/// `told` is the stamp of the mark by which the host refuses guests. Only the current one will do:
+/// after an older cordon, an uncordon and a guest may still be on their way to it.
+pub fn judge(
+    edit: &mut Edit,
+    evidence: &Evidence,
+    told: Option<Stamp>,
+    members: &Result<Vec<Member>>,
+    wall_ms: u64,
+) {
+    let (view, name) = (edit.view, evidence.host);
+    let Some(host) = view.hosts.get(name).filter(|host| is_in_question(view, host)) else { return };
+    let own = members.as_ref().map(|all| majority::carried(host, all)).unwrap_or_default();
+    let mut keys =
+        vec![Key::Host(name.into()), Key::Mark(name.into()), Key::HostGuard(name.into())];
+    keys.extend((!own.is_empty()).then(majority::guard));
+    let is_new = |key: &Key| view.revision_of(key) > evidence.revision || edit.has_written(key);
+    // A ledger that is still gathering may not know which other members were called safe.
+    if keys.iter().any(is_new) || !own.is_empty() && view.is_gathering() {
+        return;
+    }
+    // A host that is safe goes on refusing guests, so a later mark changes nothing in that.
+    let is_told = told == Some(host.mark.stamp);
+    let is_shut = is_told || host.is_safe_to_reboot(view.incarnation);
+    if !is_shut && wall_ms < host.mark.stamp + TELLING_MS {
+        return;
+    }
+    let of_host = match members {
+        _ if !is_shut => Some(format!("{name} has not stored its cordon; see its log")),
+        Ok(members) => majority::obstacle(view, name, &own, members),
+        Err(problem) => Some(format!("the ledger's members cannot be listed: {problem}")),
+    };
+    let obstacle = leftover(evidence.inventory).or(of_host.map(|reason| (String::new(), reason)));
+    if obstacle.is_none() && !is_told {
+        return;
+    }
+    let emptied = host.boot().filter(|_| obstacle.is_none()).map(|boot| Emptied {
+        mark: host.mark.stamp,
+        boot,
+        incarnation: view.incarnation,
+    });
+    let is_news = host.mark.cordons.iter().any(|cordon| !cordon.found_safe)
+        || host.mark.ledger_members != own;
+    if emptied.is_some() && is_news {
+        if host.mark.ledger_members != own {
+            edit.touch(majority::guard());
+        }
+        // The host has not heard of a drain's cordon that this write is the first to add.
+        let known = host.mark.cordons.len();
+        mark::amend(edit, host, wall_ms, |mark| {
+            mark.cordons[..known].iter_mut().for_each(|cordon| cordon.found_safe = true);
+            mark.ledger_members = own;
+        });
+    }
+    let status = Status { emptied, obstacle, ..Status::default() };
+    if host.status != status {
+        edit.put(Key::Status(name.into()), &status);
+    }
+    keys.into_iter().for_each(|key| edit.require(key));
+}
+
+/// What the host still has, although the ledger knows of nothing there.
+fn leftover(inventory: &Inventory) -> Option<(String, String)> {
+    let process = inventory.copies.first().map(|copy| {
+        (copy.guest.name.clone(), "a process of this guest has not answered or ended".to_owned())
+    });
+    let is_writing = inventory.unfinished_snapshots > 0;
+    process.or(is_writing.then(|| (String::new(), "a snapshot is being written".to_owned())))
+}

@@ -1,0 +1,121 @@
+//! The chore that looks after one host.
+
+use std::mem::take;
+use std::time::Duration;
+
+use stillpoint_api::Result;
+use stillpoint_protocol::Peer;
+use stillpoint_protocol::record::Digests;
+use tokio::time::Instant;
+
+use super::audit::AuditError;
+use super::{heartbeat_interval, repair, safety};
+use crate::Controller;
+use crate::chores::Alarm;
+use crate::key::Key;
+use crate::records::HostRecord;
+use crate::view::{HostEntry, View};
+
+/// A host that misses this many heartbeats is called, and is silent if it does not answer.
+const MISSED_HEARTBEATS: u32 = 3;
+
+/// Between audits of a host that should be empty by now. It doubles, up to a second.
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+
+enum Need {
+    Audit,
+    /// It has these digests, and should carry something else.
+    Record(Peer, Digests),
+    /// It is retired, and the ledger still has guests there.
+    Burial,
+    ListenUntil(Instant),
+}
+
+impl Controller {
+    pub(crate) async fn tend_host(&self, name: &str, alarm: &Alarm) {
+        let mut pause = FIRST_PAUSE;
+        while let Some(need) = self.need_of(name) {
+            match need {
+                Need::ListenUntil(due) => {
+                    pause = FIRST_PAUSE;
+                    alarm.sleep_until(due).await;
+                    continue;
+                }
+                Need::Burial => {
+                    let _ = self.store.transact_in_batches(|edit| repair::bury(edit, name)).await;
+                }
+                Need::Record(peer, has) => match Box::pin(self.tell_all(name, &peer, has)).await {
+                    Ok(has) => self.note_digests(name, has),
+                    Err(problem) => tracing::debug!(host = name, %problem, "exchange failed"),
+                },
+                Need::Audit => match Box::pin(self.audit(name)).await {
+                    Err(AuditError::Unanswered) => drop(self.mark_silent_if_overdue(name).await),
+                    Err(AuditError::Unfinished(problem)) => {
+                        tracing::debug!(host = name, %problem, "audit failed")
+                    }
+                    Ok(()) => {}
+                },
+            }
+            alarm.sleep(pause).await;
+            pause = (pause * 2).min(Duration::from_secs(1));
+        }
+    }
+
+    fn need_of(&self, name: &str) -> Option<Need> {
+        let view = self.store.view();
+        let (wants_audit, wants_record, has) = self.with_presence(name, |presence| {
+            (take(&mut presence.wants_audit), take(&mut presence.wants_record), presence.digests)
+        });
+        let kept = view.hosts.get(name).filter(|_| self.keeps_host(&view, name));
+        if view.host_is(name, |host| host.mark.retired) {
+            return kept.filter(|host| !host.guests.is_empty()).map(|_| Need::Burial);
+        }
+        // Before the audit, which a host that differs for long would ask for each time.
+        if wants_record && let Some((peer, has)) = view.hosts.get(name)?.peer().zip(has) {
+            self.with_presence(name, |presence| presence.wants_audit |= wants_audit);
+            return Some(Need::Record(peer, has));
+        }
+        if wants_audit {
+            return Some(Need::Audit);
+        }
+        let host = kept.filter(|host| host.is_up())?;
+        let due = self.due(&view, host);
+        let may_be_empty = safety::is_in_question(&view, host);
+        let is_untold = has.is_some_and(|has| has.own != view.record.own(name).label.digest);
+        Some(if may_be_empty || is_untold || due <= Instant::now() {
+            Need::Audit
+        } else {
+            Need::ListenUntil(due)
+        })
+    }
+
+    /// When the host will have missed too many heartbeats.
+    fn due(&self, view: &View, host: &HostEntry) -> Instant {
+        let heard = self.with_presence(&host.name, |presence| presence.heard);
+        let filed = host.record.as_ref().map(|record| record.written);
+        let listening = self.vigil.lock().since();
+        heard.max(filed).map_or(listening, |last| last.max(listening))
+            + heartbeat_interval(view) * MISSED_HEARTBEATS
+    }
+
+    async fn mark_silent_if_overdue(&self, name: &str) -> Result<()> {
+        let marked = self.store.transact(|edit| {
+            let view = edit.view;
+            let host = view.hosts.get(name).filter(|host| {
+                host.is_up()
+                    && self.keeps_host(view, name)
+                    && self.due(view, host) <= Instant::now()
+            });
+            let Some(record) = host.and_then(|host| host.record.as_ref()) else { return Ok(false) };
+            edit.put(
+                Key::Host(name.to_owned()),
+                &HostRecord { silent: true, ..record.record.clone() },
+            );
+            Ok(true)
+        });
+        if marked.await? {
+            tracing::warn!(host = name, "the host is silent");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,266 @@
+//! Brings a host's part of the record and the ledger into agreement, in both directions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use stillpoint_api::{Problem, Result};
+use stillpoint_protocol::record::{Digests, Holdings, Label, Offer, batch};
+use stillpoint_protocol::{Peer, spawn};
+use tokio::time::{Instant, timeout_at};
+
+use super::index::DOMAIN;
+use super::restore::restore;
+use super::{Item, Subject};
+use crate::Controller;
+use crate::hosts::heartbeat_interval;
+use crate::key::Key;
+use crate::records::Mark;
+use crate::view::View;
+
+const CALL_BUDGET: Duration = Duration::from_millis(1500);
+
+/// Enough for 30 MiB. What is left waits for the next heartbeat.
+const MAX_ROUNDS: usize = 16;
+
+/// Well within one message.
+const REVOCATIONS_AT_ONCE: usize = 2048;
+
+/// How long an acknowledgement waits for hosts to learn of a change.
+const TELLING: Duration = Duration::from_secs(1);
+
+/// Of the hosts that one change concerns. The others are told by their own controllers meanwhile.
+const MAX_TOLD: usize = 32;
+
+/// The subjects on which the host claims to know better than the ledger.
+fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String> {
+    let is_news = |(subject, label): &(&String, &Label)| match Subject::parse(subject) {
+        None => false,
+        Some(Subject::Rules(guest)) if view.has_outlived(guest, host) => false,
+        Some(it) => view.record.get(&it).is_none_or(|known| label.version > known.label.version),
+    };
+    labels.iter().filter(is_news).map(|(subject, _)| subject.clone()).collect()
+}
+
+impl View {
+    /// What a host that `has` this should have. While the ledger may lack guests, it keeps its names.
+    fn digests_for(&self, host: &str, has: Digests) -> Digests {
+        let all = self.digests(host);
+        let is_given = self.has_all_answers() || has.names == 0 && self.remembers_the_unanswered();
+        Digests { names: if is_given { all.names } else { has.names }, ..all }
+    }
+
+    pub fn is_told(&self, host: &str, has: Digests) -> bool {
+        match self.is_gathering() {
+            // The ring is still filling, so any share would soon be wrong.
+            true => has.own == self.record.own(host).label.digest,
+            false => has == self.digests_for(host, has),
+        }
+    }
+}
+
+impl Controller {
+    pub(super) async fn offer(
+        &self,
+        peer: &Peer,
+        put: &[Arc<Item>],
+        offer: Offer,
+    ) -> Result<Holdings> {
+        let put = batch(put.iter().map(|item| item.signed(&self.config.key)));
+        self.host_client(peer, CALL_BUDGET).exchange(Offer { put, ..offer }).await
+    }
+
+    /// Takes back what a host knows better, the first time that it answers this incarnation.
+    pub(crate) async fn recall_from(&self, name: &str, peer: &Peer, has: Digests) -> Result<()> {
+        let expected = self.store.view().digests(name);
+        if has == (Digests { names: has.names, ..expected }) {
+            return Ok(());
+        }
+        let offer = Offer { expected: Some(expected), ..Offer::default() };
+        let Holdings { mut labels, unsigned_mark, .. } = self.offer(peer, &[], offer).await?;
+        let own = labels.remove_entry(&Subject::Host(name.into()).to_string());
+        self.take_back(name, peer, &labels).await?;
+
+        // A host may not know that it was retired, so the others get a moment to speak for it.
+        let deadline = Instant::now() + heartbeat_interval(&self.store.view()).mul_f64(1.5);
+        let is_spoken_for = |view: &View| {
+            view.record.has_joined(name) || !view.is_gathering() || view.unanswered().len() == 0
+        };
+        self.store.wait_for(Key::Mark(name.into()), deadline, is_spoken_for).await;
+        self.take_back(name, peer, &own.into_iter().collect()).await?;
+        match unsigned_mark {
+            Some(mark) => self.take_back_unsigned(name, mark).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn take_back(
+        &self,
+        name: &str,
+        peer: &Peer,
+        labels: &BTreeMap<String, Label>,
+    ) -> Result<()> {
+        let mut want = news(&self.store.view(), name, labels);
+        for _ in 0..MAX_ROUNDS {
+            if want.is_empty() {
+                return Ok(());
+            }
+            let asked = Offer { want: want.clone(), ..Offer::default() };
+            let given = self.offer(peer, &[], asked).await?.entries;
+            let mut entries = Vec::new();
+            for signed in &given {
+                entries.extend(self.config.key.verify(DOMAIN, signed));
+                tokio::task::consume_budget().await;
+            }
+            if entries.len() < given.len() {
+                tracing::warn!(host = name, "ignoring entries that no controller has signed");
+            }
+            let _permit = self.audits.acquire().await;
+            self.store.transact_in_batches(|edit| restore(edit, &entries)).await?;
+            want.drain(..if given.is_empty() { want.len() } else { given.len().min(want.len()) });
+        }
+        Err(Problem::unreachable(format!("{name} has more of the record to give back")))
+    }
+
+    /// Nobody signed what 0.2 left on a host, so that counts only as the host's own cordon.
+    async fn take_back_unsigned(&self, name: &str, mark: serde_json::Value) -> Result<()> {
+        let Some(mark) = serde_json::from_value::<Mark>(mark).ok().filter(Mark::is_cordoned) else {
+            return Ok(());
+        };
+        let written = self.store.transact(|edit| {
+            let known = edit.view.hosts.get(name).map(|host| host.mark.clone()).unwrap_or_default();
+            if mark.stamp > known.stamp && !known.is_cordoned() && !known.retired {
+                let (stamp, lives) = (edit.view.next_stamp(self.wall_ms()), known.lives);
+                let mark = Mark { stamp, lives, retired: false, ..mark.clone() };
+                edit.put(Key::Mark(name.into()), &mark);
+            }
+            Ok(())
+        });
+        written.await
+    }
+
+    /// Gives the host its own entry, without which it takes no guest. Returns what it then has.
+    pub(crate) async fn tell_own(&self, name: &str, peer: &Peer, has: Digests) -> Result<Digests> {
+        let own = self.store.view().record.own(name);
+        if own.label.digest == has.own {
+            return Ok(has);
+        }
+        // One that has lost its notes would otherwise take guests, and revoked tokens for them.
+        if has.own == 0 {
+            let revocations: Vec<_> = self.store.view().record.revocations().cloned().collect();
+            for some in revocations.chunks(REVOCATIONS_AT_ONCE) {
+                self.offer(peer, some, Offer::default()).await?;
+            }
+        }
+        Ok(self.offer(peer, &[own], Offer::default()).await?.digests)
+    }
+
+    /// Makes a host that `has` this carry what it should. Returns what it then has.
+    pub(crate) async fn tell_all(&self, name: &str, peer: &Peer, has: Digests) -> Result<Digests> {
+        if self.store.view().is_gathering() {
+            return self.tell_own(name, peer, has).await;
+        }
+        let (mut has, mut drop) = (has, Vec::new());
+        let mut put = self.store.view().record.revocations_since(has.revocations);
+        for _ in 0..MAX_ROUNDS {
+            let (expected, names) = {
+                let view = self.store.view();
+                let expected = view.digests_for(name, has);
+                (expected, (expected.names != has.names).then(|| view.record.names(name)))
+            };
+            if has == expected {
+                break;
+            }
+            let offer = Offer { drop, names, expected: Some(expected), ..Offer::default() };
+            let Holdings { digests, mut labels, .. } = self.offer(peer, &put, offer).await?;
+            has = digests;
+            self.take_back(name, peer, &labels).await?;
+
+            let view = self.store.view();
+            let share = view.share(name).filter(|_| has.share != expected.share);
+            let revocations = (has.revocations != expected.revocations)
+                .then(|| view.record.revocations())
+                .into_iter()
+                .flatten();
+            put = Vec::new();
+            for item in share.chain(revocations) {
+                match labels.get(&item.entry.subject) {
+                    Some(label) if *label == item.label => _ = labels.remove(&item.entry.subject),
+                    _ => put.push(item.clone()),
+                }
+            }
+            // The ledger has seen all that is left: it is old, forged or another host's to carry.
+            labels.retain(|subject, _| Subject::parse(subject).is_some());
+            drop = labels.into_iter().collect();
+            if put.is_empty() && drop.is_empty() {
+                break;
+            }
+        }
+        Ok(has)
+    }
+
+    /// Tells hosts of each other before a new cluster takes guests, in case its ledger is lost at once.
+    pub(crate) async fn introduce_strangers(&self) {
+        let hosts: Vec<_> = {
+            let view = self.store.view();
+            let joined = view.hosts.keys().filter(|name| view.record.has_joined(name));
+            joined.take(MAX_TOLD).map(|name| Subject::Host(name.to_string())).collect()
+        };
+        self.publish(hosts).await;
+    }
+
+    /// Spares a small cluster the wait for its next heartbeats, once the ring is whole.
+    pub(crate) async fn deal_first_shares(&self) {
+        let hosts: Vec<_> = {
+            let view = self.store.view();
+            let usable = view.hosts.values().filter(|host| host.is_usable()).take(MAX_TOLD);
+            usable.filter_map(|host| Some((host.name.clone(), host.peer()?))).collect()
+        };
+        let exchanges = hosts.iter().map(|(name, peer)| async {
+            let has = self.offer(peer, &[], Offer::default()).await?.digests;
+            self.note_digests(name, self.tell_all(name, peer, has).await?);
+            Ok::<_, Problem>(())
+        });
+        join_all(exchanges).await;
+    }
+
+    /// Gives these entries' carriers a moment to learn of them.
+    pub(crate) async fn publish(&self, subjects: impl IntoIterator<Item = Subject>) {
+        self.spread(subjects, false).await;
+    }
+
+    /// The same, and returns the hosts that have them: on disk, if `durably`.
+    pub(crate) async fn spread(
+        &self,
+        subjects: impl IntoIterator<Item = Subject>,
+        durably: bool,
+    ) -> Vec<String> {
+        let mut parcels: BTreeMap<String, (Peer, Vec<Arc<Item>>)> = BTreeMap::new();
+        {
+            let view = self.store.view();
+            let subjects: BTreeSet<_> = subjects.into_iter().take(MAX_TOLD).collect();
+            for subject in &subjects {
+                let Some(item) = view.record.get(subject) else { continue };
+                // One that has not answered may hold a cordon that its first entry would end.
+                let carriers = view.carriers_of(subject).into_iter().map(|name| &view.hosts[name]);
+                for host in carriers.filter(|host| host.audited) {
+                    let Some(peer) = host.peer() else { continue };
+                    let parcel = parcels.entry(host.name.clone()).or_insert((peer, Vec::new()));
+                    parcel.1.push(item.clone());
+                }
+            }
+        }
+        let deadline = Instant::now() + TELLING;
+        let calls = parcels.into_iter().map(|(name, (peer, put))| {
+            let this = self.shared();
+            let call = spawn(async move {
+                let held = this.offer(&peer, &put, Offer { durably, ..Offer::default() }).await?;
+                this.note_digests(&name, held.digests);
+                Ok::<_, Problem>(name)
+            });
+            async move { timeout_at(deadline, call).await.ok()?.ok()?.ok() }
+        });
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,73 @@
+//! The signed record: the part of the ledger that hosts carry, and give back when it forgets.
+//!
+//! Guests and attempts are found again by asking their hosts. Which hosts have joined, their
+//! cordons, settings and retirements, drains, tokens, uplinks and guests' rules exist only as
+//! records, so hosts carry signed copies.
+//!
+//! Entries and hosts are placed on one ring by hash. A host carries the sector from its own entry
+//! to the sixth host after it, and every revocation. Each host is thus named by the five before it,
+//! so once every known host has answered, every host is known. A host also carries its own guests'
+//! rules, so the ledger has those back before it can move one of them.
+
+mod exchange;
+mod floor;
+mod index;
+mod names;
+mod restore;
+mod share;
+
+use std::fmt;
+
+pub use floor::{Floor, raise_floor};
+pub use index::Index;
+use index::Item;
+#[cfg(test)]
+pub use restore::restore;
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::record::{REVOKED, host_subject, rules_subject};
+
+use crate::records::DrainId;
+
+/// What an entry is about.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    /// That it has joined, and its mark.
+    Host(String),
+    Drain(DrainId),
+    Floor,
+    Rules(GuestId),
+    Rack(String),
+    Token(String),
+    Revoked(String),
+}
+
+impl Subject {
+    /// None for a kind that a later release has added.
+    fn parse(text: &str) -> Option<Self> {
+        let (kind, rest) = text.split_once('/').unwrap_or((text, ""));
+        Some(match kind {
+            "host" => Self::Host(rest.into()),
+            "drain" => Self::Drain(rest.parse().ok()?),
+            "floor" => Self::Floor,
+            "rules" => Self::Rules(rest.parse().ok()?),
+            "rack" => Self::Rack(rest.into()),
+            "token" => Self::Token(rest.into()),
+            "revoked" => Self::Revoked(rest.into()),
+            _ => return None,
+        })
+    }
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Host(name) => f.write_str(&host_subject(name)),
+            Self::Drain(id) => write!(f, "drain/{id}"),
+            Self::Floor => f.write_str("floor"),
+            Self::Rules(id) => f.write_str(&rules_subject(*id)),
+            Self::Rack(name) => write!(f, "rack/{name}"),
+            Self::Token(id) => write!(f, "token/{id}"),
+            Self::Revoked(id) => write!(f, "{REVOKED}{id}"),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Tells a new create from the repeat of one that the ledger has forgotten.
+//!
+//! The forgotten guest may run on a host that has not answered, for which a new guest must not
+//! wait. So hosts also carry the names of the guests in their sectors, wherever those run.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use stillpoint_api::Result;
+use stillpoint_protocol::record::Offer;
+use stillpoint_protocol::{Peer, spawn};
+use tokio::time::timeout;
+
+use super::index::guest_name;
+use crate::Controller;
+use crate::key::hash;
+use crate::records::GuestRecord;
+use crate::view::View;
+
+/// How long a create waits for the carriers of its name.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+impl View {
+    /// Whether the ledger has kept its own records of those hosts, and so was not lost.
+    pub(super) fn remembers_the_unanswered(&self) -> bool {
+        self.unanswered().all(|name| self.host_is(name, |host| host.record.is_some()))
+    }
+}
+
+impl Controller {
+    fn carriers_of_name(&self, name: u64) -> Vec<(String, Peer)> {
+        let view = self.store.view();
+        let carriers = view.record.carriers_at(name).map(|name| &view.hosts[name]);
+        carriers.filter_map(|host| Some((host.name.clone(), host.peer()?))).collect()
+    }
+
+    /// Refuses, for now, a name that a guest on a host that has not answered may have.
+    pub(crate) async fn check_not_forgotten(&self, name: &str) -> Result<()> {
+        if self.store.view().unanswered().next().is_none() {
+            return Ok(());
+        }
+        let hash = hash(name);
+        let asked = self.carriers_of_name(hash).into_iter().map(|(_, peer)| async move {
+            let offer = Offer { look_up_name: Some(hash), ..Offer::default() };
+            timeout(PATIENCE, self.offer(&peer, &[], offer)).await.ok()?.ok()
+        });
+        let answers: Vec<_> = join_all(asked).await.into_iter().flatten().collect();
+        let view = self.store.view();
+        let is_forgotten =
+            answers.iter().flat_map(|held| &held.named).any(|it| !view.record.has_name(it));
+        // Just after an upgrade no host has names yet.
+        let would_know =
+            answers.iter().any(|held| held.knows_name) || view.remembers_the_unanswered();
+        if is_forgotten || !would_know {
+            view.all_answered(format_args!("a guest named {name:?} may exist"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns once a host other than the guest's own carries its name, or that has failed.
+    pub(crate) async fn spread_name(&self, guest: &GuestRecord, exists: bool) {
+        let name = guest_name(&guest.facts);
+        let carriers = self.carriers_of_name(name.0).into_iter();
+        // Its own host is told too, since that speaks for the name after the guest has moved on.
+        let calls = carriers.map(|(host, peer)| {
+            let is_another = host != guest.host;
+            let (add_name, remove_name) = (exists.then_some(name), (!exists).then_some(name));
+            let (this, offer) =
+                (self.shared(), Offer { add_name, remove_name, ..Offer::default() });
+            spawn(async move { this.offer(&peer, &[], offer).await.is_ok() && is_another })
+        });
+        let calls: FuturesUnordered<_> = calls.collect();
+        // A name that one carrier has kept would hold up the create's next try.
+        let enough = calls.any(|is_told| async move { exists && is_told.unwrap_or(false) });
+        let _ = timeout(PATIENCE, enough).await;
+    }
+}

@@ -1,0 +1,79 @@
+//! Writes entries that a host has given back into the ledger.
+
+use serde::de::DeserializeOwned;
+use stillpoint_protocol::record::Entry;
+
+use super::{Floor, Subject};
+use crate::key::Key;
+use crate::records::{DrainRecord, Mark, RackRecord, RulesRecord};
+use crate::store::Edit;
+
+/// Leaves room in a transaction's MiB for the largest entry.
+const BATCH_BYTES: usize = 64 << 10;
+
+fn parse<T: DeserializeOwned>(entry: &Entry) -> Option<T> {
+    serde_json::from_str(&entry.value).ok()
+}
+
+/// Adds those of the verified `entries` that are news, until the edit is full.
+pub fn restore(edit: &mut Edit, entries: &[Entry]) {
+    let view = edit.view;
+    let is_news = |(subject, entry): &(Subject, &Entry)| {
+        view.record.get(subject).is_none_or(|known| entry.version > known.label.version)
+    };
+    let subjects = entries.iter().filter_map(|it| Some((Subject::parse(&it.subject)?, it)));
+    let mut news: Vec<_> = subjects.filter(is_news).collect();
+    // Drains come after the floor and the marks, so that an ended one does not run again.
+    news.sort_by_key(|(subject, _)| matches!(subject, Subject::Drain(_)));
+
+    let (mut tokens, mut revoked) = (Vec::new(), Vec::new());
+    for (subject, entry) in &news {
+        match subject {
+            Subject::Token(_) => tokens.extend(parse(entry)),
+            Subject::Revoked(id) => revoked.push(id.as_str()),
+            _ => {}
+        }
+    }
+    if let Some(book) = view.tokens.with_restored(tokens, &revoked) {
+        edit.put(Key::Tokens, &book);
+        return edit.close();
+    }
+
+    let mut bytes = 0;
+    for (subject, entry) in news {
+        let key = match subject {
+            Subject::Host(name) if parse::<Mark>(entry).is_some() => Key::Mark(name),
+            Subject::Rules(id) if parse::<RulesRecord>(entry).is_some() => Key::Rules(id),
+            Subject::Rack(name) if parse::<RackRecord>(entry).is_some() => Key::Rack(name),
+            Subject::Drain(id) => {
+                let Some(drain) = parse::<DrainRecord>(entry) else { continue };
+                let (floor, known) = (&view.record.floor, view.drains.get(&id));
+                if known.map_or(floor.covers(&drain), |known| known.version >= drain.version)
+                    || floor.has_ended(id, &drain)
+                {
+                    continue;
+                }
+                Key::Drain(id)
+            }
+            Subject::Floor => {
+                let Some(floor) = parse::<Floor>(entry) else { continue };
+                for (id, drain) in view.running_drains() {
+                    if floor.has_ended(id, drain) && !edit.is_full() {
+                        edit.delete(Key::Drain(id));
+                        edit.delete(Key::Turns(id));
+                    }
+                }
+                Key::Floor
+            }
+            _ => continue,
+        };
+        if edit.is_full() {
+            return;
+        }
+        bytes += entry.value.len();
+        if bytes > BATCH_BYTES || key == Key::Floor {
+            edit.close();
+        }
+        edit.put_bytes(key, entry.value.clone().into());
+    }
+}

@@ -1,0 +1,207 @@
+//! The ledger's values, which are stored as JSON.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Progress, Rules};
+use stillpoint_handoff::{Decision, GuestId, Incarnation, Landing, Side, Ticket};
+use stillpoint_protocol::{Attempt, GuestFacts, HostFacts};
+
+pub use crate::drains::record::{DrainRecord, Ending, Turns};
+pub use crate::hosts::mark::Mark;
+use crate::hosts::ownership::Dispute;
+use crate::key::Seat;
+use crate::request::Served;
+
+/// The version of everything in this file. A controller refuses a ledger with a higher one, and
+/// raises a lower one, whose records it must therefore still read.
+pub const FORMAT: u32 = 2;
+
+stillpoint_runstate::opaque_id! {
+    /// Names a drain.
+    DrainId
+}
+
+/// Orders operators' wishes, also across a ledger that forgot: the higher one wins. It is the time
+/// in milliseconds, or one more than the highest known stamp if the clock is behind that.
+pub type Stamp = u64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Format {
+    pub version: u32,
+}
+
+/// A live controller.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub boot: u64,
+}
+
+/// What a host has said of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostRecord {
+    pub facts: HostFacts,
+    pub boot: u64,
+    pub silent: bool,
+    /// The incarnation in which the ledger was last put right from this host's inventory.
+    pub audited: Incarnation,
+    /// The controller that hears this host, if the one that it hashes to does not.
+    pub keeper: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rivals: Vec<Rival>,
+    /// `facts` are of a retired machine, and the name is free for one without guests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_retired: bool,
+}
+
+/// Another machine that has guests under a host's name, and is refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rival {
+    pub facts: HostFacts,
+}
+
+/// How a host's emptying stands.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub emptied: Option<Emptied>,
+    /// Why these guests cannot be moved.
+    pub blockers: BTreeMap<GuestId, String>,
+    /// Nothing can be started now, so another host may have this one's turn.
+    pub stalled: bool,
+    /// Why it is not safe to reboot although the ledger knows of nothing on it, after the name of
+    /// the guest concerned, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<(String, String)>,
+}
+
+/// An inventory that showed nothing, from a host that knew of its cordon.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Emptied {
+    pub mark: Stamp,
+    pub boot: u64,
+    pub incarnation: Incarnation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GuestRecord {
+    pub facts: GuestFacts,
+    pub host: String,
+    pub generation: u64,
+    pub life: Life,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dispute: Option<Dispute>,
+    /// For a lost guest, the snapshot of its last copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rescued: Option<String>,
+    /// For a lost guest, the hosts on which a recovery may be starting it. Each keeps its room.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub recovering_on: BTreeSet<String>,
+}
+
+impl GuestRecord {
+    pub fn new(facts: GuestFacts, host: String, generation: u64, life: Life) -> Self {
+        Self {
+            facts,
+            host,
+            generation,
+            life,
+            dispute: None,
+            rescued: None,
+            recovering_on: BTreeSet::new(),
+        }
+    }
+}
+
+/// Apart from the guest's own record, which hosts' reports rebuild.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RulesRecord {
+    pub stamp: Stamp,
+    pub rules: Rules,
+    #[serde(default, skip_serializing_if = "Served::is_empty")]
+    pub served: Served,
+}
+
+/// It stays when the uplink is cleared, so that an older copy cannot set that again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RackRecord {
+    pub stamp: Stamp,
+    pub uplink_bytes_s: Option<u64>,
+    #[serde(default)]
+    pub served: Served,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Life {
+    /// Has its name and its room, and may not exist yet.
+    Starting,
+    Live,
+    Lost,
+    /// Kept for a while, so that an older report cannot bring the guest back.
+    Deleted,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AttemptRecord {
+    pub attempt: Attempt,
+    pub decision: Decision,
+    /// None if the record was rebuilt from a host's word.
+    pub terms: Option<Terms>,
+    pub seats: Vec<Seat>,
+    /// On the recorder's wall clock, for lists.
+    pub recorded_ms: u64,
+    /// From the recording to the verdict.
+    pub elapsed: Option<Duration>,
+    pub reason: Option<String>,
+    /// The host that made it fail, if that is known.
+    pub blame: Option<Side>,
+    pub progress: Option<Progress>,
+    /// A repeat of its request has been answered with it, so no other host is tried in its place.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_answer: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub drain: Option<DrainId>,
+    pub deadline: Duration,
+    pub max_blackout: Duration,
+    pub shares_link: bool,
+    /// The boot of the controller that sends `prepare` and `send`.
+    pub starter: u64,
+    pub source_boot: u64,
+    pub destination_boot: u64,
+}
+
+/// Of the blackout limit.
+const QUICK_SHARE: f64 = 0.05;
+
+impl AttemptRecord {
+    pub fn ticket(&self) -> &Ticket {
+        &self.attempt.ticket
+    }
+
+    pub fn host(&self, side: Side) -> &str {
+        side.host(self.ticket())
+    }
+
+    /// Whether its blackout, if it had one, left no doubt that its hosts keep up.
+    pub fn was_quick(&self) -> Option<bool> {
+        let limit_ms = self.terms.as_ref()?.max_blackout.as_secs_f64() * 1e3;
+        Some(self.progress.as_ref()?.blackout_ms? <= limit_ms * QUICK_SHARE)
+    }
+
+    pub fn drain(&self) -> Option<DrainId> {
+        self.terms.as_ref()?.drain
+    }
+
+    /// Whether a drain counts it as a move.
+    pub fn has_moved(&self) -> bool {
+        self.decision.landed() == Some(Landing::Destination)
+    }
+
+    pub fn is_undecided(&self) -> bool {
+        self.decision.is_undecided()
+    }
+}

@@ -1,0 +1,291 @@
+//! The chore that looks after a rollout: it gives turns, takes them back, and keeps their time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use stillpoint_api::{Blocker, Result, Span, TurnState};
+use stillpoint_protocol::spawn;
+use tokio::time::{Instant, sleep};
+
+use super::choice::{Choice, Question};
+use super::record::{Obstacles, Rollout, Stage, Stop, Turn};
+use super::report::{CORDON_ENDED, ending};
+use super::standing::{Count, Standing};
+use super::turns;
+use crate::Controller;
+use crate::chores::Alarm;
+use crate::drains::report::add_blockers;
+use crate::key::Key;
+use crate::record::Subject;
+use crate::records::{DrainId, Stamp};
+use crate::store::Edit;
+use crate::view::HostEntry;
+
+/// Each look walks the rollout's hosts, so a large one is looked at less often.
+pub const REST_PER_HOST: Duration = Duration::from_micros(20);
+
+/// Room, rules and the clock change without any news of the rollout's hosts.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// A choice copies the fleet, so one that found nothing is repeated less often in a large one.
+const CHOICE_REST: Duration = Duration::from_millis(10);
+const CHOICE_REST_PER_HOST: Duration = Duration::from_micros(100);
+
+/// A host that cannot go on for this long gives its turn back. It then waits for twice as long each
+/// time, so that a guest which keeps failing is not throttled all night.
+const PATIENCE: Duration = Duration::from_secs(3);
+const FIRST_WAIT: Duration = Duration::from_secs(5);
+const LONGEST_WAIT: Duration = Duration::from_secs(1800);
+
+/// Keeps the record of blockers small, however many hosts wait.
+const MAX_BLOCKERS: usize = 256;
+
+struct Setback {
+    until: Instant,
+    wait: Duration,
+    blockers: Vec<Blocker>,
+}
+
+/// What the chore remembers between looks. Losing it costs only time.
+#[derive(Default)]
+pub struct Tender {
+    /// Of the order. A resume gives every host a new try.
+    version: Stamp,
+    /// How long each patch had lasted at some instant.
+    patches: BTreeMap<String, (Duration, Instant)>,
+    stuck_since: BTreeMap<String, Instant>,
+    setbacks: BTreeMap<String, Setback>,
+    /// Why the hosts that were last looked at got no turn.
+    refused: BTreeMap<String, Vec<Blocker>>,
+    /// How the rollout stood at the last choice that filled no turn, and when to choose again.
+    fruitless: Option<(Count, Instant)>,
+    /// The hosts whose marks this look has changed.
+    changed: BTreeSet<String>,
+}
+
+impl Tender {
+    /// The wall clock may jump, so it is read only once, and only for the part of a patch that this
+    /// controller did not see.
+    fn time_patching(&mut self, host: &HostEntry, turn: &Turn, wall_ms: u64) -> Duration {
+        let unseen = Duration::from_millis(wall_ms.saturating_sub(turn.patching_ms.unwrap_or(0)));
+        let first = host.handed_out.map_or((unseen, Instant::now()), |at| (Duration::ZERO, at));
+        let (before, since) = self.patches.entry(host.name.clone()).or_insert(first);
+        *before + since.elapsed()
+    }
+
+    /// Ends the turns that must end, and records what follows for the rollout as a whole.
+    pub fn review(&mut self, edit: &mut Edit, rollout: Standing, wall_ms: u64) {
+        let Standing { id, order, terms, .. } = rollout;
+        if std::mem::replace(&mut self.version, order.version) != order.version {
+            (self.setbacks, self.fruitless) = Default::default();
+        }
+        let count = rollout.count();
+        let mut surplus = (count.down() - count.unheard).saturating_sub(terms.max_hosts_down);
+        for host in rollout.hosts() {
+            let Some(turn) = host.mark.turn(id).filter(|_| !edit.is_full()) else { continue };
+            // A host that has not answered may know that it was handed out.
+            let is_known = host.audited || host.mark.retired;
+            if turn.stage == Stage::Emptying && is_known {
+                let is_idle = host.outbound == 0 || !host.is_up();
+                if rollout.state_of(host) == TurnState::Failed {
+                    turns::fail(edit, id, host, CORDON_ENDED, wall_ms);
+                } else if host.mark.retired && host.guests.is_empty()
+                    || is_idle && (!rollout.is_open() || surplus > 0)
+                    || self.is_stuck(rollout, host)
+                {
+                    surplus = surplus.saturating_sub(1);
+                    turns::take_back(edit, id, host, wall_ms);
+                }
+            } else if turn.is_handed_out() && host.mark.retired {
+                turns::fail(edit, id, host, "it was retired", wall_ms);
+            } else if turn.is_handed_out()
+                && self.time_patching(host, turn, wall_ms) > terms.patch_timeout
+            {
+                let what = match turn.stage {
+                    Stage::Returning => "its daemon did not come back",
+                    _ => "its runner did not finish",
+                };
+                let failure = format!("{what} within {}", Span(terms.patch_timeout));
+                turns::fail(edit, id, host, &failure, wall_ms);
+            }
+            if edit.has_written(&Key::Mark(host.name.clone())) {
+                self.changed.insert(host.name.clone());
+            }
+        }
+        if order.ended.is_none() && !edit.is_full() {
+            let terms = Rollout { stop: rollout.stop(count, wall_ms), ..terms.clone() };
+            turns::update(edit, rollout, terms, ending(rollout, count), wall_ms);
+        }
+    }
+
+    /// A silent host keeps its turn, since it really is down.
+    fn is_stuck(&mut self, rollout: Standing, host: &HostEntry) -> bool {
+        let (now, mut blockers) = (Instant::now(), Vec::new());
+        let name = &host.name;
+        if !(add_blockers(rollout.view, host, &mut blockers) && host.is_up()) {
+            self.stuck_since.remove(name);
+            return false;
+        }
+        let since = *self.stuck_since.entry(name.clone()).or_insert(now);
+        if now < since + PATIENCE || host.outbound > 0 {
+            return false;
+        }
+        let old = self.setbacks.get(name);
+        if old.is_none_or(|old| old.until <= now) {
+            let wait = old.map_or(FIRST_WAIT, |old| (old.wait * 2).min(LONGEST_WAIT));
+            self.setbacks.insert(name.clone(), Setback { until: now + wait, wait, blockers });
+        }
+        true
+    }
+
+    fn setback(&self, host: &HostEntry) -> Option<&Setback> {
+        self.setbacks.get(&host.name).filter(|setback| Instant::now() < setback.until)
+    }
+
+    /// Whom to choose among, if it is time to. Hosts that were refused before come last.
+    fn question(&self, rollout: Standing, wall_ms: u64) -> Option<Question> {
+        let count = rollout.count();
+        let is_repeat = self.fruitless.is_some_and(|(it, due)| it == count && Instant::now() < due);
+        let vacancies = rollout.vacancies(count) as usize;
+        if !rollout.is_open() || vacancies == 0 || is_repeat {
+            return None;
+        }
+        let may_go = |host: &&HostEntry| rollout.may_start(host) && self.setback(host).is_none();
+        let mut waiting: Vec<_> =
+            rollout.hosts().filter(may_go).map(|it| it.name.clone()).collect();
+        waiting.sort_by_key(|name| self.refused.contains_key(name));
+        let left = |until: u64| Duration::from_millis(until.saturating_sub(wall_ms));
+        let within = rollout.terms.until_ms.map_or(Duration::MAX, left);
+        Some(Question { count, waiting, vacancies, within })
+    }
+
+    fn obstacles(&self, rollout: Standing) -> Obstacles {
+        let waiting = rollout.hosts().filter(|host| rollout.state_of(host) == TurnState::Waiting);
+        let blockers = waiting.flat_map(|host| match rollout.blocker(host) {
+            Some(blocker) => vec![blocker],
+            None => {
+                let setback = self.setback(host).map(|setback| &setback.blockers);
+                setback.or(self.refused.get(&host.name)).cloned().unwrap_or_default()
+            }
+        });
+        let blockers: Vec<_> = blockers.take(MAX_BLOCKERS).collect();
+        let is_stuck = !blockers.is_empty()
+            && self.fruitless.is_some_and(|(count, _)| count == rollout.count());
+        Obstacles { blockers, is_stuck }
+    }
+}
+
+/// Gives turns to the first of the `chosen`, as far as the limits still allow.
+pub fn give_turns(edit: &mut Edit, rollout: Standing, chosen: &[String], wall_ms: u64) {
+    let count = rollout.count();
+    if !rollout.is_open() || rollout.stop(count, wall_ms).is_some() {
+        return;
+    }
+    let hosts = chosen.iter().filter_map(|name| rollout.view.hosts.get(name));
+    for host in hosts.filter(|host| rollout.may_start(host)).take(rollout.vacancies(count) as usize)
+    {
+        if !edit.is_full() {
+            turns::start(edit, rollout, host, wall_ms);
+        }
+    }
+}
+
+impl Controller {
+    /// Runs until the rollout has ended and none of its turns goes on.
+    pub(crate) async fn tend_rollout(&self, id: DrainId, alarm: &Alarm) {
+        let mut tender = Tender::default();
+        loop {
+            let (hosts, returning) = {
+                let view = self.store.view();
+                let rollout = Standing::of(&view, id);
+                let Some(rollout) = rollout.filter(|_| self.inherits(&view, &id.to_string()))
+                else {
+                    return;
+                };
+                let stages =
+                    || rollout.hosts().filter_map(|it| Some((it, it.mark.turn(id)?.stage)));
+                let goes_on = stages().any(|(_, it)| !matches!(it, Stage::Done | Stage::Failed));
+                if rollout.order.ended.is_some() && !goes_on && !view.obstacles.contains_key(&id) {
+                    return;
+                }
+                let returning =
+                    stages().filter(|(it, stage)| *stage == Stage::Returning && it.is_up());
+                let returning: Vec<_> = returning.map(|(host, _)| host.name.clone()).collect();
+                (rollout.order.hosts.len() as u32, returning)
+            };
+            let welcomes = join_all(returning.iter().map(|name| self.welcome(id, name)));
+            if let (Err(problem), _) = tokio::join!(biased; self.look(id, &mut tender), welcomes) {
+                tracing::debug!(%id, %problem, "cannot tend the rollout");
+            }
+            sleep(REST_PER_HOST * hosts).await;
+            alarm.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Nothing is decided while the ledger may still get turns back from the hosts.
+    async fn amend_rollout(
+        &self,
+        id: DrainId,
+        mut build: impl FnMut(&mut Edit, Standing),
+    ) -> Result<()> {
+        let amend = |edit: &mut Edit| {
+            let rollout = Standing::of(edit.view, id).filter(|it| !it.view.is_gathering());
+            rollout.into_iter().for_each(|rollout| build(edit, rollout));
+        };
+        self.store.transact_in_batches(amend).await
+    }
+
+    async fn look(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
+        self.amend_rollout(id, |edit, rollout| tender.review(edit, rollout, self.wall_ms()))
+            .await?;
+        // Before any new turn, so that a host knows that it may take guests again.
+        self.publish(std::mem::take(&mut tender.changed).into_iter().map(Subject::Host)).await;
+        self.fill_turns(id, tender).await?;
+        let noted = self.amend_rollout(id, |edit, rollout| {
+            let obstacles = match rollout.order.ended {
+                None => tender.obstacles(rollout),
+                Some(_) => Obstacles::default(),
+            };
+            let new = (obstacles != Obstacles::default()).then_some(&obstacles);
+            match new {
+                _ if new == edit.view.obstacles.get(&id) => {}
+                Some(obstacles) => edit.put(Key::Obstacles(id), obstacles),
+                None => edit.delete(Key::Obstacles(id)),
+            }
+        });
+        noted.await
+    }
+
+    async fn fill_turns(&self, id: DrainId, tender: &mut Tender) -> Result<()> {
+        let (question, fleet) = {
+            let view = self.store.view();
+            let rollout = Standing::of(&view, id).filter(|_| !view.is_gathering());
+            (rollout.and_then(|it| tender.question(it, self.wall_ms())), view.hosts.len() as u32)
+        };
+        let Some(question) = question else { return Ok(()) };
+        let Choice { chosen, refused, too_slow } = self.choose(id, &question);
+        let rest = CHOICE_REST + CHOICE_REST_PER_HOST * fleet;
+        tender.fruitless = chosen.is_empty().then(|| (question.count, Instant::now() + rest));
+        tender.refused.extend(refused);
+        for name in &chosen {
+            tender.refused.remove(name);
+            tender.stuck_since.remove(name);
+        }
+        let Count { waiting, emptying, patching, .. } = question.count;
+        // A host that returns may yet make a turn shorter.
+        let is_out_of_time = too_slow == waiting as usize && emptying + patching == 0;
+        let given = self.amend_rollout(id, |edit, rollout| {
+            give_turns(edit, rollout, &chosen, self.wall_ms());
+            let is_current = rollout.order.version == tender.version && rollout.is_open();
+            if is_out_of_time && is_current {
+                let terms = Rollout { stop: Some(Stop::WindowEnded), ..rollout.terms.clone() };
+                turns::update(edit, rollout, terms, None, self.wall_ms());
+            }
+        });
+        given.await?;
+        let this = self.shared();
+        spawn(async move { this.publish(chosen.into_iter().map(Subject::Host)).await });
+        Ok(())
+    }
+}

@@ -1,0 +1,161 @@
+//! The controller as the HTTP server and the network see it.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use stillpoint_api::*;
+use stillpoint_protocol::{Context, Endpoint, Identity, Stream, serve_controller};
+
+use crate::Controller;
+
+#[async_trait]
+impl Endpoint for Controller {
+    async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
+        serve_controller(self, Context { from: from.clone(), budget }, &request).await
+    }
+
+    /// Pages never pass through a controller.
+    async fn serve_stream(&self, _: &Identity, _: Box<dyn Stream>) {}
+}
+
+impl Controller {
+    pub(crate) async fn admitted<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let _admitted = self.admission.other()?;
+        self.store.check_loaded()?;
+        call.await
+    }
+}
+
+#[async_trait]
+impl FleetService for Controller {
+    async fn census(&self) -> Result<Census> {
+        self.store.check_loaded().map(|()| self.take_census())
+    }
+
+    async fn create_guest(&self, guest: NewGuest) -> Result<Guest> {
+        self.admitted(self.create(guest)).await
+    }
+
+    async fn restore_guest(
+        &self,
+        snapshot: &str,
+        name: String,
+        state: Option<GuestState>,
+        request_id: String,
+    ) -> Result<Guest> {
+        self.admitted(self.restore(snapshot, name, state, request_id)).await
+    }
+
+    async fn recover_guest(&self, guest: &str, order: Recover) -> Result<Guest> {
+        self.admitted(self.recover(guest, order)).await
+    }
+
+    async fn change_guest(&self, guest: &str, change: GuestChange) -> Result<Guest> {
+        self.admitted(self.set_rules(guest, change)).await
+    }
+
+    async fn guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
+        self.admitted(self.list_guests(filter)).await
+    }
+
+    async fn migrate(&self, migration: NewMigration) -> Result<Migration> {
+        self.admitted(self.start_migration(migration)).await
+    }
+
+    async fn migration(&self, id: &str) -> Result<Migration> {
+        self.admitted(self.show_migration(id)).await
+    }
+
+    async fn cancel_migration(&self, id: &str) -> Result<Migration> {
+        self.admitted(self.call_off_migration(id)).await
+    }
+
+    async fn migrations(&self, filter: Filter) -> Result<Page<Migration>> {
+        self.admitted(self.list_migrations(filter)).await
+    }
+
+    async fn start_drain(&self, drain: NewDrain, caller: &str) -> Result<Drain> {
+        self.admitted(self.order_drain(drain, caller)).await
+    }
+
+    async fn drain(&self, id: &str) -> Result<Drain> {
+        self.admitted(self.show_drain(id)).await
+    }
+
+    async fn cancel_drain(&self, id: &str) -> Result<Drain> {
+        self.admitted(self.call_off_drain(id)).await
+    }
+
+    async fn drains(&self, filter: Filter) -> Result<Page<Drain>> {
+        self.admitted(self.list_drains(filter)).await
+    }
+
+    async fn hosts(&self, filter: Filter) -> Result<Page<Host>> {
+        self.admitted(self.list_hosts(filter)).await
+    }
+
+    async fn cordon(&self, host: &str, new: NewCordon, caller: &str) -> Result<Cordoned> {
+        self.admitted(self.take_cordon(host, new, caller)).await
+    }
+
+    async fn uncordon(&self, host: &str, which: Uncordon, caller: &str) -> Result<Host> {
+        self.admitted(self.end_cordons(host, which, caller)).await
+    }
+
+    async fn host(&self, host: &str) -> Result<Host> {
+        self.admitted(async { self.caught_up().await.and_then(|()| self.show_host(host)) }).await
+    }
+
+    async fn change_host(&self, host: &str, change: HostChange) -> Result<Host> {
+        self.admitted(self.set_host(host, change)).await
+    }
+
+    async fn change_rack(&self, rack: &str, change: RackChange) -> Result<Rack> {
+        self.admitted(self.set_uplink(rack, change)).await
+    }
+
+    async fn racks(&self) -> Result<RackList> {
+        self.admitted(self.list_racks()).await
+    }
+
+    async fn excuse(&self, host: &str) -> Result<Host> {
+        self.admitted(self.excuse_host(host)).await
+    }
+
+    async fn retire(&self, host: &str) -> Result<Retirement> {
+        self.admitted(self.retire_host(host)).await
+    }
+
+    async fn reinstate(&self, host: &str) -> Result<()> {
+        self.admitted(self.reinstate_host(host)).await
+    }
+
+    async fn host_stats(&self, host: &str) -> Result<HostStats> {
+        self.admitted(self.stats_of(host)).await
+    }
+
+    async fn snapshots(&self, filter: Filter) -> Result<SnapshotList> {
+        self.admitted(self.list_snapshots(filter)).await
+    }
+
+    async fn snapshot(&self, id: &str) -> Result<Snapshot> {
+        self.admitted(self.show_snapshot(id)).await
+    }
+
+    async fn delete_snapshot(&self, id: &str) -> Result<()> {
+        self.admitted(self.remove_snapshot(id)).await
+    }
+
+    async fn record_token(&self, token: Token) -> Result<Token> {
+        self.admitted(self.note_token(token)).await
+    }
+
+    async fn revoke_token(&self, id: &str) -> Result<Token> {
+        self.admitted(self.note_revocation(id)).await
+    }
+
+    async fn tokens(&self) -> Result<Vec<Token>> {
+        self.admitted(self.list_tokens()).await
+    }
+}

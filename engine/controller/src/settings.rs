@@ -1,0 +1,172 @@
+//! Changes what placement goes by: guests' rules, hosts' settings and racks' uplinks.
+
+use std::collections::BTreeSet;
+
+use stillpoint_api::{
+    Code, Guest, GuestChange, Host, HostChange, Problem, Rack, RackChange, RackList, Result, Rules,
+    check_label_count,
+};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::COMMAND_BUDGET;
+use tokio::time::Instant;
+
+use crate::Controller;
+use crate::hosts::cordons::check_known;
+use crate::hosts::mark::{self, Settings};
+use crate::key::{Key, hash};
+use crate::record::Subject;
+use crate::records::{Life, RackRecord, RulesRecord};
+use crate::store::Edit;
+use crate::view::{HostEntry, View};
+
+/// Racks that have ever had an uplink.
+const MAX_RACKS: usize = 65_536;
+
+fn describe_rack(view: &View, name: &str) -> Rack {
+    let hosts = view.racks.get(name).into_iter().flatten();
+    let hosts = hosts.filter(|host| !view.hosts[*host].mark.retired).count();
+    Rack { name: name.to_owned(), uplink_bytes_s: view.uplink(name), hosts }
+}
+
+fn changed_settings(host: &HostEntry, change: &HostChange) -> Result<Settings> {
+    let mut new = host.mark.settings.clone();
+    new.link = change.link.unwrap_or(new.link);
+    new.vcpus = change.vcpus.unwrap_or(new.vcpus);
+    match &change.labels {
+        Some(Some(labels)) if !labels.is_empty() => new.labels.extend(labels.clone()),
+        Some(_) => new.labels.clear(),
+        None => {}
+    }
+    if let Some(record) = &host.record {
+        new.labels.retain(|key, value| value.is_some() || record.facts.labels.contains_key(key));
+    }
+    check_label_count("labels", new.labels.len()).map(|()| new)
+}
+
+impl Controller {
+    fn request_hash(&self, request_id: Option<&str>) -> u64 {
+        request_id.map_or_else(|| self.entropy.draw(), hash)
+    }
+
+    pub(crate) async fn set_rules(&self, guest: &str, change: GuestChange) -> Result<Guest> {
+        change.apply_to(&Rules::default())?;
+        self.caught_up().await?;
+        let request = self.request_hash(change.request_id.as_deref());
+        let write = |edit: &mut Edit| self.write_rules(edit, guest, &change, request);
+        let id = self.transact_for_client(write).await?;
+        self.entrust_rules(id).await.map_err(|problem| {
+            Problem::unreachable(format!("the change is recorded, but {problem}; repeat the call"))
+        })?;
+        self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
+    }
+
+    fn write_rules(
+        &self,
+        edit: &mut Edit,
+        guest: &str,
+        change: &GuestChange,
+        request: u64,
+    ) -> Result<GuestId> {
+        let view = edit.view;
+        let guest = self.guest_named(view, guest)?;
+        let (id, name, host) = (guest.facts.id, &guest.facts.name, &view.hosts[&guest.host]);
+        let served = view.rules.record(id).map(|old| old.served.clone()).unwrap_or_default();
+        let Some(served) = served.and(request) else { return Ok(id) };
+        // It may carry rules that the ledger has forgotten, and that this would overwrite.
+        if !host.audited && guest.life != Life::Lost {
+            let detail = format!("{} has not answered since the ledger started", host.name);
+            return Err(Problem::unsent(detail));
+        }
+        let old = view.rules.of(id);
+        let new = change.apply_to(old)?;
+        if new.spread != old.spread {
+            view.check_may_join(id, &new)?;
+        }
+        let binds = new.pinned || (&new.requires, &new.spread) != (&old.requires, &old.spread);
+        if binds && view.is_moving(id) {
+            let detail = format!("{name} is moving; wait for that, or cancel it");
+            return Err(Problem::new(Code::AlreadyMigrating, detail));
+        }
+        edit.require(Key::Guest(id));
+        edit.require(Key::HostGuard(host.name.clone()));
+        edit.guard_rules(id, &new);
+        let stamp = view.next_stamp(self.wall_ms());
+        edit.put(Key::Rules(id), &RulesRecord { stamp, rules: new, served });
+        Ok(id)
+    }
+
+    /// Returns once the guest's own host has its rules on disk. A ledger that forgets them gets
+    /// them back from there before it can move the guest.
+    pub(crate) async fn entrust_rules(&self, id: GuestId) -> Result<()> {
+        let have_them = self.spread([Subject::Rules(id)], true).await;
+        let view = self.store.view();
+        match view.guests.get(&id).filter(|guest| guest.life != Life::Lost) {
+            Some(guest) if !have_them.contains(&guest.host) => {
+                Err(Problem::unsent(format!("{} has not stored the guest's rules", guest.host)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Adds to a guest what only the ledger knows.
+    pub(crate) fn with_rules(&self, id: GuestId, guest: Guest) -> Guest {
+        let view = self.store.view();
+        match view.guests.get(&id).zip(view.rules.record(id)) {
+            Some((record, RulesRecord { rules, .. })) => {
+                Guest { rules: rules.clone(), broken_rule: view.broken_rule(record), ..guest }
+            }
+            None => guest,
+        }
+    }
+
+    pub(crate) async fn set_host(&self, name: &str, change: HostChange) -> Result<Host> {
+        change.check()?;
+        self.caught_up().await?;
+        let request = self.request_hash(change.request_id.as_deref());
+        let write = |edit: &mut Edit| {
+            let host = self.host_named(edit.view, name)?;
+            let Some(served) = host.mark.settings.served.and(request) else { return Ok(()) };
+            if host.mark.retired {
+                return Err(Problem::invalid(format!("{name} has been retired")));
+            }
+            check_known(edit.view, host)?;
+            let settings = Settings { served, ..changed_settings(host, &change)? };
+            mark::amend(edit, host, self.wall_ms(), |mark| mark.settings = settings);
+            Ok(())
+        };
+        self.transact_for_client(write).await?;
+        self.spread([Subject::Host(name.into())], true).await;
+        self.show_host(name)
+    }
+
+    pub(crate) async fn set_uplink(&self, name: &str, change: RackChange) -> Result<Rack> {
+        change.check(name)?;
+        self.caught_up().await?;
+        let request = self.request_hash(change.request_id.as_deref());
+        let uplink_bytes_s = change.uplink.and_then(|limit| limit.0).map(|rate| rate.0);
+        let write = |edit: &mut Edit| {
+            let (view, old) = (edit.view, edit.view.uplinks.get(name));
+            let served = old.map(|old| old.served.clone()).unwrap_or_default();
+            let Some(served) = served.and(request) else { return Ok(()) };
+            if old.is_none() && view.uplinks.len() >= MAX_RACKS {
+                let detail =
+                    format!("{MAX_RACKS} racks have been given an uplink, which is the limit");
+                return Err(Problem::invalid(detail));
+            }
+            let stamp = view.next_stamp(self.wall_ms());
+            edit.put(Key::Rack(name.into()), &RackRecord { stamp, uplink_bytes_s, served });
+            Ok(())
+        };
+        self.transact_for_client(write).await?;
+        self.spread([Subject::Rack(name.into())], true).await;
+        Ok(describe_rack(&self.store.view(), name))
+    }
+
+    pub(crate) async fn list_racks(&self) -> Result<RackList> {
+        self.caught_up().await?;
+        let view = self.store.view();
+        let limited = view.uplinks.keys().filter(|name| view.uplink(name).is_some());
+        let names: BTreeSet<&String> = view.racks.keys().chain(limited).collect();
+        Ok(RackList { racks: names.into_iter().map(|name| describe_rack(&view, name)).collect() })
+    }
+}

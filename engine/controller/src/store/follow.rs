@@ -1,0 +1,113 @@
+//! Loads the ledger into the view, and keeps the view up to date.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use stillpoint_store::{Change, Ledger, LedgerSource};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Store;
+use crate::key::Key;
+use crate::records::{FORMAT, Format};
+use crate::view::{Event, View};
+
+const OPEN_BUDGET: Duration = Duration::from_secs(15);
+const LOAD_BUDGET: Duration = Duration::from_secs(120);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+impl Store {
+    /// Runs for ever. `on_events` is told of each change before anyone else can read it. A new view
+    /// counts as [`Event::Members`].
+    pub async fn follow(
+        &self,
+        source: Arc<dyn LedgerSource>,
+        on_events: impl Fn(&View, Vec<Event>),
+    ) {
+        loop {
+            match load(&*source).await {
+                Ok((ledger, view)) => {
+                    let mut changes = ledger.watch(view.revision);
+                    self.replace(ledger, view, &on_events);
+                    while let Some(Ok(change)) = changes.next().await {
+                        self.apply(change, &on_events);
+                        tokio::task::consume_budget().await;
+                    }
+                    tracing::warn!("the ledger's watch ended; reading the ledger again");
+                }
+                Err(cause) => {
+                    let before = self.state.lock().trouble.replace(cause.clone());
+                    if before.as_ref() != Some(&cause) {
+                        tracing::error!(cause, "cannot read the ledger");
+                    }
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+    }
+
+    fn replace(&self, ledger: Arc<dyn Ledger>, view: View, on_events: impl Fn(&View, Vec<Event>)) {
+        let mut state = self.state.lock();
+        let old = std::mem::replace(&mut state.view, view);
+        // Reading the ledger again must not put off a deadline.
+        for (_, id) in &old.open {
+            if let Some(record) = state.view.attempts.get_mut(id) {
+                record.since = old.attempts[id].since;
+            }
+        }
+        (state.ledger, state.trouble) = (Some(ledger), None);
+        state.at_revision.clear();
+        state.on_write.clear();
+        on_events(&state.view, vec![Event::Members]);
+        // Freeing a large view takes a while, and must not hold up commands.
+        drop(state);
+        drop(old);
+    }
+
+    fn apply(&self, change: Change, on_events: impl Fn(&View, Vec<Event>)) {
+        let (now, mut events) = (Instant::now(), Vec::new());
+        let state = &mut *self.state.lock();
+        state.view.revision = change.revision;
+        for (key, value) in &change.writes {
+            let Some(key) = Key::parse(key) else { continue };
+            if let Err(cause) = state.view.apply(&key, value.as_deref(), now, &mut events) {
+                tracing::error!(%key, %cause, "ignoring a malformed record");
+            }
+            state.on_write.remove(&key);
+        }
+        while let Some(first) =
+            state.at_revision.first_entry().filter(|e| *e.key() <= change.revision)
+        {
+            first.remove();
+        }
+        on_events(&state.view, events);
+    }
+}
+
+async fn load(source: &dyn LedgerSource) -> Result<(Arc<dyn Ledger>, View), String> {
+    let late = |_| "it did not answer in time".to_owned();
+    let ledger =
+        timeout(OPEN_BUDGET, source.open()).await.map_err(late)?.map_err(|e| e.to_string())?;
+    let (entries, revision) =
+        timeout(LOAD_BUDGET, ledger.range("")).await.map_err(late)?.map_err(|e| e.to_string())?;
+    if let Some(entry) = entries.iter().find(|entry| Key::parse(&entry.key) == Some(Key::Format)) {
+        let version =
+            serde_json::from_slice::<Format>(&entry.value).map_or(0, |format| format.version);
+        if !(1..=FORMAT).contains(&version) {
+            return Err(format!(
+                "its records have format {version}, and this version reads up to {FORMAT}"
+            ));
+        }
+    }
+    let (mut view, now) = (View::new(ledger.incarnation()), Instant::now());
+    view.revision = revision;
+    for entry in entries {
+        if let Some(key) = Key::parse(&entry.key)
+            && let Err(cause) = view.load(&key, &entry.value, entry.revision, now)
+        {
+            tracing::error!(%key, %cause, "ignoring a malformed record");
+        }
+        tokio::task::consume_budget().await;
+    }
+    Ok((ledger, view))
+}

@@ -1,0 +1,100 @@
+//! Whether the view is current. A watch that has been cut off is as quiet as a ledger at rest, so
+//! the ledger is asked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_protocol::spawn;
+use tokio::time::{Instant, sleep};
+
+use super::Store;
+use crate::key::Key;
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
+const CURRENT_FOR: Duration = Duration::from_secs(1);
+
+/// How long a view that was stale must stay current before others rely on it again.
+const STEADY_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Freshness {
+    /// The view has every write that was acknowledged before this.
+    confirmed: Option<Instant>,
+    /// When it last ceased to be stale.
+    recovered: Option<Instant>,
+}
+
+impl Freshness {
+    pub fn confirm(&mut self, asked: Instant) {
+        if self.has_lapsed() {
+            self.recovered = Some(Instant::now());
+        }
+        self.confirmed = self.confirmed.max(Some(asked));
+    }
+
+    fn has_lapsed(&self) -> bool {
+        self.confirmed.is_some() && !self.is_within(CURRENT_FOR)
+    }
+
+    fn is_within(&self, age: Duration) -> bool {
+        self.confirmed.is_some_and(|confirmed| confirmed.elapsed() < age)
+    }
+}
+
+impl Store {
+    /// Runs for ever. The questions overlap, so that a ledger is not taken for gone when it is slow.
+    pub async fn keep_confirming(self: Arc<Self>) {
+        while !self.wait_for(Key::Format, Instant::now() + CURRENT_FOR, |_| true).await {}
+        loop {
+            let store = self.clone();
+            spawn(async move { drop(store.sync().await) });
+            sleep(ASK_EVERY).await;
+        }
+    }
+
+    /// Whether the view lacks no write that is older than `age`.
+    pub fn was_confirmed_within(&self, age: Duration) -> bool {
+        self.freshness.lock().is_within(age)
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.was_confirmed_within(CURRENT_FOR)
+    }
+
+    /// Current, and not just now and then.
+    pub fn is_steady(&self) -> bool {
+        self.is_current() && !self.is_recovering()
+    }
+
+    /// It has been current before, and stale lately.
+    pub fn is_recovering(&self) -> bool {
+        let freshness = self.freshness.lock();
+        freshness.has_lapsed()
+            || freshness.recovered.is_some_and(|then| then.elapsed() < STEADY_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_ledger_that_answers_now_and_then_never_makes_a_view_steady() {
+        let store = Store::default();
+        let confirm_after = async |wait| {
+            sleep(wait).await;
+            store.freshness.lock().confirm(Instant::now());
+            store.is_steady()
+        };
+        assert!(!store.is_current());
+        assert!(confirm_after(ASK_EVERY).await);
+        for _ in 0..5 {
+            assert!(!confirm_after(CURRENT_FOR).await && !confirm_after(ASK_EVERY).await);
+            assert!(store.is_current());
+        }
+        for _ in 0..6 {
+            assert!(!confirm_after(ASK_EVERY).await);
+        }
+        assert!(confirm_after(ASK_EVERY).await);
+    }
+}

@@ -1,0 +1,278 @@
+//! The view and the ledger behind it: reading, waiting and compare-and-swap.
+//!
+//! Every decision is a function that reads the view and fills an [`Edit`]. If the view was stale the
+//! ledger refuses the edit, and the function runs again on a newer one.
+
+mod edit;
+mod follow;
+mod freshness;
+mod members;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use edit::Edit;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use stillpoint_api::{Problem, Result};
+use stillpoint_store::{Ledger, LedgerError, Revision, Transaction};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::chores::Alarm;
+use crate::key::Key;
+use crate::view::View;
+
+/// Long enough for an election among etcd's members.
+const LEDGER_BUDGET: Duration = Duration::from_secs(3);
+
+/// Each move of a controller's hosts waits four times for its view.
+const NOTABLE_LAG: Duration = Duration::from_millis(250);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(2);
+
+/// Dropping a sender wakes its waiter.
+type Waiters = Vec<oneshot::Sender<()>>;
+
+fn enlist(waiters: &mut Waiters) -> oneshot::Receiver<()> {
+    let (sender, receiver) = oneshot::channel();
+    waiters.push(sender);
+    receiver
+}
+
+#[derive(Default)]
+pub struct Store {
+    state: Mutex<State>,
+    /// Apart from the rest, so that it can be read under the view.
+    freshness: Mutex<freshness::Freshness>,
+    roster: members::Roster,
+    /// Rings whenever claims are released, for the planner, which never waits for one.
+    pub released: Alarm,
+}
+
+#[derive(Default)]
+struct State {
+    view: View,
+    /// The incarnation that `view` shows. None until it has been loaded.
+    ledger: Option<Arc<dyn Ledger>>,
+    /// Why it has not been loaded.
+    trouble: Option<String>,
+    /// The keys that this controller is writing. An edit that depends on one would only be refused,
+    /// so it waits instead.
+    claims: BTreeMap<Key, Waiters>,
+    at_revision: BTreeMap<Revision, Waiters>,
+    on_write: BTreeMap<Key, Waiters>,
+    complained_of_lag: Option<Instant>,
+}
+
+impl State {
+    fn ledger(&self) -> Result<Arc<dyn Ledger>> {
+        self.ledger.clone().ok_or_else(|| {
+            let cause = self.trouble.as_deref().unwrap_or("it is starting");
+            Problem::unsent(format!("the controller has not read the ledger yet: {cause}"))
+        })
+    }
+}
+
+pub enum Begun {
+    /// The edit wrote nothing.
+    Nothing,
+    /// It depends on a key that is being written. Try again after this.
+    Blocked(oneshot::Receiver<()>),
+    Ready(Pending),
+}
+
+/// A transaction whose keys are claimed until it is dropped.
+pub struct Pending {
+    store: Arc<Store>,
+    ledger: Arc<dyn Ledger>,
+    transaction: Transaction,
+    claimed: Vec<Key>,
+}
+
+impl Store {
+    pub fn view(&self) -> MappedMutexGuard<'_, View> {
+        MutexGuard::map(self.state.lock(), |state| &mut state.view)
+    }
+
+    pub fn check_loaded(&self) -> Result<()> {
+        self.state.lock().ledger().map(drop)
+    }
+
+    /// Returns when the view has every write that was acknowledged before this call.
+    pub async fn sync(&self) -> Result<()> {
+        let (ledger, asked) = (self.state.lock().ledger()?, Instant::now());
+        let outcome = bounded(async {
+            self.reach(&*ledger, ledger.revision().await.map_err(problem)?).await;
+            self.freshness.lock().confirm(asked);
+            Ok(())
+        });
+        outcome.await.map_err(Problem::unsent)
+    }
+
+    async fn reach(&self, ledger: &dyn Ledger, revision: Revision) {
+        let reached = {
+            let state = &mut *self.state.lock();
+            if state.view.incarnation != ledger.incarnation() || state.view.revision >= revision {
+                return;
+            }
+            enlist(state.at_revision.entry(revision).or_default())
+        };
+        let asked = Instant::now();
+        let _ = reached.await;
+        let lag = asked.elapsed();
+        if lag > NOTABLE_LAG {
+            let complained = &mut self.state.lock().complained_of_lag;
+            if complained.is_none_or(|then| then.elapsed() > COMPLAIN_EVERY) {
+                *complained = Some(Instant::now());
+                tracing::warn!(?lag, "this controller's view is behind the ledger");
+            }
+        }
+    }
+
+    /// Waits until `test` passes, trying it whenever `key` is written. False if time ran out.
+    pub async fn wait_for(
+        &self,
+        key: Key,
+        deadline: Instant,
+        test: impl Fn(&View) -> bool,
+    ) -> bool {
+        let _tidy = Tidy(self, &key);
+        loop {
+            let written = {
+                let state = &mut *self.state.lock();
+                if state.ledger.is_some() && test(&state.view) {
+                    return true;
+                }
+                enlist(state.on_write.entry(key.clone()).or_default())
+            };
+            if timeout_at(deadline, written).await.is_err() {
+                return false;
+            }
+        }
+    }
+
+    /// Builds an edit and claims its keys, in one step.
+    pub fn begin<T>(
+        self: &Arc<Self>,
+        build: impl FnOnce(&mut Edit) -> Result<T>,
+    ) -> Result<(T, Begun)> {
+        let state = &mut *self.state.lock();
+        let ledger = state.ledger()?;
+        let mut edit = Edit::new(&state.view, &state.claims);
+        let result = build(&mut edit)?;
+        if edit.writes.is_empty() {
+            return Ok((result, Begun::Nothing));
+        }
+        if let Some(key) = edit.conditions.keys().find(|key| edit.is_claimed(key)).cloned() {
+            return Ok((result, Begun::Blocked(enlist(state.claims.entry(key).or_default()))));
+        }
+        let transaction = edit.transaction();
+        let claimed: Vec<Key> = edit.writes.into_keys().collect();
+        state.claims.extend(claimed.iter().map(|key| (key.clone(), Waiters::new())));
+        Ok((result, Begun::Ready(Pending { store: self.clone(), ledger, transaction, claimed })))
+    }
+
+    /// Returns once the edit is durable and the view shows it. An edit that writes nothing, or
+    /// fails, has seen only the view, which may be stale.
+    pub async fn transact<T>(
+        self: &Arc<Self>,
+        build: impl FnMut(&mut Edit) -> Result<T>,
+    ) -> Result<T> {
+        bounded(self.retry(build, true)).await
+    }
+
+    /// Returns as soon as the edit is durable, without waiting for the view.
+    pub async fn transact_urgently<T>(
+        self: &Arc<Self>,
+        build: impl FnMut(&mut Edit) -> Result<T>,
+    ) -> Result<T> {
+        bounded(self.retry(build, false)).await
+    }
+
+    /// For work that may not fit one transaction: repeats `build` until it leaves room.
+    pub async fn transact_in_batches(
+        self: &Arc<Self>,
+        mut build: impl FnMut(&mut Edit),
+    ) -> Result<()> {
+        let mut batch = |edit: &mut Edit| {
+            build(edit);
+            Ok(edit.is_full() && !edit.writes.is_empty())
+        };
+        while self.transact(&mut batch).await? {}
+        Ok(())
+    }
+
+    async fn retry<T>(
+        self: &Arc<Self>,
+        mut build: impl FnMut(&mut Edit) -> Result<T>,
+        until_seen: bool,
+    ) -> Result<T> {
+        let mut conflicts = 0;
+        loop {
+            match self.begin(&mut build)? {
+                (result, Begun::Nothing) => return Ok(result),
+                (_, Begun::Blocked(released)) => drop(released.await),
+                (result, Begun::Ready(pending)) => {
+                    if pending.commit(until_seen).await? {
+                        return Ok(result);
+                    }
+                    conflicts += 1;
+                    if conflicts > 3 {
+                        sleep(Duration::from_millis(conflicts)).await;
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Pending {
+    /// False if the view was stale. It has then caught up.
+    pub async fn commit(mut self, until_seen: bool) -> Result<bool> {
+        bounded(async {
+            let transaction = std::mem::take(&mut self.transaction);
+            match self.ledger.commit(transaction).await.map_err(problem)? {
+                Some(revision) if until_seen => self.store.reach(&*self.ledger, revision).await,
+                Some(_) => {}
+                None => return self.store.sync().await.map(|()| false),
+            }
+            Ok(true)
+        })
+        .await
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        let claims = &mut self.store.state.lock().claims;
+        self.claimed.iter().for_each(|key| drop(claims.remove(key)));
+        self.store.released.ring();
+    }
+}
+
+/// Forgets the waiters on a key that have given up.
+struct Tidy<'a>(&'a Store, &'a Key);
+
+impl Drop for Tidy<'_> {
+    fn drop(&mut self) {
+        let on_write = &mut self.0.state.lock().on_write;
+        if let Some(waiters) = on_write.get_mut(self.1) {
+            waiters.retain(|waiter| !waiter.is_closed());
+            if waiters.is_empty() {
+                on_write.remove(self.1);
+            }
+        }
+    }
+}
+
+async fn bounded<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let late = |_| Problem::unreachable("the ledger did not answer in time");
+    timeout(LEDGER_BUDGET, work).await.map_err(late)?
+}
+
+fn problem(error: LedgerError) -> Problem {
+    match error {
+        LedgerError::Invalid(_) => Problem::new(stillpoint_api::Code::Failed, error),
+        _ => Problem::unreachable(error),
+    }
+}

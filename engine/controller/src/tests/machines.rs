@@ -1,0 +1,72 @@
+//! Which machine gets a name, on ledgers that are old.
+
+use stillpoint_protocol::MachineFacts;
+
+use super::*;
+use crate::hosts::machine::judge;
+
+fn machine(number: u64) -> HostFacts {
+    let machine =
+        MachineFacts { boot: number, system: number, folder: number, ..MachineFacts::default() };
+    HostFacts { address: format!("10.0.0.{number}:1"), machine, ..HostFacts::default() }
+}
+
+impl Fleet {
+    fn rewrite(&mut self, change: impl FnOnce(&mut HostRecord)) {
+        let mut record = self.host("a").record.as_ref().unwrap().record.clone();
+        change(&mut record);
+        self.edit(|edit| edit.put(Key::Host("a".into()), &record));
+    }
+
+    fn admits(&mut self, facts: &HostFacts, has_guests: bool) -> bool {
+        self.edit(|edit| judge(edit, "a", facts, has_guests)).is_ok()
+    }
+}
+
+fn loaded() -> Fleet {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    fleet.add_guest("a", 1);
+    fleet
+}
+
+#[test]
+fn a_record_without_marks_believes_its_address_or_a_machine_with_guests() {
+    let mut fleet = loaded();
+    assert!(fleet.admits(&HostFacts { address: "a:1".into(), ..machine(1) }, false));
+    assert!(!fleet.admits(&machine(2), true));
+    fleet.silence("a");
+    assert!(!fleet.admits(&machine(3), false));
+    assert!(fleet.admits(&machine(2), true));
+    assert!(fleet.host("a").is_one_machine());
+}
+
+#[test]
+fn a_ledger_from_before_a_machine_was_replaced_takes_the_new_ones_guests() {
+    let mut fleet = loaded();
+    fleet.rewrite(|record| (record.facts, record.audited) = (machine(1), Incarnation(7)));
+    assert!(!fleet.admits(&machine(2), true));
+    fleet.silence("a");
+    assert!(!fleet.admits(&machine(3), false));
+    assert!(fleet.admits(&machine(2), true));
+}
+
+#[test]
+fn a_known_second_machine_gains_nothing_from_a_restart_of_the_ledger() {
+    let mut fleet = loaded();
+    fleet.rewrite(|record| record.facts = machine(1));
+    assert!(!fleet.admits(&machine(2), true));
+    fleet.rewrite(|record| (record.silent, record.audited) = (true, Incarnation(7)));
+    assert!(!fleet.admits(&machine(2), true) && !fleet.host("a").is_one_machine());
+
+    // Its guests have ended.
+    assert!(!fleet.admits(&machine(2), false) && fleet.host("a").is_one_machine());
+}
+
+#[test]
+fn an_empty_machine_cannot_take_back_a_name_that_it_has_just_passed_on() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    fleet.rewrite(|record| record.facts = machine(1));
+    assert!(!fleet.admits(&machine(2), false));
+    assert!(fleet.admits(&machine(2), true));
+    assert!(!fleet.admits(&machine(1), false));
+}

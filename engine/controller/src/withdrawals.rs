@@ -1,0 +1,60 @@
+//! Carries commands to hosts, and keeps the withdrawals of failed pauses in the ledger. Every
+//! controller sends each of them, since the one that stored it may die or stay cut off.
+
+use async_trait::async_trait;
+use stillpoint_api::{Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::Deliver;
+use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
+use tokio::time::Instant;
+
+use crate::Controller;
+use crate::key::Key;
+use crate::view::View;
+
+#[async_trait]
+impl Deliver for Controller {
+    async fn deliver(
+        &self,
+        guest: GuestId,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Answer> {
+        let call = |peer, budget| async move {
+            // A host whose answers are being lost must not be given a hold to take.
+            if let Command::Pause { .. } = request.command {
+                let heard = self.host_client(&peer, budget).judge(None).await;
+                heard.map_err(Problem::unsent)?;
+            }
+            let left = deadline.saturating_duration_since(Instant::now());
+            self.host_client(&peer, left).command(guest, request.clone()).await
+        };
+        self.follow(guest, deadline, call).await
+    }
+
+    async fn store_withdrawal(&self, guest: GuestId, request: &Request) -> Result<()> {
+        let stored = self.store.transact(|edit| {
+            edit.put(Key::Withdrawal(guest, request.delivery), request);
+            Ok(())
+        });
+        stored.await
+    }
+
+    async fn erase_withdrawal(&self, guest: GuestId, delivery: DeliveryId) -> Result<()> {
+        let erased = self.store.transact(|edit| {
+            if edit.view.withdrawals.contains_key(&(guest, delivery)) {
+                edit.delete(Key::Withdrawal(guest, delivery));
+            }
+            Ok(())
+        });
+        erased.await
+    }
+}
+
+impl Controller {
+    pub(crate) fn take_up_withdrawal(&self, view: &View, key: (GuestId, DeliveryId)) {
+        if let Some(stored) = view.withdrawals.get(&key) {
+            self.courier.take_up(&self.shared(), key.0, stored.record.clone());
+        }
+    }
+}

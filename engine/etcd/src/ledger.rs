@@ -1,0 +1,184 @@
+//! The [`Ledger`] calls, as requests to etcd.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures_util::future::join_all;
+use futures_util::stream::BoxStream;
+use stillpoint_handoff::Incarnation;
+use stillpoint_store::*;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::batch::Batcher;
+use crate::connection::Route;
+use crate::guard::Guard;
+use crate::layout::Layout;
+use crate::proto::{Operation, Range, Txn, TxnReply};
+use crate::session::Session;
+use crate::trust::Door;
+use crate::{roster, upkeep, watch};
+
+/// Reads that etcd gets at once. More only make it slow to answer anything.
+const MAX_READS: usize = 256;
+
+/// A read is tried this often, which outlasts an election.
+const READ_TRIES: usize = 6;
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// For every page, etcd walks its index over all that is left of the range. Small pages would make a
+/// long range quadratic, so they grow until they hold about [`PAGE_BYTES`].
+const FIRST_PAGE_KEYS: u64 = 1024;
+const PAGE_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug)]
+pub struct EtcdConfig {
+    /// Every member's client URL, as `https://HOST:PORT`.
+    pub urls: Vec<String>,
+    /// The controller's identity folder, which has a [`TLS_FOLDER`](crate::TLS_FOLDER).
+    pub identity: PathBuf,
+    /// Keeps this cluster's keys apart from those of an earlier one.
+    pub cluster_id: String,
+    /// The address to dial from.
+    pub from: Option<IpAddr>,
+    /// How far back a watch can start, at least. Older changes are compacted.
+    pub history: Duration,
+}
+
+impl EtcdConfig {
+    pub const DEFAULT_HISTORY: Duration = Duration::from_secs(60);
+}
+
+/// Stays connected to every member until it and its ledgers are dropped.
+///
+/// The incarnation lasts while some controller keeps some connection to etcd. It changes when all
+/// are lost at once, as they are by any restore from a backup, and when a member restarts that the
+/// others cannot do without.
+pub struct Etcd {
+    session: Arc<Session>,
+    background: Arc<AbortOnDropHandle<()>>,
+}
+
+impl Etcd {
+    /// Fails only for a bad URL or unusable TLS files. Needs a tokio runtime.
+    pub fn connect(config: &EtcdConfig) -> anyhow::Result<Self> {
+        anyhow::ensure!(!config.urls.is_empty(), "the ledger needs the URL of an etcd member");
+        let routes = config.urls.iter().map(|url| Route::new(url, &config.identity, config.from));
+        let routes = routes.collect::<anyhow::Result<Vec<_>>>()?;
+        let session = Arc::new(Session::new(Layout::new(&config.cluster_id), &routes));
+        let (shared, history) = (session.clone(), config.history);
+        let background = tokio::spawn(async move {
+            let attend = |(member, route)| shared.attend(member, route);
+            tokio::join!(
+                join_all(routes.into_iter().enumerate().map(attend)),
+                upkeep::answer_knocks(&shared),
+                upkeep::compact(&shared, history),
+            );
+        });
+        Ok(Self { session, background: Arc::new(AbortOnDropHandle::new(background)) })
+    }
+}
+
+#[async_trait]
+impl LedgerSource for Etcd {
+    async fn open(&self) -> Result<Arc<dyn Ledger>> {
+        let (seat, layout) = (self.session.choose().await?, &self.session.layout);
+        let incarnation = self.session.while_seated(&seat, async {
+            loop {
+                let door = Door::read(&seat.connection, layout).await?;
+                match door.incarnation {
+                    Some(incarnation) => return Ok(incarnation),
+                    // It is in doubt, or somebody has deleted the ledger's keys.
+                    None => door.reincarnate(&seat.connection, layout).await?,
+                };
+            }
+        });
+        let incarnation = incarnation.await?;
+        self.session.spread_trust().await;
+        let guard = Arc::new(Guard {
+            session: self.session.clone(),
+            incarnation,
+            newest: Default::default(),
+            _background: self.background.clone(),
+        });
+        let batcher = Batcher::start(guard.clone());
+        Ok(Arc::new(EtcdLedger { guard, batcher, reads: Semaphore::new(MAX_READS) }))
+    }
+}
+
+struct EtcdLedger {
+    guard: Arc<Guard>,
+    batcher: Batcher,
+    reads: Semaphore,
+}
+
+impl EtcdLedger {
+    async fn read(&self, reads: Vec<Operation>) -> Result<TxnReply> {
+        let _turn = self.reads.acquire().await;
+        let mut tries_left = READ_TRIES;
+        loop {
+            tries_left -= 1;
+            match self.guard.send(&self.guard.session.choose().await?, Txn::of(reads.clone())).await
+            {
+                Err(LedgerError::Unavailable(_)) if tries_left > 0 => sleep(RETRY_AFTER).await,
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Ledger for EtcdLedger {
+    fn incarnation(&self) -> Incarnation {
+        self.guard.incarnation
+    }
+
+    async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
+        let layout = &self.guard.session.layout;
+        let mut rest = Range { limit: FIRST_PAGE_KEYS, ..layout.range(prefix) };
+        let mut entries = Vec::new();
+        // Every page is as of the first one's revision, so what is left only shrinks.
+        loop {
+            let mut reply = self.read(vec![Operation::range(rest.clone())]).await?;
+            let page = reply.responses.pop().unwrap_or_default().range;
+            if rest.revision == 0 {
+                rest.revision = reply.header.revision;
+            }
+            let next =
+                page.kvs.last().filter(|_| page.more).map(|last| [&last.key, &b"\0"[..]].concat());
+            if prost::Message::encoded_len(&page) < PAGE_BYTES {
+                rest.limit *= 2;
+            }
+            entries.extend(page.kvs.into_iter().filter_map(|stored| layout.entry(stored)));
+            match next {
+                Some(key) => rest.key = key,
+                None => return Ok((entries, rest.revision)),
+            }
+        }
+    }
+
+    async fn revision(&self) -> Result<Revision> {
+        match self.batcher.revision().await {
+            // The writes that it went with may have been the trouble.
+            Err(_) => Ok(self.read(Vec::new()).await?.header.revision),
+            revision => revision,
+        }
+    }
+
+    async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>> {
+        transaction.check()?;
+        self.batcher.commit(&self.guard.session.layout, transaction).await
+    }
+
+    fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>> {
+        watch::changes(self.guard.clone(), revision)
+    }
+
+    async fn members(&self) -> Result<Vec<Member>> {
+        roster::members(&self.guard.session).await
+    }
+}

@@ -1,0 +1,266 @@
+//! A member keeps its disk and its vote unless the disk is shown to be of no use.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use rustix::process::Signal;
+use stillpoint_etcd::{Etcd, FORMED_FILE};
+use stillpoint_store::{Ledger, LedgerSource};
+
+use crate::cluster::*;
+use crate::suite::put;
+
+async fn write<const N: usize>(cluster: &Cluster<N>, key: &str, value: &str) {
+    let source = Etcd::connect(&cluster.config()).unwrap();
+    eventually(async || source.open().await.ok()?.commit(put(key, value)).await.ok()).await;
+}
+
+/// Asks again across a change of the incarnation.
+async fn ask<T>(source: &Etcd, question: impl AsyncFn(&dyn Ledger) -> Option<T>) -> T {
+    eventually(async || question(&*source.open().await.ok()?).await).await
+}
+
+async fn value(source: &Etcd, key: &str) -> String {
+    let (entries, _) = ask(source, async |ledger| ledger.range(key).await.ok()).await;
+    String::from_utf8_lossy(&entries[0].value).into()
+}
+
+/// Waits until just these serve, and returns how many members vote.
+async fn voters_once_serving(source: &Etcd, names: &[&str]) -> usize {
+    ask(source, async |ledger| {
+        let members = ledger.members().await.ok()?;
+        let serving = members.iter().filter(|member| member.is_serving);
+        let voters = members.iter().filter(|member| member.is_voter).count();
+        serving.map(|member| &member.name).eq(names).then_some(voters)
+    })
+    .await
+}
+
+async fn ledger_with_a_key<const N: usize>() -> (Cluster<N>, Etcd) {
+    let cluster = Cluster::of_size().await;
+    let source = Etcd::connect(&cluster.config()).unwrap();
+    write(&cluster, "key", "the true value").await;
+    (cluster, source)
+}
+
+fn has_set_aside(cluster: &Cluster, member: usize) -> bool {
+    let mut folders = cluster.members[member].data_dir.read_dir().unwrap().flatten();
+    folders.any(|folder| folder.file_name() != "etcd" && folder.path().join("mark").exists())
+}
+
+#[tokio::test]
+async fn four_of_five_keep_their_disks_and_votes_after_a_power_cut() {
+    let (mut cluster, source) = ledger_with_a_key::<5>().await;
+    let marks = [0, 1, 2, 3].map(|member| cluster.mark_disk(member));
+    cluster.kill_all();
+    (0..3).for_each(|member| cluster.supervise(member));
+    write(&cluster, "after", "").await;
+    cluster.run(3).await;
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2", "m3"]).await, 5);
+    assert!(marks.iter().all(|mark| mark.exists()));
+    cluster.kill(0);
+    assert_eq!(value(&source, "key").await, "the true value");
+}
+
+#[tokio::test]
+async fn one_of_five_rejoins_with_an_empty_disk_while_another_is_dead() {
+    let (mut cluster, source) = ledger_with_a_key::<5>().await;
+    cluster.kill(4);
+    cluster.kill(3);
+    fs::remove_dir_all(&cluster.members[3].data_dir).unwrap();
+    cluster.run(3).await;
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2", "m3"]).await, 5);
+}
+
+#[tokio::test]
+async fn a_learner_that_has_died_makes_room_for_another() {
+    let (mut cluster, source) = ledger_with_a_key::<5>().await;
+    for member in [4, 3] {
+        cluster.kill(member);
+        fs::remove_dir_all(&cluster.members[member].data_dir).unwrap();
+    }
+    cluster.run(4).await;
+    cluster.kill(4);
+    cluster.run(3).await;
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2", "m3"]).await, 4);
+    cluster.run(4).await;
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2", "m3", "m4"]).await, 5);
+}
+
+#[tokio::test]
+async fn a_frozen_member_does_not_keep_the_others_from_serving() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    let mark = cluster.mark_disk(0);
+    cluster.signal(0, Signal::STOP);
+    for member in [1, 2] {
+        cluster.kill(member);
+    }
+    (1..3).for_each(|member| cluster.supervise(member));
+    assert_eq!(voters_once_serving(&source, &["m1", "m2"]).await, 3);
+    // Longer than it takes to give up a disk whose log does not fit.
+    tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+    let frozen = cluster.pid(0);
+    cluster.signal(0, Signal::CONT);
+    voters_once_serving(&source, &["m0", "m1", "m2"]).await;
+    assert!(mark.exists() && cluster.pid(0) == frozen);
+}
+
+#[tokio::test]
+async fn an_etcd_that_crashes_is_started_again_on_its_disk() {
+    let (cluster, source) = ledger_with_a_key::<3>().await;
+    let mark = cluster.mark_disk(0);
+    // Go ends with 2 for the first, as it does for a panic.
+    for signal in [Signal::ABORT, Signal::KILL, Signal::ABORT] {
+        let before = cluster.pid(0);
+        cluster.signal(0, signal);
+        eventually(async || cluster.pid(0).filter(|pid| Some(*pid) != before)).await;
+        voters_once_serving(&source, &["m0", "m1", "m2"]).await;
+    }
+    assert!(mark.exists());
+}
+
+#[tokio::test]
+async fn a_disk_on_which_etcd_panics_is_set_aside() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    cluster.mark_disk(0);
+    cluster.kill_all();
+    let store = cluster.members[0].data_dir.join("etcd/member/snap/db");
+    fs::File::options().write(true).open(store).unwrap().write_all_at(&[7; 8192], 0).unwrap();
+    cluster.run_together();
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2"]).await, 3);
+    assert!(has_set_aside(&cluster, 0));
+}
+
+#[tokio::test]
+async fn a_wrong_program_or_a_taken_port_costs_neither_disk_nor_vote() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    let mark = cluster.mark_disk(0);
+    cluster.kill(0);
+    let claims = |version| format!("[ $1 = --version ] && echo etcd Version: {version} && exit");
+    let fails_on_its_disk = "case $2 in */etcd) exit 2; esac";
+    for (program, complaint) in [
+        (claims("3.3.25"), "install 3.4 or later"),
+        (claims("3.5.2"), "can corrupt"),
+        ("echo unsupported architecture; exit 1".into(), "unsupported architecture"),
+        ("[ $1 = --version ] || exit 2".into(), "fails on an empty folder too"),
+        (claims("3.99.0") + "\n" + fails_on_its_disk, "cannot join members that run"),
+    ] {
+        cluster.install(0, &program);
+        let refusal = cluster.refusal(0).await;
+        assert!(refusal.contains(complaint), "{refusal}");
+    }
+    cluster.install(0, "");
+    let taken = std::net::TcpListener::bind(cluster.members[0].peer_listen).unwrap();
+    assert!(cluster.refusal(0).await.contains("cannot listen"));
+    drop(taken);
+    assert_eq!(voters_once_serving(&source, &["m1", "m2"]).await, 3);
+    cluster.run(0).await;
+    voters_once_serving(&source, &["m0", "m1", "m2"]).await;
+    assert!(mark.exists());
+}
+
+/// Stops the first member, and changes a value in its store. etcd has no checksum for that.
+async fn falsify_first(cluster: &mut Cluster) {
+    let store = cluster.members[0].data_dir.join("etcd/member/snap/db");
+    let places = |bytes: &[u8]| -> Vec<_> {
+        (0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"the true value")).collect()
+    };
+    // Once a later write is in the file, this one is past being written again from the log.
+    write(cluster, "later", "").await;
+    eventually(async || places(&fs::read(&store).unwrap()).pop()).await;
+    cluster.kill(0);
+    let mut bytes = fs::read(&store).unwrap();
+    places(&bytes).into_iter().for_each(|at| bytes[at + 4..at + 8].copy_from_slice(b"fake"));
+    fs::write(&store, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_member_with_another_store_is_mended() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    let mark = cluster.mark_disk(0);
+    falsify_first(&mut cluster).await;
+    cluster.run(0).await;
+    eventually(async || (!mark.exists()).then_some(())).await;
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2"]).await, 3);
+    assert!(has_set_aside(&cluster, 0));
+}
+
+#[tokio::test]
+async fn a_member_with_another_store_is_not_used_even_as_leader() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    falsify_first(&mut cluster).await;
+    cluster.run(0).await;
+    cluster.retire_supervisor(0);
+    while let leader @ 1.. = cluster.leader().await {
+        cluster.signal(leader, Signal::STOP);
+        let leads = async |member| cluster.health(member).await.is_some_and(|it| it.is_leader);
+        eventually(async || (leads(0).await || leads(3 - leader).await).then_some(())).await;
+        cluster.signal(leader, Signal::CONT);
+    }
+    for source in [source, Etcd::connect(&cluster.config()).unwrap()] {
+        assert_eq!(value(&source, "key").await, "the true value");
+        assert_eq!(voters_once_serving(&source, &["m1", "m2"]).await, 3);
+    }
+}
+
+#[tokio::test]
+async fn a_member_is_not_used_while_the_others_are_too_slow_to_compare_it_with() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    falsify_first(&mut cluster).await;
+    cluster.run(0).await;
+    cluster.retire_supervisor(0);
+    cluster.leader().await;
+    // The others keep it serving, but never answer this controller.
+    let ip = cluster.members[0].listen.ip();
+    let silent = [(); 2].map(|()| std::net::TcpListener::bind((ip, 0)).unwrap());
+    let mut config = cluster.config();
+    for (url, port) in config.urls[1..].iter_mut().zip(&silent) {
+        *url = format!("https://{}", port.local_addr().unwrap());
+    }
+    let source = Etcd::connect(&config).unwrap();
+    eventually(async || match source.open().await {
+        Ok(_) => panic!("it was used, and gave {:?}", value(&source, "key").await),
+        Err(error) => error.to_string().contains("matched with a majority").then_some(()),
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_machine_is_replaced_by_one_with_a_new_address() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    cluster.kill(2);
+    let (old, data_dir) = (cluster.members[2].clone(), cluster.scratch("new-data"));
+    let identity = cluster.scratch("new-identity");
+    copy_folder(&old.identity, &identity);
+    fs::remove_file(identity.join(FORMED_FILE)).unwrap();
+    let ports = free_ports(old.listen.ip(), 2);
+    let new = &mut cluster.members[2];
+    (new.listen, new.peer_listen) = (ports[0], ports[1]);
+    (new.identity, new.data_dir) = (identity, data_dir);
+    new.members[2] = format!("m2={},{}", ports[0], ports[1]).parse().unwrap();
+    let mut config = cluster.config();
+    config.urls[2] = format!("https://{}", ports[0]);
+    let source = Etcd::connect(&config).unwrap();
+    cluster.run(2).await;
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2"]).await, 3);
+
+    // A member whose config file still has the old address finds the new machine.
+    cluster.kill(0);
+    fs::remove_dir_all(&cluster.members[0].data_dir).unwrap();
+    cluster.run(0).await;
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2"]).await, 3);
+    assert_eq!(value(&source, "key").await, "the true value");
+}
+
+#[tokio::test]
+async fn a_machine_that_was_replaced_stays_out() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    // To the others, this is the old machine coming back: same name, another address, has served.
+    cluster.kill(2);
+    let old = &mut cluster.members[2];
+    let ports = free_ports(old.listen.ip(), 2);
+    (old.listen, old.peer_listen) = (ports[0], ports[1]);
+    old.members[2] = format!("m2={},{}", ports[0], ports[1]).parse().unwrap();
+    assert!(cluster.refusal(2).await.contains("has been replaced"));
+    assert_eq!(voters_once_serving(&source, &["m0", "m1"]).await, 3);
+}

@@ -1,0 +1,206 @@
+//! The destination's pages, from making room until the source has said go.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Result, checksum_text};
+use stillpoint_handoff::part::Condition;
+use stillpoint_handoff::{Mark, Side, Word};
+use stillpoint_machine::{MachineError, Origin};
+use stillpoint_protocol::{
+    CopyReport, Identity, Mandate, PeerClient, Plan, Prepared, Role, Stream, spawn,
+};
+use stillpoint_runstate::Tenure;
+use stillpoint_transfer::{Inbound, read_greeting};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tracing::warn;
+
+use super::trace::Label;
+use super::{Failure, Part, Step};
+use crate::Host;
+use crate::registry::Registry;
+
+/// The source and the controller know better why a deadline passed, so they get to say it first.
+const DEADLINE_GRACE: Duration = Duration::from_millis(500);
+
+/// A process that has not checked its copy by then is taken to be frozen, and the move is called off.
+const VERIFY_WITHIN: Duration = Duration::from_secs(2);
+
+/// Sooner than the network closes an idle connection.
+const GREET_EVERY: Duration = Duration::from_secs(20);
+
+impl Host {
+    pub(crate) async fn make_room(
+        &self,
+        plan: Plan,
+        mandate: Mandate,
+        boot: u64,
+    ) -> Result<Prepared> {
+        // One attempt never gets two copies, or the second's word could pass for the first's. This
+        // daemon remembers its own, and may have lost the marks of an earlier one.
+        if boot != self.boot {
+            return Ok(Prepared::Restarted { boot: self.boot });
+        }
+        let deadline = Instant::now() + plan.time_left + DEADLINE_GRACE;
+        let ticket = &plan.attempt.ticket;
+        let launch = CopyReport {
+            guest: plan.attempt.guest.clone(),
+            generation: ticket.generation + 1,
+            role: Role::Incoming(ticket.clone()),
+        };
+        // A repeat waits for the first delivery, and has the same answer while the copy is empty.
+        let is_launching =
+            |registry: &Registry| registry.launching.iter().any(|it| it.role == launch.role);
+        let is_empty = |part: &Arc<Part>| part.inbound.is_some() && part.mark() == Mark::Open;
+        let is_repeat = |registry: &Registry| {
+            (!is_launching(registry))
+                .then(|| registry.attempts.parts.get(&ticket.attempt).is_some_and(is_empty))
+        };
+        if self.until(is_repeat).await {
+            return Ok(Prepared::Ready);
+        }
+        self.update(|registry| {
+            if registry.attempts.has_seen(ticket.attempt) || is_launching(registry) {
+                let detail = "the destination has seen this attempt before";
+                return Err(Problem::new(Code::TooLate, detail));
+            }
+            self.reserve(registry, &launch)
+        })?;
+        let part = self.launch(&launch, Origin::Incoming(ticket.clone()), |registry, copy| {
+            let label = Label::new(&plan.attempt, mandate, Side::Destination, copy);
+            let trace =
+                self.make_mark(registry, label, Mark::Open).map_err(|e| (e, copy.clone()))?;
+            let inbound = Inbound::new(self.config.link.clone(), copy.machine.clone(), &plan);
+            Ok(registry.attempts.begin(Part::new(trace, copy, Some(inbound))))
+        });
+        let part = match part.await? {
+            Ok(part) => part,
+            Err((problem, copy)) => {
+                self.discard(&copy).await;
+                return Err(problem);
+            }
+        };
+        let host = self.shared();
+        spawn(async move { host.play(&part, host.receive(&part, deadline)).await });
+        Ok(Prepared::Ready)
+    }
+
+    /// Takes pages only for a prepared attempt, and only from its source.
+    pub(crate) async fn receive_stream(&self, from: &Identity, mut stream: Box<dyn Stream>) {
+        let greeting = match read_greeting(&mut stream).await {
+            Ok(greeting) => greeting,
+            Err(error) => return warn!(?from, %error, "refused a page stream"),
+        };
+        let part = self.registry.lock().attempts.parts.get(&greeting.attempt).cloned();
+        let part = part.filter(|part| *from == Identity::Host(part.attempt().ticket.from.clone()));
+        match part.and_then(|part| part.inbound.clone()) {
+            Some(inbound) => inbound.serve(greeting, stream).await,
+            None => {
+                warn!(?from, attempt = %greeting.attempt, "refused pages that are not expected")
+            }
+        }
+    }
+
+    async fn receive(&self, part: &Part, deadline: Instant) {
+        let inbound = part.inbound.as_deref().expect("a prepared destination receives");
+        let receive = async {
+            tokio::select! {
+                biased;
+                verified = self.verify(part, inbound, deadline) => match verified {
+                    Ok(()) => part.find(Condition::Verified),
+                    Err(failure) => {
+                        part.trace.explain(failure);
+                        part.find(Condition::Broken);
+                    }
+                },
+                () = self.keep_a_way_open(part) => {}
+            }
+            if part.mark() == Mark::Ready {
+                part.hear(inbound.ready().await, None);
+            }
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            () = part.until_marked(|mark| !matches!(mark, Mark::Open | Mark::Ready)) => {}
+            () = receive => {}
+        }
+    }
+
+    /// A destination that goes deaf must still renounce. Its stream then has a frame that was never
+    /// acknowledged, and sends no more; nor can it dial. Only an idle connection gets a word out.
+    async fn keep_a_way_open(&self, part: &Part) {
+        while let Some(peer) = &part.trace.label.peer {
+            let _ = PeerClient { network: &*self.network, peer, budget: GREET_EVERY }.greet().await;
+            sleep(GREET_EVERY).await;
+        }
+        pending().await
+    }
+
+    async fn verify(
+        &self,
+        part: &Part,
+        inbound: &Inbound,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        let saved = tokio::select! {
+            biased;
+            saved = async { part.share_mark().await?; inbound.saved().await } => saved?,
+            () = sleep_until(deadline) => return Err(Failure::Deadline),
+        };
+        part.find(Condition::Verifying);
+        let arrived = self.while_needed(part, part.copy.machine.arrive(&saved)).await;
+        if let Ok(found) | Err(MachineError::Mismatch { found, .. }) = arrived {
+            let mut progress = part.trace.progress.lock();
+            progress.source_checksum = Some(checksum_text(saved.checksum));
+            progress.destination_checksum = Some(checksum_text(found));
+        }
+        arrived?;
+        self.set_tenure(&part.copy, Tenure::Arrived(part.attempt().ticket.clone()));
+        let has_spoken = |part: &Part| part.peer().filter(|word| word.mark.is_final());
+        tokio::select! {
+            biased;
+            _ = timeout_at(deadline, self.reached(Step::Verified, part)) => {}
+            _ = part.until(has_spoken) => {}
+        }
+        // The copy is whole, so it is given up and not ended.
+        if let Err(problem) = self.check_fit() {
+            part.fail(problem.into());
+        }
+        Ok(())
+    }
+
+    /// Finds out whether an adopted copy had been verified.
+    pub(super) async fn examine(&self, part: &Part) {
+        let state = self.while_needed(part, self.refresh(&part.copy)).await;
+        part.find(match state.map(|state| state.tenure) {
+            Ok(Tenure::Arrived(_)) => Condition::Verified,
+            _ => Condition::Broken,
+        });
+    }
+
+    /// Waits for a process to say whether its copy is whole. A silent one may have the last whole
+    /// copy, so it is given up only once the source has kept the guest, or has died unsealed.
+    async fn while_needed<T>(
+        &self,
+        part: &Part,
+        answer: impl Future<Output = Result<T, MachineError>>,
+    ) -> Result<T, MachineError> {
+        let frees_it =
+            |word: Word| matches!((word.mark, word.died), (Mark::Kept, false) | (Mark::Open, true));
+        let until_needless = async {
+            sleep(VERIFY_WITHIN).await;
+            part.fail(MachineError::Silent.into());
+            if let Some(inbound) = &part.inbound {
+                inbound.announce(Err(part.trace.reason().unwrap_or_default()));
+            }
+            self.ask_peer_until(part, |part| part.peer().is_some_and(frees_it)).await;
+        };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            () = until_needless => Err(MachineError::Silent),
+        }
+    }
+}

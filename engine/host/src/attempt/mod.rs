@@ -1,0 +1,76 @@
+//! This host's part in attempts to move guests.
+//!
+//! One task plays each part. It follows the rules of `stillpoint_handoff` (`play`), while it moves
+//! pages (`source`, `destination`) and speaks with the other host and the controllers (`speak`). A
+//! daemon that adopts a copy in mid-attempt has no pages to move, and does the rest (`trace`).
+
+mod blackout;
+mod destination;
+mod part;
+mod play;
+mod source;
+mod speak;
+mod trace;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use stillpoint_machine::MachineError;
+use stillpoint_protocol::Attempt;
+use stillpoint_transfer::TransferError;
+
+use self::part::Part;
+pub use self::trace::Attempts;
+use crate::Host;
+
+/// The steps of a handoff at which a test can make a fault strike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// On the source, as it starts to copy.
+    Copying,
+    /// On the source, under its hold and before the last pages.
+    FinalPause,
+    /// On the source, before it sends the vCPU state.
+    Sealed,
+    /// On the destination, before it tells anybody that the checksums agree.
+    Verified,
+    /// On the source, which has given up the right to run, before it says so.
+    Given,
+    /// On the destination, before it lets the guest run.
+    Committed,
+}
+
+#[async_trait]
+pub trait StepHook: Send + Sync {
+    /// The attempt waits until this returns, while its deadlines run.
+    async fn reached(&self, step: Step, attempt: &Attempt);
+}
+
+/// Why a guest did not move.
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Transfer(#[from] TransferError),
+    #[error(transparent)]
+    Machine(#[from] MachineError),
+    #[error(transparent)]
+    Refused(#[from] stillpoint_api::Problem),
+    #[error("the deadline passed")]
+    Deadline,
+    #[error("the deadline passed while the ledger did not answer")]
+    NoLedger,
+    #[error("the final pause overran the blackout limit of {0:?}")]
+    Overrun(std::time::Duration),
+    #[error("it could not start its verified copy in time, and gave it up")]
+    Renounced,
+    #[error("the host's daemon was restarted")]
+    Restarted,
+}
+
+impl Host {
+    async fn reached(&self, step: Step, part: &Part) {
+        if let Some(hook) = &self.config.steps {
+            hook.reached(step, part.attempt()).await;
+        }
+    }
+}

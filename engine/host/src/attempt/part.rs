@@ -1,0 +1,183 @@
+//! A part that is being played: its rules, and what the daemon has learnt for them.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_handoff::part::{self as rules, Action, Condition};
+use stillpoint_handoff::{AttemptId, Mark, Side, Word};
+use stillpoint_machine::MachineError;
+use stillpoint_protocol::Attempt;
+use stillpoint_transfer::Inbound;
+use tokio::sync::{Notify, OnceCell};
+use tokio::time::Instant;
+
+use super::Failure;
+use super::blackout::Blackout;
+use super::trace::Trace;
+use crate::copy::GuestCopy;
+
+pub struct Part {
+    pub trace: Arc<Trace>,
+    pub copy: Arc<GuestCopy>,
+    /// Where the source's streams go, on a destination that this daemon prepared.
+    pub inbound: Option<Arc<Inbound>>,
+    pub blackout: Mutex<Option<Blackout>>,
+    pub may_have_saved: AtomicBool,
+    known: Mutex<(rules::Part, Condition)>,
+    /// The rules' times count from here.
+    born: Instant,
+    changed: Notify,
+    follows_mark: OnceCell<()>,
+}
+
+impl Part {
+    pub fn new(trace: Arc<Trace>, copy: &Arc<GuestCopy>, inbound: Option<Arc<Inbound>>) -> Self {
+        Self {
+            known: Mutex::new((rules::Part::new(trace.label.side), Condition::Engaged)),
+            may_have_saved: (!trace.is_own).into(),
+            trace,
+            copy: copy.clone(),
+            inbound,
+            blackout: Mutex::default(),
+            born: Instant::now(),
+            changed: Notify::new(),
+            follows_mark: OnceCell::new(),
+        }
+    }
+
+    pub fn attempt(&self) -> &Attempt {
+        &self.trace.label.attempt
+    }
+
+    pub fn id(&self) -> AttemptId {
+        self.attempt().ticket.attempt
+    }
+
+    pub fn side(&self) -> Side {
+        self.trace.label.side
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.trace.cell.get()
+    }
+
+    pub fn condition(&self) -> Condition {
+        self.known.lock().1
+    }
+
+    pub fn peer(&self) -> Option<Word> {
+        self.known.lock().0.peer()
+    }
+
+    pub fn instant(&self, time: Duration) -> Instant {
+        self.born + time
+    }
+
+    /// Hands the mark to the guest process, before any order that needs it.
+    pub async fn share_mark(&self) -> Result<(), MachineError> {
+        let share = || self.copy.machine.follow_mark(self.id(), self.trace.cell.clone());
+        self.follows_mark.get_or_try_init(share).await.copied()
+    }
+
+    pub fn find(&self, condition: Condition) {
+        self.learn(|_, known| {
+            if *known != Condition::Gone {
+                *known = condition;
+            }
+        });
+    }
+
+    /// `running_for` is how long a destination that ran has had the guest.
+    pub fn hear(&self, word: Word, running_for: Option<Duration>) {
+        if word.mark == Mark::Ran {
+            self.end_blackout(running_for.unwrap_or_default());
+        }
+        self.learn(|rules, _| rules.hear(word));
+    }
+
+    pub fn call_off(&self) {
+        self.learn(|rules, _| rules.call_off());
+    }
+
+    pub fn fail(&self, failure: Failure) {
+        self.trace.explain(failure);
+        self.call_off();
+    }
+
+    pub fn give_by(&self, limit: Instant) {
+        self.learn(|rules, _| rules.give_by(limit - self.born));
+    }
+
+    pub fn lap(&self) {
+        self.blackout.lock().iter_mut().for_each(Blackout::lap);
+    }
+
+    pub fn end_blackout(&self, ago: Duration) {
+        if let Some(blackout) = self.blackout.lock().take() {
+            blackout.end(ago, &mut self.trace.progress.lock());
+        }
+    }
+
+    /// Whoever brings news makes the marks that it calls for, so that no answer is behind them.
+    fn learn(&self, news: impl FnOnce(&mut rules::Part, &mut Condition)) {
+        {
+            let (rules, condition) = &mut *self.known.lock();
+            news(rules, condition);
+        }
+        self.advance();
+        self.changed.notify_waiters();
+    }
+
+    /// Makes the marks that are due, and returns what else is. Marks only rise, so it ends.
+    pub fn advance(&self) -> Action {
+        let (rules, condition) = &mut *self.known.lock();
+        loop {
+            let mark = self.mark();
+            match rules.next(*condition, mark, self.born.elapsed()) {
+                Action::Mark(new) if self.trace.cell.replace(mark, new) => {
+                    self.explain(mark, new, rules.is_late(self.born.elapsed()));
+                    self.changed.notify_waiters();
+                }
+                Action::Mark(_) => {}
+                action => return action,
+            }
+        }
+    }
+
+    /// Gives the reason for a step that this host's own timer brought on.
+    fn explain(&self, old: Mark, new: Mark, is_late: bool) {
+        let limit = self.blackout.lock().as_ref().map(|blackout| blackout.limit);
+        match (old, new, limit) {
+            (Mark::Frozen, Mark::Recalled, Some(limit)) if is_late => {
+                self.trace.explain(Failure::Overrun(limit));
+            }
+            (_, Mark::Renounced, _) if is_late => self.trace.explain(Failure::Renounced),
+            _ => {}
+        }
+    }
+
+    /// Waits until `check` finds something. The caller sets the deadline.
+    pub async fn until<T>(&self, mut check: impl FnMut(&Self) -> Option<T>) -> T {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(found) = check(self) {
+                return found;
+            }
+            changed.await;
+        }
+    }
+
+    /// Returns once the mark passes `test`.
+    pub async fn until_marked(&self, test: impl Fn(Mark) -> bool) {
+        self.until(|part| test(part.mark()).then_some(())).await;
+    }
+
+    /// Swaps a mark that the rules do not make themselves.
+    pub fn replace(&self, old: Mark, new: Mark) -> bool {
+        let is_replaced = self.trace.cell.replace(old, new);
+        self.learn(|_, _| {});
+        is_replaced
+    }
+}

@@ -1,0 +1,200 @@
+//! Does what the rules say, until the part is over.
+
+use std::future::pending;
+use std::mem::discriminant;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use stillpoint_api::Phase;
+use stillpoint_handoff::part::{Action, Condition};
+use stillpoint_handoff::{AttemptId, Mark, Side};
+use stillpoint_machine::MachineError;
+use stillpoint_protocol::{COMMAND_BUDGET, spawn};
+use stillpoint_runstate::{Order, Tenure};
+use tokio::time::{Instant, sleep, timeout_at};
+use tracing::{info, warn};
+
+use super::{Part, Step};
+use crate::Host;
+
+/// A guest may be stopped for as long as its process does not answer, so this is short.
+const ORDER_AGAIN_AFTER: Duration = Duration::from_millis(25);
+const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+impl Host {
+    /// Plays a part to its end. `transfer` moves the pages, and ends by itself.
+    pub(super) async fn play(&self, part: &Arc<Part>, transfer: impl Future<Output = ()>) {
+        let transfer_and_ask = async {
+            transfer.await;
+            self.ask_peer_in_doubt(part).await;
+        };
+        tokio::select! {
+            biased;
+            _ = async { tokio::join!(biased; transfer_and_ask, self.follow_rules(part)) } => {}
+            () = self.watch_process(part) => {}
+            () = self.report_delays(part) => {}
+        }
+        let trace = &part.trace;
+        if let Some(inbound) = &part.inbound {
+            inbound.announce(Err(trace.reason().unwrap_or("the attempt was aborted".into())));
+        }
+        trace.progress.lock().phase = Phase::Done;
+        self.update(|registry| registry.attempts.finish(trace));
+        let outcome = match part.mark() {
+            Mark::Ran => "the guest has arrived",
+            Mark::Kept => "the guest stays",
+            Mark::Left => "the guest has left",
+            _ => "this host's copy has ended",
+        };
+        let guest = &part.attempt().guest.name;
+        info!(guest, attempt = %part.id(), reason = trace.reason(), "{outcome}");
+        self.report_in_background(trace.clone());
+        let has_gone_on = matches!(part.mark(), Mark::Kept | Mark::Ran | Mark::Left);
+        if part.may_have_saved.load(Relaxed) && has_gone_on {
+            spawn(self.shared().discard_stale_save(part.id()));
+        }
+    }
+
+    async fn watch_process(&self, part: &Part) {
+        part.copy.machine.gone().await;
+        if !part.mark().is_final() {
+            part.trace.explain(MachineError::Gone);
+        }
+        self.update(|registry| registry.remove(&part.copy));
+        part.find(Condition::Gone);
+        pending().await
+    }
+
+    /// While the other host or the guest process is silent this goes on for ever: silence never
+    /// permits running, nor ending a copy.
+    async fn follow_rules(&self, part: &Part) {
+        loop {
+            let action = part.advance();
+            self.pass_on(part);
+            if action == Action::Done {
+                break;
+            }
+            tokio::select! {
+                biased;
+                () = until_overtaken(part, action) => {}
+                () = self.carry_out(part, action) => {}
+            }
+        }
+    }
+
+    /// Removes the file of a save that was cut short by better news, or by a restart.
+    async fn discard_stale_save(self: Arc<Self>, attempt: AttemptId) {
+        while self.discard_rescue(attempt).await.is_err() {
+            sleep(SAVE_AGAIN_AFTER).await;
+        }
+    }
+
+    /// Tells those who wait for a mark that it has been made.
+    fn pass_on(&self, part: &Part) {
+        match (part.mark(), &part.inbound) {
+            (Mark::Left, _) if part.copy.moved_to.lock().is_none() => self.note(|notes| {
+                let to = &part.attempt().ticket.to;
+                *part.copy.moved_to.lock() = Some(to.clone());
+                notes.departed.insert(part.attempt().guest.id, Some(to.clone()));
+            }),
+            (Mark::Renounced, Some(inbound)) => inbound.announce(Ok(Mark::Renounced.into())),
+            (Mark::Dropped, Some(inbound)) => {
+                inbound.announce(Err(part.trace.reason().unwrap_or("it was called off".into())));
+            }
+            _ => {}
+        }
+    }
+
+    async fn carry_out(&self, part: &Part, action: Action) {
+        let went_on = match action {
+            Action::Resume => self.resume(part).await,
+            Action::Run(_) => self.run(part).await,
+            Action::Save => return self.save(part).await,
+            Action::End => {
+                self.discard(&part.copy).await;
+                return part.find(Condition::Gone);
+            }
+            Action::Wait(_) | Action::Mark(_) | Action::Done => pending().await,
+        };
+        match went_on {
+            Ok(()) => part.find(Condition::Free),
+            Err(MachineError::Gone) => part.find(Condition::Gone),
+            Err(error @ (MachineError::Refused(_) | MachineError::Invalid(_))) => {
+                part.trace.explain(error);
+                part.find(Condition::Broken);
+                sleep(ORDER_AGAIN_AFTER).await;
+            }
+            Err(_) => sleep(ORDER_AGAIN_AFTER).await,
+        }
+    }
+
+    async fn resume(&self, part: &Part) -> Result<(), MachineError> {
+        let (machine, id) = (&part.copy.machine, part.id());
+        let is_sealed = |tenure| tenure == Tenure::Sealed(part.attempt().ticket.clone());
+        if part.mark() == Mark::Recalled || is_sealed(self.refresh(&part.copy).await?.tenure) {
+            part.share_mark().await?;
+            match machine.order(&Order::Unseal(id), COMMAND_BUDGET).await {
+                // It has marked that it keeps the guest, and had not been sealed or has resumed.
+                Err(MachineError::Refused(_)) if part.mark() == Mark::Kept => {}
+                unsealed => drop(unsealed?),
+            }
+        }
+        machine.order(&Order::Abandon(id), COMMAND_BUDGET).await?;
+        part.end_blackout(Duration::ZERO);
+        self.refresh(&part.copy).await.map(drop)
+    }
+
+    async fn run(&self, part: &Part) -> Result<(), MachineError> {
+        if part.mark() != Mark::Ran {
+            self.reached(Step::Committed, part).await;
+        }
+        part.share_mark().await?;
+        part.copy.machine.order(&Order::Activate(part.id()), COMMAND_BUDGET).await?;
+        if let Some(inbound) = &part.inbound {
+            // An earlier daemon may have started it, so only the one that received it knows when.
+            part.trace.ran_at.get_or_init(Instant::now);
+            inbound.announce(Ok(Mark::Ran.into()));
+        }
+        self.refresh(&part.copy).await.map(drop)
+    }
+
+    /// Puts the last whole copy in a file, so that this host can be emptied.
+    async fn save(&self, part: &Part) {
+        let (mark, guest) = (part.mark(), &part.attempt().guest.name);
+        part.may_have_saved.store(true, Relaxed);
+        match self.rescue(&*part.copy.machine, &part.attempt().ticket).await {
+            Ok(snapshot) if part.replace(mark, Mark::Saved) => {
+                warn!(guest, snapshot = snapshot.id, "saved what may be a guest's last copy");
+                part.trace.note_saved(&snapshot.id);
+                if part.side() == Side::Source {
+                    part.end_blackout(Duration::ZERO);
+                }
+            }
+            Ok(_) => {}
+            Err(problem) => {
+                warn!(guest, %problem, "could not save a stopped copy, and keeps it");
+                sleep(SAVE_AGAIN_AFTER).await;
+            }
+        }
+    }
+}
+
+/// Returns when the rules want something other than `action`.
+async fn until_overtaken(part: &Part, action: Action) {
+    let mark = part.mark();
+    let is_overtaken = |part: &Part| {
+        let next = part.advance();
+        match action {
+            Action::Wait(_) => next != action || part.mark() != mark,
+            _ => discriminant(&next) != discriminant(&action),
+        }
+        .then_some(())
+    };
+    if let Action::Wait(Some(limit)) | Action::Run(Some(limit)) = action
+        && timeout_at(part.instant(limit), part.until(is_overtaken)).await.is_ok()
+    {
+        return;
+    }
+    part.until(is_overtaken).await;
+}

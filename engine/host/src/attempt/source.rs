@@ -1,0 +1,265 @@
+//! The source's pages, from the first until the destination has been told to go.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
+use stillpoint_handoff::{Mark, Side};
+use stillpoint_machine::MachineError;
+use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, Plan, spawn};
+use stillpoint_runstate::{Answer, Epoch, HoldKind, Order, Refusal, Tenure};
+use stillpoint_transfer::Outbound;
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use super::blackout::Blackout;
+use super::trace::Label;
+use super::{Failure, Part, Step};
+use crate::Host;
+
+const CLEAR_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// How many final pauses may be too slow before the attempt is given up.
+const FINAL_PAUSE_TRIES: u32 = 4;
+/// The share of the blackout limit after which a final pause is lifted, unless it is the last. A
+/// guest that is sealed later would likely overrun when nothing can be tried again.
+const SEAL_WITHIN: f64 = 0.75;
+
+/// The source's hold on a guest that is about to move. Dropping it lets captures queue again.
+struct FinalPause {
+    hold: Epoch,
+    began: Instant,
+    _no_captures: OwnedMutexGuard<()>,
+}
+
+/// How the ledger's clearance stands.
+#[derive(Default)]
+struct Clearance {
+    is_given: AtomicBool,
+    is_awaited: AtomicBool,
+}
+
+impl Host {
+    pub(crate) fn start_sending(&self, plan: Plan, mandate: Mandate) -> Result<()> {
+        let (guest, ticket) = (plan.attempt.guest.id, &plan.attempt.ticket);
+        let part = self.update(|registry| {
+            if registry.attempts.has_seen(ticket.attempt) {
+                return Ok(None);
+            }
+            let owner = registry.addressee(guest).cloned().filter(|copy| {
+                let generation = copy.state().map(|state| state.generation);
+                copy.has_right() && !copy.is_doomed() && generation == Some(ticket.generation)
+            });
+            let owner = owner.ok_or_else(|| {
+                Problem::new(
+                    Code::NotHere,
+                    format!("{} does not run the copy that the attempt names", self.config.name),
+                )
+            })?;
+            // Two copies would each take pages out of the other's dirty log.
+            let mut parts = registry.attempts.parts.values();
+            if parts.any(|part| part.side() == Side::Source && Arc::ptr_eq(&part.copy, &owner)) {
+                return Err(Problem::new(
+                    Code::AlreadyMigrating,
+                    "the source has not finished an earlier attempt",
+                ));
+            }
+            let label = Label::new(&plan.attempt, mandate.clone(), Side::Source, &owner);
+            let part = Part::new(self.make_mark(registry, label, Mark::Open)?, &owner, None);
+            Ok(Some(registry.attempts.begin(part)))
+        })?;
+        if let Some(part) = part {
+            let host = self.shared();
+            spawn(
+                async move { host.play(&part, host.send_pages(&part, &plan, mandate.peer)).await },
+            );
+        }
+        Ok(())
+    }
+
+    async fn send_pages(&self, part: &Part, plan: &Plan, to: Peer) {
+        let is_over = |mark| !matches!(mark, Mark::Open | Mark::Frozen | Mark::Given);
+        tokio::select! {
+            biased;
+            () = part.until_marked(is_over) => {}
+            sent = self.send_guest(part, plan, to) => {
+                if let Err(failure) = sent {
+                    part.fail(failure);
+                }
+            }
+        }
+    }
+
+    async fn send_guest(&self, part: &Part, plan: &Plan, to: Peer) -> Result<(), Failure> {
+        let deadline = Instant::now() + plan.time_left;
+        let machine = &part.copy.machine;
+        let mut outbound = Outbound::new(
+            self.config.link.clone(),
+            self.network.clone(),
+            machine.clone(),
+            to,
+            plan,
+            deadline,
+            part.trace.progress.clone(),
+        );
+        let clearance = Clearance::default();
+        let pause = tokio::select! {
+            biased;
+            pause = self.copy_until_paused(part, plan, &mut outbound, &clearance) => pause,
+            () = machine.gone() => Err(MachineError::Gone.into()),
+            () = sleep_until(deadline) => Err(Failure::Deadline),
+        };
+        let pause = pause.map_err(|failure| match failure {
+            Failure::Deadline | Failure::Transfer(_) if clearance.is_awaited.load(Relaxed) => {
+                Failure::NoLedger
+            }
+            failure => failure,
+        })?;
+        let limit = deadline.min(pause.began + plan.max_blackout);
+        self.switch_over(part, &mut outbound, pause, limit).await
+    }
+
+    /// Returns with the guest held, and all of its memory on the destination.
+    ///
+    /// Ends because each turn uses one of the tries, and the caller stops it at the deadline.
+    async fn copy_until_paused(
+        &self,
+        part: &Part,
+        plan: &Plan,
+        outbound: &mut Outbound,
+        clearance: &Clearance,
+    ) -> Result<FinalPause, Failure> {
+        let begin = Order::Begin(plan.attempt.ticket.clone());
+        let begin = part.copy.machine.order(&begin, COMMAND_BUDGET);
+        tokio::try_join!(biased; begin, part.share_mark(), self.refresh(&part.copy))?;
+        self.reached(Step::Copying, part).await;
+        let mut tries_left = FINAL_PAUSE_TRIES;
+        loop {
+            let no_captures = outbound.converge(self.clear_the_way(part, clearance)).await??;
+            tries_left -= 1;
+            let is_last = tries_left == 0;
+            let limit = plan.max_blackout.mul_f64(if is_last { 1.0 } else { SEAL_WITHIN });
+            let blackout = Blackout::begin(plan.max_blackout, &mut part.trace.progress.lock());
+            *part.blackout.lock() = Some(blackout);
+            let pause = match take_final_pause(part, limit, no_captures).await {
+                Err(MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent)
+                    if !is_last =>
+                {
+                    lift_final_pause(part).await?;
+                    continue;
+                }
+                pause => pause?,
+            };
+            let mut last_pages = pin!(async {
+                self.reached(Step::FinalPause, part).await;
+                outbound.send_last_pages().await
+            });
+            if let Ok(sent) = timeout_at(pause.began + limit, &mut last_pages).await {
+                part.lap();
+                return Ok(sent.map(|()| pause)?);
+            }
+            drop(pause);
+            if is_last {
+                return Err(Failure::Overrun(plan.max_blackout));
+            }
+            lift_final_pause(part).await?;
+            // They are now just one more round.
+            last_pages.await?;
+        }
+    }
+
+    /// Waits for the ledger's clearance, and then for running captures to end.
+    async fn clear_the_way(
+        &self,
+        part: &Part,
+        clearance: &Clearance,
+    ) -> Result<OwnedMutexGuard<()>> {
+        while !clearance.is_given.load(Relaxed) {
+            clearance.is_awaited.store(true, Relaxed);
+            match self.uplink.call(|to| Box::pin(to.clear(part.attempt().clone()))).await {
+                Ok(()) => clearance.is_given.store(true, Relaxed),
+                Err(problem) if problem.retryable => sleep(CLEAR_AGAIN_AFTER).await,
+                Err(problem) => return Err(problem),
+            }
+        }
+        clearance.is_awaited.store(false, Relaxed);
+        Ok(part.copy.capturing.clone().lock_owned().await)
+    }
+
+    /// Goes on if the guest's process dies meanwhile, since the destination can then still have it.
+    async fn switch_over(
+        &self,
+        part: &Part,
+        outbound: &mut Outbound,
+        pause: FinalPause,
+        limit: Instant,
+    ) -> Result<(), Failure> {
+        let seal = async {
+            let _sealing = part.copy.sealing.lock().await;
+            let saved = part.copy.machine.seal(part.id(), pause.hold, outbound.cursor()).await?;
+            self.set_tenure(&part.copy, Tenure::Sealed(part.attempt().ticket.clone()));
+            Ok::<_, MachineError>(saved)
+        };
+        let overrun = |_| Failure::Overrun(limit - pause.began);
+        let saved = timeout_at(limit, seal).await.map_err(overrun)??;
+        part.lap();
+        part.give_by(limit);
+        {
+            let mut progress = part.trace.progress.lock();
+            progress.phase = Phase::SwitchingOver;
+            progress.source_checksum = Some(checksum_text(saved.checksum));
+        }
+        self.reached(Step::Sealed, part).await;
+        outbound.hand_over(&saved).await?;
+        part.trace.progress.lock().destination_checksum = Some(checksum_text(saved.checksum));
+        part.hear(Mark::Ready.into(), None);
+
+        let word = self.statement(&part.trace).word;
+        if word.mark != Mark::Given && !word.died_stopped() {
+            return Ok(());
+        }
+        self.reached(Step::Given, part).await;
+        let go = async {
+            part.hear(outbound.go(word).await?, None);
+            Ok::<_, Failure>(())
+        };
+        let ask = async {
+            self.ask_peer_in_doubt(part).await;
+            std::future::pending().await
+        };
+        tokio::select! { biased; gone = go => gone, never = ask => never }
+    }
+}
+
+async fn take_final_pause(
+    part: &Part,
+    limit: Duration,
+    no_captures: OwnedMutexGuard<()>,
+) -> Result<FinalPause, MachineError> {
+    let (began, order) = (Instant::now(), Order::HoldForMigration(part.id()));
+    let answer = part.copy.machine.order(&order, limit.min(COMMAND_BUDGET)).await?;
+    let Answer::Held { epoch: hold, .. } = answer else {
+        return Err(MachineError::Failed("the guest took no hold".into()));
+    };
+    part.lap();
+    part.trace.progress.lock().phase = Phase::FinalPause;
+    Ok(FinalPause { hold, began, _no_captures: no_captures })
+}
+
+/// Ends a final pause that has not been sealed, even one whose answer never came. The copy goes on.
+async fn lift_final_pause(part: &Part) -> Result<(), MachineError> {
+    let machine = &part.copy.machine;
+    let status =
+        timeout(COMMAND_BUDGET, machine.status()).await.or(Err(MachineError::Silent))??;
+    if let Some(hold) = status.state.hold_of(HoldKind::Migration) {
+        match machine.order(&Order::Release(hold.epoch), COMMAND_BUDGET).await {
+            Ok(_) | Err(MachineError::Refused(Refusal::HoldLapsed(_) | Refusal::StaleEpoch(_))) => {
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    part.end_blackout(Duration::ZERO);
+    part.trace.progress.lock().phase = Phase::Copying;
+    Ok(())
+}

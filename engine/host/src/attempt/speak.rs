@@ -1,0 +1,163 @@
+//! Says this host's word to the other host and to the controllers, and answers theirs.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Progress, Result};
+use stillpoint_handoff::part::{self as rules, Condition};
+use stillpoint_handoff::{AttemptId, Mark, Side};
+use stillpoint_protocol::{Attempt, PeerClient, Report, Statement, spawn};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Part;
+use super::trace::Trace;
+use crate::Host;
+
+const PEER_BUDGET: Duration = Duration::from_millis(700);
+
+/// The page stream is the quick way between the hosts. The others are tried if it takes this long.
+const ASK_AFTER: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// An ordinary part ends sooner, and costs the ledger one write.
+const REPORT_AFTER: Duration = Duration::from_millis(50);
+
+/// Calls `ask` for ever, less and less often.
+async fn keep_asking<F: Future<Output = ()>>(ask: impl Fn() -> F) {
+    let mut pause = ASK_AFTER / 2;
+    loop {
+        ask().await;
+        sleep(pause).await;
+        pause = LONGEST_PAUSE.min(pause * 2);
+    }
+}
+
+impl Host {
+    /// Asks the other host for as long as this one waits for it.
+    pub(super) async fn ask_peer_in_doubt(&self, part: &Part) {
+        let is_in_doubt = |part: &Part| {
+            rules::Part::depends_on_peer(part.mark()) && part.condition() != Condition::Gone
+        };
+        if is_in_doubt(part) {
+            self.ask_peer_until(part, |part| !is_in_doubt(part)).await;
+        }
+    }
+
+    /// Asks directly and through a controller.
+    pub(super) async fn ask_peer_until(&self, part: &Part, is_enough: impl Fn(&Part) -> bool) {
+        let hear = |answer: Result<Report>| {
+            if let Ok(Report { statement, .. }) = answer {
+                part.hear(statement.word, statement.running_for);
+            }
+        };
+        let directly = keep_asking(|| async {
+            let Some(peer) = &part.trace.label.peer else { return };
+            let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
+            let answer = to.exchange(part.attempt().clone(), self.statement(&part.trace)).await;
+            // The ledger may know what that host has lost, so this counts only from a controller.
+            if !answer.as_ref().is_ok_and(|it| it.statement.word.mark == Mark::NoTrace) {
+                hear(answer);
+            }
+        });
+        let through_a_controller = keep_asking(|| async {
+            let relay = self
+                .uplink
+                .call(|to| Box::pin(to.relay(part.attempt().clone(), self.statement(&part.trace))));
+            hear(relay.await);
+        });
+        let ask = async {
+            if part.side() == Side::Source {
+                sleep(ASK_AFTER).await;
+            }
+            tokio::join!(biased; directly, through_a_controller);
+        };
+        tokio::select! {
+            biased;
+            () = part.until(|part| is_enough(part).then_some(())) => {}
+            () = ask => {}
+        }
+    }
+
+    /// Tells the controllers each mark at which a part stays, so that an outcome waits for neither
+    /// a silent host nor a frozen process.
+    pub(super) async fn report_delays(&self, part: &Part) {
+        let mut told = Mark::Open;
+        while !told.is_final() {
+            let is_news = |mark: Mark| mark != told && (mark.is_in_doubt() || mark.is_final());
+            part.until_marked(is_news).await;
+            sleep(REPORT_AFTER).await;
+            told = self.report_until_recorded(&part.trace).await;
+        }
+        pending().await
+    }
+
+    pub(super) fn report_in_background(&self, trace: Arc<Trace>) {
+        let host = self.shared();
+        spawn(async move {
+            host.report_until_recorded(&trace).await;
+            host.forget_settled().await;
+        });
+    }
+
+    /// Ends when a controller has recorded this host's word, or refuses it for good.
+    async fn report_until_recorded(&self, trace: &Trace) -> Mark {
+        let label = &trace.label;
+        loop {
+            let report = self.report_of(trace);
+            let recorded = self.uplink.call(|to| {
+                Box::pin(to.report(label.attempt.clone(), label.signed.clone(), report.clone()))
+            });
+            match recorded.await {
+                Err(problem) if problem.retryable => sleep(LONGEST_PAUSE).await,
+                _ => return report.statement.word.mark,
+            }
+        }
+    }
+
+    /// Takes in the other host's word, and gives this one's. It waits while a process that may be
+    /// concerned is starting or has not answered.
+    pub(crate) async fn answer(
+        &self,
+        attempt: &Attempt,
+        side: Side,
+        heard: Option<Statement>,
+        call_off: bool,
+        deadline: Instant,
+    ) -> Result<Report> {
+        if side.host(&attempt.ticket) != self.config.name {
+            return Err(Problem::invalid(format!("{} is not that side", self.config.name)));
+        }
+        let unsure =
+            |_| Problem::unreachable(format!("a process on {} is silent", self.config.name));
+        let found = timeout_at(deadline, self.look_for_trace(attempt, side, call_off)).await;
+        let trace = match found.map_err(unsure)?? {
+            Ok(trace) => trace,
+            Err(mark) => {
+                let is_new = mark == Mark::NoTrace;
+                let is_sure = is_new && !self.registry.lock().attempts.may_have_forgotten();
+                let never_began_in = is_sure.then_some(self.boot);
+                return Ok(Report { never_began_in, ..Report::finished(mark) });
+            }
+        };
+        if trace.label.attempt.ticket != attempt.ticket {
+            return Err(Problem::new(Code::Forbidden, "this host knows that attempt otherwise"));
+        }
+        let part = self.registry.lock().attempts.parts.get(&attempt.ticket.attempt).cloned();
+        if let Some(part) = part {
+            heard.into_iter().for_each(|heard| part.hear(heard.word, heard.running_for));
+            if call_off {
+                part.call_off();
+            }
+        }
+        Ok(self.report_of(&trace))
+    }
+
+    pub(crate) fn progress_of(&self, attempt: AttemptId) -> Result<Progress> {
+        let trace = self.registry.lock().attempts.traces.get(&attempt).cloned();
+        trace.and_then(|trace| trace.figures()).ok_or_else(|| {
+            let detail = format!("{} has no figures of that attempt", self.config.name);
+            Problem::new(Code::NotFound, detail)
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! One guest process, and what the daemon last heard from it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use stillpoint_handoff::AttemptId;
+use stillpoint_machine::{Machine, Result, Shape};
+use stillpoint_protocol::{CopyReport, GuestFacts, Role};
+use stillpoint_runstate::{State, Tenure};
+
+use crate::Host;
+
+pub struct GuestCopy {
+    pub machine: Arc<dyn Machine>,
+    /// None until an adopted process first answers. Only its tenure and generation are kept current.
+    state: Mutex<Option<State>>,
+    /// Held from a seal until `state` shows it.
+    pub sealing: tokio::sync::Mutex<()>,
+    /// Its guest is being deleted, so it begins no attempt.
+    pub is_doomed: AtomicBool,
+    /// Queues snapshots, checksums and the final pause, which exclude each other.
+    pub capturing: Arc<tokio::sync::Mutex<()>>,
+    /// Set once this copy is known to have been replaced by one on another host.
+    pub moved_to: Mutex<Option<String>>,
+}
+
+impl GuestCopy {
+    pub fn new(machine: Arc<dyn Machine>, state: Option<State>) -> Arc<Self> {
+        Arc::new(Self {
+            machine,
+            state: Mutex::new(state),
+            sealing: Default::default(),
+            is_doomed: Default::default(),
+            capturing: Default::default(),
+            moved_to: Default::default(),
+        })
+    }
+
+    pub fn state(&self) -> Option<State> {
+        self.state.lock().clone()
+    }
+
+    pub fn has_right(&self) -> bool {
+        self.state.lock().as_ref().is_some_and(|state| state.tenure.has_right())
+    }
+
+    /// The attempt for which it was last seen sealed.
+    pub fn seal(&self) -> Option<AttemptId> {
+        match &self.state.lock().as_ref()?.tenure {
+            Tenure::Sealed(ticket) => Some(ticket.attempt),
+            _ => None,
+        }
+    }
+
+    pub fn is_doomed(&self) -> bool {
+        self.is_doomed.load(Relaxed)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.state.lock().as_ref().is_some_and(|state| state.tenure == Tenure::Ended)
+    }
+
+    /// How likely this copy is to be the one that takes commands. None if it cannot be.
+    pub fn rank(&self) -> Option<u8> {
+        match self.state.lock().as_ref().map(|state| &state.tenure) {
+            Some(Tenure::Owner | Tenure::Leaving(_)) => Some(3),
+            None => Some(2),
+            Some(Tenure::Arrived(_)) => Some(1),
+            Some(Tenure::Sealed(_)) if self.moved_to.lock().is_none() => Some(0),
+            Some(_) => None,
+        }
+    }
+
+    pub fn report(&self) -> CopyReport {
+        let state = self.state.lock();
+        let role = match state.as_ref().map(|state| &state.tenure) {
+            Some(Tenure::Owner) => Role::Owner(None),
+            Some(Tenure::Leaving(ticket)) => Role::Owner(Some(ticket.clone())),
+            Some(Tenure::Sealed(ticket)) => Role::Sealed(ticket.clone()),
+            Some(Tenure::Incoming(ticket) | Tenure::Arrived(ticket)) => {
+                Role::Incoming(ticket.clone())
+            }
+            // An ended copy is still a process, and proves nothing about its guest.
+            Some(Tenure::Ended) | None => Role::Unknown,
+        };
+        let generation = state.as_ref().map_or(0, |state| state.generation);
+        CopyReport { guest: facts_of(self.machine.shape()), generation, role }
+    }
+}
+
+pub fn facts_of(shape: &Shape) -> GuestFacts {
+    let Shape { id, name, vcpus, memory_bytes } = shape.clone();
+    GuestFacts { id, name, vcpus, memory_bytes }
+}
+
+pub fn shape_of(facts: &GuestFacts) -> Shape {
+    let GuestFacts { id, name, vcpus, memory_bytes } = facts.clone();
+    Shape { id, name, vcpus, memory_bytes }
+}
+
+impl Host {
+    /// Asks the process for its state. It waits for as long as the process is frozen.
+    pub(crate) async fn refresh(&self, copy: &GuestCopy) -> Result<State> {
+        let state = copy.machine.status().await?.state;
+        self.update(|_| {
+            // This answer may have crossed a later one.
+            let known = &mut *copy.state.lock();
+            if known.as_ref().is_none_or(|it| it.tenure != Tenure::Ended && it.epoch <= state.epoch)
+            {
+                *known = Some(state.clone());
+            }
+        });
+        Ok(state)
+    }
+
+    /// Notes a change that the process has confirmed.
+    pub(crate) fn set_tenure(&self, copy: &GuestCopy, tenure: Tenure) {
+        self.update(|_| {
+            if let Some(state) = copy.state.lock().as_mut() {
+                state.tenure = tenure;
+            }
+        });
+    }
+}

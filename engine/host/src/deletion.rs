@@ -1,0 +1,101 @@
+//! Deletes a guest, so that no single fault makes it look lost.
+//!
+//! The ended process is the first witness of a deletion. It is kept, and the caller waits, until
+//! the ledger or this host's disk is another.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::future::OptionFuture;
+use stillpoint_api::{Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_machine::MachineError;
+use stillpoint_protocol::spawn;
+use stillpoint_runstate::{Order, Refusal, Tenure};
+use tokio::time::{Instant, timeout, timeout_at};
+use tracing::info;
+
+use crate::Host;
+use crate::copy::{GuestCopy, facts_of};
+use crate::registry::Registry;
+
+/// How long a delete waits for a guest process to agree, before it ends it all the same.
+const GUEST_PATIENCE: Duration = Duration::from_millis(500);
+
+/// The ledger outlasts this host, so the disk alone will do only after this long.
+const LEDGER_PATIENCE: Duration = Duration::from_millis(400);
+
+impl Host {
+    pub(crate) async fn delete_guest(&self, guest: GuestId, deadline: Instant) -> Result<()> {
+        if self.registry.lock().notes.departed.get(&guest) != Some(&None) {
+            // In a task, since the process may end after the caller has given up.
+            let end = async |copy| spawn(self.shared().end(copy)).await;
+            let ended = |copy| async { end(copy).await.unwrap_or(Err(MachineError::Silent)) };
+            self.at_owner(guest, deadline, ended).await?;
+        }
+        let has_ended = |registry: &Registry| {
+            (!registry.copies_of(guest).iter().any(|copy| copy.is_doomed() || copy.has_ended()))
+                .then_some(())
+        };
+        let done = async {
+            tokio::join!(biased; self.until_deletion_is_recorded(guest), self.until(has_ended))
+        };
+        timeout_at(deadline, done).await.map(drop).map_err(|_| {
+            Problem::unreachable(format!(
+                "the guest has ended, but neither the ledger nor the disk of {} has recorded that",
+                self.config.name
+            ))
+        })
+    }
+
+    async fn end(self: Arc<Self>, copy: Arc<GuestCopy>) -> Result<(), MachineError> {
+        // Nothing is handed over from here on, so even a frozen owner can be ended.
+        {
+            let registry = self.registry.lock();
+            let may_own = copy.has_right() || copy.state().is_none();
+            if !(registry.attempts.keep(&copy) && may_own) {
+                return Err(Refusal::SwitchingOver.into());
+            }
+            copy.is_doomed.store(true, Relaxed);
+        }
+        let agreed = timeout(GUEST_PATIENCE, async {
+            if let Some(ticket) = self.refresh(&copy).await?.tenure.ticket() {
+                copy.machine.order(&Order::Abandon(ticket.attempt), GUEST_PATIENCE).await?;
+            }
+            copy.machine.order(&Order::Delete, GUEST_PATIENCE).await
+        });
+        let is_silent = match agreed.await.unwrap_or(Err(MachineError::Silent)) {
+            Ok(_) | Err(MachineError::Refused(Refusal::Ended)) => false,
+            Err(MachineError::Silent) => true,
+            Err(error) => {
+                copy.is_doomed.store(false, Relaxed);
+                return Err(error);
+            }
+        };
+        // A silent one could wake with its right, so it is killed first and is no witness.
+        let kill = OptionFuture::from(is_silent.then(|| copy.machine.destroy()));
+        let note = async {
+            // In this order, so that no inventory has the guest both deleted and running.
+            self.set_tenure(&copy, Tenure::Ended);
+            self.note_deletion(&copy);
+        };
+        tokio::join!(biased; kill, note);
+        spawn(async move { self.discard(&copy).await });
+        Ok(())
+    }
+
+    pub(crate) fn note_deletion(&self, copy: &GuestCopy) {
+        info!(guest = copy.machine.shape().name, "deleted");
+        self.note(|notes| notes.add_deletion(facts_of(copy.machine.shape())));
+        self.beat_now.notify_one();
+    }
+
+    /// Returns at once for a guest that was not deleted here.
+    pub(crate) async fn until_deletion_is_recorded(&self, guest: GuestId) {
+        let in_ledger = |registry: &Registry| !registry.notes.deleted.contains(&guest);
+        let on_disk = |registry: &Registry| registry.stored_notes.deleted.contains(&guest);
+        let _ = timeout(LEDGER_PATIENCE, self.until(|it| in_ledger(it).then_some(()))).await;
+        self.until(|it| (in_ledger(it) || on_disk(it)).then_some(())).await;
+    }
+}

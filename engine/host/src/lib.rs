@@ -1,0 +1,147 @@
+//! The host daemon: it starts and adopts guests, serves their commands and moves them.
+//!
+//! The guest processes hold the truth. The daemon keeps only what it can ask them again, so it may
+//! be killed at any point, and come back with any disk.
+
+mod attempt;
+mod capture;
+mod commands;
+mod copy;
+mod deletion;
+mod describe;
+mod disk;
+mod heartbeat;
+mod lifecycle;
+mod notes;
+mod platform;
+mod recent;
+mod record;
+mod registry;
+mod service;
+mod snapshots;
+mod uplink;
+mod withdrawals;
+
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+
+pub use attempt::{Step, StepHook};
+pub use disk::{Disk, FileDisk, NewFile};
+use parking_lot::Mutex;
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_machine::{Hypervisor, MachineError};
+use stillpoint_protocol::{Courier, Entropy, HostFacts, Network, spawn};
+use stillpoint_transfer::Link;
+use tokio::sync::Notify;
+
+pub use crate::platform::Platform;
+use crate::registry::Registry;
+use crate::snapshots::SnapshotStore;
+pub use crate::uplink::Uplink;
+
+pub struct HostConfig {
+    pub name: String,
+    pub facts: HostFacts,
+    /// Where to find a first controller, as `HOST:PORT`. It names the others.
+    pub controllers: Vec<String>,
+    pub link: Arc<Link>,
+    pub steps: Option<Arc<dyn StepHook>>,
+    /// None where no real machine limits the host.
+    pub platform: Option<Arc<dyn Platform>>,
+}
+
+pub struct Host {
+    this: Weak<Host>,
+    config: HostConfig,
+    /// Tells this run of the daemon from every other.
+    boot: u64,
+    network: Arc<dyn Network>,
+    hypervisor: Arc<dyn Hypervisor>,
+    disk: Arc<dyn Disk>,
+    entropy: Arc<Entropy>,
+    uplink: Uplink,
+    courier: Courier,
+    snapshots: SnapshotStore,
+    registry: Mutex<Registry>,
+    /// Wakes everything that waits for the registry, a copy or a part in an attempt to change.
+    changed: Notify,
+    oldest_hold: Mutex<Option<stillpoint_api::OldestHold>>,
+    beat_now: Notify,
+    notes_changed: Notify,
+}
+
+impl Host {
+    /// Adopts the guests that an earlier daemon left, and starts to send heartbeats.
+    pub async fn start(
+        config: HostConfig,
+        network: Arc<dyn Network>,
+        hypervisor: Arc<dyn Hypervisor>,
+        disk: Arc<dyn Disk>,
+        entropy: Arc<Entropy>,
+    ) -> Result<Arc<Self>> {
+        stillpoint_api::check_name("host", &config.name)?;
+        let notes = notes::load(&*disk).await?;
+        let snapshots = SnapshotStore::new(disk.clone());
+        let marks = hypervisor.marks().map_err(problem_of)?;
+        let adopted = hypervisor.adopt().await.map_err(problem_of)?;
+        let host = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            boot: entropy.draw(),
+            uplink: Uplink::new(network.clone(), config.controllers.clone()),
+            courier: Courier::new(entropy.clone()),
+            registry: Mutex::new(Registry::new(notes)),
+            changed: Notify::new(),
+            oldest_hold: Mutex::default(),
+            beat_now: Notify::new(),
+            notes_changed: Notify::new(),
+            config,
+            network,
+            hypervisor,
+            disk,
+            entropy,
+            snapshots,
+        });
+        host.follow_link_setting();
+        host.adopt(adopted, marks)?;
+        spawn(host.clone().keep_notes());
+        spawn(host.clone().resume_withdrawals());
+        spawn(host.clone().watch_rescues());
+        spawn(host.clone().beat());
+        Ok(host)
+    }
+
+    fn shared(&self) -> Arc<Self> {
+        self.this.upgrade().expect("a host exists only inside its Arc")
+    }
+
+    /// Changes the registry, and wakes whoever waits for that.
+    fn update<T>(&self, change: impl FnOnce(&mut Registry) -> T) -> T {
+        let result = change(&mut self.registry.lock());
+        self.changed.notify_waiters();
+        result
+    }
+
+    /// Waits until `check` finds something. The caller sets the deadline.
+    async fn until<T>(&self, mut check: impl FnMut(&Registry) -> Option<T>) -> T {
+        loop {
+            let changed = pin!(self.changed.notified());
+            if let Some(found) = check(&self.registry.lock()) {
+                return found;
+            }
+            changed.await;
+        }
+    }
+}
+
+fn problem_of(error: MachineError) -> Problem {
+    match error {
+        MachineError::Refused(refusal) => refusal.into(),
+        MachineError::Silent => Problem::unreachable(error),
+        MachineError::Gone => Problem::new(Code::NotHere, error),
+        MachineError::NoRoom(_) => Problem::new(Code::NoCapacity, error),
+        MachineError::Invalid(_) => Problem::invalid(error),
+        MachineError::Mismatch { .. } | MachineError::Failed(_) | MachineError::Unsupported(_) => {
+            Problem::new(Code::Failed, error)
+        }
+    }
+}

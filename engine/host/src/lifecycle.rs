@@ -1,0 +1,165 @@
+//! Starting, adopting and ending guest processes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_handoff::copy::was_deleted;
+use stillpoint_machine::{Machine, MachineError, Origin, Start, StoredMark};
+use stillpoint_protocol::{CopyReport, GuestFacts, Role, spawn};
+use stillpoint_runstate::Tenure;
+use tokio::time::sleep;
+use tracing::warn;
+
+use crate::copy::{GuestCopy, shape_of};
+use crate::registry::Registry;
+use crate::{Host, problem_of};
+
+impl Host {
+    /// Starts a new guest, or waits for the one that an earlier call with this id started.
+    pub(crate) async fn create_guest(
+        &self,
+        id: GuestId,
+        mut guest: NewGuest,
+        first_epoch: u64,
+    ) -> Result<()> {
+        // The controller has refused misspelt keys, so these are a later release's.
+        guest.unknown.clear();
+        guest.check()?;
+        let start = match guest.state {
+            Some(GuestState::Paused) => Start::Paused,
+            Some(GuestState::Suspended) => Start::Suspended,
+            _ => Start::Running,
+        };
+        let origin = match &guest.snapshot {
+            Some(snapshot) => Origin::Snapshot {
+                path: self.snapshots.get(snapshot).await?.path,
+                start,
+                first_epoch,
+            },
+            None => Origin::New {
+                workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
+                start,
+                first_epoch,
+            },
+        };
+        let facts =
+            GuestFacts { id, name: guest.name, vcpus: guest.vcpus, memory_bytes: guest.memory.0 };
+        let launch = CopyReport { guest: facts, generation: 0, role: Role::Starting };
+        let is_repeat = self.update(|registry| {
+            let known = registry.created.get(&id).is_some()
+                || registry.is_launching(id)
+                || !registry.copies_of(id).is_empty()
+                || registry.notes.departed.get(&id).is_some();
+            if !known {
+                // Even if it is refused, since the controller then creates the guest elsewhere.
+                registry.created.insert(id, ());
+                self.reserve(registry, &launch)?;
+            }
+            Ok::<_, Problem>(known)
+        })?;
+        if is_repeat {
+            self.until(|registry| (!registry.is_launching(id)).then_some(())).await;
+        } else {
+            self.launch(&launch, origin, |_, _| ()).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn reserve(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
+        self.check_fit()?;
+        let capacity = self.config.facts.memory_bytes;
+        registry.check_room(&self.config.name, capacity, launch.guest.memory_bytes)?;
+        registry.launching.push(launch.clone());
+        Ok(())
+    }
+
+    /// Turns a reservation into a process. `enrol` runs at the instant at which the copy appears.
+    pub(crate) async fn launch<T>(
+        &self,
+        launch: &CopyReport,
+        origin: Origin,
+        enrol: impl FnOnce(&mut Registry, &Arc<GuestCopy>) -> T,
+    ) -> Result<T> {
+        let started = async {
+            let machine = self.hypervisor.launch(&shape_of(&launch.guest), origin).await?;
+            match machine.status().await {
+                Ok(status) => Ok(GuestCopy::new(machine, Some(status.state))),
+                Err(error) => {
+                    machine.destroy().await;
+                    Err(error)
+                }
+            }
+        };
+        let started = started.await;
+        self.update(|registry| {
+            registry
+                .launching
+                .retain(|other| (&other.guest, &other.role) != (&launch.guest, &launch.role));
+            let copy = started.map_err(|error| match error {
+                MachineError::Invalid(_) | MachineError::NoRoom(_) => problem_of(error),
+                _ => {
+                    Problem::new(Code::Failed, format!("the guest process did not start: {error}"))
+                }
+            })?;
+            registry.add(copy.clone());
+            spawn(self.shared().mourn(copy.clone()));
+            Ok(enrol(registry, &copy))
+        })
+    }
+
+    /// Takes over what an earlier daemon left.
+    pub(crate) fn adopt(
+        &self,
+        machines: Vec<Arc<dyn Machine>>,
+        marks: Vec<Arc<dyn StoredMark>>,
+    ) -> Result<()> {
+        let copies: Vec<_> = machines.into_iter().map(|it| GuestCopy::new(it, None)).collect();
+        self.update(|registry| copies.iter().for_each(|copy| registry.add(copy.clone())));
+        self.adopt_marks(marks)?;
+        for copy in copies {
+            spawn(self.shared().mourn(copy.clone()));
+            spawn(self.shared().resume_care(copy));
+        }
+        Ok(())
+    }
+
+    /// Finishes whatever the last daemon had under way with this copy.
+    async fn resume_care(self: Arc<Self>, copy: Arc<GuestCopy>) {
+        let state = loop {
+            let adopted = match self.refresh(&copy).await {
+                Ok(state) => self.adopt_unmarked(&copy, &state).map(|()| state),
+                Err(MachineError::Gone) => return,
+                Err(error) => Err(problem_of(error)),
+            };
+            match adopted {
+                Ok(state) => break state,
+                Err(error) => warn!(guest = copy.machine.shape().name, %error, "could not adopt"),
+            }
+            sleep(Duration::from_secs(1)).await;
+        };
+        self.beat_now.notify_one();
+        if state.tenure == Tenure::Ended {
+            if was_deleted(&state) {
+                self.note_deletion(&copy);
+            }
+            self.discard(&copy).await;
+        }
+    }
+
+    async fn mourn(self: Arc<Self>, copy: Arc<GuestCopy>) {
+        copy.machine.gone().await;
+        if copy.has_right() {
+            warn!(guest = copy.machine.shape().name, "the guest's process has died");
+            self.beat_now.notify_one();
+        }
+        self.update(|registry| registry.remove(&copy));
+    }
+
+    pub(crate) async fn discard(&self, copy: &Arc<GuestCopy>) {
+        self.until_deletion_is_recorded(copy.machine.shape().id).await;
+        copy.machine.destroy().await;
+        self.update(|registry| registry.remove(copy));
+    }
+}

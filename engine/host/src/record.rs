@@ -1,0 +1,76 @@
+//! This host's part of the signed record.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Problem, Result};
+use stillpoint_protocol::record::{Holdings, Offer};
+use tokio::time::timeout;
+
+use crate::Host;
+use crate::notes::Notes;
+
+const DISK_PATIENCE: Duration = Duration::from_millis(900);
+
+/// What 0.2 kept in the record's place. It counts until the host has a signed entry of its own.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Standing {
+    cordoned: bool,
+    memo: serde_json::Value,
+}
+
+impl Notes {
+    /// Why the host takes no guests. One that has lost its notes may have been cordoned.
+    pub fn cordon(&self, host: &str) -> Option<&'static str> {
+        match self.record.is_cordoned(host).or(self.standing.as_ref().map(|old| old.cordoned)) {
+            Some(true) => Some("is cordoned"),
+            Some(false) => None,
+            None => Some("has not yet been told whether it is cordoned"),
+        }
+    }
+
+    pub fn is_revoked(&self, token_id: &str) -> bool {
+        self.record.is_revoked(token_id) || self.revoked.contains(token_id)
+    }
+
+    fn exchange(&mut self, host: &str, offer: Offer) -> Holdings {
+        let mut holdings = self.record.exchange(host, offer);
+        self.standing.take_if(|_| self.record.is_cordoned(host).is_some());
+        let cordoned = self.standing.as_ref().filter(|old| old.cordoned);
+        holdings.unsigned_mark = cordoned.map(|old| old.memo["marks"][host].clone());
+        holdings
+    }
+}
+
+impl Host {
+    pub(crate) fn follow_link_setting(&self) {
+        // Under the lock, so that of two changes the later one stands.
+        let registry = self.registry.lock();
+        self.config.link.set_limit(match registry.notes.record.link(&self.config.name) {
+            Some(limit) => limit.0.map(|rate| rate.0),
+            None => self.config.facts.link_bytes_s,
+        });
+    }
+
+    pub(crate) async fn exchange_record(&self, offer: Offer) -> Result<Holdings> {
+        let (name, durably) = (&self.config.name, offer.durably);
+        let (holdings, edition, is_stored) = self.update(|registry| {
+            let notes = &mut registry.notes;
+            let before = notes.record.digests(name);
+            let holdings = notes.exchange(name, offer);
+            notes.edition += u64::from(holdings.digests != before);
+            (holdings, notes.edition, registry.stored_notes.edition == notes.edition)
+        });
+        self.follow_link_setting();
+        if !is_stored {
+            self.notes_changed.notify_one();
+        }
+        if durably {
+            let stored = self.until(|it| (it.stored_notes.edition >= edition).then_some(()));
+            let late = |_| Problem::unreachable(format!("{name} cannot write its notes"));
+            timeout(DISK_PATIENCE, stored).await.map_err(late)?;
+        }
+        Ok(holdings)
+    }
+}

@@ -1,0 +1,95 @@
+//! What is on this host.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stillpoint_api::{Code, Problem, Size};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::CopyReport;
+
+use crate::attempt::Attempts;
+use crate::copy::GuestCopy;
+use crate::notes::Notes;
+use crate::recent::Recent;
+
+#[derive(Default)]
+pub struct Registry {
+    /// A guest has several copies here if it comes back while its old one is still kept.
+    copies: BTreeMap<GuestId, Vec<Arc<GuestCopy>>>,
+    /// Processes that are being started.
+    pub launching: Vec<CopyReport>,
+    pub attempts: Attempts,
+    /// Guests that this daemon was asked to create. One that has died must not start afresh.
+    pub created: Recent<GuestId, ()>,
+    pub notes: Notes,
+    /// As this daemon last wrote them.
+    pub stored_notes: Notes,
+}
+
+impl Registry {
+    pub fn new(notes: Notes) -> Self {
+        Self { stored_notes: notes.clone(), notes, ..Self::default() }
+    }
+
+    pub fn add(&mut self, copy: Arc<GuestCopy>) {
+        self.copies.entry(copy.machine.shape().id).or_default().push(copy);
+    }
+
+    pub fn remove(&mut self, copy: &Arc<GuestCopy>) {
+        let guest = copy.machine.shape().id;
+        if let Some(copies) = self.copies.get_mut(&guest) {
+            copies.retain(|other| !Arc::ptr_eq(other, copy));
+            if copies.is_empty() {
+                self.copies.remove(&guest);
+            }
+        }
+    }
+
+    pub fn copies_of(&self, guest: GuestId) -> &[Arc<GuestCopy>] {
+        self.copies.get(&guest).map_or(&[], Vec::as_slice)
+    }
+
+    /// The copy to which a command for this guest goes.
+    pub fn addressee(&self, guest: GuestId) -> Option<&Arc<GuestCopy>> {
+        best(self.copies_of(guest).iter())
+    }
+
+    pub fn guest_named(&self, name: &str) -> Option<GuestId> {
+        let named = self.copies.values().flatten().filter(|copy| copy.machine.shape().name == name);
+        best(named).map(|copy| copy.machine.shape().id)
+    }
+
+    pub fn owners(&self) -> impl Iterator<Item = &Arc<GuestCopy>> {
+        self.copies.values().flatten().filter(|copy| copy.has_right())
+    }
+
+    pub fn is_launching(&self, guest: GuestId) -> bool {
+        self.launching.iter().any(|launch| launch.guest.id == guest)
+    }
+
+    /// Every process, and every one that is about to be.
+    pub fn reports(&self) -> impl Iterator<Item = CopyReport> {
+        let running = self.copies.values().flatten().map(|copy| copy.report());
+        running.chain(self.launching.iter().cloned())
+    }
+
+    /// The controllers count room too, but a ledger that has forgotten counts it wrong.
+    pub fn check_room(&self, host: &str, capacity: u64, wanted: u64) -> Result<(), Problem> {
+        if let Some(cordon) = self.notes.cordon(host) {
+            return Err(Problem::new(Code::NoCapacity, format!("{host} {cordon}")));
+        }
+        let free =
+            capacity.saturating_sub(self.reports().map(|copy| copy.guest.memory_bytes).sum());
+        if wanted > free {
+            let detail =
+                format!("{host} has {} free, and the guest needs {}", Size(free), Size(wanted));
+            return Err(Problem::new(Code::NoCapacity, detail));
+        }
+        Ok(())
+    }
+}
+
+fn best<'a>(copies: impl Iterator<Item = &'a Arc<GuestCopy>>) -> Option<&'a Arc<GuestCopy>> {
+    let ranked = copies.filter_map(|copy| Some((copy.rank()?, copy)));
+    ranked.max_by_key(|(rank, _)| *rank).map(|(_, copy)| copy)
+}

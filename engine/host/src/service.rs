@@ -1,0 +1,283 @@
+//! The calls that a host serves: to controllers, to other hosts, and to clients of its own API.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use stillpoint_api::{
+    Checksums, Code, Event, Guest, GuestCall, GuestReply, GuestService, HostStats, NewGuest,
+    Problem, Progress, Result, Snapshot,
+};
+use stillpoint_handoff::{AttemptId, GuestId, Side};
+use stillpoint_protocol::record::{Holdings, Offer};
+use stillpoint_protocol::{
+    Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, HostService, Identity, Inventory, Mandate,
+    PeerService, Plan, Prepared, Recovery, Report, SnapshotBatch, SnapshotTaken, SnapshotTry,
+    Statement, Stream, Traces, serve_host, serve_peer,
+};
+use stillpoint_runstate::{Answer, Request};
+use tokio::time::Instant;
+
+use crate::Host;
+
+/// How long a client of the host's own API may wait for a turn at capturing.
+const CAPTURE_BUDGET: Duration = Duration::from_secs(20);
+
+/// A little before the caller gives up, so that it gets an answer and not a timeout.
+fn deadline(context: &Context) -> Instant {
+    Instant::now() + context.budget.min(Duration::from_secs(3600)).mul_f64(0.9)
+}
+
+fn calling_host(context: &Context) -> Result<&str> {
+    match &context.from {
+        Identity::Host(name) => Ok(name),
+        Identity::Controller => Err(Problem::new(Code::Forbidden, "only a host makes this call")),
+    }
+}
+
+#[async_trait]
+impl Endpoint for Host {
+    async fn serve_call(&self, from: &Identity, request: Bytes, budget: Duration) -> Bytes {
+        let context = Context { from: from.clone(), budget };
+        match from {
+            Identity::Controller => serve_host(self, context, &request).await,
+            Identity::Host(_) => serve_peer(self, context, &request).await,
+        }
+    }
+
+    async fn serve_stream(&self, from: &Identity, stream: Box<dyn Stream>) {
+        self.receive_stream(from, stream).await;
+    }
+}
+
+impl Host {
+    async fn call_guest(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
+        let id = guest.parse().ok().or_else(|| self.registry.lock().guest_named(guest));
+        let id = id.ok_or_else(|| {
+            Problem::new(
+                Code::NotHere,
+                format!("no guest named {guest:?} is on {}", self.config.name),
+            )
+        })?;
+        let (soon, in_turn) = (Instant::now() + COMMAND_BUDGET, Instant::now() + CAPTURE_BUDGET);
+        Ok(match call {
+            GuestCall::Show => GuestReply::Guest(self.show_guest(id, soon).await?.into()),
+            GuestCall::Delete => self.delete_guest(id, soon).await.map(|()| GuestReply::Deleted)?,
+            GuestCall::Checksum => GuestReply::Checksums(self.sum_memory(id, in_turn).await?),
+            GuestCall::Meter { restart } => {
+                GuestReply::Meter(self.read_meter(id, restart, soon).await?)
+            }
+            GuestCall::History => GuestReply::History(self.guest_history(id, soon).await?),
+            GuestCall::Command(call) => {
+                let answer = self.courier.send(&self.shared(), id, call, soon).await?;
+                GuestReply::Answer { guest_id: id.to_string(), answer }
+            }
+            GuestCall::Snapshot { request_id, caller, max_hold } => {
+                let first = SnapshotTry { request_id, caller, max_hold, after: None };
+                GuestReply::Snapshot(self.snapshot_for_client(id, first, in_turn).await?)
+            }
+        })
+    }
+}
+
+#[async_trait]
+impl GuestService for Host {
+    async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
+        let GuestCall::Snapshot { request_id, .. } = &call else {
+            return self.call_guest(guest, call).await;
+        };
+        match self.call_guest(guest, call.clone()).await {
+            Err(left) if left.code == Code::NotHere => {
+                self.snapshot_for(guest, request_id).await?.map(GuestReply::Snapshot).ok_or(left)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn is_revoked(&self, token_id: &str) -> bool {
+        self.registry.lock().notes.is_revoked(token_id)
+    }
+}
+
+#[async_trait]
+impl PeerService for Host {
+    async fn claim_rescue(&self, context: Context, recovery: Recovery) -> Result<()> {
+        self.snapshots.claim(calling_host(&context)?, &recovery).await
+    }
+
+    async fn read_rescue(&self, context: Context, guest: GuestId, offset: u64) -> Result<Chunk> {
+        self.snapshots.read_lent(calling_host(&context)?, guest, offset).await
+    }
+
+    async fn use_up_rescue(&self, context: Context, recovery: Recovery) -> Result<()> {
+        self.snapshots.use_up(calling_host(&context)?, &recovery).await
+    }
+
+    async fn greet(&self, _: Context) -> Result<()> {
+        Ok(())
+    }
+
+    async fn exchange(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        heard: Statement,
+    ) -> Result<Report> {
+        let is_caller =
+            |side: &Side| context.from == Identity::Host(side.host(&attempt.ticket).into());
+        let stranger = || Problem::new(Code::Forbidden, "the caller has no part in this attempt");
+        let side = Side::BOTH.into_iter().find(is_caller).ok_or_else(stranger)?.other();
+        self.answer(&attempt, side, Some(heard), false, deadline(&context)).await
+    }
+}
+
+#[async_trait]
+impl HostService for Host {
+    async fn create(
+        &self,
+        _: Context,
+        id: GuestId,
+        guest: NewGuest,
+        first_epoch: u64,
+    ) -> Result<Guest> {
+        self.create_guest(id, guest, first_epoch).await?;
+        self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
+    }
+
+    async fn show(&self, context: Context, guest: GuestId) -> Result<Guest> {
+        self.show_guest(guest, deadline(&context)).await
+    }
+
+    async fn history(&self, context: Context, guest: GuestId) -> Result<Vec<Event>> {
+        self.guest_history(guest, deadline(&context)).await
+    }
+
+    async fn command(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
+        self.submit(guest, &request, deadline(&context)).await
+    }
+
+    async fn delete(&self, context: Context, guest: GuestId) -> Result<()> {
+        self.delete_guest(guest, deadline(&context)).await
+    }
+
+    async fn checksum(&self, context: Context, guest: GuestId) -> Result<Checksums> {
+        self.sum_memory(guest, deadline(&context)).await
+    }
+
+    async fn meter(
+        &self,
+        context: Context,
+        guest: GuestId,
+        restart: bool,
+    ) -> Result<serde_json::Value> {
+        self.read_meter(guest, restart, deadline(&context)).await
+    }
+
+    async fn take_snapshot(
+        &self,
+        context: Context,
+        guest: GuestId,
+        current: SnapshotTry,
+    ) -> Result<SnapshotTaken> {
+        self.snapshot_guest(guest, current, deadline(&context)).await
+    }
+
+    async fn snapshots(
+        &self,
+        _: Context,
+        after: Option<String>,
+        limit: u64,
+        guest: Option<String>,
+    ) -> Result<SnapshotBatch> {
+        self.snapshots.list(after.as_deref(), limit, guest.as_deref()).await
+    }
+
+    async fn snapshot(&self, _: Context, id: String) -> Result<Snapshot> {
+        self.snapshots.get(&id).await
+    }
+
+    async fn delete_snapshot(&self, _: Context, id: String) -> Result<()> {
+        self.snapshots.delete(&id).await
+    }
+
+    async fn traces(&self, _: Context, guest: GuestId) -> Result<Traces> {
+        self.traces_of(guest).await
+    }
+
+    async fn lend_rescue(&self, _: Context, recovery: Recovery) -> Result<()> {
+        self.snapshots.lend(recovery).await
+    }
+
+    async fn recover(&self, _: Context, recovery: Recovery) -> Result<Guest> {
+        self.recover_guest(&recovery).await?;
+        self.show_guest(recovery.rescue.guest.id, Instant::now() + COMMAND_BUDGET).await
+    }
+
+    async fn outdate_rescues(&self, _: Context, guest: GuestId, below: u64) -> Result<()> {
+        self.snapshots.outdate(guest, below, None).await
+    }
+
+    async fn prepare(
+        &self,
+        _: Context,
+        plan: Plan,
+        mandate: Mandate,
+        boot: u64,
+    ) -> Result<Prepared> {
+        self.make_room(plan, mandate, boot).await
+    }
+
+    async fn send(&self, _: Context, plan: Plan, mandate: Mandate) -> Result<()> {
+        self.start_sending(plan, mandate)
+    }
+
+    async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
+        self.progress_of(attempt)
+    }
+
+    async fn question(
+        &self,
+        context: Context,
+        attempt: Attempt,
+        side: Side,
+        heard: Option<Statement>,
+        call_off: bool,
+    ) -> Result<Report> {
+        self.answer(&attempt, side, heard, call_off, deadline(&context)).await
+    }
+
+    async fn inventory(
+        &self,
+        _: Context,
+        with_graves: bool,
+        barred: Vec<GuestId>,
+    ) -> Result<Inventory> {
+        barred.into_iter().for_each(|guest| self.registry.lock().created.insert(guest, ()));
+        self.snapshots.await_first_look().await;
+        Ok(self.take_inventory(with_graves))
+    }
+
+    async fn exchange(&self, _: Context, offer: Offer) -> Result<Holdings> {
+        self.exchange_record(offer).await
+    }
+
+    async fn forget_deleted(&self, _: Context, guests: Vec<GuestId>) -> Result<()> {
+        self.note(|notes| notes.deleted.retain(|guest| !guests.contains(guest)));
+        Ok(())
+    }
+
+    async fn judge(&self, _: Context, token: Option<String>) -> Result<()> {
+        // Only a controller whose ledger is old still sends it calls.
+        if self.registry.lock().notes.record.is_retired(&self.config.name) {
+            return Err(Problem::unsent(format!("{} has been retired", self.config.name)));
+        }
+        match token.is_some_and(|id| self.is_revoked(&id)) {
+            true => Err(stillpoint_api::revoked_token()),
+            false => Ok(()),
+        }
+    }
+
+    async fn stats(&self, _: Context) -> Result<HostStats> {
+        Ok(HostStats { wire_bytes: self.network.stream_bytes(), copies: self.config.link.copies() })
+    }
+}

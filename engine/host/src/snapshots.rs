@@ -1,0 +1,252 @@
+//! The snapshot files on this host. Every answer is read from the folder, so none is out of date,
+//! and a file that cannot be read is never taken for one that is not there.
+
+mod draft;
+mod keeper;
+mod recovery;
+mod rescue;
+mod summary;
+mod take;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_api::{Code, Problem, Result, Snapshot, checksum_text, snapshot_host};
+use stillpoint_handoff::GuestId;
+use stillpoint_machine::snapshot::Header;
+use stillpoint_protocol::{Recovery, RescueReport, SnapshotBatch};
+use stillpoint_runstate::{AttemptId, Epoch};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
+
+use self::draft::Slot;
+use self::take::Taking;
+use crate::Disk;
+use crate::recent::Recent;
+
+const MAX_UNFINISHED: usize = 32;
+/// Captured chunks, of a MiB at most, that may wait for the disk. Up to here a slow disk does not
+/// lengthen a hold.
+const BUFFERED_CHUNKS: usize = 512;
+/// Enough for most headers.
+const FIRST_READ_BYTES: usize = 4096;
+/// So that a file's name stays within the usual 255 bytes.
+const MAX_ID_BYTES: usize = 246;
+/// A batch of a list ends after so many files, or so long.
+const BATCH_FILES: usize = 1000;
+const BATCH_TIME: Duration = Duration::from_secs(1);
+
+pub struct SnapshotStore {
+    disk: Arc<dyn Disk>,
+    /// The ids of those that are being written.
+    unfinished: Mutex<BTreeSet<String>>,
+    finished: Notify,
+    summary: summary::Summary,
+    slots: Semaphore,
+    buffer: Arc<Semaphore>,
+    /// By guest and hold.
+    takings: Mutex<BTreeMap<(GuestId, Epoch), Taking>>,
+    /// Held while a rescue is saved or discarded.
+    rescuing: Arc<tokio::sync::Mutex<()>>,
+    /// Held while the record of a guest's recoveries changes.
+    amending: tokio::sync::Mutex<()>,
+    /// Held while `rescues` is read afresh, so that an older reading never replaces a newer.
+    looking: tokio::sync::Mutex<()>,
+    rescues: Mutex<Option<Vec<RescueReport>>>,
+    /// By guest, and the host that may start it.
+    lent: Mutex<Recent<(GuestId, String), (Recovery, FileName)>>,
+}
+
+/// `ID.snapshot`, or `ID.ATTEMPT.rescue` for the last copy that an attempt left.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileName {
+    pub id: String,
+    pub attempt: Option<AttemptId>,
+}
+
+impl FileName {
+    fn parse(name: &str) -> Option<Self> {
+        if let Some(id) = name.strip_suffix(".snapshot") {
+            return Some(Self { id: id.into(), attempt: None });
+        }
+        let (id, attempt) = name.strip_suffix(".rescue")?.rsplit_once('.')?;
+        Some(Self { id: id.into(), attempt: Some(attempt.parse().ok()?) })
+    }
+
+    fn text(&self) -> String {
+        match self.attempt {
+            None => format!("{}.snapshot", self.id),
+            Some(attempt) => format!("{}.{attempt}.rescue", self.id),
+        }
+    }
+}
+
+fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn is_of(snapshot: &Snapshot, guest: &str) -> bool {
+    guest == snapshot.guest || guest == snapshot.guest_id
+}
+
+fn missing(id: &str) -> Problem {
+    Problem::new(Code::NotFound, format!("no snapshot has the id {id:?}"))
+}
+
+impl SnapshotStore {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self {
+            disk,
+            unfinished: Mutex::default(),
+            finished: Notify::new(),
+            summary: Default::default(),
+            slots: Semaphore::new(MAX_UNFINISHED),
+            buffer: Arc::new(Semaphore::new(BUFFERED_CHUNKS)),
+            takings: Default::default(),
+            rescuing: Default::default(),
+            amending: Default::default(),
+            looking: Default::default(),
+            rescues: Default::default(),
+            lent: Default::default(),
+        }
+    }
+
+    pub fn unfinished(&self) -> u32 {
+        (MAX_UNFINISHED - self.slots.available_permits()) as u32
+    }
+
+    pub fn reserve(&self) -> Result<Slot<'_>> {
+        let permit = self.slots.try_acquire().map_err(|_| {
+            Problem::new(
+                Code::Overloaded,
+                format!("the host has {MAX_UNFINISHED} snapshots under way"),
+            )
+        })?;
+        Ok(Slot { store: self, _permit: permit })
+    }
+
+    /// Damage stays, but a disk may answer next time.
+    fn unreadable(&self, name: &str, error: io::Error) -> Problem {
+        let detail = format!("cannot read {}: {error}", self.disk.path(name));
+        match error.kind() {
+            io::ErrorKind::InvalidData => Problem::invalid(detail),
+            _ => Problem::unsent(detail),
+        }
+    }
+
+    /// In the order of their ids.
+    async fn files(&self) -> Result<Vec<FileName>> {
+        let files = self.disk.list().await.map_err(|error| self.unreadable("", error))?;
+        let mut files: Vec<_> =
+            files.iter().filter_map(|(name, _)| FileName::parse(name)).collect();
+        files.sort();
+        Ok(files)
+    }
+
+    /// None if there is no such file.
+    async fn open(&self, file: &FileName) -> Result<Option<(Snapshot, Header)>> {
+        let name = file.text();
+        let read = async {
+            let mut start = self.disk.read(&name, 0, FIRST_READ_BYTES).await?;
+            let length = Header::length(&start)?;
+            if length > start.len() {
+                start = self.disk.read(&name, 0, length).await?;
+            }
+            let header = Header::decode(&start)?;
+            Ok((self.describe(file, &header, self.disk.size(&name).await?), header))
+        };
+        unless_absent(read.await).map_err(|error| self.unreadable(&name, error))
+    }
+
+    /// `guest` is a name or an id.
+    pub async fn list(
+        &self,
+        after: Option<&str>,
+        limit: u64,
+        guest: Option<&str>,
+    ) -> Result<SnapshotBatch> {
+        let files = self.files().await?;
+        let (mut batch, began) = (SnapshotBatch::default(), Instant::now());
+        for (read, file) in (1..).zip(files.into_iter().filter(|file| Some(&*file.id) > after)) {
+            match self.open(&file).await {
+                Ok(Some((it, _)))
+                    if guest.is_none_or(|guest| is_of(&it, guest))
+                        && !self.unfinished.lock().contains(&it.id) =>
+                {
+                    batch.snapshots.push(it)
+                }
+                Ok(_) => {}
+                Err(problem) => batch.unreadable.push(problem.detail),
+            }
+            if batch.snapshots.len() as u64 >= limit
+                || read == BATCH_FILES
+                || began.elapsed() >= BATCH_TIME
+            {
+                batch.next = Some(file.id);
+                break;
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Waits for a snapshot that is still being written.
+    async fn find(&self, id: &str) -> Result<FileName> {
+        if id.len() > MAX_ID_BYTES || id.contains(['/', '\0']) {
+            return Err(missing(id));
+        }
+        loop {
+            let finished = self.finished.notified();
+            if !self.unfinished.lock().contains(id) {
+                break;
+            }
+            finished.await;
+        }
+        let usual = FileName { id: id.into(), attempt: None };
+        if self.disk.size(&usual.text()).await.is_ok() {
+            return Ok(usual);
+        }
+        self.files().await?.into_iter().find(|file| file.id == id).ok_or_else(|| missing(id))
+    }
+
+    pub async fn get(&self, id: &str) -> Result<Snapshot> {
+        let found = self.open(&self.find(id).await?).await?;
+        found.map(|(snapshot, _)| snapshot).ok_or_else(|| missing(id))
+    }
+
+    /// A damaged file can be deleted too.
+    pub async fn delete(&self, id: &str) -> Result<()> {
+        self.remove(&self.find(id).await?).await
+    }
+
+    async fn remove(&self, file: &FileName) -> Result<()> {
+        let removed = unless_absent(self.disk.remove(&file.text()).await);
+        self.summary.outdate();
+        if file.attempt.is_some() {
+            self.look_for_rescues().await;
+        }
+        removed.map(drop).map_err(|error| {
+            Problem::new(Code::Failed, format!("the snapshot could not be deleted: {error}"))
+        })
+    }
+
+    fn describe(&self, file: &FileName, header: &Header, file_bytes: u64) -> Snapshot {
+        Snapshot {
+            id: file.id.clone(),
+            guest_id: header.shape.id.to_string(),
+            guest: header.shape.name.clone(),
+            host: snapshot_host(&file.id).unwrap_or_default().to_owned(),
+            epoch: header.epoch,
+            checksum: checksum_text(header.saved.checksum),
+            vcpus: header.shape.vcpus,
+            memory_bytes: header.shape.memory_bytes,
+            file_bytes,
+            path: self.disk.path(&file.text()),
+        }
+    }
+}

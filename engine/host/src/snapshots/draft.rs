@@ -1,0 +1,200 @@
+//! Reads a stopped guest into a new snapshot file.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesOrdered;
+use stillpoint_api::{Code, Problem, Result, Snapshot};
+use stillpoint_machine::checksum::Sums;
+use stillpoint_machine::snapshot::{
+    Encoder, Header, RECORD_BYTES, Rescue, decode_page, encode_page,
+};
+use stillpoint_machine::{LANE_PAGES, Lane, Machine, MachineError, PAGE_BYTES, PageNumber};
+use stillpoint_protocol::spawn;
+use stillpoint_runstate::Epoch;
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, SemaphorePermit, mpsc};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use super::{FileName, SnapshotStore};
+use crate::NewFile;
+
+/// A capture is given up when the guest, or the disk under a hold, makes no progress for this long.
+const STALL: Duration = Duration::from_secs(5);
+/// The guest fills some lanes while the daemon empties another.
+const MOST_LANES: usize = 3;
+/// Fewer are not worth opening a lane for.
+const BATCHES_A_LANE: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CaptureError {
+    #[error(transparent)]
+    Machine(#[from] MachineError),
+    #[error("the snapshot could not be written: {0}")]
+    Disk(#[from] io::Error),
+    #[error("the guest's memory is damaged: its pages do not sum to its checksum, {0:016x}")]
+    Damaged(u64),
+}
+
+impl CaptureError {
+    pub fn into_problem(self, of_machine: impl FnOnce(MachineError) -> Problem) -> Problem {
+        match self {
+            Self::Machine(error) => of_machine(error),
+            _ => Problem::new(Code::Failed, self),
+        }
+    }
+}
+
+/// Counts as an unfinished snapshot, so the host is not safe to reboot.
+pub struct Slot<'a> {
+    pub(super) store: &'a SnapshotStore,
+    pub(super) _permit: SemaphorePermit<'a>,
+}
+
+impl<'a> Slot<'a> {
+    pub fn begin(self, id: String) -> Draft<'a> {
+        self.store.unfinished.lock().insert(id.clone());
+        Draft { slot: self, id, request_id: None, rescue: None, guard: None, writer: None }
+    }
+}
+
+/// A snapshot on its way to the disk. Dropping it leaves no file.
+pub struct Draft<'a> {
+    slot: Slot<'a>,
+    id: String,
+    pub request_id: Option<String>,
+    pub rescue: Option<Rescue>,
+    /// Kept until the file has its name, even if the draft is dropped, so that no discard comes first.
+    pub guard: Option<Arc<OwnedMutexGuard<()>>>,
+    writer: Option<JoinHandle<Result<Written, CaptureError>>>,
+}
+
+/// A whole file, not yet durable.
+struct Written {
+    file: Box<dyn NewFile>,
+    name: FileName,
+    header: Header,
+    bytes: u64,
+}
+
+pub(super) async fn unless_stalled<T>(
+    call: impl Future<Output = Result<T, MachineError>>,
+) -> Result<T, MachineError> {
+    timeout(STALL, call).await.unwrap_or(Err(MachineError::Silent))
+}
+
+/// Gives the lane back with the file's bytes for `batch`.
+async fn read_chunk(
+    mut lane: Box<dyn Lane>,
+    batch: Vec<PageNumber>,
+) -> Result<(Box<dyn Lane>, Vec<u8>), MachineError> {
+    let zero = lane.read(&batch).await?;
+    let filled = batch.iter().zip(zero).filter(|(_, zero)| !zero);
+    let mut chunk = Vec::with_capacity(batch.len() * RECORD_BYTES);
+    for ((number, _), page) in filled.zip(lane.buffer().chunks(PAGE_BYTES)) {
+        encode_page(&mut chunk, *number, page);
+    }
+    Ok((lane, chunk))
+}
+
+impl Draft<'_> {
+    /// Reads a stopped guest. Ends because each read takes the next pages of a fixed number.
+    pub async fn capture(
+        &mut self,
+        machine: &dyn Machine,
+        epoch: Epoch,
+    ) -> Result<(), CaptureError> {
+        let saved = unless_stalled(machine.save_vcpus()).await?;
+        let (request_id, rescue) = (self.request_id.take(), self.rescue.take());
+        // A rescued copy is stopped anyway, so it can wait for the disk.
+        let patience = if rescue.is_some() { Duration::MAX } else { STALL };
+        let header = Header { shape: machine.shape().clone(), epoch, saved, request_id, rescue };
+        let pages = header.shape.pages();
+        let chunks = self.start_writing(machine, header);
+        let mut batches =
+            (0..pages).step_by(LANE_PAGES).map(|first| (first..pages).take(LANE_PAGES));
+        let lanes = (batches.len() / BATCHES_A_LANE).clamp(1, MOST_LANES);
+        let mut reads = FuturesOrdered::new();
+        for batch in batches.by_ref().take(lanes) {
+            let lane = unless_stalled(machine.open_lane()).await?;
+            reads.push_back(read_chunk(lane, batch.collect()));
+        }
+        // Only time spent on the guest counts as its stall, since reads rest while the disk is slow.
+        while let Some((lane, chunk)) = unless_stalled(reads.try_next()).await? {
+            reads.extend(batches.next().map(|batch| read_chunk(lane, batch.collect())));
+            let room = timeout(patience, self.slot.store.buffer.clone().acquire_owned()).await;
+            let room = room.map_err(|_| io::Error::other("the disk has stalled"))?;
+            if chunks.send((chunk, room.map_err(io::Error::other)?)).is_err() {
+                // The writer stops early only when it fails.
+                self.written().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sums and digests are left to the writer, so that they do not lengthen the hold.
+    fn start_writing(
+        &mut self,
+        machine: &dyn Machine,
+        header: Header,
+    ) -> mpsc::UnboundedSender<(Vec<u8>, OwnedSemaphorePermit)> {
+        let (chunks, mut queued) = mpsc::unbounded_channel::<(Vec<u8>, _)>();
+        let attempt = header.rescue.as_ref().map(|rescue| rescue.ticket.attempt);
+        let name = FileName { id: self.id.clone(), attempt };
+        let (disk, add_page) = (self.slot.store.disk.clone(), machine.page_summer());
+        self.writer = Some(spawn(async move {
+            let mut file = disk.create(&name.text()).await?;
+            let (mut encoder, start) = Encoder::new(&header);
+            let (mut sums, mut bytes) = (Sums::default(), start.len());
+            file.append(start).await?;
+            while let Some((chunk, _room)) = queued.recv().await {
+                for (number, page) in chunk.as_chunks().0.iter().map(decode_page) {
+                    add_page(&mut sums, number, page);
+                }
+                encoder.add(&chunk);
+                bytes += chunk.len();
+                file.append(chunk).await?;
+            }
+            let checksum = header.saved.checksum;
+            sums.formula_of(checksum).ok_or(CaptureError::Damaged(checksum))?;
+            let end = encoder.finish();
+            bytes += end.len();
+            file.append(end).await?;
+            Ok(Written { file, name, header, bytes: bytes as u64 })
+        }));
+        chunks
+    }
+
+    async fn written(&mut self) -> Result<Written, CaptureError> {
+        let writer = self.writer.as_mut().expect("only a captured draft is written");
+        writer.await.map_err(io::Error::from)?
+    }
+
+    /// Returns once the file is safe on disk.
+    pub async fn finish(mut self) -> Result<Snapshot> {
+        let store = self.slot.store;
+        let committed = async {
+            let Written { file, name, header, bytes } = self.written().await?;
+            let guard = self.guard.take();
+            let commit = spawn(async move { (file.commit().await, guard).0 });
+            if let Err(error) = commit.await.map_err(io::Error::from).flatten() {
+                // It may have its name already, and would be taken for durable.
+                let _ = store.remove(&name).await;
+                return Err(error.into());
+            }
+            Ok(store.describe(&name, &header, bytes))
+        };
+        committed.await.map_err(|error: CaptureError| Problem::new(Code::Failed, error))
+    }
+}
+
+impl Drop for Draft<'_> {
+    fn drop(&mut self) {
+        self.writer.iter().for_each(JoinHandle::abort);
+        self.slot.store.unfinished.lock().remove(&self.id);
+        self.slot.store.finished.notify_waiters();
+        self.slot.store.summary.outdate();
+    }
+}

@@ -1,0 +1,220 @@
+//! The host that keeps a rescue decides which recovery may start it.
+//!
+//! A recovery claims the rescue, only while it shows on its own host as a process of that guest.
+//! So once a controller has read the claim here, and then found no process anywhere, that recovery
+//! is over, and the next may replace its claim. Nothing is used up until the guest has started.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::{Attempt, Chunk, Recovery, RescueReport, Traces};
+use tokio::time::{sleep, timeout};
+
+use super::{FileName, SnapshotStore, missing, unless_absent};
+use crate::Host;
+use crate::copy::facts_of;
+
+/// Small, since other calls between the two hosts wait behind it.
+pub const CHUNK_BYTES: usize = 256 << 10;
+const MAX_RECORD_BYTES: usize = 64 << 10;
+const FIRST_LOOK: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_secs(30);
+const LOOK_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+/// What a host knows of one guest's recoveries. It is kept for good, and not among the notes,
+/// since it must be durable before anybody acts on it.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Record {
+    claim: Option<Recovery>,
+    outdated_below: u64,
+    recovered_by: Option<String>,
+}
+
+impl Record {
+    fn claimed(&self) -> u64 {
+        self.claim.as_ref().map_or(0, |claim| claim.generation)
+    }
+}
+
+fn record_name(guest: GuestId) -> String {
+    format!("{guest}.recoveries")
+}
+
+impl SnapshotStore {
+    async fn record_of(&self, guest: GuestId) -> Result<Record> {
+        let name = record_name(guest);
+        let read = async {
+            let bytes = unless_absent(self.disk.read(&name, 0, MAX_RECORD_BYTES).await)?;
+            io::Result::Ok(bytes.map_or(Ok(Record::default()), |it| serde_json::from_slice(&it))?)
+        };
+        read.await.map_err(|error| self.unreadable(&name, error))
+    }
+
+    /// Returns once the change is durable.
+    async fn amend(
+        &self,
+        guest: GuestId,
+        change: impl FnOnce(&mut Record) -> Result<()>,
+    ) -> Result<()> {
+        let _alone = self.amending.lock().await;
+        let (name, mut record) = (record_name(guest), self.record_of(guest).await?);
+        change(&mut record)?;
+        let write = async {
+            let mut file = self.disk.create(&name).await?;
+            file.append(serde_json::to_vec(&record)?).await?;
+            file.commit().await
+        };
+        write.await.map_err(|error| {
+            Problem::new(Code::Failed, format!("cannot write {}: {error}", self.disk.path(&name)))
+        })
+    }
+
+    /// Of one guest, or of all. An ordinary snapshot is not opened, so its damage is no obstacle.
+    async fn read_rescues(&self, only: Option<GuestId>) -> Result<Vec<RescueReport>> {
+        let only = only.map(|guest| guest.to_string());
+        let mut rescues = Vec::new();
+        for file in self.files().await? {
+            if file.attempt.is_none() || only.as_ref().is_some_and(|it| !file.id.contains(it)) {
+                continue;
+            }
+            let opened = match self.open(&file).await {
+                // One guest's damaged file must not hide the others'.
+                Err(damage) if only.is_none() && !damage.retryable => continue,
+                opened => opened?,
+            };
+            let Some((_, header)) = opened else { continue };
+            let Some(rescue) = header.rescue else { continue };
+            let generation = rescue.ticket.generation;
+            if generation >= self.record_of(header.shape.id).await?.outdated_below {
+                let (guest, epoch) = (facts_of(&header.shape), header.epoch);
+                rescues.push(RescueReport { snapshot: file.id, guest, generation, epoch });
+            }
+        }
+        Ok(rescues)
+    }
+
+    /// As last read. None if that failed, or has not ended yet.
+    pub fn rescues(&self) -> Option<Vec<RescueReport>> {
+        self.rescues.lock().clone()
+    }
+
+    /// Like [`Host::rescue_of`], as last read.
+    pub fn rescue_from(&self, attempt: &Attempt) -> Option<String> {
+        let rescues = self.rescues.lock();
+        let its = rescues.iter().flatten().filter(|rescue| {
+            (rescue.guest.id, rescue.generation) == (attempt.guest.id, attempt.ticket.generation)
+        });
+        its.max_by_key(|rescue| rescue.epoch).map(|rescue| rescue.snapshot.clone())
+    }
+
+    /// So that a new daemon's first inventory has its rescues, unless the disk is slow.
+    pub async fn await_first_look(&self) {
+        if self.rescues().is_none() {
+            let _ = timeout(FIRST_LOOK, self.look_for_rescues()).await;
+        }
+    }
+
+    /// False if the folder could not be read.
+    pub async fn look_for_rescues(&self) -> bool {
+        let _alone = self.looking.lock().await;
+        let rescues = self.read_rescues(None).await.ok();
+        let was_read = rescues.is_some();
+        *self.rescues.lock() = rescues;
+        was_read
+    }
+
+    /// From now on, rescues of lower generations are ordinary snapshots.
+    pub async fn outdate(&self, guest: GuestId, below: u64, by: Option<String>) -> Result<()> {
+        let amended = self.amend(guest, |record| {
+            record.outdated_below = record.outdated_below.max(below);
+            record.recovered_by = by.or(record.recovered_by.take());
+            Ok(())
+        });
+        amended.await?;
+        self.look_for_rescues().await;
+        Ok(())
+    }
+
+    /// Lets the host that the order names claim the rescue, and read it.
+    pub async fn lend(&self, recovery: Recovery) -> Result<()> {
+        let file = self.find(&recovery.rescue.snapshot).await?;
+        let key = (recovery.rescue.guest.id, recovery.to.clone());
+        self.lent.lock().insert(key, (recovery, file));
+        Ok(())
+    }
+
+    fn lent_to(&self, host: &str, guest: GuestId) -> Result<(Recovery, FileName)> {
+        let lent = self.lent.lock().get(&(guest, host.into())).cloned();
+        lent.ok_or_else(|| Problem::unsent(format!("the saved copy has not been lent to {host}")))
+    }
+
+    pub async fn claim(&self, host: &str, recovery: &Recovery) -> Result<()> {
+        let guest = recovery.rescue.guest.id;
+        let is_lent = self.lent_to(host, guest)?.0 == *recovery;
+        let claimed = self.amend(guest, |record| {
+            if !is_lent
+                || record.claimed() != recovery.claimed
+                || record.outdated_below > recovery.rescue.generation
+            {
+                return Err(Problem::unsent("another recovery has just claimed the saved copy"));
+            }
+            record.claim = Some(recovery.clone());
+            Ok(())
+        });
+        claimed.await
+    }
+
+    pub async fn read_lent(&self, host: &str, guest: GuestId, offset: u64) -> Result<Chunk> {
+        let (_, file) = self.lent_to(host, guest)?;
+        let read = unless_absent(self.disk.read(&file.text(), offset, CHUNK_BYTES).await);
+        let bytes = read.map_err(|error| self.unreadable(&file.text(), error))?;
+        bytes.map(Chunk).ok_or_else(|| missing(&file.id))
+    }
+
+    /// The guest has started on `host`.
+    pub async fn use_up(&self, host: &str, recovery: &Recovery) -> Result<()> {
+        let guest = recovery.rescue.guest.id;
+        if recovery.to != host || self.record_of(guest).await?.claim.as_ref() != Some(recovery) {
+            return Err(Problem::new(Code::Forbidden, format!("{host} has made no such claim")));
+        }
+        self.outdate(guest, recovery.generation, Some(recovery.request_id.clone())).await?;
+        // If this fails, it stays as an ordinary snapshot.
+        let _ = self.delete(&recovery.rescue.snapshot).await;
+        Ok(())
+    }
+}
+
+impl Host {
+    /// Keeps what heartbeats say of the rescues true, also after an operator has moved a file.
+    pub(crate) async fn watch_rescues(self: Arc<Self>) {
+        loop {
+            let was_read = self.snapshots.look_for_rescues().await;
+            sleep(if was_read { LOOK_EVERY } else { LOOK_AFTER_FAILURE }).await;
+        }
+    }
+
+    /// Reads in the order in which a copy goes on, from a process to a file or a record, so that it
+    /// cannot slip between two reads.
+    pub(crate) async fn traces_of(&self, guest: GuestId) -> Result<Traces> {
+        let (has_process, was_deleted) = {
+            let registry = self.registry.lock();
+            let has_process = registry.is_launching(guest) || !registry.copies_of(guest).is_empty();
+            (has_process, registry.notes.departed.get(&guest) == Some(&None))
+        };
+        let moved_from = if was_deleted { u64::MAX } else { self.newest_move_of(guest) };
+        let rescues = self.snapshots.read_rescues(Some(guest)).await?;
+        let record = self.snapshots.record_of(guest).await?;
+        Ok(Traces {
+            has_process,
+            rescues,
+            outdated_below: record.outdated_below.max(moved_from),
+            claimed: record.claimed(),
+            recovered_by: record.recovered_by,
+        })
+    }
+}

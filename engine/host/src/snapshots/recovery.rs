@@ -1,0 +1,119 @@
+//! Starts a lost guest from its saved copy, which may lie on another host.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_machine::Origin;
+use stillpoint_machine::snapshot::Verifier;
+use stillpoint_protocol::{Chunk, CopyReport, Identity, PeerClient, Recovery, Role};
+use tracing::warn;
+
+use super::keeper::CHUNK_BYTES;
+use crate::Host;
+use crate::disk::PARTIAL;
+
+const CALL_BUDGET: Duration = Duration::from_secs(10);
+const CHUNKS_AT_ONCE: usize = 8;
+
+/// Shows the guest as starting on this host, and keeps its room.
+struct Reservation<'a>(&'a Host, &'a CopyReport);
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let Self(host, ours) = self;
+        let is_ours = |other: &CopyReport| (&other.guest, &other.role) == (&ours.guest, &ours.role);
+        host.update(|registry| registry.launching.retain(|other| !is_ours(other)));
+    }
+}
+
+impl Host {
+    pub(crate) async fn recover_guest(&self, recovery: &Recovery) -> Result<()> {
+        let (store, name, rescue) = (&self.snapshots, &self.config.name, &recovery.rescue);
+        let launch = CopyReport {
+            guest: rescue.guest.clone(),
+            generation: rescue.generation,
+            role: Role::Starting,
+        };
+        let id = rescue.guest.id;
+        self.update(|registry| {
+            if registry.is_launching(id) || !registry.copies_of(id).is_empty() {
+                return Err(Problem::unsent(format!("a copy of the guest is on {name} already")));
+            }
+            self.reserve(registry, &launch)
+        })?;
+        let reservation = Reservation(self, &launch);
+
+        let is_keeper = recovery.keeper.identity == Identity::Host(name.clone());
+        let keeper =
+            PeerClient { network: &*self.network, peer: &recovery.keeper, budget: CALL_BUDGET };
+        // The next daemon clears a file of this name.
+        let fetched = format!("{id}.{}{PARTIAL}", recovery.generation);
+        let path = if is_keeper {
+            store.claim(name, recovery).await?;
+            store.get(&rescue.snapshot).await?.path
+        } else {
+            keeper.claim_rescue(recovery.clone()).await?;
+            self.fetch_rescue(keeper, recovery, &fetched).await?;
+            self.disk.path(&fetched)
+        };
+        // The launch ends the reservation, and another recovery may then make its own.
+        std::mem::forget(reservation);
+        let origin = Origin::Rescue { path, generation: recovery.generation };
+        let launched = self.launch(&launch, origin, |_, _| ()).await;
+
+        let used_up = match (launched, is_keeper) {
+            (Err(problem), _) => Err(problem),
+            (Ok(()), true) => Ok(store.use_up(name, recovery).await),
+            // Either host's record refuses the next recovery, since that asks them all.
+            (Ok(()), false) => {
+                let by = Some(recovery.request_id.clone());
+                let (ours, theirs) = tokio::join!(biased;
+                    store.outdate(id, recovery.generation, by),
+                    keeper.use_up_rescue(recovery.clone()),
+                );
+                Ok(ours.or(theirs))
+            }
+        };
+        if !is_keeper {
+            let _ = self.disk.remove(&fetched).await;
+        }
+        used_up?.map_err(|problem| {
+            Problem::unreachable(format!(
+                "the guest has started, but no host has noted it: {problem}"
+            ))
+        })?;
+        warn!(
+            guest = rescue.guest.name,
+            snapshot = rescue.snapshot,
+            "recovered from its saved copy"
+        );
+        self.beat_now.notify_one();
+        Ok(())
+    }
+
+    /// Ends because the file does.
+    async fn fetch_rescue(
+        &self,
+        keeper: PeerClient<'_>,
+        recovery: &Recovery,
+        name: &str,
+    ) -> Result<()> {
+        let unwritten = |error| {
+            Problem::new(Code::Failed, format!("cannot write {}: {error}", self.disk.path(name)))
+        };
+        let mut file = self.disk.create(name).await.map_err(unwritten)?;
+        let (guest, mut verifier) = (recovery.rescue.guest.id, Verifier::default());
+        let reads = (0..).step_by(CHUNK_BYTES).map(|offset| keeper.read_rescue(guest, offset));
+        let mut chunks = stream::iter(reads).buffered(CHUNKS_AT_ONCE);
+        while let Some(Chunk(bytes)) = chunks.next().await.transpose()? {
+            if bytes.is_empty() {
+                break;
+            }
+            verifier.add(&bytes).map_err(Problem::invalid)?;
+            file.append(bytes).await.map_err(unwritten)?;
+        }
+        verifier.finish().map_err(Problem::invalid)?;
+        file.commit().await.map_err(unwritten)
+    }
+}

@@ -1,0 +1,207 @@
+//! Takes a caller's snapshot: within its limit on the hold, once, and unless it is called off.
+
+use std::sync::Arc;
+
+use stillpoint_api::{Code, Problem, Result, Snapshot, Span, snapshot_id};
+use stillpoint_handoff::GuestId;
+use stillpoint_machine::MachineError;
+use stillpoint_protocol::{COMMAND_BUDGET, SnapshotTaken, SnapshotTry};
+use stillpoint_runstate::{Answer, Command, Epoch, Order, Refusal, Request};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use super::draft::Slot;
+use crate::Host;
+use crate::capture::{Turn, failure_of_capture, took_no_hold};
+use crate::copy::GuestCopy;
+
+/// Those that were called off are kept within this, so that a repeat of that gets the same answer.
+const MAX_TAKINGS: usize = 1024;
+
+/// A snapshot that is under way, or was called off.
+#[derive(Clone)]
+pub(super) struct Taking {
+    current: SnapshotTry,
+    call_off: watch::Sender<bool>,
+}
+
+impl Taking {
+    fn is_under_way(&self) -> bool {
+        !self.call_off.is_closed()
+    }
+
+    fn was_called_off(&self) -> bool {
+        *self.call_off.borrow()
+    }
+}
+
+impl Host {
+    pub(crate) async fn snapshot_guest(
+        &self,
+        guest: GuestId,
+        mut current: SnapshotTry,
+        deadline: Instant,
+    ) -> Result<SnapshotTaken> {
+        let name = &self.config.name;
+        // Ends because each turn goes on to a later try, and the guest remembers only so many.
+        let snapshot = loop {
+            let slot = self.snapshots.reserve()?;
+            let request = &Request::new(current.id(), Command::Snapshot { host: name.clone() });
+            let is_first = current.after.is_none();
+            let hold = |copy: Arc<GuestCopy>| async move {
+                match copy.machine.submit(request, COMMAND_BUDGET).await {
+                    Err(MachineError::Refused(Refusal::RequestIdReused)) if !is_first => {
+                        Err(Refusal::Cancelled.into())
+                    }
+                    outcome => outcome,
+                }
+            };
+            let (hold, host) = match self.stop_for_capture(guest, deadline, hold).await {
+                Ok(Ok(turn)) => break self.capture_snapshot(guest, &current, slot, turn).await?,
+                Ok(Err(Answer::CapturedBefore { epoch, host })) => (epoch, host),
+                Ok(Err(_)) => return Err(took_no_hold()),
+                Err(problem) if problem.code == Code::TooLate => return Err(SnapshotTry::closed()),
+                Err(problem) => return Err(problem),
+            };
+            drop(slot);
+            let id = snapshot_id(&host, &guest.to_string(), hold);
+            if *host != **name {
+                return Ok(SnapshotTaken::Elsewhere { id, hold });
+            }
+            match self.snapshots.get(&id).await {
+                Err(gone) if gone.code == Code::NotFound => current = current.following(hold),
+                found => break found?,
+            }
+        };
+        Ok(match self.close(guest, &current, snapshot.epoch).await {
+            true => SnapshotTaken::Here(snapshot),
+            false => SnapshotTaken::Unclosed(snapshot),
+        })
+    }
+
+    /// For a client of this host's own API, which follows nothing to another host.
+    pub(crate) async fn snapshot_for_client(
+        &self,
+        guest: GuestId,
+        first: SnapshotTry,
+        deadline: Instant,
+    ) -> Result<Snapshot> {
+        match self.snapshot_guest(guest, first, deadline).await? {
+            SnapshotTaken::Here(snapshot) | SnapshotTaken::Unclosed(snapshot) => Ok(snapshot),
+            SnapshotTaken::Elsewhere { id, .. } => Err(Problem::new(
+                Code::NotHere,
+                format!(
+                    "another host served this request, as snapshot {id}; ask it, or a controller"
+                ),
+            )),
+        }
+    }
+
+    async fn close(&self, guest: GuestId, current: &SnapshotTry, hold: Epoch) -> bool {
+        self.submit(guest, &current.closing(hold), Instant::now() + COMMAND_BUDGET).await.is_ok()
+    }
+
+    async fn capture_snapshot(
+        &self,
+        guest: GuestId,
+        current: &SnapshotTry,
+        slot: Slot<'_>,
+        turn: Turn,
+    ) -> Result<Snapshot> {
+        let (epoch, machine) = (turn.hold, turn.machine.clone());
+        let mut draft = slot.begin(snapshot_id(&self.config.name, &guest.to_string(), epoch));
+        draft.request_id = Some(current.request_id.clone());
+        let (call_off, mut called_off) = watch::channel(false);
+        {
+            let mut takings = self.snapshots.takings.lock();
+            let has_room = takings.len() < MAX_TAKINGS;
+            takings.retain(|_, it| it.is_under_way() || has_room && it.was_called_off());
+            takings.insert((guest, epoch), Taking { current: current.clone(), call_off });
+        }
+
+        let overran = |_| {
+            let detail = format!(
+                "the snapshot was given up, since it held the guest for {} and was not done. \
+                 The host's disk may be slow; to allow longer, raise max_hold",
+                Span(current.max_hold)
+            );
+            Problem::new(Code::TooLate, detail)
+        };
+        let take = async {
+            let captured = timeout(current.max_hold, draft.capture(&*machine, epoch)).await;
+            captured.map_err(overran)?.map_err(|error| error.into_problem(failure_of_capture))?;
+            turn.release().await.map_err(failure_of_capture)?;
+            draft.finish().await
+        };
+        let taken = tokio::select! {
+            biased;
+            _ = called_off.changed() => Err(Problem::new(Code::TooLate, "the snapshot was called off")),
+            taken = take => taken,
+        };
+        if let Err(problem) = &taken {
+            // The hold ends before the refusal is given, unless the guest is slow to answer.
+            let _ = machine.order(&Order::Release(epoch), COMMAND_BUDGET).await;
+            if problem.code == Code::TooLate {
+                self.close(guest, current, epoch).await;
+            }
+        }
+        taken
+    }
+
+    /// Calls off the snapshot that a resume names, by its hold or its request. None if it names none.
+    pub(crate) async fn call_off_snapshot(
+        &self,
+        guest: GuestId,
+        request: &Request,
+        deadline: Instant,
+    ) -> Option<Result<Answer>> {
+        let is_named = |hold: Epoch, current: &SnapshotTry| match &request.command {
+            Command::Resume { epoch } => *epoch == hold,
+            Command::CancelPause { request_id } => *request_id == current.request_id,
+            _ => false,
+        };
+        let (hold, Taking { current, call_off }) = {
+            let takings = self.snapshots.takings.lock();
+            let mut live = takings
+                .range((guest, 0)..=(guest, Epoch::MAX))
+                .filter(|(_, it)| it.is_under_way() || it.was_called_off());
+            let ((_, hold), taking) = live.find(|((_, hold), it)| is_named(*hold, &it.current))?;
+            (*hold, taking.clone())
+        };
+        if request.caller.is_some() && request.caller != current.caller {
+            return Some(Err(Refusal::HeldByAnother(hold).into()));
+        }
+        call_off.send_replace(true);
+        let closing = &current.closing(hold);
+        let release = |copy: Arc<GuestCopy>| async move {
+            let budget = deadline.saturating_duration_since(Instant::now());
+            match copy.machine.order(&Order::Release(hold), budget).await {
+                Ok(_)
+                | Err(MachineError::Refused(Refusal::StaleEpoch(_) | Refusal::HoldLapsed(_))) => {}
+                Err(error) => return Err(error),
+            }
+            copy.machine.submit(closing, budget).await
+        };
+        Some(self.at_owner(guest, deadline, release).await)
+    }
+
+    /// The first answer to a request whose guest has left this host since.
+    pub(crate) async fn snapshot_for(
+        &self,
+        guest: &str,
+        request_id: &str,
+    ) -> Result<Option<Snapshot>> {
+        for file in self.snapshots.files().await? {
+            match self.snapshots.open(&file).await {
+                Ok(Some((snapshot, header)))
+                    if header.request_id.as_deref() == Some(request_id)
+                        && super::is_of(&snapshot, guest) =>
+                {
+                    return self.snapshots.get(&snapshot.id).await.map(Some);
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,209 @@
+//! Calls to whichever controller answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use stillpoint_api::{Problem, Result};
+use stillpoint_protocol::{ControllerClient, Heartbeat, Identity, Network, Peer, Pulse};
+use tokio::time::Instant;
+
+/// Short enough to try a second controller well inside a stall of 2 s.
+const BUDGET: Duration = Duration::from_millis(700);
+
+/// A controller that restarts is blind until its hosts have come back.
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+pub struct Uplink {
+    network: Arc<dyn Network>,
+    configured: Vec<String>,
+    addresses: Mutex<Addresses>,
+}
+
+#[derive(Default)]
+struct Addresses {
+    /// In the order that the controllers asked for.
+    live: Vec<String>,
+    last_to_answer: Option<String>,
+    /// How many others have been tried in vain since this host's controller became stale.
+    others_tried: usize,
+    /// Between heartbeats. It is longer than a second only in a large fleet.
+    interval: Duration,
+}
+
+/// Which controller to try first.
+#[derive(Clone, Copy, PartialEq)]
+enum First {
+    /// The one that this host is assigned to, which watches its health.
+    Assigned,
+    LastToAnswer,
+}
+
+impl Uplink {
+    pub fn new(network: Arc<dyn Network>, configured: Vec<String>) -> Self {
+        Self { network, configured, addresses: Mutex::default() }
+    }
+
+    /// Sends a heartbeat to this host's own controller, or else to any, and also says how long to
+    /// rest before the next. `jitter` is random, from 0 to 1.
+    ///
+    /// Each try that times out can cost a controller a handshake. So a large fleet is more patient,
+    /// and a host rests the longer the more tries it has spent: else hosts that find the controllers
+    /// slow would keep them so.
+    pub async fn heartbeat(&self, beat: &Heartbeat, jitter: f64) -> (Result<Pulse>, Duration) {
+        let slowness = self.addresses.lock().interval.as_secs_f64().max(1.0);
+        let (budget, start) = (BUDGET.mul_f64(slowness), Instant::now());
+        let pulse = self.find_pulse(beat, budget).await;
+        let mut addresses = self.addresses.lock();
+        let rest = match &pulse {
+            Ok(pulse) => {
+                (addresses.live, addresses.interval) = (pulse.controllers.clone(), pulse.interval);
+                pulse.interval
+            }
+            Err(_) => {
+                // Bounded, since this host may itself have been frozen meanwhile.
+                let spent = start
+                    .elapsed()
+                    .min(budget * addresses.live.len() as u32)
+                    .saturating_sub(budget);
+                (RETRY_AFTER.mul_f64(slowness) + spent).mul_f64(0.5 + jitter)
+            }
+        };
+        (pulse, rest)
+    }
+
+    /// A stale controller keeps the host unless another one is not. Each heartbeat tries just one
+    /// other, so that a ledger that is down for all only doubles their number.
+    async fn find_pulse(&self, beat: &Heartbeat, budget: Duration) -> Result<Pulse> {
+        let (mut from, mut pulse) = self
+            .try_each(First::Assigned, budget, |to| Box::pin(to.heartbeat(beat.clone())))
+            .await?;
+        let mut others = self.candidates(First::Assigned);
+        others.retain(|other| *other != from);
+        if !pulse.is_stale {
+            self.addresses.lock().others_tried = 0;
+        } else if !others.is_empty() {
+            let address = others.swap_remove(self.addresses.lock().others_tried % others.len());
+            let peer = Peer { identity: Identity::Controller, address };
+            let other = ControllerClient { network: &*self.network, peer: &peer, budget };
+            match other.heartbeat(beat.clone()).await {
+                Ok(better) if !better.is_stale => (from, pulse) = (peer.address, better),
+                _ => self.addresses.lock().others_tried += 1,
+            }
+        }
+        self.addresses.lock().last_to_answer = Some(from);
+        Ok(pulse)
+    }
+
+    pub fn has_lone_controller(&self) -> bool {
+        self.addresses.lock().live.len() <= 1
+    }
+
+    /// Tries each controller once, until one gives an answer that another would not improve on.
+    pub async fn call<T>(
+        &self,
+        call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
+    ) -> Result<T> {
+        let (from, answer) = self.try_each(First::LastToAnswer, BUDGET, call).await?;
+        self.addresses.lock().last_to_answer = Some(from);
+        Ok(answer)
+    }
+
+    async fn try_each<T>(
+        &self,
+        first: First,
+        budget: Duration,
+        call: impl for<'a> Fn(ControllerClient<'a>) -> BoxFuture<'a, Result<T>>,
+    ) -> Result<(String, T)> {
+        let mut refusal = Problem::unsent("no controller is configured");
+        for address in self.candidates(first) {
+            let peer = Peer { identity: Identity::Controller, address };
+            match call(ControllerClient { network: &*self.network, peer: &peer, budget }).await {
+                Ok(answer) => return Ok((peer.address, answer)),
+                Err(problem) if problem.retryable => refusal = problem,
+                Err(problem) => return Err(problem),
+            }
+        }
+        Err(refusal)
+    }
+
+    fn candidates(&self, first: First) -> Vec<String> {
+        let addresses = self.addresses.lock();
+        let last = addresses.last_to_answer.iter().filter(|_| first == First::LastToAnswer);
+        let mut candidates = Vec::new();
+        for address in last.chain(&addresses.live).chain(&self.configured) {
+            if !candidates.contains(address) {
+                candidates.push(address.clone());
+            }
+        }
+        candidates
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use stillpoint_protocol::Stream;
+
+    use super::*;
+
+    const ALL: [&str; 3] = ["a", "b", "c"];
+
+    #[derive(Default)]
+    struct Controllers {
+        stale: Mutex<&'static str>,
+        called: Mutex<String>,
+    }
+
+    #[async_trait]
+    impl Network for Controllers {
+        async fn call(&self, to: &Peer, _: Bytes, interval: Duration) -> Result<Bytes> {
+            self.called.lock().push_str(&to.address);
+            let is_stale = self.stale.lock().contains(&to.address);
+            let pulse = Pulse { interval, controllers: ALL.map(Into::into).into(), is_stale };
+            Ok(serde_json::to_vec(&Ok::<_, Problem>(pulse)).unwrap().into())
+        }
+
+        async fn open_stream(&self, _: &Peer) -> std::io::Result<Box<dyn Stream>> {
+            Err(std::io::ErrorKind::Unsupported.into())
+        }
+
+        fn stream_bytes(&self) -> u64 {
+            0
+        }
+    }
+
+    #[tokio::test]
+    async fn a_host_tries_one_other_controller_for_each_heartbeat_while_its_own_is_stale() {
+        let network = Arc::<Controllers>::default();
+        let uplink = Uplink::new(network.clone(), ALL.map(Into::into).into());
+        let beat = Heartbeat {
+            facts: Default::default(),
+            boot: 0,
+            digest: 0,
+            has_deleted: false,
+            rescues: None,
+            record: Default::default(),
+            snapshots: None,
+            oldest_hold: None,
+        };
+        for (stale, called, chosen) in [
+            ("", "a", "a"),
+            ("a", "ab", "b"),
+            ("a", "ab", "b"),
+            ("ab", "ab", "a"),
+            ("ab", "ac", "c"),
+            ("ab", "ac", "c"),
+            ("abc", "ac", "a"),
+            ("abc", "ab", "a"),
+            ("", "a", "a"),
+        ] {
+            *network.stale.lock() = stale;
+            uplink.heartbeat(&beat, 0.0).await.0.unwrap();
+            assert_eq!(std::mem::take(&mut *network.called.lock()), called, "{stale} are stale");
+            assert_eq!(uplink.candidates(First::LastToAnswer)[0], chosen, "{stale} are stale");
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Gets a call answered by whichever server can, within the call's limit.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hyper::Response;
+use hyper::body::Incoming;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::de::DeserializeOwned;
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_protocol::Traffic;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::ClientConfig;
+use super::backlog::Backlog;
+use super::server::{Call, Failure, Pace, Server};
+
+pub struct Servers {
+    servers: Vec<Server>,
+    turn: AtomicUsize,
+    pub backlog: Arc<Backlog>,
+    pub traffic: Traffic<String>,
+}
+
+impl Servers {
+    pub fn new(config: &ClientConfig) -> Result<Self> {
+        if config.api.is_empty() {
+            return Err(Problem::invalid("the config's \"api\" lists no server"));
+        }
+        let tls = trusting(&config.ca).map_err(|cause| {
+            let path = config.ca.display();
+            Problem::invalid(format!("cannot read the certificate authority {path}: {cause}"))
+        })?;
+        let servers = config.api.iter().map(|url| Server::new(url, &tls, &config.token));
+        let turn = AtomicUsize::new(rand::random::<u32>() as usize);
+        let (backlog, traffic) = Default::default();
+        Ok(Self { servers: servers.collect::<Result<_>>()?, turn, backlog, traffic })
+    }
+
+    pub async fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
+        let body = self
+            .race(call, |server, deadline| async move {
+                server.read(server.send(call, deadline).await?).await
+            })
+            .await?;
+        serde_json::from_slice(&body)
+            .map_err(|cause| Problem::unreachable(format!("the reply is malformed: {cause}")))
+    }
+
+    /// Like `call`, but leaves the body to be read.
+    pub async fn open(&self, call: &Call) -> Result<Response<Incoming>> {
+        self.race(call, |server, deadline| server.send(call, deadline)).await
+    }
+
+    /// Each server gets one trip, and a second if its connection broke, so the loop ends even
+    /// before the deadline. Trips overlap only while a server is silent to everybody, so a server
+    /// that is merely busy does not have its load doubled.
+    async fn race<'a, T, F>(
+        &'a self,
+        call: &Call,
+        trip: impl Fn(&'a Server, Instant) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let _under_way = (call.pace == Pace::Command).then(|| self.backlog.enter());
+        let deadline = Instant::now() + call.pace.limit();
+        let halfway = deadline - call.pace.limit() / 2;
+        let patience = call.pace.patience();
+        let start = |(server, is_second): (&'a Server, bool)| {
+            let outcome = trip(server, deadline);
+            async move { (server, is_second, outcome.await) }
+        };
+        let mut waiting: Vec<_> = self.worst_first().map(|server| (server, false)).collect();
+        let mut trips = FuturesUnordered::new();
+        let mut refusal: Option<Problem> = None;
+        while let Some(next @ (newest, _)) = waiting.pop() {
+            trips.push(start(next));
+            while !trips.is_empty() {
+                tokio::select! {
+                    biased;
+                    Some((server, is_second, outcome)) = trips.next() => {
+                        let problem = match outcome {
+                            Ok(answer) => return Ok(answer),
+                            Err(Failure::Refused(problem)) if !problem.retryable => {
+                                let open = (!trips.is_empty()).then(|| {
+                                    Problem::unreachable(format!("{problem}; one server is silent"))
+                                });
+                                return Err(weightier(open.or(refusal), problem));
+                            }
+                            Err(Failure::Refused(problem)) => {
+                                // A trip that cannot end in time would only turn this clear
+                                // refusal into an unknown outcome.
+                                if is_the_guests(&problem) || Instant::now() > halfway {
+                                    waiting.clear();
+                                }
+                                problem
+                            }
+                            Err(Failure::Broken(problem)) => {
+                                if !is_second {
+                                    waiting.insert(0, (server, true));
+                                }
+                                problem
+                            }
+                        };
+                        refusal = Some(weightier(refusal, problem));
+                        if !waiting.is_empty() {
+                            break;
+                        }
+                    }
+                    () = sleep_until(deadline) => {
+                        let limit = call.pace.limit();
+                        let silence = format!("{} did not answer within {limit:?}", newest.url);
+                        return Err(weightier(refusal, Problem::unreachable(silence)));
+                    }
+                    () = sleep(patience), if !waiting.is_empty() => {
+                        if !newest.answered_within(patience) {
+                            newest.shun();
+                            break;
+                        }
+                    }
+                }
+            }
+        }
+        Err(refusal.expect("there is a server, and its trip has failed"))
+    }
+
+    fn worst_first(&self) -> impl Iterator<Item = &Server> {
+        let (shunned, mut trusted): (Vec<_>, Vec<_>) =
+            self.servers.iter().partition(|server| server.is_shunned());
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed) % trusted.len().max(1);
+        trusted.rotate_left(turn);
+        shunned.into_iter().chain(trusted)
+    }
+}
+
+/// Whether every other server would get the same refusal from the guest.
+fn is_the_guests(problem: &Problem) -> bool {
+    matches!(problem.code, Code::SwitchingOver | Code::VcpuUnresponsive)
+}
+
+/// Which of two refusals of one call to report. Once a trip's outcome is unknown, only the word of
+/// whoever keeps the request ids can say that the call did nothing.
+fn weightier(earlier: Option<Problem>, later: Problem) -> Problem {
+    let settles = !later.retryable
+        && !matches!(
+            later.code,
+            Code::NotHere | Code::TooOld | Code::Unauthorized | Code::Forbidden | Code::Failed
+        );
+    match earlier {
+        Some(earlier) if earlier.outcome_unknown() && !settles => earlier,
+        Some(earlier) if later.unsent => earlier,
+        _ => later,
+    }
+}
+
+fn trusting(ca: &std::path::Path) -> Result<rustls::ClientConfig, Box<dyn std::error::Error>> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(ca)?)?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    Ok(rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth())
+}

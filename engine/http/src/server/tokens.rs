@@ -1,0 +1,113 @@
+//! The routes under `/v1/tokens`.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use stillpoint_api::{Problem, Token, check_name, is_token_id};
+use stillpoint_transport::pki::fingerprint;
+use tracing::info;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::exchange::{Body, Name, Reply, request_id};
+use super::{Api, Shared};
+use crate::access::{Claims, Scope};
+use crate::{IssuedToken, NewToken, Once, TokenList};
+
+type Bearer = Extension<Arc<Claims>>;
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(create_token, list_tokens))
+        .routes(routes!(own_token))
+        .routes(routes!(revoke_token))
+}
+
+/// Make a token
+///
+/// The token is shown only in this answer.
+#[utoipa::path(post, path = "/v1/tokens", request_body = NewToken,
+    responses((status = OK, body = IssuedToken)))]
+async fn create_token(
+    State(api): Shared,
+    Extension(by): Bearer,
+    Body(new): Body<NewToken>,
+) -> Reply<IssuedToken> {
+    let controller = api.controller()?;
+    let mut claims = new.claims()?;
+    claims.id = id_for(&request_id(new.request_id)?);
+    let wanted = Token::from(&claims);
+    let record = controller.fleet.record_token(wanted.clone()).await?;
+    if (&record.name, &record.scope) != (&wanted.name, &wanted.scope) {
+        return Err(Problem::invalid("the request id was used before for another token").into());
+    }
+    // Signatures are deterministic, so a repeat gets the very same token.
+    let token = controller.signer.sign(&Claims { expires_at: record.expires_at_s, ..claims });
+    info!(
+        by = by.name,
+        token = record.id,
+        name = record.name,
+        scope = record.scope,
+        "made a token"
+    );
+    Ok(Json(IssuedToken { token, record }))
+}
+
+/// List tokens
+#[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = TokenList)))]
+async fn list_tokens(State(api): Shared) -> Reply<TokenList> {
+    Ok(Json(TokenList { tokens: api.fleet()?.tokens().await? }))
+}
+
+/// Describe the token that this call bears
+#[utoipa::path(get, path = "/v1/tokens/self", responses((status = OK, body = Token)))]
+async fn own_token(Extension(claims): Bearer) -> Json<Token> {
+    Json(Token::from(&*claims))
+}
+
+/// Revoke a token
+///
+/// Controllers refuse it at once, and each host from its next heartbeat. Its holds stay.
+#[utoipa::path(post, path = "/v1/tokens/{id}/revoke", request_body = Option<Once>,
+    responses((status = OK, body = Token)))]
+async fn revoke_token(
+    State(api): Shared,
+    Extension(by): Bearer,
+    Name(id): Name,
+    Body(once): Body<Once>,
+) -> Reply<Token> {
+    request_id(once.request_id)?;
+    if !is_token_id(&id) {
+        return Err(Problem::invalid("a token's id is 32 hex digits in lower case").into());
+    }
+    let record = api.fleet()?.revoke_token(&id).await?;
+    info!(by = by.name, token = id, name = record.name, "revoked a token");
+    Ok(Json(record))
+}
+
+pub fn id_for(request_id: &str) -> String {
+    fingerprint(request_id.as_bytes())[..32].to_owned()
+}
+
+impl NewToken {
+    pub fn claims(&self) -> Result<Claims, Problem> {
+        check_name("token", &self.name)?;
+        if self.scope < Scope::Read {
+            return Err(Problem::invalid("scope is read, holds or admin"));
+        }
+        Ok(Claims::new(&self.name, self.scope, self.ttl.map(|ttl| ttl.0)))
+    }
+}
+
+impl From<&Claims> for Token {
+    fn from(claims: &Claims) -> Self {
+        Self {
+            id: claims.id.clone(),
+            name: Some(claims.name.clone()),
+            scope: Some(claims.scope.to_string()),
+            expires_at_s: claims.expires_at,
+            revoked: false,
+        }
+    }
+}

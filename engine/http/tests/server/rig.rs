@@ -1,0 +1,260 @@
+//! A server in front of one guest, and ways to call it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde_json::Value;
+use stillpoint_api::{
+    Code, CommandCall, GuestCall, GuestReply, GuestService, Limit, Problem, Result, Snapshot,
+};
+use stillpoint_http::access::{Claims, Scope, Signer};
+use stillpoint_http::{Api, Client, ClientConfig, HostSide, Pause, Reading};
+use stillpoint_protocol::Identity;
+use stillpoint_runstate::Request;
+use stillpoint_transport::pki::{Authority, CA_FILE, Credentials};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_rustls::client::TlsStream;
+
+pub const GUEST_ID: &str = "000000000000000000000000000000ab";
+
+/// The guest `vm`. Calls to `slow` reach it too, but only while `gate` is open.
+pub struct OneGuest {
+    authority: Mutex<stillpoint_runstate::Authority>,
+    pub gate: watch::Sender<bool>,
+    pub arrived: AtomicUsize,
+}
+
+impl OneGuest {
+    pub fn holds(&self) -> usize {
+        self.authority.lock().state().holds.len()
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.authority.lock().state().epoch
+    }
+}
+
+#[async_trait]
+impl GuestService for OneGuest {
+    async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
+        self.arrived.fetch_add(1, Ordering::SeqCst);
+        match guest {
+            "vm" | GUEST_ID => {}
+            "slow" => drop(self.gate.subscribe().wait_for(|open| *open).await),
+            "sealed" => return Err(stillpoint_runstate::Refusal::SwitchingOver.into()),
+            _ => return Err(Problem::new(Code::NotHere, "no such guest")),
+        }
+        let GuestCall::Command(CommandCall { command, request_id, caller, .. }) = call else {
+            return Ok(GuestReply::Meter(Value::Null));
+        };
+        let answer = self
+            .authority
+            .lock()
+            .submit(&Request { caller, ..Request::new(request_id, command) })?;
+        Ok(GuestReply::Answer { guest_id: GUEST_ID.into(), answer })
+    }
+
+    fn is_revoked(&self, _: &str) -> bool {
+        false
+    }
+}
+
+#[async_trait]
+impl HostSide for OneGuest {
+    async fn snapshot(&self, _: &str) -> Result<Snapshot> {
+        Err(Problem::new(Code::NotFound, "no such snapshot"))
+    }
+
+    async fn delete_snapshot(&self, id: &str) -> Result<()> {
+        self.snapshot(id).await.map(drop)
+    }
+
+    fn handoffs(&self) -> Vec<stillpoint_api::Handoff> {
+        Vec::new()
+    }
+
+    async fn readings(&self) -> Vec<Reading> {
+        Vec::new()
+    }
+}
+
+pub struct Rig {
+    pub guest: Arc<OneGuest>,
+    pub signer: Signer,
+    pub address: SocketAddr,
+    credentials: Credentials,
+    dir: TempDir,
+}
+
+/// Dropping it thaws the server.
+pub type Frozen = std::sync::mpsc::Sender<()>;
+
+pub struct Freezer(mpsc::Sender<oneshot::Sender<Frozen>>);
+
+impl Freezer {
+    pub async fn freeze(&self) -> Frozen {
+        let (answer, frozen) = oneshot::channel();
+        self.0.send(answer).await.unwrap();
+        frozen.await.unwrap()
+    }
+}
+
+pub struct Reply {
+    pub status: u16,
+    pub head: String,
+    pub json: Value,
+    /// When its first bytes did. The server may linger before it closes.
+    pub came: Instant,
+}
+
+impl Rig {
+    pub async fn start() -> Self {
+        stillpoint_os::allow_all_open_files();
+        let authority = Authority::generate().unwrap();
+        let credentials = authority.issue(&Identity::Controller, &["127.0.0.1".into()]).unwrap();
+        let dir = tempfile::tempdir().unwrap();
+        credentials.save(dir.path()).unwrap();
+        let guest = Arc::new(OneGuest {
+            authority: Mutex::new(stillpoint_runstate::Authority::owner()),
+            gate: watch::Sender::new(false),
+            arrived: AtomicUsize::new(0),
+        });
+        let (listener, address) = listener().await;
+        let rig = Self { guest, signer: Signer::generate(), address, credentials, dir };
+        rig.serve_on(listener);
+        rig
+    }
+
+    /// Starts one more server in front of the same guest.
+    pub fn serve_on(&self, listener: TcpListener) {
+        let api = Api::of_host(self.guest.clone(), self.guest.clone(), self.signer.checker());
+        tokio::spawn(api.serve(listener, self.credentials.api_server_config()));
+    }
+
+    /// Starts a server on a thread of its own.
+    pub fn serve_freezably(&self) -> (SocketAddr, Freezer) {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let api = Api::of_host(self.guest.clone(), self.guest.clone(), self.signer.checker());
+        let tls = self.credentials.api_server_config();
+        let (freezer, mut orders) = mpsc::channel::<oneshot::Sender<Frozen>>(1);
+        let serve = async move {
+            tokio::spawn(api.serve(TcpListener::from_std(listener).unwrap(), tls));
+            while let Some(answer) = orders.recv().await {
+                let (frozen, thaw) = std::sync::mpsc::channel();
+                answer.send(frozen).unwrap();
+                _ = thaw.recv();
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        std::thread::spawn(move || runtime.block_on(serve));
+        (address, Freezer(freezer))
+    }
+
+    pub fn token(&self, name: &str, scope: Scope) -> String {
+        self.signer.sign(&Claims::new(name, scope, None))
+    }
+
+    pub fn client_with(&self, token: String, servers: &[SocketAddr]) -> Client {
+        let api = servers.iter().map(|address| format!("https://{address}")).collect();
+        Client::new(&ClientConfig { api, ca: self.dir.path().join(CA_FILE), token }).unwrap()
+    }
+
+    pub fn client_of(&self, servers: &[SocketAddr]) -> Client {
+        self.client_with(self.token("admin", Scope::Admin), servers)
+    }
+
+    pub fn client(&self) -> Client {
+        self.client_of(&[self.address])
+    }
+
+    pub async fn connect(&self) -> TlsStream<TcpStream> {
+        self.secure(TcpStream::connect(self.address).await.unwrap()).await
+    }
+
+    pub async fn secure(&self, socket: TcpStream) -> TlsStream<TcpStream> {
+        let mut roots = rustls::RootCertStore::empty();
+        let ca = CertificateDer::from_pem_slice(self.credentials.ca_pem().as_bytes());
+        roots.add(ca.unwrap()).unwrap();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls = rustls::ClientConfig::builder_with_provider(provider);
+        let tls = tls.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(tls.with_no_client_auth()));
+        connector.connect(self.address.ip().into(), socket).await.unwrap()
+    }
+
+    /// The head of an administrator's HTTP/1.1 request, which has no content type.
+    pub fn head(&self, method_and_path: &str, body_bytes: usize) -> String {
+        format!(
+            "{method_and_path} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\
+             authorization: Bearer {}\r\ncontent-length: {body_bytes}\r\n\r\n",
+            self.token("admin", Scope::Admin)
+        )
+    }
+
+    pub async fn call(&self, method_and_path: &str, body: &str) -> Reply {
+        self.send(&(self.head(method_and_path, body.len()) + body)).await
+    }
+
+    pub async fn send(&self, request: &str) -> Reply {
+        Reply::read(self.begin(request).await).await
+    }
+
+    pub async fn begin(&self, request: &str) -> TlsStream<TcpStream> {
+        let mut stream = self.connect().await;
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.flush().await.unwrap();
+        stream
+    }
+}
+
+impl Reply {
+    pub async fn read(mut stream: TlsStream<TcpStream>) -> Self {
+        let mut reply = Vec::new();
+        let ending = stream.read_buf(&mut reply).await;
+        let came = Instant::now();
+        let ending = ending.and(stream.read_to_end(&mut reply).await);
+        let reply = String::from_utf8(reply).unwrap();
+        let (head, body) = reply.split_once("\r\n\r\n").unwrap_or_else(|| panic!("{ending:?}"));
+        let json = serde_json::from_str(body).unwrap_or(Value::Null);
+        Reply { status: head[9..12].parse().unwrap(), head: head.into(), json, came }
+    }
+
+    #[track_caller]
+    pub fn assert_problem(&self, status: u16, code: &str, cause: &str) {
+        assert_eq!((self.status, &self.json["code"]), (status, &code.into()), "{}", self.json);
+        assert!(self.head.contains("content-type: application/problem+json"), "{}", self.head);
+        assert!(self.json["detail"].as_str().unwrap().contains(cause), "{}", self.json);
+        assert!(self.json["retryable"].is_boolean());
+    }
+}
+
+/// Until it is served, this is what a frozen server looks like: the kernel connects, and that is all.
+pub async fn listener() -> (TcpListener, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    (listener, address)
+}
+
+pub fn forever() -> Pause {
+    Pause::lasting(Limit(None))
+}
+
+pub async fn until(holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), wait).await.expect("it comes to pass");
+}

@@ -1,0 +1,124 @@
+//! `stillpoint host`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::{ArgAction, Args};
+use stillpoint_api::{Limit, Problem, Rate, Size};
+use stillpoint_host::{FileDisk, Host, HostConfig};
+use stillpoint_http::Api;
+use stillpoint_http::access::Checker;
+use stillpoint_protocol::{Entropy, HostFacts, Identity};
+use stillpoint_supervisor::ProcessHypervisor;
+use stillpoint_transfer::{Link, Timer};
+
+use super::NodeFlags;
+use super::local::{Local, survey_holds};
+use super::machine::{RealMachine, claim_folder, most_of_the_memory, own_addresses};
+use super::user::require_own_guests;
+use crate::flags::{address, distinct_labels, label};
+
+/// With the main thread and the log's, an idle daemon stays under 8 threads.
+const MAX_WORKERS: u64 = 5;
+/// Idle workers wake each other to look for work, which is most of what a small host would do.
+const MEMORY_PER_WORKER: u64 = 2 << 30;
+
+#[derive(Args)]
+pub struct Daemon {
+    /// This host's name, as its certificate has it
+    #[arg(long, env = "STILLPOINT_NAME")]
+    name: String,
+    #[command(flatten)]
+    node: NodeFlags,
+    /// A controller to report to, which names the others. Repeat it for several
+    #[arg(long, value_name = "HOST:PORT", env = "STILLPOINT_CONTROLLER", required = true)]
+    #[arg(value_delimiter = ',', value_parser = address)]
+    controller: Vec<String>,
+    /// The memory that it offers to guests [default: 90% of the machine's, or of the cgroup's limit]
+    #[arg(long, value_name = "SIZE", env = "STILLPOINT_MEMORY")]
+    memory: Option<Size>,
+    /// The folder of a cgroup to run guests in, apart from the daemon
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_GUEST_CGROUP")]
+    guest_cgroup: Option<PathBuf>,
+    /// The most that migrations may send, and receive, such as 10Gbit
+    #[arg(long, value_name = "RATE", env = "STILLPOINT_LINK", default_value = "unlimited")]
+    link: Limit<Rate>,
+    /// A label by which drains can choose it. Repeat it for several
+    #[arg(long, value_name = "KEY=VALUE", env = "STILLPOINT_LABEL")]
+    #[arg(value_delimiter = ',', value_parser = label)]
+    label: Vec<(String, String)>,
+    /// Where guests record when they executed, for a lab's checker
+    #[arg(long, value_name = "DIR")]
+    witness_dir: Option<PathBuf>,
+    /// Stand for a machine of its own, although etcd's members may have the same address
+    #[arg(long, hide = true, value_name = "BOOL", default_value_t = false, action = ArgAction::Set)]
+    in_shared_lab: bool,
+    #[command(flatten)]
+    steps: stillpoint_lab::StepArgs,
+}
+
+impl Daemon {
+    pub fn run(self) -> Result<()> {
+        let memory = match self.memory {
+            Some(memory) => memory,
+            None => most_of_the_memory(self.guest_cgroup.as_deref())
+                .context("cannot find how much memory there is; give --memory")?,
+        };
+        let workers = (memory.0 / MEMORY_PER_WORKER).clamp(1, MAX_WORKERS);
+        crate::runtime::on_at_most(workers as usize, self.serve(memory))
+    }
+
+    async fn serve(self, memory: Size) -> Result<()> {
+        let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
+        if link_bytes_s == Some(0) {
+            Err(Problem::invalid("--link must be more than 0, or \"unlimited\""))?;
+        }
+        let node = self.node.open(&Identity::Host(self.name.clone())).await?;
+        let checker = Checker::load(&self.node.identity).map_err(Problem::invalid)?;
+        let NodeFlags { identity, data_dir, .. } = &self.node;
+        require_own_guests(&node.credentials.cluster_id(), &self.name, identity, data_dir)?;
+        let hypervisor = ProcessHypervisor::new(
+            node.credentials.cluster_id(),
+            &self.name,
+            std::env::current_exe()?,
+            self.witness_dir,
+        )?
+        .with_cgroup(self.guest_cgroup);
+        let disk = FileDisk::open(&self.node.data_dir)
+            .with_context(|| format!("cannot use the folder {}", self.node.data_dir.display()))?;
+        let (cluster, entropy) = (node.credentials.cluster_id(), Arc::new(Entropy::from_os()));
+        let folder =
+            claim_folder(&self.node.data_dir, &disk, &cluster, &self.name, &entropy).await?;
+        let platform = RealMachine;
+        let mut machine = (platform.facts(&cluster, &self.name, folder))
+            .context("cannot tell which machine this is")?;
+        if !self.in_shared_lab {
+            machine.addresses = own_addresses(&node.address, self.node.listen.ip())
+                .context("cannot list this machine's addresses")?;
+        }
+        let config = HostConfig {
+            name: self.name,
+            facts: HostFacts {
+                address: node.address.clone(),
+                api: node.url.clone(),
+                memory_bytes: memory.0,
+                link_bytes_s,
+                labels: distinct_labels(self.label)?,
+                machine,
+                ..HostFacts::default()
+            },
+            controllers: self.controller,
+            link: Link::new(link_bytes_s, Timer::Precise),
+            steps: self.steps.hook(),
+            platform: Some(Arc::new(platform)),
+        };
+        let network = node.network.clone();
+        let host =
+            Host::start(config, network, Arc::new(hypervisor), Arc::new(disk), entropy).await?;
+        tokio::spawn(survey_holds(host.clone()));
+        let api = Api::of_host(host.clone(), Arc::new(Local(host.clone())), checker);
+        stillpoint_synthetic::drop_startup_pages();
+        node.serve(host, api, &tokio::runtime::Handle::current()).await
+    }
+}

@@ -1,0 +1,58 @@
+//! What a host's HTTPS server and metrics need from its daemon.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stillpoint_api::{Guest, Handoff, OldestHold, Result, Snapshot};
+use stillpoint_host::Host;
+use stillpoint_http::{HostSide, Reading};
+use stillpoint_protocol::{Context, HostService, Identity};
+
+const SURVEY_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Local(pub Arc<Host>);
+
+fn context() -> Context {
+    Context { from: Identity::Controller, budget: Duration::from_secs(60) }
+}
+
+#[async_trait]
+impl HostSide for Local {
+    async fn snapshot(&self, id: &str) -> Result<Snapshot> {
+        self.0.snapshot(context(), id.into()).await
+    }
+
+    async fn delete_snapshot(&self, id: &str) -> Result<()> {
+        self.0.delete_snapshot(context(), id.into()).await
+    }
+
+    fn handoffs(&self) -> Vec<Handoff> {
+        self.0.handoffs()
+    }
+
+    async fn readings(&self) -> Vec<Reading> {
+        let guests = self.0.guests().await;
+        let holds = guests.iter().map(|guest| guest.holds.len()).sum();
+        vec![
+            Reading::count("host_guests", "Guests that are on this host and answer", guests.len()),
+            Reading::count("host_holds", "Holds on this host's guests", holds),
+            Reading::oldest_hold(oldest_hold(&guests)),
+        ]
+    }
+}
+
+/// Keeps the heartbeats' word on the oldest hold fresh. A guest that is slow to answer delays only
+/// this, and never a heartbeat.
+pub async fn survey_holds(host: Arc<Host>) {
+    loop {
+        tokio::time::sleep(SURVEY_EVERY).await;
+        host.report_oldest_hold(oldest_hold(&host.guests().await));
+    }
+}
+
+fn oldest_hold(guests: &[Guest]) -> Option<OldestHold> {
+    let firsts = guests.iter().filter_map(|guest| Some((&guest.name, guest.holds.first()?.age_s)));
+    let (guest, age_s) = firsts.max_by(|a, b| a.1.total_cmp(&b.1))?;
+    Some(OldestHold { guest: guest.clone(), age_s })
+}

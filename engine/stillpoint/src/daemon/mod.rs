@@ -1,0 +1,162 @@
+//! Wires the daemons to the real world: sockets, disks, processes, logs and signals.
+
+pub mod controller;
+pub mod etcd_member;
+pub mod host;
+mod local;
+pub mod machine;
+mod revocations;
+pub mod settings;
+mod user;
+
+use std::fs::DirBuilder;
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use stillpoint_api::{GuestService, Problem};
+use stillpoint_http::Api;
+use stillpoint_protocol::{Endpoint, Identity};
+use stillpoint_transport::TlsNetwork;
+use stillpoint_transport::pki::{Credentials, describe, store_cluster_id};
+use tokio::net::TcpListener;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+
+use crate::flags::address;
+
+const LOG_LINES_BUFFERED: usize = 4096;
+
+/// What both daemons are told.
+#[derive(Args)]
+struct NodeFlags {
+    /// The folder with this node's certificate and keys
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_IDENTITY")]
+    identity: PathBuf,
+    /// The folder for this node's data, which is made if it is missing
+    #[arg(long, value_name = "DIR", env = "STILLPOINT_DATA_DIR")]
+    data_dir: PathBuf,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "IP:PORT", env = "STILLPOINT_LISTEN")]
+    listen: SocketAddr,
+    /// Where other nodes reach this one [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", env = "STILLPOINT_ADVERTISE", value_parser = address)]
+    advertise: Option<String>,
+    /// Where to serve the HTTPS API
+    #[arg(long, value_name = "IP:PORT", env = "STILLPOINT_API_LISTEN")]
+    api_listen: SocketAddr,
+    /// The least severe events to log: error, warn, info or debug
+    #[arg(long, value_name = "LEVEL", env = "STILLPOINT_LOG_LEVEL", default_value = "info")]
+    log_level: tracing::Level,
+    /// How to write each event to stderr
+    #[arg(long, value_name = "FORMAT", env = "STILLPOINT_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+/// A node that has its identity and its ports, and serves nothing yet.
+struct Node {
+    credentials: Credentials,
+    network: Arc<TlsNetwork>,
+    api_listener: TcpListener,
+    /// Where other nodes reach it.
+    address: String,
+    /// Where clients reach it.
+    url: String,
+    /// Flushes the log when it is dropped.
+    _log: WorkerGuard,
+}
+
+impl NodeFlags {
+    async fn open(&self, identity: &Identity) -> Result<Node> {
+        let log = self.start_logging();
+        let credentials = Credentials::load(&self.identity).map_err(Problem::invalid)?;
+        if credentials.identity() != identity {
+            let (dir, found) = (self.identity.display(), describe(credentials.identity()));
+            let wanted = describe(identity);
+            Err(Problem::invalid(format!("{dir} has the certificate of {found}, not {wanted}")))?;
+        }
+        if self.advertise.is_none() && self.listen.ip().is_unspecified() {
+            let listen = self.listen;
+            Err(Problem::invalid(format!("nobody can dial {listen}, so --advertise is needed")))?;
+        }
+        // Ledgers and snapshots hold guests' secrets.
+        rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+        (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
+            .with_context(|| format!("cannot make the folder {}", self.data_dir.display()))?;
+        user::require_own_folder(&self.data_dir)?;
+        if let Err(error) = store_cluster_id(&self.identity, &credentials.cluster_id()) {
+            let id = credentials.cluster_id();
+            tracing::warn!(%error, id, "could not store the cluster's id; write it to that file");
+        }
+        let network = (TlsNetwork::bind(self.listen, &credentials).await)
+            .with_context(|| format!("cannot listen on {}", self.listen))?;
+        let api_listener = stillpoint_transport::listen(self.api_listen)
+            .with_context(|| format!("cannot listen on {}", self.api_listen))?;
+        let address = self.advertise.clone().unwrap_or_else(|| network.local_addr().to_string());
+        let api = api_listener.local_addr()?;
+        let url = match address.rsplit_once(':') {
+            Some((host, _)) if api.ip().is_unspecified() || api.ip() == self.listen.ip() => {
+                format!("https://{host}:{}", api.port())
+            }
+            _ => format!("https://{api}"),
+        };
+        Ok(Node { credentials, network, api_listener, address, url, _log: log })
+    }
+
+    /// A thread of its own writes the log, and drops lines rather than let a stalled disk or a full
+    /// pipe hold up a pause or a handoff.
+    fn start_logging(&self) -> WorkerGuard {
+        let (writer, guard) = NonBlockingBuilder::default()
+            .lossy(true)
+            .buffered_lines_limit(LOG_LINES_BUFFERED)
+            .finish(std::io::stderr());
+        let logger = tracing_subscriber::fmt()
+            .with_writer(writer)
+            .with_ansi(false)
+            .with_max_level(self.log_level)
+            // A full disk must not turn a log line into a panic.
+            .log_internal_errors(false);
+        match self.log_format {
+            LogFormat::Text => logger.init(),
+            LogFormat::Json => logger.json().flatten_event(true).init(),
+        }
+        guard
+    }
+}
+
+impl Node {
+    /// Serves until SIGTERM or SIGINT. There is nothing to flush: being killed must be safe anyway.
+    async fn serve(
+        self,
+        daemon: Arc<impl Endpoint + GuestService + 'static>,
+        api: Api,
+        for_nodes: &tokio::runtime::Handle,
+    ) -> Result<()> {
+        let interruption = stillpoint_os::interrupted();
+        let heard = daemon.clone();
+        self.credentials.revoked().ask(move |id| heard.is_revoked(id));
+        let there = for_nodes.enter();
+        self.network.serve(daemon);
+        drop(there);
+        tracing::info!(
+            version = env!("CARGO_PKG_VERSION"),
+            cluster = self.credentials.cluster_id(),
+            address = self.address,
+            api = self.url,
+            "{} has started",
+            describe(self.credentials.identity()),
+        );
+        tokio::spawn(api.serve(self.api_listener, self.credentials.api_server_config()));
+        interruption.await;
+        tracing::info!("stopping; guests go on running");
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! `stillpoint invite` and `stillpoint join`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use clap::Args;
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Limit, Problem, Rate, Size, Span};
+use stillpoint_http::access::CHECKING_KEY_FILE;
+use stillpoint_http::{Client, ClientConfig, Joined};
+use stillpoint_transport::pki::{
+    CA_FILE, Credentials, NewKey, Subject, cluster_id_in, describe, write_private,
+};
+
+use super::Outcome;
+use super::folder::*;
+use crate::client::Session;
+use crate::flags::label;
+use crate::terminal;
+
+/// Names the format and its version.
+const PREFIX: &str = "stillpoint1-";
+
+/// All that a new host needs, as one word. It carries the authority's certificate, so the host
+/// shows its token to this cluster's controllers alone.
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    api: Vec<String>,
+    ca_pem: String,
+    token: String,
+}
+
+impl Envelope {
+    fn seal(&self) -> Result<String> {
+        Ok(format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(serde_json::to_vec(self)?)))
+    }
+
+    fn open(word: &str) -> Result<Self, Problem> {
+        let encoded = word.trim().strip_prefix(PREFIX).ok_or_else(|| {
+            Problem::invalid(format!(
+                "that is no invitation: those of this release start with {PREFIX}"
+            ))
+        })?;
+        let json = URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
+        serde_json::from_slice(&json)
+            .map_err(|_| Problem::invalid("the invitation is damaged or cut short"))
+    }
+
+    /// Gets a certificate for a new key, from a controller that the folder's authority vouches for.
+    async fn redeem(self, identity: &Path) -> Result<(Joined, Credentials)> {
+        let (Self { api, ca_pem, token }, key) = (self, NewKey::generate()?);
+        let client = Client::new(&ClientConfig { api, ca: identity.join(CA_FILE), token })?;
+        let joined = client.join(key.public_pem()).await.context("cannot join")?;
+        let credentials = key
+            .into_credentials(ca_pem, joined.certificate.clone())?
+            .in_cluster(&joined.cluster_id)?;
+        Ok((joined, credentials))
+    }
+}
+
+#[derive(Args)]
+pub struct Invite {
+    /// The new host's name
+    host: String,
+    /// Its IP address or DNS name. Repeat it for more; nodes dial the first
+    #[arg(long, required = true, value_delimiter = ',', value_parser = address)]
+    address: Vec<String>,
+    /// How long the invitation lasts [default: 1h]
+    #[arg(long, value_name = "DURATION")]
+    ttl: Option<Span>,
+}
+
+impl Invite {
+    pub(super) async fn run(self, session: &Session) -> Result<()> {
+        let ClientConfig { api, ca, .. } = session.config.clone();
+        let request =
+            stillpoint_http::Invite { addresses: self.address, ttl: self.ttl, request_id: None };
+        let invitation = session.client.invite(&self.host, request).await?;
+        let word = Envelope { api, ca_pem: std::fs::read_to_string(ca)?, token: invitation.token }
+            .seal()?;
+        let (id, lasts) = (invitation.id, invitation.expires_in_s);
+        let reply = serde_json::json!({ "invitation": word, "id": id, "expires_in_s": lasts });
+        session.show(&reply, |_| &word);
+        let lasts = terminal::seconds(lasts as f64);
+        terminal::note(format!("Within {lasts}, give this to `stillpoint join` on {}.", self.host));
+        terminal::note(format!("To revoke it: stillpoint token revoke {id}"));
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Join {
+    /// What `stillpoint invite` printed, or - to read it from stdin
+    invitation: String,
+    /// The memory to offer to guests [default: 90% of what the daemon finds at each start]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<Size>,
+    /// The most that migrations may send, and receive, such as 10Gbit
+    #[arg(long, value_name = "RATE", default_value = "unlimited")]
+    link: Limit<Rate>,
+    /// A label by which drains can choose it. Repeat it for several
+    #[arg(long, value_name = "KEY=VALUE", value_delimiter = ',', value_parser = label)]
+    label: Vec<(String, String)>,
+    /// Give a host that has joined before a new key and certificate. Its settings and guests stay
+    #[arg(long, conflicts_with_all = ["memory", "link", "label"])]
+    replace: bool,
+    /// Where to write the keys and the config file
+    #[arg(long, default_value = SYSTEM_DIR)]
+    dir: PathBuf,
+}
+
+impl Join {
+    pub(super) async fn run(self) -> Result<Outcome> {
+        let word = match self.invitation.as_str() {
+            "-" => {
+                std::io::read_to_string(std::io::stdin()).context("cannot read the invitation")?
+            }
+            _ => self.invitation,
+        };
+        let envelope = Envelope::open(&word)?;
+        if self.replace {
+            return replace(envelope, &self.dir).await;
+        }
+        let draft = Draft::begin(HOST, &self.dir)?;
+        write_private(draft.identity(), CA_FILE, &envelope.ca_pem)?;
+        let (joined, credentials) = envelope.redeem(draft.identity()).await?;
+        credentials.save(draft.identity())?;
+        write_private(draft.identity(), CHECKING_KEY_FILE, joined.token_key)?;
+
+        let address = joined.addresses.first().context("the invitation names no address")?;
+        let mut settings = HOST.node_settings(address);
+        settings.extend([
+            ("name".to_owned(), joined.name.as_str().into()),
+            ("controller".to_owned(), joined.controllers.into()),
+            ("link".to_owned(), self.link.to_string().into()),
+        ]);
+        // Only the daemon can choose a default, since its cgroup is not this command's.
+        settings.extend(self.memory.map(|size| ("memory".to_owned(), size.to_string().into())));
+        let memory = self.memory.map_or("90% of the memory".into(), |size| size.to_string());
+        // A list, since a table would capture any key that an operator appends to the file.
+        let labels: Vec<_> =
+            self.label.iter().map(|(key, value)| format!("{key}={value}")).collect();
+        settings.extend((!labels.is_empty()).then(|| ("label".to_owned(), labels.into())));
+        let config = draft.finish(settings, is_system(&self.dir))?;
+        let (name, start) = (joined.name, HOST.how_to_start(&self.dir));
+        Ok(Outcome {
+            config,
+            advice: format!("Joined as {name}, offering {memory}. Next:\n  {start}"),
+        })
+    }
+}
+
+/// Guests are adopted by cluster and host name, so neither may change.
+async fn replace(envelope: Envelope, dir: &Path) -> Result<Outcome> {
+    let (identity, config) = (dir.join(HOST.name), HOST.config_in(dir));
+    let old = Subject::in_folder(&identity).map_err(Problem::invalid)?.identity;
+    if std::fs::read_to_string(identity.join(CA_FILE))? != envelope.ca_pem {
+        Err(Problem::invalid("the invitation is to another cluster than this host's"))?;
+    }
+    let (joined, new) = envelope.redeem(&identity).await?;
+    if *new.identity() != old {
+        let (invited, here) = (describe(new.identity()), describe(&old));
+        Err(Problem::invalid(format!("the invitation is for {invited}, and this is {here}")))?;
+    }
+    new.in_cluster(&cluster_id_in(&identity)?)?.save(&identity)?;
+    let (name, restart) = (joined.name, HOST.how_to_restart(dir));
+    Ok(Outcome { config, advice: format!("{name} has a new key. Next:\n  {restart}") })
+}

@@ -1,0 +1,210 @@
+//! What crosses a page stream.
+//!
+//! ```text
+//! source                                destination
+//!   "SPPG", version, Greeting  ───────►
+//!                              ◄───────  Welcome
+//!   Cargo, and its bytes       ───────►
+//!                              ◄───────  Landed       once for each cargo, in order
+//!   Ping                       ───────►               between any two frames
+//!                              ◄───────  Alive
+//!                              ◄───────  Ready        the saved state is verified
+//!   Go                         ───────►
+//!                              ◄───────  Ended or Refused, as the last word
+//! ```
+//!
+//! A frame is a 16-bit length and that many bytes in the tagged [`encoding`]. A source that has to
+//! wait within a cargo sends its next byte in place of a ping.
+//!
+//! Only a cargo is followed by bytes, so a stream outlives a frame of a later release: the
+//! destination answers it with `Unknown`, and the source skips such a reply.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use stillpoint_handoff::Word;
+use stillpoint_machine::encoding::{self, DecodeError};
+use stillpoint_machine::{LANE_PAGES, PAGE_BYTES};
+use stillpoint_precopy::{Batch, Urgency};
+use stillpoint_runstate::AttemptId;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::error::{Result, TransferError, within};
+
+const MAGIC: [u8; 4] = *b"SPPG";
+const VERSION: u16 = 3;
+const LONGEST_FRAME: usize = 8192;
+const LONGEST_REASON: usize = 1024;
+/// The most opaque state in one cargo.
+pub(crate) const LARGEST_STATE: usize = 64 << 20;
+
+/// How a source opens each stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub attempt: AttemptId,
+    /// Rises with each link retry. Once a destination has welcomed it, no older stream can write.
+    pub(crate) generation: u32,
+    pub(crate) pages: u32,
+    pub(crate) mtu: u32,
+    /// The limit of the source's own link.
+    pub(crate) link_bytes_s: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Frame {
+    Ping,
+    /// The source's word, once it will not resume the guest by itself.
+    Go(Word),
+    /// The cargo's first blocks come packed to these lengths, unless 0. The rest comes plain.
+    Cargo {
+        cargo: Cargo,
+        urgency: Urgency,
+        blocks: Vec<u16>,
+    },
+}
+
+/// What is stored and confirmed as a whole.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Cargo {
+    Pages(Batch),
+    /// State saved while the guest runs. An empty one only asks for a confirmation.
+    Ahead {
+        bytes: u32,
+    },
+    /// The sealed guest's state. It is sent only when all else is confirmed.
+    Saved {
+        bytes: u32,
+        checksum: u64,
+    },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Refused(String),
+    Welcome,
+    Alive,
+    Landed,
+    Ready,
+    /// The destination has run the guest, or has renounced.
+    Ended(Word),
+    /// Like `Landed`, but held back, since other hosts send to the destination too.
+    LandedInTurn,
+    /// Names a frame that the destination's release lacks.
+    Unknown(String),
+}
+
+impl Cargo {
+    /// How many bytes follow.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Pages(batch) => batch.filled.len() * PAGE_BYTES,
+            Self::Ahead { bytes } | Self::Saved { bytes, .. } => *bytes as usize,
+        }
+    }
+
+    /// Refuses what a guest of so many pages could not take.
+    pub fn check(&self, pages: u32) -> Result<()> {
+        let problem = match self {
+            Self::Pages(batch) if batch.len() > LANE_PAGES => {
+                format!("a batch has {} pages, and the most is {LANE_PAGES}", batch.len())
+            }
+            Self::Pages(batch) => match batch.pages().find(|page| *page >= pages) {
+                Some(page) => format!("page {page} is outside a guest of {pages} pages"),
+                None => return Ok(()),
+            },
+            _ if self.bytes() > LARGEST_STATE => {
+                format!("{} bytes of saved state, and the most is {LARGEST_STATE}", self.bytes())
+            }
+            _ => return Ok(()),
+        };
+        Err(TransferError::Malformed(problem))
+    }
+}
+
+impl Reply {
+    pub fn refusal(reason: &str) -> Self {
+        Self::Refused(reason[..reason.floor_char_boundary(LONGEST_REASON)].into())
+    }
+}
+
+impl Greeting {
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
+        append(&mut bytes, self);
+        bytes
+    }
+}
+
+/// Reads the start of an incoming stream. A malformed one is told why it is refused.
+pub async fn read_greeting(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Result<Greeting> {
+    within(Duration::from_secs(2), async {
+        let greeting = parse_greeting(stream).await;
+        if let Err(cause @ TransferError::Malformed(_)) = &greeting {
+            let mut refusal = Vec::new();
+            append(&mut refusal, &Reply::refusal(&cause.to_string()));
+            // The peer may be gone, and then has no use for the reason.
+            let _ = (stream.write_all(&refusal).await, stream.flush().await);
+        }
+        greeting
+    })
+    .await
+}
+
+async fn parse_greeting(stream: &mut (impl AsyncRead + Unpin)) -> Result<Greeting> {
+    let mut magic = [0; 4];
+    stream.read_exact(&mut magic).await?;
+    if magic != MAGIC {
+        return Err(TransferError::Malformed("it does not start with a greeting".into()));
+    }
+    match stream.read_u16_le().await? {
+        VERSION => read(stream).await?.map_err(|name| unreadable(DecodeError::Unknown(name))),
+        other => Err(TransferError::Malformed(format!(
+            "the source speaks version {other}, and the destination version {VERSION}"
+        ))),
+    }
+}
+
+pub(crate) fn append(out: &mut Vec<u8>, frame: &impl Serialize) {
+    let start = out.len() + 2;
+    out.resize(start, 0);
+    encoding::append(out, frame);
+    let length = out.len() - start;
+    assert!(length <= LONGEST_FRAME, "a frame of {length} bytes");
+    out[start - 2..start].copy_from_slice(&(length as u16).to_le_bytes());
+}
+
+fn unreadable(cause: DecodeError) -> TransferError {
+    TransferError::Malformed(format!("a frame cannot be read: {cause}"))
+}
+
+/// Reads a frame, or the name of one whose kind this release lacks. If this is cancelled, the stream
+/// is of no further use for frames.
+pub(crate) async fn read<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<Result<T, String>> {
+    let length = usize::from(stream.read_u16_le().await?);
+    if length > LONGEST_FRAME {
+        let cause = format!("a frame of {length} bytes is longer than {LONGEST_FRAME}");
+        return Err(TransferError::Malformed(cause));
+    }
+    let mut bytes = vec![0; length];
+    stream.read_exact(&mut bytes).await?;
+    match encoding::decode(&bytes) {
+        Ok(frame) => Ok(Ok(frame)),
+        Err(DecodeError::Unknown(name))
+            if name.len() <= LONGEST_REASON && is_of_kind(&bytes, &name) =>
+        {
+            Ok(Err(name))
+        }
+        Err(cause) => Err(unreadable(cause)),
+    }
+}
+
+/// Whether `name` is the frame's own variant, and not one within it.
+fn is_of_kind(frame: &[u8], name: &str) -> bool {
+    encoding::decode(frame).is_ok_and(|kind: String| kind == name)
+        || encoding::decode(frame)
+            .is_ok_and(|kinds: BTreeMap<String, IgnoredAny>| kinds.contains_key(name))
+}

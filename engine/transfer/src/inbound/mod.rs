@@ -1,0 +1,195 @@
+//! The destination's side of a copy.
+
+mod stream;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_handoff::Word;
+use stillpoint_machine::{Lane, Machine, Saved};
+use stillpoint_precopy::Batch;
+use stillpoint_protocol::{Plan, Stream};
+use stillpoint_runstate::Ticket;
+use tokio::sync::{RwLock, RwLockReadGuard, watch};
+use tokio::time::{Instant, sleep_until};
+
+use crate::error::{Result, TransferError, ask};
+use crate::runner::Runner;
+use crate::{Greeting, Link, RETRY_FOR, SILENCE};
+
+/// A source that has been silent for this long has given up its retries.
+const SOURCE_GONE: Duration = RETRY_FOR.saturating_add(SILENCE).saturating_add(SILENCE);
+/// The controller may take this much longer to tell the source to begin.
+const TIME_TO_BEGIN: Duration = Duration::from_secs(5);
+
+/// Receives one attempt's pages into an incoming copy.
+pub struct Inbound {
+    link: Arc<Link>,
+    machine: Arc<dyn Machine>,
+    ticket: Ticket,
+
+    /// Every write to the guest is made under its read lock, from the check to the guest's answer.
+    /// So whoever changes it knows that no earlier write is still under way.
+    fence: RwLock<Fence>,
+    gives_up_at: Mutex<Instant>,
+    saved: watch::Sender<Option<Saved>>,
+    is_ready: watch::Sender<bool>,
+    go: watch::Sender<Option<Word>>,
+    /// The first word counts.
+    last_word: watch::Sender<Option<Result<Word>>>,
+}
+
+#[derive(Default)]
+struct Fence {
+    generation: u32,
+    /// The saved state has arrived.
+    is_shut: bool,
+}
+
+/// The right to write to the guest. If it is dropped before the guest has answered, the write may
+/// still happen at any time, so nothing later can be trusted.
+struct Writing<'a> {
+    inbound: &'a Inbound,
+    outcome: Result<()>,
+    _fence: RwLockReadGuard<'a, Fence>,
+}
+
+impl Inbound {
+    pub fn new(link: Arc<Link>, machine: Arc<dyn Machine>, plan: &Plan) -> Arc<Self> {
+        Arc::new(Self {
+            link,
+            machine,
+            ticket: plan.attempt.ticket.clone(),
+            fence: RwLock::default(),
+            gives_up_at: Mutex::new(Instant::now() + TIME_TO_BEGIN + SOURCE_GONE),
+            saved: watch::Sender::default(),
+            is_ready: watch::Sender::default(),
+            go: watch::Sender::default(),
+            last_word: watch::Sender::default(),
+        })
+    }
+
+    /// Serves one of the source's streams to its end.
+    pub async fn serve(self: &Arc<Self>, greeting: Greeting, stream: Box<dyn Stream>) {
+        let inbound = self.clone();
+        let work = async move { stream::serve(&inbound, greeting, stream).await };
+        Runner::start(self.link.has_threads(), work).ended().await;
+    }
+
+    /// The sealed guest's state. Every page sent before it has landed, and no other can.
+    pub async fn saved(&self) -> Result<Saved> {
+        let mut saved = self.saved.subscribe();
+        // Each pass waits for a later time, which only a frame from the source can set.
+        loop {
+            let gives_up_at = *self.gives_up_at.lock();
+            if gives_up_at <= Instant::now() && saved.borrow().is_none() {
+                let silence = format!("the source was silent for {SOURCE_GONE:?}");
+                self.end(Err(TransferError::LinkLost(silence)));
+            }
+            tokio::select! {
+                biased;
+                word = self.last_word() => return Err(word.err().unwrap_or(TransferError::Stopped)),
+                Ok(saved) = saved.wait_for(Option::is_some) => {
+                    return Ok(saved.clone().expect("it was just seen"));
+                }
+                // The first frame moves the time back, so look again soon enough.
+                () = sleep_until(gives_up_at.min(Instant::now() + SOURCE_GONE)) => {}
+            }
+        }
+    }
+
+    /// Tells the source that the copy is verified, and returns its go. That may never come.
+    pub async fn ready(&self) -> Word {
+        self.is_ready.send_replace(true);
+        let mut go = self.go.subscribe();
+        let go = go.wait_for(Option::is_some).await.ok().and_then(|go| *go);
+        go.expect("the sender is here, and it was just seen")
+    }
+
+    /// Ends every stream, with this host's word or with why it will not run the guest.
+    pub fn announce(&self, outcome: Result<Word, String>) {
+        self.end(outcome.map_err(TransferError::Refused));
+    }
+
+    fn end(&self, word: Result<Word>) {
+        self.last_word.send_if_modified(|last| last.is_none() && last.replace(word).is_none());
+    }
+
+    async fn last_word(&self) -> Result<Word> {
+        let mut word = self.last_word.subscribe();
+        let word = word.wait_for(Option::is_some).await;
+        word.ok().and_then(|word| word.clone()).unwrap_or(Err(TransferError::Stopped))
+    }
+
+    fn heard_source(&self) {
+        *self.gives_up_at.lock() = Instant::now() + SOURCE_GONE;
+    }
+
+    /// Shuts out the streams of older generations.
+    async fn admit(&self, greeting: &Greeting) -> Result<()> {
+        let pages = self.machine.shape().pages();
+        if (greeting.attempt, greeting.pages) != (self.ticket.attempt, pages) {
+            return Err(TransferError::Malformed(format!(
+                "it is for {} pages in attempt {}, not {pages} in {}",
+                greeting.pages, greeting.attempt, self.ticket.attempt
+            )));
+        }
+        let mut fence = self.fence.write().await;
+        fence.generation = fence.generation.max(greeting.generation);
+        fence.check(greeting.generation)
+    }
+
+    async fn store_pages(&self, generation: u32, lane: &mut dyn Lane, batch: &Batch) -> Result<()> {
+        let writing = self.begin_write(generation).await?;
+        writing.finish(ask(lane.write(&batch.filled, &batch.zeroed)).await)
+    }
+
+    async fn store_ahead(&self, generation: u32, bytes: &[u8]) -> Result<()> {
+        let writing = self.begin_write(generation).await?;
+        let load =
+            async { if bytes.is_empty() { Ok(()) } else { self.machine.load_ahead(bytes).await } };
+        writing.finish(ask(load).await)
+    }
+
+    /// After a link retry the source sends it again, which changes nothing.
+    async fn store_saved(&self, generation: u32, saved: Saved) -> Result<()> {
+        let mut fence = self.fence.write().await;
+        fence.check(generation)?;
+        if !std::mem::replace(&mut fence.is_shut, true) {
+            self.saved.send_replace(Some(saved));
+        }
+        Ok(())
+    }
+
+    async fn begin_write(&self, generation: u32) -> Result<Writing<'_>> {
+        let fence = self.fence.read().await;
+        fence.check(generation)?;
+        if fence.is_shut {
+            return Err(TransferError::Malformed("it goes on after the saved state".into()));
+        }
+        Ok(Writing { inbound: self, outcome: Err(TransferError::Stopped), _fence: fence })
+    }
+}
+
+impl Fence {
+    fn check(&self, generation: u32) -> Result<()> {
+        let replaced = || TransferError::LinkLost("a newer stream has replaced this one".into());
+        (generation == self.generation).then_some(()).ok_or_else(replaced)
+    }
+}
+
+impl Writing<'_> {
+    fn finish(mut self, outcome: Result<()>) -> Result<()> {
+        self.outcome = outcome.clone();
+        outcome
+    }
+}
+
+impl Drop for Writing<'_> {
+    fn drop(&mut self) {
+        if let Err(cause) = &self.outcome {
+            self.inbound.end(Err(cause.clone()));
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! One stream, as the destination reads it.
+
+use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use stillpoint_machine::{Lane, Saved};
+use stillpoint_precopy::{Claim, Packets, Urgency};
+use stillpoint_protocol::Stream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::Inbound;
+use crate::error::{Result, TransferError, lane_refused, within};
+use crate::frame::{self, Cargo, Frame, Reply};
+use crate::link::Alarm;
+use crate::packing::{BLOCK_BYTES, unpack};
+use crate::{Greeting, PING_EVERY, SILENCE};
+
+/// The source is the first to notice a silent link. This only clears away what it has left.
+const ABANDONED: Duration = SILENCE.saturating_mul(2);
+/// A little under the pings' period, so that each ping is answered.
+const ANSWER_EVERY: Duration = PING_EVERY.saturating_sub(Duration::from_millis(50));
+/// About the length of a ping.
+const FRAME_BYTES: usize = 8;
+/// About the length of a cargo's frame, without its lists.
+const CARGO_FRAME_BYTES: usize = 64;
+/// Waiting for more would save few wake-ups, and leave the cache.
+const WAKE_FOR_BYTES: usize = 512 << 10;
+
+struct Receiver<'a> {
+    inbound: &'a Inbound,
+    greeting: Greeting,
+    packets: Packets,
+    stream: Box<dyn Stream>,
+    /// Outlives a cancelled reply, so that the last word starts on a frame's boundary.
+    unsent: BytesMut,
+    replied_at: Instant,
+    alarm: Alarm,
+    /// The bytes of the present cargo that have not been read.
+    due: usize,
+    has_said_ready: bool,
+}
+
+pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box<dyn Stream>) {
+    inbound.link.note_handshake(false);
+    if let Err(cause) = stream.move_here() {
+        tracing::debug!(%cause, "a page stream waits through the daemon's runtime");
+    }
+    let mut receiver = Receiver {
+        inbound,
+        packets: Packets::new(greeting.mtu),
+        greeting,
+        stream,
+        unsent: BytesMut::new(),
+        replied_at: Instant::now(),
+        alarm: inbound.link.alarm(),
+        due: 0,
+        has_said_ready: false,
+    };
+    let word = tokio::select! {
+        biased;
+        word = inbound.last_word() => word,
+        Err(cause) = receiver.receive() => match cause {
+            TransferError::LinkLost(cause) => {
+                tracing::debug!(attempt = %inbound.ticket.attempt, cause, "a page stream ended");
+                return;
+            }
+            cause => Err(cause),
+        },
+    };
+    let reply = match word {
+        Ok(word) => Reply::Ended(word),
+        Err(TransferError::Refused(reason)) => Reply::refusal(&reason),
+        Err(cause) => Reply::refusal(&cause.to_string()),
+    };
+    receiver.stream.expect(0);
+    // Closing a socket with unread bytes resets it, which could destroy the reply on its way.
+    if receiver.reply(&reply).await.is_ok() {
+        let _ =
+            within(SILENCE, tokio::io::copy(&mut receiver.stream, &mut tokio::io::sink())).await;
+    }
+}
+
+impl Receiver<'_> {
+    /// Each pass of this loop, and of those below, consumes a frame or fails.
+    async fn receive(&mut self) -> Result<Infallible> {
+        let (inbound, generation) = (self.inbound, self.greeting.generation);
+        inbound.admit(&self.greeting).await?;
+        // A source that only has to repeat the saved state needs no lane, and could get none.
+        let mut lane = None;
+        if inbound.saved.borrow().is_none() {
+            let open = async { inbound.machine.open_lane().await.map_err(lane_refused) };
+            lane = Some(within(ABANDONED, open).await?);
+        }
+        inbound.heard_source();
+        self.reply(&Reply::Welcome).await?;
+        loop {
+            let (cargo, urgency, blocks) = self.next_cargo().await?;
+            cargo.check(self.greeting.pages)?;
+            let on_the_wire = self.measure(&cargo, &blocks)?;
+            match &cargo {
+                Cargo::Pages(batch) => {
+                    let late = || TransferError::Malformed("pages after the saved state".into());
+                    let lane: &mut dyn Lane = lane.as_deref_mut().ok_or_else(late)?;
+                    self.fill(&mut lane.buffer()[..cargo.bytes()], &blocks).await?;
+                    inbound.store_pages(generation, lane, batch).await?;
+                }
+                Cargo::Ahead { .. } => {
+                    let bytes = self.state(cargo.bytes(), &blocks).await?;
+                    inbound.store_ahead(generation, &bytes).await?;
+                }
+                &Cargo::Saved { checksum, .. } => {
+                    let bytes = self.state(cargo.bytes(), &blocks).await?;
+                    inbound.store_saved(generation, Saved { bytes, checksum }).await?;
+                }
+            }
+            let took_turns = self.wait_for_link(on_the_wire, urgency).await?;
+            self.reply(if took_turns { &Reply::LandedInTurn } else { &Reply::Landed }).await?;
+        }
+    }
+
+    /// Works out the bytes that are due for a cargo, and returns about those of its frame as well.
+    fn measure(&mut self, cargo: &Cargo, blocks: &[u16]) -> Result<usize> {
+        let bytes = cargo.bytes();
+        if blocks.len() > bytes.div_ceil(BLOCK_BYTES) {
+            return Err(TransferError::Malformed("a cargo has more blocks than fit it".into()));
+        }
+        self.due = blocks.iter().zip((0..bytes).step_by(BLOCK_BYTES)).fold(
+            bytes,
+            |due, (&length, start)| match length {
+                0 => due,
+                _ => due + usize::from(length) - BLOCK_BYTES.min(bytes - start),
+            },
+        );
+        let listed = if let Cargo::Pages(batch) = cargo { batch.len() } else { 0 };
+        Ok(CARGO_FRAME_BYTES + 5 * listed + 3 * blocks.len() + self.due)
+    }
+
+    async fn state(&mut self, length: usize, blocks: &[u16]) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.fill(&mut bytes, blocks).await?;
+        Ok(bytes)
+    }
+
+    /// Reads a cargo's bytes, of which the first `blocks` come packed to those lengths.
+    async fn fill(&mut self, cargo: &mut [u8], blocks: &[u16]) -> Result<()> {
+        let (front, plain) = cargo.split_at_mut(cargo.len().min(blocks.len() * BLOCK_BYTES));
+        let mut packed = Vec::new();
+        for (block, &length) in front.chunks_mut(BLOCK_BYTES).zip(blocks) {
+            if length == 0 {
+                self.read(block).await?;
+            } else {
+                packed.resize(length.into(), 0);
+                self.read(&mut packed).await?;
+                unpack(&packed, block)?;
+            }
+        }
+        self.read(plain).await
+    }
+
+    /// Sleeps through slices for as long as it has no answer to give.
+    async fn read(&mut self, mut rest: &mut [u8]) -> Result<()> {
+        while !rest.is_empty() {
+            self.stream.expect(self.due.min(WAKE_FOR_BYTES));
+            let read = timeout_at(self.replied_at + ANSWER_EVERY, self.stream.read(rest)).await;
+            self.stream.expect(0);
+            let count = match read {
+                Ok(count) => count?,
+                Err(_) => within(ABANDONED, self.stream.read(rest)).await?,
+            };
+            if count == 0 {
+                return Err(std::io::Error::from(ErrorKind::UnexpectedEof).into());
+            }
+            (rest, self.due) = (&mut rest[count..], self.due - count);
+            self.answer_if_due().await?;
+        }
+        Ok(())
+    }
+
+    /// Call it whenever the source has shown that it is there.
+    async fn answer_if_due(&mut self) -> Result<()> {
+        self.inbound.heard_source();
+        if self.replied_at.elapsed() >= ANSWER_EVERY {
+            self.reply(&Reply::Alive).await?;
+        }
+        Ok(())
+    }
+
+    /// Holding back a confirmation holds back the source, once its window is full.
+    async fn wait_for_link(&mut self, bytes: usize, urgency: Urgency) -> Result<bool> {
+        let Inbound { link, ticket, .. } = self.inbound;
+        // Sources take turns here. A cargo that starved would block the more urgent ones behind it.
+        let claim = Claim {
+            owner: ticket.attempt.0,
+            urgency: urgency.max(Urgency::Bulk),
+            deadline: None,
+            bytes: self.packets.forward(bytes),
+            is_paced: false,
+        };
+        link.outgoing.charge(self.packets.backward(bytes));
+        let alarm = self.alarm.clone();
+        let mut turn = pin!(link.receive(&ticket.from, self.greeting.link_bytes_s, claim, &alarm));
+        loop {
+            tokio::select! {
+                biased;
+                took_turns = &mut turn => return Ok(took_turns),
+                // It is this side that keeps the source waiting.
+                () = sleep_until(self.replied_at + ANSWER_EVERY) => self.answer_if_due().await?,
+            }
+        }
+    }
+
+    async fn next_cargo(&mut self) -> Result<(Cargo, Urgency, Vec<u16>)> {
+        loop {
+            let begun = self.say_ready_unless_spoken_to().await?;
+            let mut stream = begun.as_slice().chain(&mut self.stream);
+            let frame = within(ABANDONED, frame::read(&mut stream)).await?;
+            self.answer_if_due().await?;
+            let frame = match frame {
+                Ok(frame) => frame,
+                Err(name) => {
+                    self.reply(&Reply::Unknown(name)).await?;
+                    continue;
+                }
+            };
+            match frame {
+                Frame::Ping => self.inbound.link.note_small_received(self.packets, FRAME_BYTES),
+                Frame::Go(word) => drop(self.inbound.go.send_replace(Some(word))),
+                Frame::Cargo { cargo, urgency, blocks } => return Ok((cargo, urgency, blocks)),
+            }
+        }
+    }
+
+    /// Between the saved state and `Ready`, both ends may speak next. Returns the first byte of the
+    /// source's frame, if that came first.
+    async fn say_ready_unless_spoken_to(&mut self) -> Result<Option<u8>> {
+        if self.has_said_ready || self.inbound.saved.borrow().is_none() {
+            return Ok(None);
+        }
+        let mut is_ready = self.inbound.is_ready.subscribe();
+        tokio::select! {
+            biased;
+            () = async { drop(is_ready.wait_for(|is_ready| *is_ready).await) } => {}
+            byte = within(ABANDONED, self.stream.read_u8()) => return byte.map(Some),
+        }
+        self.has_said_ready = true;
+        self.reply(&Reply::Ready).await.map(|()| None)
+    }
+
+    async fn reply(&mut self, reply: &Reply) -> Result<()> {
+        let mut bytes = Vec::new();
+        frame::append(&mut bytes, reply);
+        self.inbound.link.note_small_sent(self.packets, bytes.len());
+        self.unsent.extend_from_slice(&bytes);
+        self.replied_at = Instant::now();
+        within(ABANDONED, async {
+            self.stream.write_all_buf(&mut self.unsent).await?;
+            self.stream.flush().await
+        })
+        .await
+    }
+}

@@ -1,0 +1,37 @@
+//! Keeps an attempt's public figures current.
+
+use std::time::Duration;
+
+use stillpoint_api::Progress;
+use stillpoint_machine::PAGE_BYTES;
+use stillpoint_precopy::Sample;
+
+/// Rates are averaged over about this long.
+const MEMORY_S: f64 = 0.5;
+
+/// Sums of recent samples, in which older ones count less.
+#[derive(Default)]
+pub(super) struct Gauge {
+    seconds: f64,
+    confirmed: f64,
+    dirtied: f64,
+}
+
+impl Gauge {
+    pub fn add(&mut self, Sample { elapsed, confirmed, dirtied, .. }: Sample) {
+        let kept = (-Duration::as_secs_f64(&elapsed) / MEMORY_S).exp();
+        self.seconds = self.seconds * kept + elapsed.as_secs_f64();
+        self.confirmed = self.confirmed * kept + confirmed as f64;
+        self.dirtied = self.dirtied * kept + dirtied as f64;
+    }
+
+    /// Sets the rates, and what follows from them and the `owed` pages.
+    pub fn show(&self, progress: &mut Progress, owed: u32) {
+        let bytes_s = |pages: f64| (pages * PAGE_BYTES as f64 / self.seconds.max(1e-3)) as u64;
+        let (left, rate) = (u64::from(owed) * PAGE_BYTES as u64, bytes_s(self.confirmed));
+        progress.remaining_bytes = left;
+        progress.rate_bytes_s = rate;
+        progress.dirty_bytes_s = bytes_s(self.dirtied);
+        progress.time_left_s = (rate > 0).then(|| left as f64 / rate as f64);
+    }
+}

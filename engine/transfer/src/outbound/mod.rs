@@ -1,0 +1,212 @@
+//! The source's side of a copy.
+
+mod gauge;
+mod rounds;
+mod shared;
+mod stream;
+mod streams;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rounds::{Clearance, Rounds};
+use shared::{Shared, State};
+use stillpoint_api::Progress;
+use stillpoint_handoff::Word;
+use stillpoint_machine::{Machine, Saved};
+use stillpoint_precopy::{Convergence, Next};
+use stillpoint_protocol::{Network, Peer, Plan};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::Link;
+use crate::error::{Result, TransferError};
+
+/// What a handoff or an abort may need beyond the blackout limit.
+const TIME_TO_DECIDE: Duration = Duration::from_millis(200);
+/// A copy that has waited this long for clearance makes way for the others.
+const PARK_AFTER: Duration = Duration::from_millis(250);
+
+/// Sends one attempt's pages. Call [`converge`](Self::converge), then under the guest's hold
+/// [`send_last_pages`](Self::send_last_pages), [`hand_over`](Self::hand_over) and [`go`](Self::go).
+///
+/// A call that fails or is dropped ends the copy, as does dropping this: its tasks stop, and the
+/// link is free.
+pub struct Outbound {
+    /// Each call takes it out, and only one that succeeds puts it back.
+    rounds: Option<Rounds>,
+    max_blackout: Duration,
+    min_progress: f64,
+    /// The last moment at which the final pause may begin.
+    pause_by: Instant,
+    deadline: Instant,
+}
+
+impl Outbound {
+    pub fn new(
+        link: Arc<Link>,
+        network: Arc<dyn Network>,
+        machine: Arc<dyn Machine>,
+        destination: Peer,
+        plan: &Plan,
+        deadline: Instant,
+        progress: Arc<Mutex<Progress>>,
+    ) -> Self {
+        let shape = machine.shape();
+        let bytes_s = plan.link_bytes_s.into_iter().chain(link.bytes_s()).min();
+        let layout = link.layout(bytes_s, shape.pages());
+        let policy = Convergence::new(&layout, bytes_s, shape.vcpus, plan.max_blackout)
+            .keeping(plan.min_progress);
+        let shared = Shared {
+            place: (!plan.shares_link).then(|| link.time_of(deadline)),
+            state: Mutex::new(State::new(shape.pages())),
+            attempt: plan.attempt.ticket.attempt,
+            link,
+            network,
+            machine,
+            destination,
+            layout,
+            progress,
+            work: Notify::new(),
+            news: Notify::new(),
+        };
+        let rounds = Rounds::new(Arc::new(shared), policy);
+        rounds.report();
+        let time_left = deadline.saturating_duration_since(Instant::now());
+        let to_spare = (plan.max_blackout + TIME_TO_DECIDE).min(time_left / 4);
+        let pause_by = deadline - to_spare;
+        let min_progress = plan.min_progress.unwrap_or_default();
+        Self {
+            rounds: Some(rounds),
+            max_blackout: plan.max_blackout,
+            min_progress,
+            pause_by,
+            deadline,
+        }
+    }
+
+    /// Copies while the guest runs, and starts `meanwhile` when the end is near. Returns its value
+    /// once the rest fits the blackout limit, there is time to spare and the destination has just
+    /// answered. Call it again if the final pause could not be taken.
+    pub async fn converge<T>(&mut self, meanwhile: impl Future<Output = T>) -> Result<T> {
+        let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
+        // Whatever was near for an earlier call must be found near again.
+        rounds.near_the_end = Arc::default();
+        let (near_the_end, clearance) =
+            (rounds.near_the_end.clone(), watch::Sender::new(Clearance::NotAsked));
+        let prepare = async {
+            near_the_end.notified().await;
+            clearance.send_replace(Clearance::Awaited);
+            let value = meanwhile.await;
+            clearance.send_replace(Clearance::Given);
+            Ok(value)
+        };
+        let copy = self.copy_until_ready(&mut rounds, clearance.subscribe());
+        let both = async { tokio::try_join!(biased; copy, prepare) };
+        match timeout_at(self.pause_by, both).await {
+            Ok(Err(cause)) => Err(cause),
+            Ok(Ok(((), value))) if Instant::now() <= self.pause_by => {
+                self.rounds = Some(rounds);
+                Ok(value)
+            }
+            _ if *clearance.borrow() == Clearance::Awaited => {
+                Err(TransferError::Late("the ledger or a snapshot, with the copy nearly done"))
+            }
+            _ => Err(self.out_of_time(&rounds)),
+        }
+    }
+
+    /// Returns once the destination has all of the guest's memory. The caller holds the guest.
+    pub async fn send_last_pages(&mut self) -> Result<()> {
+        let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
+        let sent = timeout_at(self.deadline, rounds.last()).await;
+        sent.map_err(|_| TransferError::Late("the last pages to land"))??;
+        self.rounds = Some(rounds);
+        Ok(())
+    }
+
+    /// The cursor for [`Machine::seal`].
+    pub fn cursor(&self) -> u64 {
+        self.rounds.as_ref().map_or(0, |rounds| rounds.cursor)
+    }
+
+    /// Sends the sealed guest's state, and returns when the destination has verified its copy.
+    pub async fn hand_over(&mut self, saved: &Saved) -> Result<()> {
+        let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
+        let told = timeout_at(self.deadline, rounds.hand_over(saved)).await;
+        told.map_err(|_| TransferError::Late("the destination to verify its copy"))??;
+        self.rounds = Some(rounds);
+        Ok(())
+    }
+
+    /// Gives the source's word, and returns the destination's. After a failure it may have arrived.
+    pub async fn go(&mut self, word: Word) -> Result<Word> {
+        let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
+        let told = timeout_at(self.deadline, rounds.go(word)).await;
+        told.map_err(|_| TransferError::Late("the destination to take over"))?
+    }
+
+    /// The policy asks for a bounded number of rounds, and each other pass of the outer loop is its
+    /// last but one. Each pass of the inner loop uses up time, which the caller bounds.
+    async fn copy_until_ready(
+        &self,
+        rounds: &mut Rounds,
+        mut clearance: watch::Receiver<Clearance>,
+    ) -> Result<()> {
+        let is_given = |clearance: &Clearance| *clearance == Clearance::Given;
+        rounds.first().await?;
+        let mut ahead = rounds.take_stock().await?;
+        loop {
+            let round = rounds.another(ahead).await?;
+            ahead = rounds.take_stock().await?;
+            match rounds.judge(round, &ahead, self.pause_by) {
+                Next::AnotherRound => continue,
+                Next::FinalPause if is_given(&clearance.borrow()) => return Ok(()),
+                Next::FinalPause => rounds.near_the_end.notify_one(),
+                Next::TooFast(blackout) => {
+                    let (limit, share) = (self.max_blackout, self.min_progress);
+                    return Err(TransferError::MinProgress { limit, share, blackout });
+                }
+                Next::GiveUp(blackout) => {
+                    let rounds = rounds.shared.state.lock().backlog.round();
+                    return Err(TransferError::Blackout {
+                        limit: self.max_blackout,
+                        rounds,
+                        blackout,
+                    });
+                }
+            }
+            let ready_at = Instant::now();
+            loop {
+                let waited = ready_at.elapsed();
+                let rest = rounds.shared.layout.rest_after(waited);
+                let is_cleared = timeout(rest, clearance.wait_for(is_given)).await.is_ok();
+                if waited >= PARK_AFTER {
+                    rounds.park(clearance.clone());
+                }
+                ahead = rounds.take_stock().await?;
+                if is_cleared {
+                    break;
+                }
+                rounds.another(ahead).await?;
+            }
+        }
+    }
+
+    fn out_of_time(&self, rounds: &Rounds) -> TransferError {
+        rounds.report();
+        let progress = rounds.shared.progress.lock().clone();
+        if rounds.shared.state.lock().welcomed == 0 {
+            return TransferError::Late("the destination to answer");
+        } else if progress.sent_bytes == 0 {
+            return TransferError::Late("its turn at the link");
+        }
+        TransferError::Deadline {
+            limit: self.max_blackout,
+            left_bytes: progress.remaining_bytes,
+            rate_bytes_s: progress.rate_bytes_s,
+            dirty_bytes_s: progress.dirty_bytes_s,
+        }
+    }
+}

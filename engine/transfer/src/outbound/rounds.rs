@@ -1,0 +1,330 @@
+//! Runs rounds: reads the dirty log, feeds the streams and applies the dirty limit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stillpoint_api::Progress;
+use stillpoint_handoff::Word;
+use stillpoint_machine::{MachineError, PAGE_BYTES, Saved, SavedAhead, Status};
+use stillpoint_precopy::{Convergence, Next, RoundEnd, Sample, Stride, Urgency};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout_at};
+
+use super::gauge::Gauge;
+use super::shared::{Shared, State};
+use super::streams::Streams;
+use crate::error::{Result, TransferError, ask};
+use crate::frame::{Cargo, LARGEST_STATE};
+
+/// A copy that stops making progress holds up the others for no longer than this.
+const SHORT_OF_TIME_LEASE: Duration = Duration::from_secs(1);
+
+/// Whether the host is ready for the final pause.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Clearance {
+    NotAsked,
+    Awaited,
+    Given,
+}
+
+/// If a call fails or is dropped, pages may have been lost, and this is of no further use.
+pub(super) struct Rounds {
+    pub shared: Arc<Shared>,
+    pub streams: Streams,
+    policy: Convergence,
+    /// Told whenever the end looks near.
+    pub near_the_end: Arc<Notify>,
+    /// The dirty limit that the guest has.
+    limit: Option<u32>,
+    parked_until: Option<watch::Receiver<Clearance>>,
+    /// The destination has all the state that was saved ahead of this.
+    pub cursor: u64,
+    gauge: Gauge,
+    /// When the dirty log was last read, and how many pages were confirmed by then.
+    sampled: (Instant, u64),
+    /// The guest at that time, if its speed matters.
+    seen: Option<(Instant, Status)>,
+}
+
+impl Rounds {
+    pub fn new(shared: Arc<Shared>, policy: Convergence) -> Self {
+        Self {
+            shared,
+            streams: Streams::default(),
+            policy,
+            near_the_end: Arc::default(),
+            limit: None,
+            parked_until: None,
+            cursor: 0,
+            gauge: Gauge::default(),
+            sampled: (Instant::now(), 0),
+            seen: None,
+        }
+    }
+
+    /// Sends every page, unless that has been done.
+    pub async fn first(&mut self) -> Result<()> {
+        if self.streams.is_unopened() {
+            // Clear, then copy. What was written before says little about what is hot now.
+            ask(self.shared.machine.take_dirty()).await?;
+            self.sampled.0 = Instant::now();
+            self.shared.set_urgency(Urgency::Bulk);
+            self.streams.open(&self.shared);
+            self.finish_round(true).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends what has been spoiled and saved so far. Its last confirmation is at most a moment old
+    /// on return.
+    pub async fn another(&mut self, ahead: SavedAhead) -> Result<(u64, Duration)> {
+        let (began, confirmed_before) = (Instant::now(), self.shared.state.lock().confirmed_pages);
+        let cargo = Cargo::Ahead { bytes: state_length(&ahead.bytes)? };
+        self.begin_round(|state| state.post(cargo, ahead.bytes.into()));
+        self.steer().await?;
+        self.finish_round(true).await?;
+        self.cursor = ahead.next;
+        Ok((self.shared.state.lock().confirmed_pages - confirmed_before, began.elapsed()))
+    }
+
+    /// Reads the dirty log, and returns the state that the next round is to carry.
+    pub async fn take_stock(&mut self) -> Result<SavedAhead> {
+        let (machine, cursor) = (self.shared.machine.clone(), self.cursor);
+        let ((), ahead) =
+            tokio::try_join!(biased; self.harvest(), ask(machine.save_ahead(cursor)))?;
+        Ok(ahead)
+    }
+
+    /// Decides what follows a round of `pages` that `took` so long.
+    pub fn judge(
+        &mut self,
+        (pages, took): (u64, Duration),
+        ahead: &SavedAhead,
+        by: Instant,
+    ) -> Next {
+        let state = self.shared.state.lock();
+        self.policy.judge(RoundEnd {
+            pages,
+            took,
+            rest: u64::from(state.backlog.owed()) + (ahead.bytes.len() / PAGE_BYTES) as u64,
+            round_trip: state.round_trip.unwrap_or_default(),
+            time_left: by.saturating_duration_since(Instant::now()),
+        })
+    }
+
+    /// A parked copy gets only what the others leave of the link, and does not slow its guest.
+    /// That ends with the clearance, even in a round that was getting nowhere.
+    pub fn park(&mut self, clearance: watch::Receiver<Clearance>) {
+        self.parked_until = Some(clearance);
+    }
+
+    /// The guest is held, so this round spoils nothing.
+    pub async fn last(&mut self) -> Result<()> {
+        self.shared.set_urgency(Urgency::FinalPause);
+        self.harvest().await?;
+        self.begin_round(|state| {
+            // The source seals only after the destination has answered under its hold.
+            if state.backlog.left_in_round() == 0 {
+                state.post(Cargo::Ahead { bytes: 0 }, Bytes::new());
+            }
+        });
+        self.finish_round(false).await?;
+        self.shared.state.lock().copying = None;
+        Ok(())
+    }
+
+    pub async fn hand_over(&mut self, saved: &Saved) -> Result<()> {
+        let cargo = Cargo::Saved { bytes: state_length(&saved.bytes)?, checksum: saved.checksum };
+        self.shared.state.lock().post(cargo, saved.bytes.clone().into());
+        self.shared.work.notify_one();
+        self.wait_until(|state| state.is_round_over() || state.is_ready, false).await?;
+        self.shared.leave_the_link();
+        let ready = self.wait_until(|state| state.is_ready, false).await;
+        self.report();
+        ready
+    }
+
+    pub async fn go(&mut self, word: Word) -> Result<Word> {
+        self.shared.state.lock().go = Some((word, false));
+        self.shared.work.notify_one();
+        let outcome = self.wait_until(|state| state.last_word.is_some(), false).await;
+        self.report();
+        // The word may have come while the streams were being replaced.
+        let last_word = self.shared.state.lock().last_word;
+        last_word.ok_or_else(|| outcome.err().unwrap_or(TransferError::Stopped))
+    }
+
+    fn begin_round(&mut self, add: impl FnOnce(&mut State)) {
+        let mut state = self.shared.state.lock();
+        state.backlog.begin_round();
+        add(&mut state);
+        drop(state);
+        self.shared.work.notify_one();
+    }
+
+    async fn finish_round(&mut self, guest_runs: bool) -> Result<()> {
+        self.wait_until(|state| state.is_round_over() && state.failure.is_none(), guest_runs)
+            .await?;
+        self.report();
+        let Progress { rounds, sent_bytes, remaining_bytes, throttle_bytes_s, .. } =
+            *self.shared.progress.lock();
+        let guest = &self.shared.machine.shape().name;
+        tracing::debug!(
+            guest,
+            rounds,
+            sent_bytes,
+            remaining_bytes,
+            throttle_bytes_s,
+            "a round has ended"
+        );
+        Ok(())
+    }
+
+    /// Each pass follows news from a stream, a retry or a harvest. The last two take time, which
+    /// the caller's deadline bounds.
+    async fn wait_until(&mut self, is_done: fn(&State) -> bool, harvests: bool) -> Result<()> {
+        let shared = self.shared.clone();
+        loop {
+            let (done, failed, rest) = {
+                let state = shared.state.lock();
+                let rest = shared.layout.harvest_after(state.stands_still, state.confirmed_pages);
+                (is_done(&state), state.failure.is_some(), rest)
+            };
+            if self.is_about_to_end() && shared.is_long() {
+                self.near_the_end.notify_one();
+            }
+            let harvest_at = self.sampled.0 + rest;
+            if done {
+                return Ok(());
+            } else if failed {
+                self.policy.lift_limit();
+                if harvests {
+                    self.steer().await?;
+                } else {
+                    // The host may have lifted the final pause by now.
+                    self.set_limit(None).await?;
+                }
+                self.streams.retry(&shared).await?;
+            } else if !harvests {
+                shared.news.notified().await;
+            } else if timeout_at(harvest_at, shared.news.notified()).await.is_err() {
+                self.harvest().await?;
+                self.steer().await?;
+            }
+        }
+    }
+
+    /// Whether the first round's last batch has been taken, and the rest will soon have followed it.
+    fn is_about_to_end(&self) -> bool {
+        let backlog = &self.shared.state.lock().backlog;
+        let (owed, in_flight) = (backlog.owed().into(), backlog.left_in_round().into());
+        // Beside copies that share the link, there is no telling how long those in flight will take.
+        let is_foreseeable =
+            backlog.round() == 1 && (self.shared.place.is_some() || in_flight == 0);
+        is_foreseeable && backlog.waiting() == 0 && self.policy.ends_soon(owed, in_flight)
+    }
+
+    async fn harvest(&mut self) -> Result<()> {
+        let dirty = ask(self.shared.machine.take_dirty()).await?;
+        if dirty.iter().max() >= Some(&self.shared.machine.shape().pages()) {
+            return Err(MachineError::Failed("the dirty log is outside memory".into()).into());
+        }
+        if self.policy.wants_strides() && self.shared.state.lock().urgency != Urgency::FinalPause {
+            self.measure_stride(dirty.len() as u64).await?;
+        }
+        let mut state = self.shared.state.lock();
+        let spoiled = state.backlog.note_dirty(&dirty).into();
+        let (then, confirmed_then) =
+            std::mem::replace(&mut self.sampled, (Instant::now(), state.confirmed_pages));
+        let confirmed = state.confirmed_pages - confirmed_then;
+        state.stands_still = confirmed == 0;
+        let sample =
+            Sample { elapsed: then.elapsed(), confirmed, dirtied: dirty.len() as u64, spoiled };
+        let owed = state.backlog.owed().into();
+        self.policy.observe(sample, owed, state.backlog.has_cold_pages());
+        // A small guest is within a moment of its end even while it waits for its turn.
+        if state.backlog.left_in_round() == 0 && self.policy.is_near_the_end(owed) {
+            self.near_the_end.notify_one();
+        }
+        let is_bulk = state.urgency == Urgency::Bulk;
+        drop(state);
+        self.gauge.add(sample);
+        self.report();
+        if is_bulk && confirmed > 0 {
+            let needs = self.shared.progress.lock().time_left_s.unwrap_or_default();
+            let needs = Duration::try_from_secs_f64(needs).unwrap_or(Duration::MAX);
+            // On a path slower than the limit, copies that shared it could all miss their deadlines.
+            let now = self.shared.link.now();
+            if self.shared.place.is_some_and(|deadline| needs > deadline.saturating_sub(now) / 2) {
+                self.shared.insist(SHORT_OF_TIME_LEASE);
+            }
+        }
+        Ok(())
+    }
+
+    async fn measure_stride(&mut self, dirtied: u64) -> Result<()> {
+        let now = ask(self.shared.machine.status()).await?;
+        // A hold or a reboot meanwhile has stopped the guest, which says nothing of its speed.
+        if let Some((then, before)) = self.seen.take()
+            && before.state.epoch == now.state.epoch
+            && now.steps != before.steps
+        {
+            let made = now.steps.iter().zip(before.steps).map(|(now, was)| now.saturating_sub(was));
+            let (steps, busiest) = made.fold((0, 0), |(sum, most), it| (sum + it, it.max(most)));
+            let stride = Stride { elapsed: then.elapsed(), steps, busiest, dirtied };
+            self.policy.note_stride(stride, self.limit);
+        }
+        self.seen = Some((Instant::now(), now));
+        Ok(())
+    }
+
+    /// Brings the copy's urgency and the guest's dirty limit into line with the policy.
+    async fn steer(&mut self) -> Result<()> {
+        self.parked_until.take_if(|clearance| *clearance.borrow() == Clearance::Given);
+        let is_parked = self.parked_until.is_some();
+        if is_parked {
+            self.policy.lift_limit();
+        }
+        let (limit, round) = (self.policy.dirty_limit(), self.shared.state.lock().backlog.round());
+        self.shared.set_urgency(match (is_parked, limit, round) {
+            (true, ..) => Urgency::Parked,
+            (false, None, 1) => Urgency::Bulk,
+            _ => Urgency::Tail,
+        });
+        self.set_limit(limit).await
+    }
+
+    async fn set_limit(&mut self, limit: Option<u32>) -> Result<()> {
+        if std::mem::replace(&mut self.limit, limit) != limit {
+            ask(self.shared.machine.limit_dirtying(limit)).await?;
+        }
+        Ok(())
+    }
+
+    pub fn report(&self) {
+        let state = self.shared.state.lock();
+        let mut progress = self.shared.progress.lock();
+        self.gauge.show(&mut progress, state.backlog.owed());
+        progress.sent_bytes = state.sent_bytes;
+        progress.rounds = state.backlog.round();
+        progress.link_retries = self.streams.retries();
+        progress.throttle_bytes_s = self.limit.map(|pages| u64::from(pages) * PAGE_BYTES as u64);
+    }
+}
+
+fn state_length(bytes: &[u8]) -> Result<u32> {
+    if bytes.len() > LARGEST_STATE {
+        let cause =
+            format!("{} bytes of saved state, and the most is {LARGEST_STATE}", bytes.len());
+        return Err(TransferError::Machine(MachineError::Failed(cause)));
+    }
+    Ok(bytes.len() as u32)
+}
+
+impl Drop for Rounds {
+    fn drop(&mut self) {
+        self.shared.leave_the_link();
+        self.shared.state.lock().copying = None;
+    }
+}

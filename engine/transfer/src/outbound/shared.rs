@@ -1,0 +1,278 @@
+//! What an outbound copy and its streams have in common.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stillpoint_api::{Phase, Progress};
+use stillpoint_handoff::Word;
+use stillpoint_machine::{LANE_PAGES, Machine, PAGE_BYTES};
+use stillpoint_precopy::{Backlog, Claim, Layout, Page, Urgency};
+use stillpoint_protocol::{Network, Peer};
+use stillpoint_runstate::AttemptId;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::frame::Cargo;
+use crate::link::Copying;
+use crate::{Link, TransferError};
+
+pub(super) struct Shared {
+    pub link: Arc<Link>,
+    pub network: Arc<dyn Network>,
+    pub machine: Arc<dyn Machine>,
+    pub destination: Peer,
+    pub attempt: AttemptId,
+    pub layout: Layout,
+    /// The copy's place in the link's queue, unless it shares the link.
+    pub place: Option<Duration>,
+    pub progress: Arc<Mutex<Progress>>,
+    pub state: Mutex<State>,
+    /// Wakes one stream when there is work, and that one the next if it leaves some. A short round
+    /// thus wakes one thread.
+    pub work: Notify,
+    /// Wakes the copy when a round or a stream has ended, a long first round is about to, or the
+    /// destination is ready.
+    pub news: Notify,
+}
+
+pub(super) struct State {
+    pub backlog: Backlog,
+    pub urgency: Urgency,
+    /// Whether the destination made the last confirmed cargo wait for other senders.
+    pub takes_turns: bool,
+    /// Opaque state that is owed. One at a time keeps it in order.
+    parcel: Option<Parcel>,
+    pub confirmed_pages: u64,
+    /// Whether the kernel paces its stream.
+    pub is_paced: bool,
+    /// Nothing has happened since the reading of the dirty log before the last.
+    pub stands_still: bool,
+    pub sent_bytes: u64,
+    /// The shortest seen.
+    pub round_trip: Option<Duration>,
+    /// How many of this generation's streams the destination has welcomed.
+    pub welcomed: usize,
+    /// Why a stream of this generation has ended.
+    pub failure: Option<TransferError>,
+    pub is_ready: bool,
+    /// The source's go, and whether a stream of this generation has taken it.
+    pub go: Option<(Word, bool)>,
+    pub last_word: Option<Word>,
+    pub copying: Option<Copying>,
+}
+
+struct Parcel {
+    cargo: Cargo,
+    bytes: Bytes,
+    is_in_flight: bool,
+}
+
+pub(super) enum Work {
+    Pages(Vec<Page>),
+    Parcel(Cargo, Bytes),
+    Go(Word),
+}
+
+impl Shared {
+    pub fn claim(&self, bytes: u64) -> Claim {
+        let urgency = self.state.lock().urgency;
+        Claim { owner: self.attempt.0, urgency, deadline: self.place, bytes, is_paced: false }
+    }
+
+    pub fn set_urgency(&self, urgency: Urgency) {
+        let before = std::mem::replace(&mut self.state.lock().urgency, urgency);
+        let (is_long, now) = (self.is_long(), self.link.now());
+        if self.link.roster.lock().note(self.attempt.0, urgency, self.place, is_long, now) {
+            self.link.relented.notify_waiters();
+        }
+        // Also when it is unchanged, since a claim may have been made up just before the change.
+        self.link.outgoing.rerank(self.attempt.0, urgency);
+        if before == Urgency::Parked && urgency > before {
+            // It may have been waiting for an earlier copy.
+            self.work.notify_one();
+        }
+    }
+
+    /// Keeps later copies off the link for so long, while its first round has pages to take.
+    pub fn insist(&self, lease: Duration) {
+        let state = self.state.lock();
+        if state.backlog.waiting() > 0 && !state.takes_turns {
+            self.link.roster.lock().insist(self.attempt.0, self.link.now() + lease);
+        }
+    }
+
+    /// Whether it keeps its lease on the link through its handoff, and asks for clearance while its
+    /// last batches cross.
+    pub fn is_long(&self) -> bool {
+        let state = self.state.lock();
+        state.is_paced && self.layout.is_long(state.confirmed_pages)
+    }
+
+    fn relent(&self) {
+        if self.link.roster.lock().relent(self.attempt.0) {
+            self.link.relented.notify_waiters();
+        }
+    }
+
+    /// The most that a paced stream may hand to the kernel in one turn.
+    pub fn paced_turn_bytes(&self) -> usize {
+        let turn = self.link.roster.lock().longest_turn(self.attempt.0, self.link.now());
+        turn.map_or(LANE_PAGES * PAGE_BYTES, |turn| self.layout.bytes_in(turn))
+    }
+
+    /// The copy will send no more.
+    pub fn leave_the_link(&self) {
+        self.relent();
+        self.link.roster.lock().leave(self.attempt.0);
+    }
+
+    /// Each pass follows new work, or the end of an earlier copy's lease.
+    pub async fn next_work(&self, layout: &Layout) -> Work {
+        loop {
+            let relented = self.link.relented.notified();
+            let waits_until = self.link.roster.lock().waits_until(self.attempt.0);
+            let wait = waits_until.saturating_sub(self.link.now());
+            let (work, has_more, takes_turns, is_first_round) = {
+                let mut state = self.state.lock();
+                let work = state
+                    .take_parcel()
+                    .or_else(|| wait.is_zero().then(|| state.take_pages(layout))?);
+                (work, state.backlog.waiting() > 0, state.takes_turns, state.backlog.round() == 1)
+            };
+            if !has_more {
+                self.link.roster.lock().note_last_batch(self.attempt.0);
+            }
+            let is_ending_slowly = !has_more && self.is_long();
+            if takes_turns || !has_more && !is_ending_slowly {
+                self.relent();
+            }
+            if is_ending_slowly && is_first_round && work.is_some() {
+                self.news.notify_one();
+            }
+            match work {
+                Some(work) => {
+                    if has_more {
+                        self.work.notify_one();
+                    }
+                    return work;
+                }
+                None if has_more => tokio::select! {
+                    biased;
+                    () = self.work.notified() => {}
+                    _ = timeout(wait, relented) => {}
+                },
+                None => self.work.notified().await,
+            }
+        }
+    }
+
+    /// Changes the state, and tells the copy if that ends the round or a standstill.
+    pub fn settle<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        if std::mem::take(&mut state.stands_still) || state.is_round_over() {
+            self.news.notify_one();
+        }
+        result
+    }
+
+    pub fn note_sent(&self, wire_bytes: u64) {
+        let mut state = self.state.lock();
+        if state.sent_bytes == 0 {
+            tracing::debug!(
+                guest = self.machine.shape().name,
+                to = self.destination.address,
+                "the first pages go"
+            );
+            state.copying = Some(self.link.begin_copy());
+            let phase = &mut self.progress.lock().phase;
+            if *phase == Phase::Preparing {
+                *phase = Phase::Copying;
+            }
+        }
+        state.sent_bytes += wire_bytes;
+    }
+
+    pub fn note_failure(&self, cause: TransferError) {
+        let failure = &mut self.state.lock().failure;
+        // A lost link is retried, so it must not hide anything worse.
+        let is_lost = |cause: &TransferError| matches!(cause, TransferError::LinkLost(_));
+        if failure.as_ref().is_none_or(|first| is_lost(first) && !is_lost(&cause)) {
+            *failure = Some(cause);
+        }
+        self.news.notify_one();
+    }
+}
+
+impl State {
+    pub fn new(pages: u32) -> Self {
+        Self {
+            backlog: Backlog::new(pages),
+            urgency: Urgency::Bulk,
+            takes_turns: false,
+            parcel: None,
+            confirmed_pages: 0,
+            is_paced: false,
+            stands_still: false,
+            sent_bytes: 0,
+            round_trip: None,
+            welcomed: 0,
+            failure: None,
+            is_ready: false,
+            go: None,
+            last_word: None,
+            copying: None,
+        }
+    }
+
+    pub fn is_round_over(&self) -> bool {
+        self.backlog.left_in_round() == 0 && self.parcel.is_none()
+    }
+
+    pub fn post(&mut self, cargo: Cargo, bytes: Bytes) {
+        self.parcel = Some(Parcel { cargo, bytes, is_in_flight: false });
+    }
+
+    pub fn confirm(&mut self, cargo: &Cargo, round_trip: Duration) {
+        self.note_round_trip(round_trip);
+
+        if let Cargo::Pages(batch) = cargo {
+            self.backlog.confirm(batch);
+            self.confirmed_pages += batch.len() as u64;
+        } else {
+            self.parcel = None;
+        }
+    }
+
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(took, |shortest| shortest.min(took)));
+    }
+
+    /// Call it only once every stream has ended.
+    pub fn link_lost(&mut self) {
+        self.backlog.link_lost();
+        if let Some(parcel) = &mut self.parcel {
+            parcel.is_in_flight = false;
+        }
+        self.go = self.go.map(|(word, _)| (word, false));
+        (self.welcomed, self.failure) = (0, None);
+    }
+
+    fn take_parcel(&mut self) -> Option<Work> {
+        if let Some((word, is_taken @ false)) = &mut self.go {
+            *is_taken = true;
+            return Some(Work::Go(*word));
+        }
+        let parcel = self.parcel.as_mut().filter(|parcel| !parcel.is_in_flight)?;
+        parcel.is_in_flight = true;
+        Some(Work::Parcel(parcel.cargo.clone(), parcel.bytes.clone()))
+    }
+
+    fn take_pages(&mut self, layout: &Layout) -> Option<Work> {
+        Some(self.backlog.take(layout.next_batch(self.backlog.waiting())))
+            .filter(|pages| !pages.is_empty())
+            .map(Work::Pages)
+    }
+}

@@ -1,0 +1,177 @@
+//! Streams from one source to one [`Inbound`], which fail where a test says.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stillpoint_api::Problem;
+use stillpoint_protocol::{Network, Peer, Stream, Unsent, spawn};
+use tokio::io::{
+    AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf, copy, duplex, split,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{Inbound, read_greeting};
+
+const PIPE_BYTES: usize = 1 << 20;
+
+/// What happens to a stream at some bytes from its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Delivered,
+    /// They are delivered at this many bytes a second.
+    Trickled(u32),
+    /// They are lost, and both ends see the stream close.
+    Reset,
+    /// They are lost, and neither end hears anything again.
+    Silenced,
+    /// The source sees the stream close. These bytes and those behind them arrive this much later.
+    Late(Duration),
+}
+
+/// Is given the bytes, and how many all streams have carried before them.
+type Judge = Box<dyn FnMut(&[u8], u64) -> Fate + Send>;
+
+pub struct MemoryNetwork {
+    inbound: Arc<Inbound>,
+    wire: Arc<Mutex<Wire>>,
+}
+
+struct Wire {
+    judge: Judge,
+    carried: u64,
+    log: Vec<(Instant, u64)>,
+    claims_to_pace: bool,
+}
+
+impl MemoryNetwork {
+    pub fn new(inbound: Arc<Inbound>) -> Arc<Self> {
+        let wire = Wire {
+            judge: Box::new(|_, _| Fate::Delivered),
+            carried: 0,
+            log: Vec::new(),
+            claims_to_pace: false,
+        };
+        Arc::new(Self { inbound, wire: Arc::new(Mutex::new(wire)) })
+    }
+
+    pub fn decide_fates(&self, judge: impl FnMut(&[u8], u64) -> Fate + Send + 'static) {
+        self.wire.lock().judge = Box::new(judge);
+    }
+
+    /// Makes later streams accept a pace, as a socket does. Their bytes still arrive at once.
+    pub fn claim_to_pace(&self) {
+        self.wire.lock().claims_to_pace = true;
+    }
+
+    /// When bytes left the source, and how many.
+    pub fn log(&self) -> Vec<(Instant, u64)> {
+        self.wire.lock().log.clone()
+    }
+}
+
+#[async_trait]
+impl Network for MemoryNetwork {
+    async fn call(&self, _: &Peer, _: Bytes, _: Duration) -> stillpoint_api::Result<Bytes> {
+        Err(Problem::unreachable("a network in memory carries only streams"))
+    }
+
+    async fn open_stream(&self, _: &Peer) -> std::io::Result<Box<dyn Stream>> {
+        let ((source, near), (far, mut destination)) = (duplex(PIPE_BYTES), duplex(PIPE_BYTES));
+        spawn(relay(near, far, self.wire.clone()));
+        let inbound = self.inbound.clone();
+        spawn(async move {
+            if let Ok(greeting) = read_greeting(&mut destination).await {
+                inbound.serve(greeting, Box::new(destination)).await;
+            }
+        });
+        Ok(if self.wire.lock().claims_to_pace { Box::new(Paced(source)) } else { Box::new(source) })
+    }
+
+    fn stream_bytes(&self) -> u64 {
+        self.wire.lock().carried
+    }
+}
+
+struct Paced(DuplexStream);
+
+impl Stream for Paced {
+    fn pace(&mut self, _: u32, _: usize) -> Option<Arc<Unsent>> {
+        Some(Arc::new(|| 0))
+    }
+}
+
+impl AsyncRead for Paced {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Polled<()> {
+        self.pipe().poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Paced {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        self.pipe().poll_write(cx, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        self.pipe().poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        self.pipe().poll_shutdown(cx)
+    }
+}
+
+type Polled<T> = Poll<std::io::Result<T>>;
+
+impl Paced {
+    fn pipe(self: Pin<&mut Self>) -> Pin<&mut DuplexStream> {
+        Pin::new(&mut self.get_mut().0)
+    }
+}
+
+async fn relay(near: DuplexStream, far: DuplexStream, wire: Arc<Mutex<Wire>>) -> Option<()> {
+    let ((mut from_source, mut to_source), (mut from_far, mut to_far)) = (split(near), split(far));
+    let mut bytes = Vec::with_capacity(PIPE_BYTES);
+    let forward = async {
+        while from_source.read_buf(&mut bytes).await.ok()? > 0 {
+            let fate = {
+                let Wire { judge, carried, log, .. } = &mut *wire.lock();
+                log.push((Instant::now(), bytes.len() as u64));
+                judge(&bytes, std::mem::replace(carried, *carried + bytes.len() as u64))
+            };
+            match fate {
+                Fate::Delivered => to_far.write_all(&bytes).await.ok()?,
+                Fate::Trickled(bytes_s) => {
+                    for packet in bytes.chunks(1448) {
+                        sleep(Duration::from_secs(packet.len() as u64) / bytes_s).await;
+                        to_far.write_all(packet).await.ok()?;
+                    }
+                }
+                _ => return Some(fate),
+            }
+            bytes.clear();
+        }
+        None
+    };
+    let fate = tokio::select! {
+        biased;
+        _ = copy(&mut from_far, &mut to_source) => None,
+        fate = forward => fate,
+    };
+    match fate? {
+        Fate::Delivered | Fate::Trickled(_) | Fate::Reset => {}
+        Fate::Silenced => sleep(Duration::from_secs(60)).await,
+        Fate::Late(delay) => {
+            to_source.shutdown().await.ok()?;
+            from_source.read_to_end(&mut bytes).await.ok()?;
+            sleep(delay).await;
+            to_far.write_all(&bytes).await.ok()?;
+            copy(&mut from_far, &mut tokio::io::sink()).await.ok()?;
+        }
+    }
+    None
+}

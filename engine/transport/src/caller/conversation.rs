@@ -1,0 +1,167 @@
+//! One connection's life on the calling side.
+//!
+//! A peer that owes a reply and says nothing is pinged. If it stays silent the connection releases
+//! its line, so that new calls dial afresh. The calls already sent wait on, because a peer that is
+//! only busy will still answer them.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_protocol::{BEGIN_WITHIN, PeerClock};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout};
+
+use super::{Answer, Line, Outcome};
+use crate::dial::Connection;
+use crate::frame::{Frame, write_frames};
+use crate::hello::malformed;
+
+const PING_AFTER: Duration = Duration::from_millis(250);
+/// Counted from the ping.
+const RELEASE_AFTER: Duration = Duration::from_millis(750);
+/// Counted from the release.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
+const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(30);
+
+/// A long request gets this much more time to arrive in, which allows for 100 KB/s.
+const TIME_PER_BYTE: Duration = Duration::from_micros(10);
+
+struct Conversation {
+    line: Arc<Line>,
+    state: Mutex<State>,
+    sent: Notify,
+    heard: Notify,
+    ping_due: Notify,
+}
+
+struct State {
+    /// While this is held, the line's calls are ours to send.
+    lease: Option<oneshot::Sender<Infallible>>,
+    last_id: u64,
+    awaited: HashMap<u64, Answer>,
+    /// Whether nothing has been heard since the last request, even if its caller has given up.
+    unanswered: bool,
+    swept_at: Instant,
+    clock: PeerClock,
+}
+
+/// Sends the line's calls until `lease` is dropped, and returns when their replies are in.
+pub(super) async fn converse(
+    connection: Connection,
+    line: Arc<Line>,
+    lease: oneshot::Sender<Infallible>,
+) {
+    let (reader, writer) = tokio::io::split(connection);
+    let state = State {
+        lease: Some(lease),
+        last_id: 0,
+        awaited: HashMap::new(),
+        unanswered: false,
+        swept_at: Instant::now(),
+        // Its hello has just come.
+        clock: PeerClock::new(Duration::ZERO),
+    };
+    let [sent, heard, ping_due] = [(); 3].map(|()| Notify::new());
+    let conversation = Conversation { line, state: Mutex::new(state), sent, heard, ping_due };
+    // Reading comes first: a close that has arrived keeps new calls off this connection.
+    let Err(error) = tokio::select! {
+        biased;
+        ended = conversation.read(reader) => ended,
+        ended = conversation.write(writer) => ended,
+        () = conversation.watch() => Err(io::Error::other("it has gone silent")),
+    };
+    let reason = match error.kind() {
+        io::ErrorKind::UnexpectedEof => "it closed the connection".to_owned(),
+        _ => error.to_string(),
+    };
+    for answer in conversation.state.into_inner().awaited.into_values() {
+        let _ = answer.send(Outcome::Broken(reason.clone()));
+    }
+}
+
+impl Conversation {
+    async fn read(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
+        loop {
+            let frame = Frame::read(&mut reader).await?;
+            let mut state = self.state.lock();
+            state.unanswered = false;
+            self.heard.notify_waiters();
+            let (id, now, outcome) = match frame {
+                Frame::Reply { id, now, body } => (id, now, Outcome::Served(body)),
+                Frame::Late { id, now } => (id, now, Outcome::Late),
+                Frame::Pong => continue,
+                _ => return Err(malformed("it sent a frame that only a caller may send")),
+            };
+            state.clock.hear(now);
+            if let Some(answer) = state.awaited.remove(&id) {
+                let _ = answer.send(outcome);
+            }
+        }
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        loop {
+            // Made before the queue is read, so that a call between the two is not missed.
+            let queued = self.line.queued.notified();
+            let first = tokio::select! {
+                biased;
+                () = self.ping_due.notified() => Frame::Ping,
+                Some(request) = async { self.next_request() } => request,
+                () = queued => continue,
+            };
+            write_frames(&mut writer, first, || self.next_request()).await?;
+        }
+    }
+
+    fn next_request(&self) -> Option<Frame> {
+        let mut state = self.state.lock();
+        let call = state.lease.as_ref().and_then(|_| self.line.pop())?;
+        state.last_id += 1;
+        let id = state.last_id;
+        state.awaited.insert(id, call.answer);
+        state.unanswered = true;
+        self.sent.notify_one();
+        let arrives_by = Instant::now() + BEGIN_WITHIN + TIME_PER_BYTE * call.body.len() as u32;
+        let [begin_by, deadline] =
+            [arrives_by.min(call.deadline), call.deadline].map(|time| state.clock.at(time));
+        Some(Frame::Request { id, begin_by, deadline, body: call.body })
+    }
+
+    /// Returns when the connection is of no more use. Each wait starts when the one before it has
+    /// ended, so that a node which was itself frozen does not blame its peer.
+    async fn watch(&self) {
+        let hears_within = async |time| timeout(time, self.heard.notified()).await.is_ok();
+        loop {
+            if !self.expects_word() {
+                let is_released = self.state.lock().lease.is_none();
+                let is_idle =
+                    is_released || timeout(CLOSE_IDLE_AFTER, self.sent.notified()).await.is_err();
+                if is_idle {
+                    return;
+                }
+            } else if !hears_within(PING_AFTER).await {
+                self.ping_due.notify_one();
+                if !hears_within(RELEASE_AFTER).await {
+                    self.state.lock().lease = None;
+                    if !hears_within(GIVE_UP_AFTER).await {
+                        return;
+                    }
+                }
+            }
+        }
+    }
+
+    fn expects_word(&self) -> bool {
+        let mut state = self.state.lock();
+        if state.swept_at.elapsed() >= PING_AFTER {
+            state.swept_at = Instant::now();
+            state.awaited.retain(|_, answer| !answer.is_closed());
+        }
+        state.unanswered || !state.awaited.is_empty()
+    }
+}

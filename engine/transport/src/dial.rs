@@ -1,0 +1,92 @@
+//! Opens a connection to a peer, and checks who answers.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::CommonState;
+use rustls::pki_types::ServerName;
+use stillpoint_protocol::Peer;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+use crate::hello::{self, Purpose, malformed};
+use crate::pki::{self, Credentials, Pass, Revoked};
+use crate::socket::Socket;
+use crate::tcp::connect_tcp;
+
+/// How long the first try may take. A busy peer needs the time.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long each further try may take. They run beside the first, whose packets a partition may
+/// have swallowed, and find a healed network sooner than TCP's backoff would.
+const RETRY_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) type Connection = tokio_rustls::client::TlsStream<Socket>;
+
+pub(crate) struct Dialer {
+    connector: TlsConnector,
+    revoked: Revoked,
+    from: IpAddr,
+}
+
+impl Dialer {
+    pub fn new(credentials: &Credentials, from: IpAddr) -> Self {
+        let connector = Arc::new(credentials.node_client_config()).into();
+        Self { connector, revoked: credentials.revoked().clone(), from }
+    }
+
+    /// Fails at once if the peer refuses. Further tries are made only while `is_wanted`.
+    pub async fn dial(
+        &self,
+        to: &Peer,
+        purpose: Purpose,
+        is_wanted: impl Fn() -> bool,
+    ) -> io::Result<Connection> {
+        let further_tries = async {
+            sleep(RETRY_EVERY).await;
+            for turn in 1.. {
+                tokio::select! {
+                    outcome = self.try_once(to, purpose, turn), if is_wanted() => return outcome,
+                    () = sleep(RETRY_EVERY) => {}
+                }
+            }
+            unreachable!("PATIENCE ends the loop")
+        };
+        tokio::select! {
+            outcome = timeout(PATIENCE, self.try_once(to, purpose, 0)) => outcome?,
+            outcome = further_tries => outcome,
+        }
+    }
+
+    async fn try_once(&self, to: &Peer, purpose: Purpose, turn: usize) -> io::Result<Connection> {
+        let socket = Socket::new(connect_tcp(self.from, &to.address, turn).await?)?;
+        let name = ServerName::try_from(pki::NODE_NAME).expect("it is a DNS name");
+        let mut connection = self.connector.connect(name, socket).await.map_err(explain)?;
+        let pass = pass_of(connection.get_ref().1, &self.revoked)?;
+        if pass.identity != to.identity {
+            return Err(malformed(format!("{} answers there", pki::describe(&pass.identity))));
+        }
+        connection.get_mut().0.pass = Some(pass);
+        hello::offer(&mut connection, purpose).await?;
+        Ok(connection)
+    }
+}
+
+/// Who is at the other end of a finished handshake.
+pub(crate) fn pass_of(session: &CommonState, revoked: &Revoked) -> io::Result<Pass> {
+    let certificate = session.peer_certificates().and_then(<[_]>::first);
+    let pass = certificate.and_then(|certificate| revoked.pass_of(certificate));
+    pass.ok_or_else(|| malformed("its certificate names no node"))
+}
+
+/// Puts the commonest failure of a handshake in an operator's words.
+pub(crate) fn explain(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(cause)) => {
+            malformed(format!("its certificate is not from this cluster ({cause})"))
+        }
+        _ => error,
+    }
+}

@@ -1,0 +1,124 @@
+//! The [`Network`] of a real node.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stillpoint_protocol::{Endpoint, Network, Peer, Stream};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use crate::caller::Pool;
+use crate::dial::Dialer;
+use crate::hello::Purpose;
+use crate::pki::{Credentials, describe};
+use crate::server::Server;
+use crate::tally::Tally;
+use crate::{stream, tcp};
+
+/// Ethernet's, for a path that has carried no stream yet.
+const USUAL_PACKET_BYTES: u32 = 1500;
+
+/// A whole slice of pages leaves in one system call, where rustls's default would take four.
+const WRITE_BYTES: usize = 260 << 10;
+const MAX_REMEMBERED_PATHS: usize = 4096;
+
+/// Streams hold back part of what is written until they are flushed, and report an end without a
+/// shutdown as an error.
+pub struct TlsNetwork {
+    address: SocketAddr,
+    /// Until [`serve`](Self::serve) takes it, callers wait in its backlog.
+    listener: Mutex<Option<TcpListener>>,
+    credentials: Credentials,
+    pool: Arc<Pool>,
+    tally: Arc<Tally>,
+    packet_bytes: Mutex<HashMap<String, u32>>,
+    closed: CancellationToken,
+}
+
+impl TlsNetwork {
+    /// Each peer takes up to two open files, so raise the limit on them first.
+    pub async fn bind(listen: SocketAddr, credentials: &Credentials) -> io::Result<Arc<Self>> {
+        let listener = tcp::listen(listen)?;
+        let closed = CancellationToken::new();
+        Ok(Arc::new(Self {
+            address: listener.local_addr()?,
+            listener: Mutex::new(Some(listener)),
+            credentials: credentials.clone(),
+            pool: Pool::new(Dialer::new(credentials, listen.ip()), closed.clone()),
+            tally: Arc::default(),
+            packet_bytes: Mutex::default(),
+            closed,
+        }))
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves `endpoint` in the background, until this network is closed or dropped.
+    ///
+    /// # Panics
+    /// If it is called twice.
+    pub fn serve(&self, endpoint: Arc<dyn Endpoint>) {
+        let listener = self.listener.lock().take().expect("a network serves one endpoint");
+        let server = Server::new(&self.credentials, endpoint, self.tally.clone());
+        let task = server.accept(listener, self.closed.clone());
+        tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Stops listening and calling. Calls that are being served run to their end.
+    pub fn close(&self) {
+        self.closed.cancel();
+    }
+}
+
+impl Drop for TlsNetwork {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+#[async_trait]
+impl Network for TlsNetwork {
+    async fn call(
+        &self,
+        to: &Peer,
+        request: Bytes,
+        budget: Duration,
+    ) -> stillpoint_api::Result<Bytes> {
+        self.pool.call(to, request, budget).await
+    }
+
+    async fn open_stream(&self, to: &Peer) -> io::Result<Box<dyn Stream>> {
+        let dialled = self.pool.dialer.dial(to, Purpose::Stream, || true).await;
+        let mut connection =
+            dialled.map_err(|error| io::Error::new(error.kind(), cannot_reach(to, error)))?;
+        let (socket, session) = connection.get_mut();
+        session.set_buffer_limit(Some(WRITE_BYTES));
+        socket.carry_pages(self.tally.clone())?;
+        let mut paths = self.packet_bytes.lock();
+        if paths.len() >= MAX_REMEMBERED_PATHS {
+            paths.clear();
+        }
+        paths.insert(to.address.clone(), socket.packet_bytes().unwrap_or(USUAL_PACKET_BYTES));
+        Ok(stream::boxed(connection))
+    }
+
+    fn packet_bytes(&self, to: &Peer) -> u32 {
+        self.packet_bytes.lock().get(&to.address).copied().unwrap_or(USUAL_PACKET_BYTES)
+    }
+
+    fn stream_bytes(&self) -> u64 {
+        self.tally.total()
+    }
+}
+
+pub(crate) fn cannot_reach(peer: &Peer, reason: impl std::fmt::Display) -> String {
+    format!("cannot reach {} at {}: {reason}", describe(&peer.identity), peer.address)
+}

@@ -1,0 +1,221 @@
+//! The listening side: admits the cluster's nodes, and hands their calls and streams to an endpoint.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use stillpoint_api::{Code, Problem};
+use stillpoint_protocol::{Endpoint, refusal};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::dial::{explain, pass_of};
+use crate::frame::{Frame, check_length, write_frames};
+use crate::hello::{self, Purpose, malformed};
+use crate::pki::{Credentials, Pass, Revoked};
+use crate::socket::Socket;
+use crate::tally::Tally;
+
+const MAX_HANDSHAKES: usize = 1024;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// What a handshake gets while others are waiting for its place.
+const CROWDED_HANDSHAKE_TIME: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+/// The requests that one connection may have in service. Further ones are refused.
+const SERVED_BYTES: usize = 64 << 20;
+/// What even the smallest request counts for, which allows 16,384 of them.
+const LEAST_REQUEST_BYTES: usize = 4096;
+
+/// A living caller closes an idle connection well before this, and pings on a busy one.
+const CALLER_GONE_AFTER: Duration = Duration::from_secs(90);
+
+const COMPLAIN_EVERY: Duration = Duration::from_secs(1);
+
+type Connection = tokio_rustls::server::TlsStream<Socket>;
+
+pub(crate) struct Server {
+    acceptor: TlsAcceptor,
+    revoked: Revoked,
+    endpoint: Arc<dyn Endpoint>,
+    tally: Arc<Tally>,
+    crowded: Notify,
+    complained_at: Mutex<Option<Instant>>,
+}
+
+impl Server {
+    pub fn new(
+        credentials: &Credentials,
+        endpoint: Arc<dyn Endpoint>,
+        tally: Arc<Tally>,
+    ) -> Arc<Self> {
+        let (crowded, complained_at) = Default::default();
+        let acceptor = Arc::new(credentials.node_server_config()).into();
+        let revoked = credentials.revoked().clone();
+        Arc::new(Self { acceptor, revoked, endpoint, tally, crowded, complained_at })
+    }
+
+    pub async fn accept(self: Arc<Self>, listener: TcpListener, closed: CancellationToken) {
+        let places = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        loop {
+            let Ok(Ok(place)) = timeout(ACCEPT_RETRY, places.clone().acquire_owned()).await else {
+                self.crowded.notify_waiters();
+                continue;
+            };
+            match listener.accept().await {
+                Ok((tcp, from)) => {
+                    let task = self.clone().attend(tcp, from, place);
+                    tokio::spawn(closed.clone().run_until_cancelled_owned(task));
+                }
+                // Out of files or memory, most likely, and that can pass.
+                Err(error) => {
+                    self.complain(format_args!("cannot accept a connection: {error}"));
+                    sleep(ACCEPT_RETRY).await;
+                }
+            }
+        }
+    }
+
+    async fn attend(
+        self: Arc<Self>,
+        tcp: TcpStream,
+        from: SocketAddr,
+        place: OwnedSemaphorePermit,
+    ) {
+        // Boxed, because a handshake is large and brief, and this task is neither.
+        let Err(error) = match Box::pin(self.admit(tcp, place)).await {
+            Ok((pass, Purpose::Stream, _, mut connection)) => {
+                let identity = pass.identity.clone();
+                connection.get_mut().0.pass = Some(pass);
+                return self
+                    .endpoint
+                    .serve_stream(&identity, crate::stream::boxed(*connection))
+                    .await;
+            }
+            Ok((pass, Purpose::Calls, greeted, connection)) => {
+                let (reader, writer) = tokio::io::split(connection);
+                let (replies, outbox) = mpsc::channel(32);
+                tokio::select! {
+                    ended = self.read_calls(pass, greeted, reader, replies) => ended,
+                    ended = write_replies(writer, outbox) => ended,
+                }
+            }
+            Err(error) => Err(error),
+        };
+        if error.kind() == io::ErrorKind::InvalidData {
+            self.complain(format_args!("refused the node at {from}: {error}"));
+        }
+    }
+
+    async fn admit(
+        &self,
+        tcp: TcpStream,
+        _place: OwnedSemaphorePermit,
+    ) -> io::Result<(Pass, Purpose, Instant, Box<Connection>)> {
+        let handshake = async {
+            // After a freeze the backlog is full of callers who have given up, and each would cost
+            // a signature.
+            if has_hung_up(&tcp) {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let mut connection = self.acceptor.accept(Socket::new(tcp)?).await.map_err(explain)?;
+            let pass = pass_of(connection.get_ref().1, &self.revoked)?;
+            let greeted = Instant::now();
+            let purpose = hello::answer(&mut connection).await?;
+            if purpose == Purpose::Stream {
+                connection.get_mut().0.carry_pages(self.tally.clone())?;
+            }
+            Ok((pass, purpose, greeted, Box::new(connection)))
+        };
+        let crowded_out = sleep(CROWDED_HANDSHAKE_TIME).then(|()| self.crowded.notified());
+        tokio::select! {
+            biased;
+            admitted = handshake => admitted,
+            _ = timeout(HANDSHAKE_TIME, crowded_out) => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    async fn read_calls(
+        &self,
+        mut pass: Pass,
+        greeted: Instant,
+        mut reader: impl AsyncRead + Unpin,
+        replies: mpsc::Sender<Frame>,
+    ) -> io::Result<Infallible> {
+        let from = Arc::new(pass.identity.clone());
+        let room = Arc::new(Semaphore::new(SERVED_BYTES));
+        let reply = move |id, body| Frame::Reply { id, now: greeted.elapsed(), body };
+        loop {
+            let answer = match timeout(CALLER_GONE_AFTER, Frame::read(&mut reader)).await?? {
+                Frame::Ping => Frame::Pong,
+                // Answered, so that the host's own log says why.
+                Frame::Request { id, .. } if let Err(problem) = pass.check() => {
+                    reply(id, refusal(problem))
+                }
+                Frame::Request { id, begin_by, deadline, body } => {
+                    let weight = body.len().max(LEAST_REQUEST_BYTES) as u32;
+                    if let Ok(room) = room.clone().try_acquire_many_owned(weight) {
+                        let (endpoint, from) = (self.endpoint.clone(), from.clone());
+                        let replies = replies.clone();
+                        tokio::spawn(async move {
+                            let now = greeted.elapsed();
+                            let answer = if now < begin_by {
+                                let budget = deadline.saturating_sub(now);
+                                reply(id, sendable(endpoint.serve_call(&from, body, budget).await))
+                            } else {
+                                Frame::Late { id, now }
+                            };
+                            let _ = replies.send(answer).await;
+                            drop(room);
+                        });
+                        continue;
+                    }
+                    let detail = "the node is serving too many calls from this one";
+                    reply(id, refusal(Problem::new(Code::Overloaded, detail)))
+                }
+                _ => return Err(malformed("it sent a frame that only a server may send")),
+            };
+            // A caller that does not read is not read from either.
+            let _ = timeout(CALLER_GONE_AFTER, replies.send(answer)).await?;
+        }
+    }
+
+    /// Strangers can cause these, so they must not fill the log.
+    fn complain(&self, complaint: std::fmt::Arguments<'_>) {
+        let mut complained_at = self.complained_at.lock();
+        if complained_at.is_none_or(|then| then.elapsed() >= COMPLAIN_EVERY) {
+            *complained_at = Some(Instant::now());
+            tracing::warn!("{complaint}");
+        }
+    }
+}
+
+fn has_hung_up(tcp: &TcpStream) -> bool {
+    let mut watched = [PollFd::new(tcp, PollFlags::RDHUP)];
+    poll(&mut watched, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+}
+
+/// The call has been served, so a reply that is too long leaves its outcome unknown.
+fn sendable(reply: Bytes) -> Bytes {
+    check_length(reply.len()).map_or_else(|error| refusal(Problem::unreachable(error)), |()| reply)
+}
+
+async fn write_replies(
+    mut writer: impl AsyncWrite + Unpin,
+    mut outbox: mpsc::Receiver<Frame>,
+) -> io::Result<Infallible> {
+    while let Some(first) = outbox.recv().await {
+        write_frames(&mut writer, first, || outbox.try_recv().ok()).await?;
+    }
+    Err(io::ErrorKind::BrokenPipe.into())
+}

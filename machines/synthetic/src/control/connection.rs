@@ -1,0 +1,104 @@
+//! The one controlling connection. It never makes the control thread wait, so a frozen daemon
+//! delays no timer.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::os::unix::net::UnixStream;
+use std::time::Instant;
+
+use rustix::event::{PollFd, PollFlags};
+use stillpoint_machine::{MachineError, Result};
+use stillpoint_supervisor::frame::{Frame, Inbox};
+use stillpoint_supervisor::protocol::{Call, Numbered, Outcome, Reply, decode_call};
+
+use super::monitor::Monitor;
+use super::sums::Sums;
+use crate::lane::Lanes;
+
+pub struct Connection {
+    socket: UnixStream,
+    inbox: Inbox,
+    /// No call is read while a reply waits here, which keeps it short.
+    outbox: VecDeque<Frame>,
+    lanes: Lanes,
+    sums: Sums,
+    /// When the daemon last sent or took something.
+    pub heard_at: Instant,
+}
+
+impl Connection {
+    pub fn new(socket: UnixStream, inbox: Inbox) -> Self {
+        let (outbox, lanes, sums) = Default::default();
+        Self { socket, inbox, outbox, lanes, sums, heard_at: Instant::now() }
+    }
+
+    pub fn interest(&self) -> PollFd<'_> {
+        let flags = if self.outbox.is_empty() { PollFlags::IN } else { PollFlags::OUT };
+        PollFd::new(&self.socket, flags)
+    }
+
+    /// Does what can be done without waiting. `ready` says that the socket has stirred. After an
+    /// error, drop the connection.
+    pub fn serve(&mut self, monitor: &mut Monitor, ready: bool) -> io::Result<()> {
+        let served = self.exchange(monitor, ready);
+        if ready {
+            self.heard_at = Instant::now();
+        }
+        match served {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+            other => other,
+        }
+    }
+
+    /// Reads at most once, so that a busy daemon cannot keep the control thread here.
+    fn exchange(&mut self, monitor: &mut Monitor, ready: bool) -> io::Result<()> {
+        self.serve_received(monitor)?;
+        if ready {
+            self.inbox.receive(&self.socket)?;
+            self.serve_received(monitor)?;
+        }
+        Ok(())
+    }
+
+    fn serve_received(&mut self, monitor: &mut Monitor) -> io::Result<()> {
+        loop {
+            for (number, sums) in self.sums.advance(&monitor.guest) {
+                self.reply(monitor, number, sums.map(Reply::Checksums))?;
+            }
+            while let Some(frame) = self.outbox.front_mut() {
+                frame.send(&self.socket)?;
+                self.outbox.pop_front();
+            }
+            if !self.inbox.has_message()? {
+                return Ok(());
+            }
+            let Numbered { number, body } = decode_call(self.inbox.next(&self.socket)?)?;
+            let result = match body {
+                Ok(Call::Checksums) => {
+                    self.sums.ask(number);
+                    continue;
+                }
+                Ok(Call::OpenLane) => self.open_lane(monitor),
+                call => call.and_then(|call| monitor.perform(call)),
+            };
+            self.reply(monitor, number, result)?;
+        }
+    }
+
+    fn open_lane(&mut self, monitor: &Monitor) -> Result<Reply> {
+        let (socket, buffer) = (self.inbox.take_descriptor().zip(self.inbox.take_descriptor()))
+            .ok_or_else(|| MachineError::Failed("a lane's descriptors did not arrive".into()))?;
+        self.lanes.open(&monitor.guest, socket, buffer).map(|()| Reply::Done)
+    }
+
+    fn reply(
+        &mut self,
+        monitor: &mut Monitor,
+        number: u64,
+        result: Result<Reply>,
+    ) -> io::Result<()> {
+        let body = Outcome { result, wants_pings: monitor.upkeep().depends_on_engine };
+        self.outbox.push_back(Frame::new(&Numbered { number, body })?);
+        Ok(())
+    }
+}

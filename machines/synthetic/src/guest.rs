@@ -1,0 +1,180 @@
+//! One copy of a guest: what its threads share, and how it comes to be.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::{Mutex, RwLock};
+use stillpoint_api::{MEMORY_BYTES, VCPUS};
+use stillpoint_machine::checksum::Formula;
+use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Result, Shape, Start};
+use stillpoint_priority::Role;
+use stillpoint_runstate::{Authority, Command, Epoch, Request, RunControl};
+use stillpoint_supervisor::Badge;
+
+use crate::control::Doorbell;
+use crate::memory::Memory;
+use crate::meter::Gauges;
+use crate::oom::Expendable;
+use crate::snapshot;
+use crate::threads;
+use crate::vcpu::{self, AtomicOption, Vcpu};
+use crate::witness::Recorder;
+use crate::workload::{Program, Recipe};
+
+pub struct Guest {
+    pub shape: Shape,
+    pub control: RunControl,
+    pub memory: Memory,
+    pub vcpus: Vec<Vcpu>,
+    /// An incoming copy gets it on arrival.
+    pub program: OnceLock<Program>,
+    /// The clean pages that each vCPU may dirty in a second.
+    pub dirty_limit: AtomicOption,
+    pub intake: Intake,
+    /// Only until an incoming copy is verified, for it may then be the last.
+    pub expendable: Mutex<Option<Expendable>>,
+    pub gauges: Arc<Gauges>,
+    pub recorder: Option<Recorder>,
+    /// Wakes the control thread.
+    pub doorbell: Doorbell,
+}
+
+/// Whether lanes may write.
+pub struct Intake {
+    open: AtomicBool,
+    writers: RwLock<()>,
+}
+
+impl Intake {
+    pub fn is_open(&self) -> bool {
+        self.open.load(Relaxed)
+    }
+
+    pub fn while_open<T>(&self, write: impl FnOnce() -> T) -> Option<T> {
+        let _writing = self.writers.read();
+        self.is_open().then(write)
+    }
+
+    /// Runs `verify` while no lane writes, and closes for good if it succeeds.
+    pub fn close_after<T>(&self, verify: impl FnOnce() -> Result<T>) -> Result<T> {
+        let _alone = self.writers.write();
+        verify().inspect(|_| self.open.store(false, Relaxed))
+    }
+}
+
+pub fn cannot(action: &str) -> impl Fn(io::Error) -> MachineError {
+    move |cause| MachineError::Failed(format!("the guest process cannot {action}: {cause}"))
+}
+
+impl Guest {
+    /// Fills a new guest's memory. It has no threads yet.
+    pub fn new(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Self> {
+        let shape = badge.shape.clone();
+        check_shape(&shape)?;
+        let expendable = Expendable::new().map_err(cannot("set its oom_score_adj"))?;
+        let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
+        let mut steps = vec![0; shape.vcpus.into()];
+        let (authority, program) = match origin {
+            Origin::New { workload, start, first_epoch } => {
+                let program = Program::new(Recipe::new(workload, shape.id)?, shape.pages())?;
+                memory.adopt_formula(Formula::NEWEST);
+                program.fill(&memory);
+                (first_authority(&shape, start, first_epoch)?, program.into())
+            }
+            Origin::Snapshot { path, start, first_epoch } => {
+                let (saved, _) = snapshot::restore(&path, &shape, &memory)?;
+                steps = saved.steps;
+                (
+                    first_authority(&shape, start, first_epoch)?,
+                    Program::new(saved.recipe, shape.pages())?.into(),
+                )
+            }
+            Origin::Rescue { path, generation } => {
+                let (saved, header) = snapshot::restore(&path, &shape, &memory)?;
+                steps = saved.steps;
+                let authority = snapshot::recover(header, &shape, generation)?;
+                (authority, Program::new(saved.recipe, shape.pages())?.into())
+            }
+            Origin::Incoming(ticket) => (Authority::incoming(ticket), OnceLock::new()),
+        };
+        let recorder =
+            witness_dir.map(|dir| Recorder::create(dir, badge, authority.state().generation));
+        let gauges = Arc::<Gauges>::default();
+        let observer = gauges.clone();
+        Ok(Self {
+            recorder: recorder.transpose().map_err(cannot("create its witness file"))?,
+            doorbell: Doorbell::new().map_err(cannot("create an eventfd"))?,
+            vcpus: (0..)
+                .zip(steps)
+                .map(|(index, steps)| Vcpu::new(index, shape.vcpus, steps))
+                .collect(),
+            dirty_limit: AtomicOption::default(),
+            expendable: Mutex::new(program.get().is_none().then_some(expendable)),
+            intake: Intake { open: program.get().is_none().into(), writers: RwLock::new(()) },
+            control: RunControl::observed(authority, move |state, admission| {
+                observer.observe(state, admission);
+            }),
+            shape,
+            memory,
+            program,
+            gauges,
+        })
+    }
+
+    /// An incoming copy's vCPUs wait at the gate, so that starting them is no part of the blackout.
+    pub fn start_threads(self: &Arc<Self>) -> Result<()> {
+        for index in 0..self.vcpus.len() {
+            let guest = self.clone();
+            threads::spawn(&format!("vcpu-{index}"), move || vcpu::run(&guest, index))
+                .map_err(cannot("start a vCPU thread"))?;
+        }
+        Ok(())
+    }
+
+    /// First touch can be slower than the link, so an incoming copy spends idle cores on it. Lanes
+    /// fault in whatever this has not reached.
+    pub fn fault_in_ahead(self: &Arc<Self>) {
+        let guest = self.clone();
+        let fault_in = move || {
+            Role::Background.assume();
+            guest.memory.fault_in_ahead(|| guest.intake.is_open());
+        };
+        if self.intake.is_open() && self.memory.pages() > threads::PAGES_PER_THREAD {
+            drop(threads::spawn("helper", fault_in));
+        }
+    }
+
+    pub fn steps(&self) -> Vec<u64> {
+        self.vcpus.iter().map(Vcpu::steps).collect()
+    }
+
+    pub fn writes(&self) -> u64 {
+        self.vcpus.iter().map(Vcpu::writes).fold(0, u64::wrapping_add)
+    }
+}
+
+fn check_shape(Shape { vcpus, memory_bytes, .. }: &Shape) -> Result<()> {
+    if VCPUS.contains(vcpus)
+        && MEMORY_BYTES.contains(memory_bytes)
+        && memory_bytes.is_multiple_of(PAGE_BYTES as u64)
+    {
+        return Ok(());
+    }
+    Err(MachineError::Invalid(format!(
+        "a guest has 2 to 64 vCPUs and 1MiB to 1TiB in whole pages, not {vcpus} and {memory_bytes}B"
+    )))
+}
+
+fn first_authority(shape: &Shape, start: Start, epoch: Epoch) -> Result<Authority> {
+    let mut authority = Authority::owner_from(epoch);
+    let command = match start {
+        Start::Running => return Ok(authority),
+        Start::Paused => Command::Pause { ttl: None, holder: "creator".into() },
+        Start::Suspended => Command::Suspend,
+    };
+    authority.submit(&Request::new(format!("create-{}", shape.id), command))?;
+    Ok(authority)
+}

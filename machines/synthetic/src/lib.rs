@@ -1,0 +1,33 @@
+//! The stand-in machine: a process with memory, a dirty log and vCPU threads that really write.
+//!
+//! It has no network and no async runtime, and outlives its daemon. Its threads:
+//!
+//! | Thread | Job |
+//! | --- | --- |
+//! | control | Serves the daemon in order and keeps the timers. It alone touches the authority. |
+//! | vCPUs | Write memory in short bursts inside the gate, and wait outside it. |
+//! | lanes | Move pages between memory and a buffer that the daemon shares. |
+//! | helpers | Fill, fault in or sum all memory, and then end. |
+
+mod clock;
+mod control;
+mod footprint;
+mod guest;
+mod lane;
+mod memory;
+mod meter;
+mod oom;
+mod saved;
+mod snapshot;
+mod startup;
+mod threads;
+mod vcpu;
+mod witness;
+mod workload;
+
+pub use clock::boot_id;
+pub use footprint::drop_startup_pages;
+pub use meter::{Meter, PROGRESS_WINDOW};
+pub use startup::main;
+pub use stillpoint_supervisor::protocol::monotonic_ns;
+pub use witness::{Stretch, VcpuWitness, Witness};

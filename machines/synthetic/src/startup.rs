@@ -1,0 +1,118 @@
+//! From a new process to a complete guest.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use rustix::event::{PollFd, PollFlags, poll};
+use stillpoint_machine::{Origin, Result};
+use stillpoint_priority::Role;
+use stillpoint_supervisor::Badge;
+use stillpoint_supervisor::frame::{Frame, Inbox};
+use stillpoint_supervisor::protocol::{
+    Call, Hello, Numbered, Outcome, Reply, decode_call, require_same_user,
+};
+
+use crate::control::{self, Doorbell, Listener, ORPHAN_LIFE};
+use crate::guest::{Guest, cannot};
+use crate::threads;
+
+/// Runs a guest process. `args` are those after `guest-process`. Call it before anything opens a
+/// file, since it closes all but the standard ones.
+pub fn main(args: impl IntoIterator<Item = impl Into<OsString>>) -> ExitCode {
+    let args: Vec<String> = args.into_iter().flat_map(|arg| arg.into().into_string()).collect();
+    let Some(badge) = Badge::from_args(&args).filter(|_| require_same_user(io::stdin()).is_ok())
+    else {
+        eprintln!("error: a guest process is started by its host daemon, not by hand");
+        return ExitCode::from(2);
+    };
+    match run(&badge) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(_) => ExitCode::FAILURE,
+    }
+}
+
+fn run(badge: &Badge) -> io::Result<()> {
+    Role::Control.assume();
+    let (socket, mut inbox) = (detach()?, Inbox::default());
+    socket.set_read_timeout(Some(ORPHAN_LIFE))?;
+    let hello = Hello::parse(inbox.next(&socket)?)?;
+    Hello::OURS.frame().send(&socket)?;
+    if hello != Hello::OURS {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let Numbered { number, body } = decode_call(inbox.next(&socket)?)?;
+    let answer = |result| {
+        let body = Outcome { result, wants_pings: false };
+        Frame::new(&Numbered { number, body })?.send(&socket)
+    };
+    let (origin, witness_dir) = match body {
+        Ok(Call::Launch { origin, witness_dir }) => (origin, witness_dir),
+        Ok(_) => return Err(io::ErrorKind::InvalidData.into()),
+        Err(refusal) => return answer(Err(refusal)),
+    };
+    let is_quick = match origin {
+        Origin::Incoming(_) => true,
+        Origin::New { .. } => badge.shape.pages() <= threads::PAGES_PER_THREAD,
+        Origin::Snapshot { .. } | Origin::Rescue { .. } => false,
+    };
+    let launch = || {
+        let listener = Listener::bind(badge).map_err(cannot("listen for its next daemon"))?;
+        let guest = Arc::new(Guest::new(badge, origin, witness_dir.as_deref())?);
+        guest.start_threads()?;
+        Ok((guest, listener))
+    };
+    let launched = if is_quick { launch() } else { unless_abandoned(&socket, launch) };
+    answer(launched.as_ref().map(|_| Reply::Done).map_err(Clone::clone))?;
+    let (guest, listener) = launched.map_err(io::Error::other)?;
+    guest.fault_in_ahead();
+    socket.set_nonblocking(true)?;
+    control::serve(guest, listener, socket, inbox);
+    Ok(())
+}
+
+/// Lets go of all that ties this process to its daemon, and returns the first connection.
+fn detach() -> io::Result<UnixStream> {
+    #[allow(unsafe_code)]
+    // SAFETY: nothing in this process owns a descriptor above the standard three yet, and ignoring
+    // a signal runs no code.
+    unsafe {
+        libc::signal(libc::SIGHUP, libc::SIG_IGN);
+        close_fds::close_open_fds(3, &[]);
+    }
+    // A group of its own, but not a session: where Linux shares the CPU by session, that would make
+    // each guest's vCPUs the equal of all the daemons together, whatever their niceness.
+    rustix::process::setpgid(None, None)?;
+    std::env::set_current_dir("/")?;
+    let socket = io::stdin().as_fd().try_clone_to_owned()?;
+    rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+    Ok(socket.into())
+}
+
+/// Runs `work`, and ends the process if the daemon hangs up first: nobody has been told of this
+/// guest, so nobody can want it.
+fn unless_abandoned<T: Send>(
+    socket: &UnixStream,
+    work: impl FnOnce() -> Result<T> + Send,
+) -> Result<T> {
+    let done = Doorbell::new().map_err(cannot("create an eventfd"))?;
+    std::thread::scope(|scope| {
+        let worker = threads::builder("helper")
+            .spawn_scoped(scope, || {
+                Role::Bulk.assume();
+                (work(), done.ring()).0
+            })
+            .map_err(cannot("start a thread"))?;
+        let mut watched =
+            [PollFd::new(socket, PollFlags::RDHUP), PollFd::new(&done, PollFlags::IN)];
+        let _ = rustix::io::retry_on_intr(|| poll(&mut watched, None));
+        if !watched[0].revents().is_empty() {
+            std::process::exit(1);
+        }
+        worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}

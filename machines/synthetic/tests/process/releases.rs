@@ -1,0 +1,92 @@
+//! A guest process beside what an earlier release saved, and what a later one may ask.
+
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use stillpoint_machine::{MachineError, Origin, Saved, encoding};
+use stillpoint_runstate::{Answer, AttemptId, Command, Order, Refusal, Request, Ticket};
+use stillpoint_supervisor::Badge;
+use stillpoint_supervisor::frame::{Frame, Inbox};
+use stillpoint_supervisor::protocol::{Call, Hello, Numbered, Outcome, Reply};
+
+use crate::rig::*;
+
+/// Takes the guest from its daemon, as another daemon would.
+pub fn connect(guest: &Guest) -> (UnixStream, Inbox) {
+    let name = Badge::of_process(guest.pid()).unwrap().socket_name();
+    let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    let mut inbox = Inbox::default();
+    Hello::OURS.frame().send(&socket).unwrap();
+    assert_eq!(Hello::parse(inbox.next(&socket).unwrap()).unwrap(), Hello::OURS);
+    // The guest says hello just before it closes its last connection, and answers a call after.
+    Frame::new(&Numbered { number: 0, body: Call::Ping }).unwrap().send(&socket).unwrap();
+    inbox.next(&socket).unwrap();
+    (socket, inbox)
+}
+
+/// Release 0.2.1 wrote these files, of a guest with empty memory that was paused and suspended.
+#[tokio::test]
+async fn a_guest_sealed_by_version_1_arrives_with_its_holds_and_receipts() {
+    let (rig, attempt) = (Rig::new(), AttemptId(7));
+    let ticket = Ticket { attempt, from: "a".into(), to: "b".into(), generation: 0 };
+    let guest = rig.launch(&shape(2, 1), Origin::Incoming(ticket)).await.unwrap();
+    assert!(!guest.is_version_1().await.unwrap());
+    guest.load_ahead(include_bytes!("version_1/receipts.bin")).await.unwrap();
+    let checksum = guest.checksums().await.unwrap().running;
+    let bytes = include_bytes!("version_1/guest.bin").into();
+    guest.arrive(&Saved { bytes, checksum }).await.unwrap();
+    rig.mark(&guest, attempt, stillpoint_handoff::Mark::Ready).await;
+    order(&guest, Order::Activate(attempt)).await.unwrap();
+
+    let state = guest.status().await.unwrap().state;
+    let [hold] = &state.holds[..] else { panic!("{state:?}") };
+    assert_eq!((hold.epoch, hold.holder.as_str(), state.suspended_at), (1, "backup", Some(2)));
+    assert_eq!(hold.until, Some(hold.since + Duration::from_secs(600)));
+    assert_eq!(guest.history().await.unwrap().len(), 4);
+    let repeat = async |id, command| guest.submit(&Request::new(id, command), BUDGET).await;
+    let first = repeat("first", pause_for(None)).await.unwrap();
+    assert_eq!(first, Answer::Held { epoch: 1, was_executing: true });
+    let late = repeat("late", pause_for(None)).await;
+    assert!(matches!(late, Err(MachineError::Refused(Refusal::Cancelled))), "{late:?}");
+    let reused = repeat("sleep", Command::Reboot).await;
+    assert!(matches!(reused, Err(MachineError::Refused(Refusal::RequestIdReused))), "{reused:?}");
+    assert_eq!(meter(&guest, false).await.meant_to_run_s, 0.202677171);
+}
+
+#[tokio::test]
+async fn a_later_field_is_skipped_and_a_later_call_is_refused_by_name() {
+    let mut rig = Rig::new();
+    let guest = rig.busy().await;
+    rig.restart_daemon();
+    let (socket, mut inbox) = connect(&guest);
+    let mut ask = |body: Value| {
+        Frame::new(&json!({"trace": [1], "number": 7, "body": body}))?.send(&socket)?;
+        let reply: Numbered<Outcome> = encoding::decode(inbox.next(&socket)?).unwrap();
+        assert_eq!(reply.number, 7);
+        std::io::Result::Ok(reply.body.result)
+    };
+    for call in [
+        json!("Hibernate"),
+        json!({"Hibernate": {"to": "disk"}}),
+        json!({"Order": {"order": "Hibernate", "deadline_ns": 0}}),
+    ] {
+        let reply = ask(call).unwrap();
+        assert!(matches!(&reply, Err(MachineError::Unsupported(name)) if name == "Hibernate"));
+    }
+    let reply = ask(json!({"Meter": {"unit": {"of": "time"}, "restart": false}})).unwrap();
+    assert!(matches!(reply, Ok(Reply::Meter(_))), "{reply:?}");
+}
+
+#[tokio::test]
+async fn receipts_travel_without_field_names() {
+    let rig = Rig::new();
+    let guest = rig.busy().await;
+    for _ in 0..500 {
+        resume(&guest, pause(&guest).await).await;
+    }
+    let bytes = guest.save_ahead(0).await.unwrap().bytes.len();
+    assert!(bytes < 1000 * 45, "1000 receipts take {bytes} bytes");
+}

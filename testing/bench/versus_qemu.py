@@ -1,0 +1,95 @@
+#!/usr/bin/env python3
+"""Runs QEMU's migration and Stillpoint's in turn, on matching guests and the same link.
+
+    testing/bench/versus_qemu.py --program target/release/stillpoint
+
+docs/qemu.md has the method, what it needs, and the figures.
+"""
+
+import argparse
+import json
+import signal
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+from versus import plot, stillpoint, system
+from versus.cases import MOVES, PAUSED, Figures
+from versus.qemu import migrate, pause, races
+from versus.results import STILLPOINT, Results
+
+CASES = [*MOVES, "pause"]
+
+
+def contenders(
+    case: str, program: Path
+) -> Iterator[tuple[str, Callable[[Path], Figures]]]:
+    """Each is given an empty folder."""
+    if case == "pause":
+        yield "QEMU", partial(pause.measure, PAUSED)
+        yield STILLPOINT, partial(stillpoint.measure_pauses, program, PAUSED)
+        return
+    for tuning in migrate.TUNINGS[case]:
+        yield f"QEMU, {tuning.name}", partial(migrate.measure, MOVES[case], tuning)
+    yield STILLPOINT, partial(stillpoint.measure_move, program, MOVES[case])
+
+
+def compare(cases: list[str], runs: int, program: Path) -> Results:
+    results = Results()
+    for case in cases:
+        with system.shaped_loopback(MOVES[case].link_gbit if case in MOVES else None):
+            for _ in range(runs):
+                for name, measure in contenders(case, program):
+                    with tempfile.TemporaryDirectory(prefix="versus-") as folder:
+                        figures = measure(Path(folder))
+                    print(f"{case}: {name}: {figures}", file=sys.stderr)
+                    results.add(case, name, figures)
+    return results
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument(
+        "--program", type=Path, default=Path("target/release/stillpoint")
+    )
+    parser.add_argument("--case", choices=CASES, action="append", help="default: all")
+    parser.add_argument(
+        "--runs", type=int, choices=range(1, 100), default=3, metavar="N"
+    )
+    parser.add_argument(
+        "--save", type=Path, metavar="JSON", help="keep every run's figures"
+    )
+    parser.add_argument(
+        "--load", type=Path, metavar="JSON", help="show saved figures instead"
+    )
+    parser.add_argument("--plot", type=Path, metavar="SVG")
+    parser.add_argument(
+        "--races", action="store_true", help="give QEMU conflicting commands"
+    )
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    if options.load:
+        results = Results(json.loads(options.load.read_text()))
+    else:
+        system.enter_private_network()
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+        if options.races:
+            print(json.dumps(races.count_outcomes(), indent=1))
+            return
+        results = compare(
+            options.case or CASES, options.runs, options.program.resolve()
+        )
+    print(results.tables())
+    if options.save:
+        options.save.write_text(json.dumps(results.runs, separators=(",", ":")) + "\n")
+    if options.plot:
+        options.plot.write_text(plot.bars(results))
+
+
+if __name__ == "__main__":
+    main()

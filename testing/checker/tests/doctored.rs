@@ -1,0 +1,470 @@
+//! One good night for one guest, and the same night doctored to break each promise.
+
+use stillpoint_checker::Promise::*;
+use stillpoint_checker::RunState::*;
+use stillpoint_checker::*;
+
+const MS: Nanos = 1_000_000;
+
+fn at(ms: u64) -> During {
+    During(ms * MS, (ms + 1) * MS)
+}
+
+fn call(ms: u64, request: &str, command: Command, reply: Reply) -> Event {
+    Event::Call(Call { guest: "g".into(), request: request.into(), during: at(ms), command, reply })
+}
+
+fn released(state: RunState, epoch: Epoch) -> Reply {
+    Reply::Released { state, epoch: Some(epoch) }
+}
+
+fn refused(code: &str) -> Reply {
+    Reply::Refused(code.into())
+}
+
+fn hold(kind: HoldKind, epoch: Epoch, request: &str) -> Hold {
+    Hold { epoch, kind, request: Some(request.into()) }
+}
+
+fn running(ms: u64, host: &str, epoch: Epoch, steps: u64) -> Look {
+    Look {
+        guest: "g".into(),
+        during: at(ms),
+        host: host.into(),
+        epoch,
+        state: Running,
+        executing: true,
+        holds: Vec::new(),
+        suspended_at: None,
+        steps: vec![steps, 0],
+        reboots: u64::from(epoch >= 9),
+        moves: u64::from(host == "b"),
+    }
+}
+
+fn paused(look: Look) -> Look {
+    let holds = vec![hold(HoldKind::Pause, 1, "pause")];
+    Look { state: Paused, executing: false, holds, ..look }
+}
+
+fn sum(ms: u64, epoch: Epoch) -> Event {
+    let (running, recomputed) = ("1f".into(), "1f".into());
+    Event::Summed(Sum { guest: "g".into(), during: at(ms), epoch, running, recomputed })
+}
+
+fn migration(ms: u64, outcome: Option<Outcome>) -> MigrationLook {
+    MigrationLook {
+        id: "m".into(),
+        guest: "g".into(),
+        during: at(ms),
+        from: "a".into(),
+        to: "b".into(),
+        deadline: 10_000 * MS,
+        elapsed: 0,
+        outcome,
+        landed: None,
+        source_checksum: Some("1f".into()),
+        destination_checksum: Some("1f".into()),
+    }
+}
+
+fn ran(host: &str, ms: (u64, u64), steps: (u64, u64)) -> Execution {
+    Execution {
+        guest: "g".into(),
+        host: host.into(),
+        arrived_by: (host == "b").then(|| "m".into()),
+        generation: u64::from(host == "b"),
+        clock: "here".into(),
+        first_step: ms.0 * MS,
+        last_step: ms.1 * MS,
+        steps_before: steps.0,
+        steps_after: steps.1,
+    }
+}
+
+fn fault(node: &str, harm: Harm, from_ms: u64, until_ms: Option<u64>) -> Event {
+    let (from, until) = (from_ms * MS, until_ms.map(|ms| ms * MS));
+    Event::Fault(Fault { node: node.into(), harm, from, until })
+}
+
+fn missing(host: &str) -> Event {
+    Event::Missing(Missing { guest: "g".into(), at: 90_000 * MS, host: Some(host.into()) })
+}
+
+/// It is paused on `a`, rebooted and moved under that hold, and resumed, suspended and woken on `b`.
+struct Night(Vec<Event>);
+
+impl Night {
+    fn good() -> Self {
+        let mut arrived = paused(running(60, "b", 6, 50));
+        arrived.holds.push(hold(HoldKind::Reboot, 3, "reboot"));
+        let asleep = running(110, "b", 10, 70);
+        let asleep = Look { state: Suspended, executing: false, suspended_at: Some(10), ..asleep };
+        Self(vec![
+            Event::Created(running(0, "a", 0, 1)),
+            Event::Migration(migration(5, None)),
+            call(10, "pause", Command::Pause { ttl: None }, Reply::Stamped(1)),
+            Event::Looked(paused(running(20, "a", 1, 50))),
+            sum(30, 2),
+            call(40, "reboot", Command::Reboot, Reply::Stamped(3)),
+            Event::Migration(migration(50, Some(Outcome::Committed))),
+            Event::Looked(arrived),
+            sum(70, 7),
+            call(80, "resume", Command::Resume { epoch: 1 }, released(Running, 8)),
+            call(100, "suspend", Command::Suspend, Reply::Stamped(10)),
+            Event::Looked(asleep),
+            call(120, "late", Command::Resume { epoch: 1 }, refused("stale_epoch")),
+            call(130, "wake", Command::Wake { epoch: 10 }, released(Running, 11)),
+            Event::Settled(140 * MS),
+            Event::Looked(running(150, "b", 11, 80)),
+            Event::Looked(running(4000, "b", 11, 90)),
+            Event::Ran(ran("a", (0, 10), (0, 50))),
+            Event::Ran(ran("b", (81, 5000), (50, 95))),
+        ])
+    }
+
+    fn change(mut self, edit: impl FnMut(&mut Event)) -> Self {
+        let before = self.0.clone();
+        self.0.iter_mut().for_each(edit);
+        assert_ne!(before, self.0, "the doctoring changed nothing");
+        self
+    }
+
+    fn call(self, request: &str, edit: impl Fn(&mut Call)) -> Self {
+        self.change(|event| match event {
+            Event::Call(call) if call.request == request => edit(call),
+            _ => {}
+        })
+    }
+
+    fn look(self, ms: u64, edit: impl Fn(&mut Look)) -> Self {
+        self.change(|event| match event {
+            Event::Looked(look) if look.during == at(ms) => edit(look),
+            _ => {}
+        })
+    }
+
+    fn run_on(self, host: &str, edit: impl Fn(&mut Execution)) -> Self {
+        self.change(|event| match event {
+            Event::Ran(run) if run.host == host => edit(run),
+            _ => {}
+        })
+    }
+
+    fn verdict(self, edit: impl Fn(&mut MigrationLook)) -> Self {
+        self.change(|event| match event {
+            Event::Migration(look) if look.outcome.is_some() => edit(look),
+            _ => {}
+        })
+    }
+
+    /// Leaves the migration undecided until `ms`.
+    fn undecided_until(self, ms: u64) -> Self {
+        self.verdict(|look| look.during = at(ms + 10)).and(Event::Migration(migration(ms, None)))
+    }
+
+    fn and(mut self, event: Event) -> Self {
+        self.0.push(event);
+        self
+    }
+
+    fn history(self) -> History {
+        History { clock: "here".into(), events: self.0 }
+    }
+
+    #[track_caller]
+    fn passes(self) {
+        assert_eq!(self.history().check(), []);
+    }
+
+    #[track_caller]
+    fn breaks(self, promise: Promise, words: &str) {
+        let broken = self.history().check();
+        let found = broken.iter().any(|it| it.promise == promise && it.detail.contains(words));
+        assert!(found, "expected {promise:?} with {words:?}, but got {broken:#?}");
+    }
+}
+
+#[test]
+fn the_good_night_passes_in_any_order() {
+    Night::good().passes();
+    Night(Night::good().0.into_iter().rev().collect()).passes();
+}
+
+#[test]
+fn a_pause_returns_in_two_seconds_even_if_it_fails() {
+    let failing = |took_ms: u64| {
+        let lost = call(5000, "slow", Command::Pause { ttl: None }, Reply::Unknown);
+        Night::good().and(lost).call("slow", |call| call.during.1 = (5000 + took_ms) * MS)
+    };
+    failing(2000).passes();
+    failing(2001).breaks(P1, "after 2.001 s");
+}
+
+#[test]
+fn nothing_moves_under_a_hold() {
+    Night::good().look(60, |look| look.steps[1] = 1).breaks(P1, "stepped or rebooted");
+    Night::good().look(60, |look| look.reboots = 1).breaks(P1, "stepped or rebooted");
+    Night::good().look(20, |look| look.executing = true).breaks(P1, "executing while Paused");
+    Night::good().run_on("a", |run| run.last_step = 12 * MS).breaks(P1, "while it was stopped");
+    let rewritten = Night::good().change(|event| match event {
+        Event::Summed(sum) if sum.epoch == 7 => (sum.running, sum.recomputed) = Default::default(),
+        _ => {}
+    });
+    rewritten.breaks(P1, "memory changed");
+}
+
+#[test]
+fn a_stretch_of_execution_may_not_span_a_stop() {
+    let stretch = |clock: &str, from: u64, to: u64| {
+        let (guest, host, stretches) = ("g".into(), "b".into(), vec![(from * MS, to * MS)]);
+        Event::RanUnbroken(Stretches { guest, host, clock: clock.into(), stretches })
+    };
+    Night::good().and(stretch("here", 81, 101)).and(stretch("here", 130, 200)).passes();
+    Night::good().and(stretch("here", 81, 200)).breaks(P1, "while it was stopped");
+    Night::good().and(stretch("elsewhere", 81, 200)).passes();
+}
+
+#[test]
+fn a_refusal_leaves_no_hold_but_a_lost_reply_may_until_it_is_cancelled() {
+    let leaving_a_hold = |reply| {
+        let holds = vec![hold(HoldKind::Pause, 12, "other")];
+        let look = Look { holds, ..paused(running(6000, "b", 12, 95)) };
+        let pause = call(5000, "other", Command::Pause { ttl: None }, reply);
+        Night::good().and(pause).and(Event::Looked(look))
+    };
+    leaving_a_hold(refused("vcpu_unresponsive")).breaks(P1, "refused, ended or never sent");
+    leaving_a_hold(Reply::Unknown).passes();
+    let cancel = Command::CancelPause { request: "other".into() };
+    let cancelled =
+        leaving_a_hold(Reply::Unknown).and(call(5500, "c", cancel, released(Paused, 12)));
+    cancelled.breaks(P1, "refused, ended or never sent");
+}
+
+#[test]
+fn a_hold_ends_once_and_never_early() {
+    Night::good().look(20, |look| look.holds.clear()).breaks(P1, "nobody had ended it");
+    let lapsed = || Night::good().call("resume", |call| call.reply = refused("hold_lapsed"));
+    lapsed().breaks(P1, "before its time was over");
+    let lasting = |ms| move |call: &mut Call| call.command = Command::Pause { ttl: Some(ms * MS) };
+    lapsed().call("pause", lasting(65)).passes();
+    lapsed().call("pause", lasting(75)).breaks(P1, "before its time was over");
+    let stale = Night::good().call("resume", |call| call.reply = refused("stale_epoch"));
+    stale.breaks(P1, "nobody had ended that Pause");
+    let twice = Night::good().call("late", |call| call.reply = released(Suspended, 10));
+    twice.breaks(P1, "2 commands were each told");
+}
+
+#[test]
+fn a_repeat_gets_the_first_answer() {
+    let repeat = |epoch| call(15, "pause", Command::Pause { ttl: None }, Reply::Stamped(epoch));
+    Night::good().and(repeat(1)).passes();
+    Night::good().and(repeat(2)).breaks(P1, "and its repeat");
+}
+
+#[test]
+fn a_migration_ends_in_time_unless_the_ledger_was_out_of_reach() {
+    Night::good().undecided_until(10_000).passes();
+    let late = || Night::good().undecided_until(20_000);
+    late().breaks(P2, "after its deadline");
+    late().and(fault("b", Harm::HostDisturbed, 10, None)).breaks(P2, "after its deadline");
+    late().and(fault("c", Harm::ControlDisturbed, 9000, Some(16_000))).passes();
+    late().and(fault("c", Harm::ControlDisturbed, 9000, Some(14_000))).breaks(P2, "its deadline");
+    late().and(fault("c", Harm::ControlDisturbed, 11_000, None)).breaks(P2, "its deadline");
+    Night::good().verdict(|look| look.elapsed = 10_001 * MS).breaks(P2, "took 10.001 s");
+}
+
+#[test]
+fn after_a_restart_of_the_ledger_a_migration_waits_only_if_both_its_hosts_are_silent() {
+    let silence = |host| fault(host, Harm::HostDisturbed, 10, Some(16_000));
+    let restart = fault("ledger", Harm::LedgerRestarted, 9000, Some(9000));
+    let late = || Night::good().undecided_until(20_000).and(restart.clone());
+    late().breaks(P2, "after its deadline");
+    for host in ["a", "b", "c"] {
+        late().and(silence(host)).breaks(P2, "after its deadline");
+    }
+    late().and(silence("a")).and(silence("b")).passes();
+}
+
+#[test]
+fn an_old_disk_opens_a_migration_again_and_excuses_nothing_before_that() {
+    let forgot = || fault("c", Harm::LedgerForgot, 30_000, Some(30_100));
+    let reopened = |ms| Night::good().undecided_until(ms).and(forgot());
+    reopened(31_000).passes();
+    reopened(36_000).breaks(P2, "after its deadline");
+    reopened(31_000)
+        .and(Event::Migration(migration(20_000, None)))
+        .breaks(P2, "after its deadline");
+    let dead = || reopened(31_000).and(fault("b", Harm::HostDied, 7, Some(8)));
+    dead().passes();
+    dead().and(Event::Migration(migration(3000, None))).breaks(P5, "long after");
+}
+
+#[test]
+fn a_rebuilt_migration_is_due_when_it_is_first_seen() {
+    let rebuilt = |ms| {
+        let night =
+            Night::good().undecided_until(ms).and(fault("c", Harm::LedgerForgot, 1, Some(2)));
+        night.change(|event| {
+            if let Event::Migration(look) = event {
+                look.deadline = 0;
+            }
+        })
+    };
+    rebuilt(5000).passes();
+    rebuilt(5100).breaks(P2, "after its deadline");
+}
+
+#[test]
+fn an_outcome_is_final_and_leaves_nothing_behind() {
+    let aborted = || Night::good().verdict(|look| look.outcome = Some(Outcome::Aborted));
+    aborted().breaks(P2, "every migration to that host aborted");
+    aborted().breaks(P5, "aborted");
+    let changed = || Night::good().and(Event::Migration(migration(45, Some(Outcome::Aborted))));
+    changed().breaks(P2, "both committed and aborted");
+    changed().and(fault("c", Harm::LedgerForgot, 47, Some(48))).passes();
+    let stuck = |look: &mut Look| look.holds.push(hold(HoldKind::Migration, 11, "m"));
+    Night::good().look(4000, stuck).breaks(P2, "left behind");
+    Night::good().look(4000, |look| look.moves = 0).breaks(P2, "but it moved 0 times");
+}
+
+#[test]
+fn copies_take_turns_with_or_without_a_shared_clock() {
+    let elsewhere = |run: &mut Execution| (run.clock, run.last_step) = ("there".into(), u64::MAX);
+    Night::good().run_on("a", elsewhere).passes();
+    let ran_on = Night::good().run_on("a", elsewhere).run_on("a", |run| run.steps_after += 1);
+    ran_on.breaks(P3, "went on from step 50");
+    Night::good().run_on("a", |run| run.last_step = 90 * MS).breaks(P3, "still stepped on \"a\"");
+    let twin = Execution { host: "c".into(), ..ran("b", (6000, 7000), (95, 99)) };
+    Night::good().and(Event::Ran(twin)).breaks(P5, "started on both");
+}
+
+#[test]
+fn no_write_or_change_is_lost() {
+    let differing = |look: &mut MigrationLook| look.destination_checksum = Some("2e".into());
+    Night::good().verdict(differing).breaks(P3, "committed with checksums");
+    let missed_page = Night::good().change(|event| {
+        if let Event::Summed(sum) = event {
+            sum.recomputed = "2e".into();
+        }
+    });
+    missed_page.breaks(P3, "memory summed to");
+    Night::good().look(150, |look| look.steps[0] = 60).breaks(P3, "fell between");
+    let stale_copy = Event::Looked(paused(running(90, "a", 1, 50)));
+    Night::good().and(stale_copy).breaks(P3, "after epoch 8 had been returned");
+    let shared = Night::good().call("wake", |call| {
+        (call.during, call.reply) = (at(100), released(Running, 10));
+    });
+    shared.breaks(P3, "two changes were given epoch 10");
+}
+
+#[test]
+fn run_state_survives_the_move_and_strangers() {
+    Night::good().look(60, |look| _ = look.holds.remove(0)).breaks(P4, "Pause at epoch 1 was gone");
+    let woken = |look: &mut Look| (look.suspended_at, look.state) = (None, Running);
+    Night::good().look(110, woken).breaks(P4, "Suspension at epoch 10 was gone");
+    Night::good().look(150, |look| look.suspended_at = Some(10)).breaks(P4, "was ended or never");
+    let resume_wakes =
+        Night::good().call("wake", |call| call.command = Command::Resume { epoch: 10 });
+    resume_wakes.breaks(P4, "names nothing of its kind");
+    let wrong_state = Night::good().call("resume", |call| call.reply = released(Paused, 8));
+    wrong_state.breaks(P4, "left it Paused");
+    let second = call(115, "second", Command::Suspend, Reply::Stamped(11));
+    Night::good()
+        .call("wake", |call| call.reply = released(Suspended, 12))
+        .and(second)
+        .breaks(P4, "nobody had ended the suspension");
+    let awake = call(145, "second", Command::Suspend, refused("suspended"));
+    Night::good().and(awake).breaks(P4, "told that it is suspended");
+    Night::good().look(4000, |look| look.steps[0] = 80).breaks(P4, "takes no step");
+    let deleted = call(145, "delete", Command::Delete, Reply::Deleted);
+    Night::good().and(deleted).breaks(P4, "after it had been deleted");
+}
+
+#[test]
+fn a_reboot_is_never_lost() {
+    Night::good().look(60, |look| _ = look.holds.pop()).breaks(P4, "but 0 ran");
+    Night::good().look(110, |look| look.reboots = 0).breaks(P4, "but 0 ran");
+}
+
+#[test]
+fn a_guest_is_lost_only_with_the_machine_that_owned_it() {
+    let lost = |host| Night::good().and(missing(host));
+    let death = |host| fault(host, Harm::HostDied, 6000, None);
+    lost("b").breaks(P5, "no machine that may have owned it died");
+    lost("b").and(death("b")).passes();
+    lost("b").and(fault("b", Harm::HostDisturbed, 6000, None)).breaks(P5, "no machine");
+    lost("b").and(fault("b", Harm::HostDied, 1, Some(2))).breaks(P5, "no machine");
+    lost("b").and(death("a")).breaks(P5, "no machine");
+    lost("a").and(death("a")).breaks(P5, "no machine");
+}
+
+#[test]
+fn a_dead_destination_does_not_commit() {
+    let dead = |ms| Night::good().undecided_until(ms).and(fault("b", Harm::HostDied, 7, Some(8)));
+    dead(1000).passes();
+    dead(3000).breaks(P5, "long after \"b\" had died");
+    let of_source =
+        |from, until| dead(3000).and(fault("a", Harm::HostDisturbed, from, Some(until)));
+    of_source(7, 3000).passes();
+    of_source(80_000, 81_000).breaks(P5, "long after \"b\" had died");
+}
+
+#[test]
+fn a_deadline_waits_while_neither_host_can_say_what_it_did() {
+    let late = || Night::good().undecided_until(20_000);
+    let cut = |host, from, until| fault(host, Harm::HostDisturbed, from, Some(until));
+    late().and(cut("a", 10, 16_000)).and(cut("b", 9000, 30_000)).passes();
+    late().and(cut("a", 10, 14_000)).and(cut("b", 9000, 30_000)).breaks(P2, "after its deadline");
+    late().and(fault("a", Harm::HostDied, 10, Some(20))).and(cut("b", 9000, 30_000)).passes();
+    let killed = fault("a", Harm::ProcessDied, 10, None);
+    late().and(killed).and(cut("b", 9000, 30_000)).breaks(P2, "after its deadline");
+}
+
+#[test]
+fn landed_is_true_whatever_the_ledger_forgot() {
+    let landed = |place| {
+        let night = Night::good().verdict(|look| look.landed = Some(place));
+        night.and(fault("c", Harm::LedgerForgot, 47, Some(48)))
+    };
+    landed(Landed::Destination).passes();
+    landed(Landed::Source).breaks(P2, "but its copy on \"b\" executed");
+    let earlier = MigrationLook { landed: Some(Landed::Source), ..migration(45, None) };
+    landed(Landed::Destination).and(Event::Migration(earlier)).breaks(P2, "landed on both");
+    landed(Landed::Saved).breaks(P2, "neither host had a fault");
+}
+
+#[test]
+fn a_move_loses_no_guest_whose_source_lives_and_saves_none_without_a_death() {
+    let cost = |place, host, harm| {
+        let night = Night::good().verdict(|look| look.landed = Some(place));
+        night.and(missing("b")).and(fault(host, harm, 6000, None))
+    };
+    cost(Landed::Saved, "b", Harm::HostDied).passes();
+    cost(Landed::Saved, "b", Harm::HostDisturbed).breaks(Promise::P6, "could have been kept");
+    cost(Landed::Lost, "b", Harm::HostDied).breaks(Promise::P6, "could have been kept");
+    let saved = Night::good().verdict(|look| look.landed = Some(Landed::Saved)).and(missing("b"));
+    saved.and(fault("b", Harm::HostDied, 95_000, None)).breaks(P5, "no machine that may have");
+}
+
+#[test]
+fn a_history_survives_its_file_and_a_damaged_file_is_refused() {
+    let (history, mut file) = (Night::good().history(), Vec::new());
+    history.write(&mut file).unwrap();
+    let text = String::from_utf8(file).unwrap();
+    let read = |text: &str| History::read(text.as_bytes()).map_err(|error| error.to_string());
+    assert_eq!(read(&text), Ok(history.clone()));
+    assert_eq!(read(&format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"))), Ok(history));
+
+    let cut_short = &text[..text.trim_end().rfind('\n').unwrap()];
+    for (damaged, words) in [
+        ("", "not a Stillpoint history"),
+        ("seed = 1", "not a Stillpoint history"),
+        (&text.replacen(":1,", ":2,", 1), "version 2"),
+        (cut_short, "announces 19 events, but the file has 18"),
+        (&text.replace("\"reboot\",\"reply", "\"explode\",\"reply"), "line 7: unknown variant"),
+    ] {
+        let error = read(damaged).unwrap_err();
+        assert!(error.contains(words), "{error}");
+    }
+}

@@ -1,0 +1,57 @@
+//! The host's side of a [`Trap`](crate::Trap). Without the `failpoints` feature it is empty.
+
+use std::sync::Arc;
+
+use stillpoint_host::StepHook;
+
+/// The flag that a host has only if it was built with failpoints.
+pub const FLAG: &str = "--step-socket";
+
+/// The host daemon's flags for traps.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct StepArgs {
+    /// Waits for the lab behind this abstract socket at each step of a handoff
+    #[cfg(feature = "failpoints")]
+    #[arg(long, value_name = "NAME")]
+    step_socket: Option<String>,
+}
+
+impl StepArgs {
+    pub fn hook(&self) -> Option<Arc<dyn StepHook>> {
+        #[cfg(feature = "failpoints")]
+        if let Some(name) = &self.step_socket {
+            return Some(Arc::new(failpoints::Reporter { socket: format!("\0{name}") }));
+        }
+        None
+    }
+}
+
+#[cfg(feature = "failpoints")]
+mod failpoints {
+    use stillpoint_host::{Step, StepHook};
+    use stillpoint_protocol::Attempt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::UnixStream;
+
+    pub struct Reporter {
+        pub socket: String,
+    }
+
+    impl Reporter {
+        /// The lab lets the host go on by closing the connection.
+        async fn report(&self, step: Step, attempt: &Attempt) -> std::io::Result<usize> {
+            let mut lab = UnixStream::connect(&self.socket).await?;
+            lab.write_all(&serde_json::to_vec(&(step, attempt))?).await?;
+            lab.shutdown().await?;
+            lab.read(&mut [0]).await
+        }
+    }
+
+    #[async_trait::async_trait]
+    impl StepHook for Reporter {
+        async fn reached(&self, step: Step, attempt: &Attempt) {
+            // A lab that is gone holds nobody.
+            let _ = self.report(step, attempt).await;
+        }
+    }
+}

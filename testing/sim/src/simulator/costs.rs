@@ -1,0 +1,92 @@
+//! Faults may cost time and attempts, but only so much, and nothing may be lost without one.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use stillpoint_checker::{Event, Fault, Harm, Nanos};
+use stillpoint_handoff::Ticket;
+
+use super::fleet::Fleet;
+
+/// Unless one of its two hosts has a fault, an attempt stops its guest for at most this.
+const LONGEST_STALL: Duration = Duration::from_secs(1);
+
+/// How long two hosts may take to find each other again after a fault.
+const RECONNECT: Nanos = 2_000_000_000;
+
+/// Once nothing disturbs it, a copy of a few pages ends within this.
+const LONGEST_COPY: Duration = Duration::from_secs(15);
+
+pub struct Stretch {
+    pub ticket: Ticket,
+    pub from: Nanos,
+    pub until: Nanos,
+}
+
+/// Something that only a fault can excuse.
+pub enum Cost {
+    /// A final pause, until it was lifted or either copy went on.
+    Stall(Stretch),
+    /// From an attempt's start on its source, until the seal or the abort.
+    Copy(Stretch),
+    /// An attempt that had time aborted, or a call was turned away.
+    Setback(String),
+    /// A final answer denied a guest or a snapshot that exists.
+    Mistake(String),
+    /// An acknowledged revocation or retirement did not hold.
+    Lapse(String),
+    /// A guest was recovered from a file that a later move or recovery had outdated.
+    OldState(String),
+}
+
+pub fn unexcused(costs: &[Cost], events: &[Event], fleet: &Fleet) -> Vec<String> {
+    let (storm, noise, calm_from) = (&fleet.storm, fleet.profile.noise, fleet.profile.calm_from());
+    let faults = events.iter().filter_map(|event| match event {
+        Event::Fault(fault) if fault.harm != Harm::LedgerRestarted => Some(fault),
+        _ => None,
+    });
+    let faults: Vec<_> = faults.collect();
+    let loses_time = noise.loses_time();
+    let forgot = storm.ledger_forgot.load(Relaxed);
+    let lost_a_disk =
+        !storm.wipes.lock().is_empty() || fleet.hosts.iter().any(|host| host.is_written_off());
+    let unless = |is_excused: bool, what: &String| (!is_excused).then(|| what.clone());
+    let complaint = |cost: &Cost| match cost {
+        // The hosts' record of the later move is gone.
+        Cost::OldState(what) => {
+            unless(lost_a_disk || fleet.hosts.iter().any(|host| host.has_died()), what)
+        }
+        Cost::Stall(stall) => {
+            let time = Duration::from_nanos(stall.until - stall.from);
+            let is_excused = loses_time || faults.iter().any(|fault| excuses(fault, stall));
+            (time > LONGEST_STALL && !is_excused)
+                .then(|| format!("attempt {} stalled its guest for {time:?}", stall.ticket.attempt))
+        }
+        _ if storm.is_deceived() => None,
+        Cost::Copy(copy) => {
+            let disturbed = faults.iter().filter_map(|fault| fault.until).chain([calm_from]);
+            let time = Duration::from_nanos(
+                copy.until.saturating_sub(disturbed.fold(copy.from, Nanos::max)),
+            );
+            (time > LONGEST_COPY)
+                .then(|| format!("a copy from {} took {time:?} of calm", copy.ticket.from))
+        }
+        // Both the ledger and the hosts that it heard have lost the list of hosts.
+        Cost::Mistake(what) => unless(forgot && lost_a_disk, what),
+        // The ledger has lost it, and has been kept from hearing the hosts that have it.
+        Cost::Lapse(what) => {
+            let is_deaf = loses_time || faults.iter().any(|it| it.harm != Harm::LedgerForgot);
+            unless(forgot && is_deaf, what)
+        }
+        Cost::Setback(what) => (!loses_time && faults.is_empty() && noise.reset == 0)
+            .then(|| format!("without any fault, {what}")),
+    };
+    costs.iter().filter_map(complaint).collect()
+}
+
+fn excuses(fault: &Fault, stall: &Stretch) -> bool {
+    let has_lasted = fault.until.is_none_or(|until| until + RECONNECT >= stall.from);
+    [&stall.ticket.from, &stall.ticket.to].contains(&&fault.node)
+        && fault.from <= stall.until
+        && has_lasted
+}

@@ -1,0 +1,264 @@
+//! The nodes of a run, and the production daemons on them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use stillpoint_api::{FleetService, GuestService, Problem, Result, TokenCheck};
+use stillpoint_controller::{Controller, ControllerConfig};
+use stillpoint_handoff::GuestId;
+use stillpoint_host::{Host, HostConfig};
+use stillpoint_protocol::{Entropy, HostFacts, Identity, SigningKey};
+use stillpoint_transfer::{Link, Timer};
+use tokio::time::sleep;
+
+use super::disk::Platter;
+use super::faults::{StepFaults, Storm};
+use super::guest::{Computer, Driver, Process};
+use super::ledger::{Access, Store};
+use super::network::Wires;
+use super::profile::{KEEP_FINISHED, Profile};
+use super::scheduler::Life;
+use super::stage::{Stage, note};
+use super::truth::Truth;
+
+pub const GUEST_BYTES: u64 = 1 << 20;
+
+/// A daemon that refuses to start is started again after this.
+const START_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+pub struct Fleet {
+    pub stage: Arc<Stage>,
+    pub profile: Profile,
+    pub truth: Arc<Truth>,
+    pub wires: Arc<Wires>,
+    pub store: Arc<Store>,
+    pub storm: Storm,
+    /// The last host is the haven: it has room for all, and is never drained or retired.
+    pub hosts: Vec<Arc<Node>>,
+    pub controllers: Vec<Arc<Node>>,
+}
+
+pub struct Node {
+    pub name: String,
+    /// A controller's is empty.
+    pub computer: Arc<Computer>,
+    pub disk: Platter,
+    memory_bytes: u64,
+    /// Its wall clock, in seconds, when the run began.
+    pub clock_origin: Arc<AtomicU64>,
+    /// The operator takes it for dead, whether it is or not.
+    pub written_off: AtomicBool,
+    /// It was written off, and has now died for good.
+    pub is_dead: AtomicBool,
+    /// The revocations that a controller keeps beside the ledger.
+    pub revoked: Arc<Mutex<BTreeSet<String>>>,
+    daemon: Mutex<Daemon>,
+}
+
+#[derive(Default)]
+struct Daemon {
+    /// It starts again when the last of these has ended.
+    outages: u32,
+    life: Option<Arc<Life>>,
+    guests: Option<Arc<dyn GuestService>>,
+    fleet: Option<Arc<dyn FleetService>>,
+    tokens: Option<Arc<dyn TokenCheck>>,
+}
+
+/// A daemon's API, for as long as that daemon lives.
+pub struct Door<S: ?Sized> {
+    pub life: Arc<Life>,
+    pub service: Arc<S>,
+}
+
+impl Node {
+    pub fn life(&self) -> Option<Arc<Life>> {
+        self.daemon.lock().life.clone()
+    }
+
+    pub fn is_written_off(&self) -> bool {
+        self.written_off.load(Relaxed)
+    }
+
+    pub fn has_died(&self) -> bool {
+        self.is_written_off() || self.computer.has_lost_power.load(Relaxed)
+    }
+
+    pub fn guest_door(&self) -> Result<Door<dyn GuestService>> {
+        self.door(|daemon| daemon.guests.clone())
+    }
+
+    pub fn fleet_door(&self) -> Result<Door<dyn FleetService>> {
+        self.door(|daemon| daemon.fleet.clone())
+    }
+
+    pub fn token_door(&self) -> Result<Door<dyn TokenCheck>> {
+        self.door(|daemon| daemon.tokens.clone())
+    }
+
+    pub fn notes_contain(&self, text: &str) -> bool {
+        let notes = self.disk.files.lock().get("notes.json").cloned();
+        notes.is_some_and(|notes| String::from_utf8_lossy(&notes).contains(text))
+    }
+
+    fn door<S: ?Sized>(&self, service: impl FnOnce(&Daemon) -> Option<Arc<S>>) -> Result<Door<S>> {
+        let daemon = self.daemon.lock();
+        let door = daemon.life.clone().zip(service(&daemon));
+        let door = door.map(|(life, service)| Door { life, service });
+        door.ok_or_else(|| Problem::unsent(format!("{} is down", self.name)))
+    }
+}
+
+impl Fleet {
+    pub fn start(stage: Arc<Stage>, profile: Profile) -> Arc<Self> {
+        let truth = Truth::new(stage.clone());
+        let node = |name: String, room: u64| {
+            let disk = Platter::new(stage.clone());
+            Arc::new(Node {
+                computer: Computer::new(&name, &truth, &disk),
+                name,
+                disk,
+                memory_bytes: room * GUEST_BYTES,
+                clock_origin: Arc::new(1_800_000_000.into()),
+                written_off: false.into(),
+                is_dead: false.into(),
+                revoked: Arc::default(),
+                daemon: Mutex::new(Daemon { outages: 1, ..Daemon::default() }),
+            })
+        };
+        let room =
+            |index| if index + 1 == profile.hosts { 64 } else { stage.dice.pick(&[2, 4, 64]) };
+        let hosts = (0..profile.hosts).map(|index| node(format!("h{index}"), room(index)));
+        let controllers = (0..profile.controllers).map(|index| node(format!("c{index}"), 0));
+        let fleet = Arc::new(Self {
+            hosts: hosts.collect(),
+            controllers: controllers.collect(),
+            wires: Wires::new(stage.clone(), profile.noise),
+            store: Arc::new(Store::new(truth.clone())),
+            storm: Storm::default(),
+            truth,
+            stage,
+            profile,
+        });
+        fleet.nodes().for_each(|node| fleet.end_outage(node));
+        fleet
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.controllers.iter().chain(&self.hosts)
+    }
+
+    pub fn host(&self, name: &str) -> &Arc<Node> {
+        self.hosts.iter().find(|host| host.name == name).expect("the engine invents no host")
+    }
+
+    pub fn is_host(&self, node: &Node) -> bool {
+        node.memory_bytes > 0
+    }
+
+    pub fn living_hosts(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.hosts.iter().filter(|host| !host.is_written_off())
+    }
+
+    pub fn copies_of(&self, guest: GuestId) -> impl Iterator<Item = Arc<Process>> {
+        let processes = self.hosts.iter().flat_map(|host| host.computer.processes());
+        processes.filter(move |process| process.shape.id == guest)
+    }
+
+    /// Kills the node's daemon, if it has one, and keeps it down.
+    pub fn begin_outage(&self, node: &Node) {
+        let dead = {
+            let daemon = &mut *node.daemon.lock();
+            std::mem::replace(daemon, Daemon { outages: daemon.outages + 1, ..Daemon::default() })
+        };
+        if let Some(life) = dead.life {
+            life.kill();
+            self.wires.unplug(&node.name);
+            node.computer.lose_engine();
+        }
+    }
+
+    pub fn end_outage(self: &Arc<Self>, node: &Arc<Node>) {
+        let daemon = &mut *node.daemon.lock();
+        daemon.outages -= 1;
+        if daemon.outages > 0 {
+            return;
+        }
+        note!(self.stage, "{} starts", node.name);
+        let life = daemon.life.insert(Life::new(&self.stage.scheduler));
+        match self.is_host(node) {
+            true => life.spawn(self.clone().run_host(node.clone(), life.clone())),
+            false => life.spawn(self.clone().run_controller(node.clone(), life.clone())),
+        };
+    }
+
+    fn entropy(&self) -> Arc<Entropy> {
+        Arc::new(Entropy::seeded(self.stage.dice.word()))
+    }
+
+    async fn run_host(self: Arc<Self>, node: Arc<Node>, life: Arc<Life>) {
+        let Node { name, computer, disk, memory_bytes, .. } = &*node;
+        let link_bytes_s = self.profile.link_bytes_s;
+        let config = || HostConfig {
+            name: name.clone(),
+            facts: HostFacts {
+                address: name.clone(),
+                api: format!("https://{name}"),
+                memory_bytes: *memory_bytes,
+                link_bytes_s,
+                labels: Default::default(),
+                ..HostFacts::default()
+            },
+            controllers: self.controllers.iter().map(|node| node.name.clone()).collect(),
+            link: Link::new(link_bytes_s, Timer::Runtime),
+            steps: Some(Arc::new(StepFaults(Arc::downgrade(&self)))),
+            platform: None,
+        };
+        let plug = self.wires.plug(name, Identity::Host(name.clone()), &life);
+        let driver = Arc::new(Driver { computer: computer.clone(), life });
+        let start = || {
+            let disk = Arc::new(disk.clone());
+            Host::start(config(), plug.clone(), driver.clone(), disk, self.entropy())
+        };
+        // The ending fails if it never starts.
+        let host = loop {
+            match start().await {
+                Ok(host) => break host,
+                Err(problem) => note!(self.stage, "{name} did not start: {problem}"),
+            }
+            self.stage.mark("host: a daemon refuses to start");
+            sleep(START_AGAIN_AFTER).await;
+        };
+        plug.listen(host.clone());
+        node.daemon.lock().guests = Some(host);
+    }
+
+    async fn run_controller(self: Arc<Self>, node: Arc<Node>, life: Arc<Life>) {
+        let (stage, origin) = (self.stage.clone(), node.clock_origin.clone());
+        let wall_clock = Arc::new(move || {
+            let since_1970 = Duration::from_secs(origin.load(Relaxed));
+            SystemTime::UNIX_EPOCH + since_1970 + Duration::from_nanos(stage.now())
+        });
+        let (revoked, stored) = (node.revoked.lock().clone(), node.revoked.clone());
+        let config = ControllerConfig {
+            revoked,
+            on_revocation: Some(Arc::new(move |all| stored.lock().clone_from(all))),
+            wall_clock,
+            keep_finished: KEEP_FINISHED,
+            ..ControllerConfig::new(&node.name, SigningKey::insecure(0))
+        };
+        let plug = self.wires.plug(&node.name, Identity::Controller, &life);
+        let remote = (!self.profile.embedded).then(|| (self.wires.clone(), node.name.clone()));
+        let ledger = Access { stage: self.stage.clone(), store: self.store.clone(), remote };
+        let controller =
+            Controller::start(config, plug.clone(), Arc::new(ledger), self.entropy()).await;
+        plug.listen(controller.clone());
+        let daemon = &mut *node.daemon.lock();
+        daemon.guests = Some(controller.clone());
+        daemon.tokens = Some(controller.clone());
+        daemon.fleet = Some(controller);
+    }
+}

@@ -1,0 +1,204 @@
+//! The production in-memory ledger, behind delays, lost replies and a disk that can fill up,
+//! fail its syncs or go back in time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use stillpoint_handoff::{Decision, Incarnation};
+use stillpoint_store::*;
+
+use super::disk::Troubles;
+use super::network::Wires;
+use super::stage::{Stage, note};
+use super::truth::Truth;
+
+/// The ledger's name on the network, if it is a node of its own.
+pub const LEDGER: &str = "ledger";
+
+pub struct Store {
+    truth: Arc<Truth>,
+    pub memory: Memory,
+    pub troubles: Arc<Troubles>,
+    /// How many faults that break its connections are in force.
+    pub flaky: AtomicU32,
+    /// The keys of the guests whose deletion it has ever recorded.
+    pub deletions: Mutex<BTreeSet<String>>,
+    /// What the controllers are told. It stays through a rollback that nobody notices.
+    incarnation: Mutex<Incarnation>,
+    /// The disk, while it has a write that was reported to have failed and that nobody has seen.
+    unseen: Mutex<Option<Backup>>,
+}
+
+impl Store {
+    pub fn new(truth: Arc<Truth>) -> Self {
+        let (memory, troubles, flaky, deletions, unseen) = Default::default();
+        let incarnation = Incarnation(1).into();
+        Self { truth, memory, troubles, flaky, deletions, incarnation, unseen }
+    }
+
+    /// With an `old` disk, it comes back on that one.
+    pub fn restart(&self, old: Option<Backup>) {
+        self.incarnation.lock().0 += 1;
+        match (old, self.unseen.lock().take()) {
+            (Some(old), _) => self.roll_back(old),
+            (None, Some(disk)) => {
+                self.truth.stage.mark("ledger: a restart shows a write that had failed");
+                self.memory.restore(disk);
+            }
+            (None, None) => self.memory.restart(),
+        }
+    }
+
+    pub fn roll_back(&self, old: Backup) {
+        self.truth.ledger_forgets();
+        self.memory.restore(old);
+    }
+
+    /// As the embedded ledger's file may after a failed sync, until its next write.
+    async fn keep_unseen(&self, transaction: Transaction) -> Result<()> {
+        let disk = Memory::new();
+        disk.restore(self.memory.backup());
+        disk.open().await?.commit(transaction).await?;
+        *self.unseen.lock() = Some(disk.backup());
+        Ok(())
+    }
+
+    fn observe(&self, key: &str, value: Option<&[u8]>) {
+        #[derive(Deserialize)]
+        struct Record {
+            decision: Decision,
+        }
+        match (key.strip_prefix("attempt/").and_then(|id| id.parse().ok()), value) {
+            (Some(_), None) => self.truth.stage.mark("ledger: an attempt is trimmed"),
+            (Some(id), Some(value)) => {
+                let record: Record = serde_json::from_slice(value).expect("the engine wrote it");
+                self.truth.ledger_records(id, &record.decision);
+            }
+            (None, Some(value))
+                if String::from_utf8_lossy(value).contains(r#""life":"deleted""#) =>
+            {
+                self.deletions.lock().insert(key.into());
+            }
+            _ => {}
+        }
+    }
+}
+
+/// One controller's way to the [`Store`].
+#[derive(Clone)]
+pub struct Access {
+    pub stage: Arc<Stage>,
+    pub store: Arc<Store>,
+    /// With the controller's name, unless it embeds the ledger.
+    pub remote: Option<(Arc<Wires>, String)>,
+}
+
+impl Access {
+    async fn trip(&self, is_reply: bool) -> Result<()> {
+        if let Some((wires, controller)) = &self.remote {
+            let (from, to) =
+                if is_reply { (LEDGER, &**controller) } else { (&**controller, LEDGER) };
+            wires.wait_for_link(from, to).await;
+        }
+        self.store.troubles.delay(&self.stage).await;
+        match self.store.flaky.load(Relaxed) > 0 && self.stage.dice.percent(30) {
+            true => Err(LedgerError::Unavailable("the connection broke".into())),
+            false => Ok(()),
+        }
+    }
+
+    async fn round_trip<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.trip(false).await?;
+        let outcome = work.await;
+        self.trip(true).await?;
+        outcome
+    }
+}
+
+#[async_trait]
+impl LedgerSource for Access {
+    async fn open(&self) -> Result<Arc<dyn Ledger>> {
+        let open = async { Ok((self.store.memory.open().await?, *self.store.incarnation.lock())) };
+        let (inner, incarnation) = self.round_trip(open).await?;
+        Ok(Arc::new(Handle { access: self.clone(), inner, incarnation }))
+    }
+}
+
+#[derive(Clone)]
+struct Handle {
+    access: Access,
+    inner: Arc<dyn Ledger>,
+    incarnation: Incarnation,
+}
+
+impl Handle {
+    /// A write that was sent goes on after its caller has given up or died.
+    async fn send(&self, transaction: Transaction) -> Result<Option<Revision>> {
+        let this = self.clone();
+        let write = async move { this.access.round_trip(this.write(transaction)).await };
+        self.access.stage.outside.spawn(write).await.unwrap_or(Err(LedgerError::Reincarnated))
+    }
+
+    async fn write(&self, transaction: Transaction) -> Result<Option<Revision>> {
+        let Access { stage, store, remote } = &self.access;
+        if store.troubles.is_full() {
+            return Err(LedgerError::Unavailable("no space left on device".into()));
+        }
+        let (fails, unsynced) =
+            (store.troubles.fails(stage), LedgerError::Unavailable("the sync failed".into()));
+        if fails && remote.is_none() {
+            // A write of an earlier incarnation fails here.
+            self.inner.revision().await?;
+            return store.keep_unseen(transaction).await.and(Err(unsynced));
+        }
+        let writes = transaction.writes.clone();
+        let outcome = self.inner.commit(transaction).await;
+        match outcome {
+            Ok(Some(revision)) => {
+                *store.unseen.lock() = None;
+                for (key, value) in writes {
+                    store.observe(&key, value.as_deref());
+                    let text = String::from_utf8_lossy(value.as_deref().unwrap_or_default());
+                    note!(stage, "ledger r{revision} {key} = {text}");
+                }
+            }
+            Ok(None) => stage.mark("ledger: a compare-and-swap fails"),
+            Err(_) => stage.mark("ledger: a write meets a new incarnation"),
+        }
+        if fails { Err(unsynced) } else { outcome }
+    }
+}
+
+#[async_trait]
+impl Ledger for Handle {
+    fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
+        self.access.round_trip(self.inner.range(prefix)).await
+    }
+
+    async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>> {
+        self.send(transaction).await
+    }
+
+    fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>> {
+        let access = self.access.clone();
+        let delayed = self.inner.watch(revision).then(move |change| {
+            let access = access.clone();
+            async move {
+                // A watch rides out broken connections.
+                drop(access.trip(true).await);
+                change
+            }
+        });
+        delayed.boxed()
+    }
+}

@@ -1,0 +1,81 @@
+//! The causes for which a guest may end up shown as lost. The guarantees name the same ones.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use stillpoint_checker::Nanos;
+use stillpoint_handoff::GuestId;
+
+use super::clients::Client;
+use super::fleet::Fleet;
+use super::truth::Deletion;
+
+/// A healthy host has its notes on disk within this.
+const TIME_TO_WRITE: Nanos = 120_000_000;
+
+impl Fleet {
+    pub fn cause_of_loss(&self, client: &Client) -> Option<&'static str> {
+        let forgot = self.storm.ledger_forgot.load(Relaxed);
+        if let Some(deletion) = self.truth.deletion(client.guest) {
+            return self.forgotten_deletion(client, &deletion, forgot);
+        }
+        if client.deleted.load(Relaxed) && !forgot {
+            return None;
+        }
+        self.truth.cause_of_death(client.guest)
+    }
+
+    /// A deletion has two records, in the ledger and on its host's disk.
+    fn forgotten_deletion(
+        &self,
+        client: &Client,
+        deletion: &Deletion,
+        forgot: bool,
+    ) -> Option<&'static str> {
+        let (host, guest) = (self.host(&deletion.host), client.guest);
+        let was_wiped = self.was_wiped(&host.name, |at| *at >= deletion.at);
+        let was_recorded = self.store.deletions.lock().contains(&format!("guest/{guest}"));
+        if was_recorded && !forgot {
+            None
+        } else if host.is_written_off() {
+            Some("it was deleted, the ledger did not keep that, and its host was retired")
+        } else if self.has_grave(guest) {
+            None
+        } else if was_wiped || was_recorded && self.could_not_write(deletion) {
+            Some("it was deleted, and neither the ledger nor its host's disk kept that")
+        } else if client.deleted.load(Relaxed) {
+            None
+        } else if !deletion.was_agreed || deletion.witness_died {
+            Some("its process and its daemon died in a deletion that was not acknowledged")
+        } else {
+            None
+        }
+    }
+
+    fn could_not_write(&self, deletion: &Deletion) -> bool {
+        self.storm.unwritable.lock().iter().any(|(host, span)| {
+            *host == deletion.host
+                && *span.start() <= deletion.at + TIME_TO_WRITE
+                && *span.end() >= deletion.at
+        })
+    }
+
+    pub fn was_wiped(&self, host: &str, when: impl Fn(&Nanos) -> bool) -> bool {
+        self.storm.wipes.lock().iter().any(|(name, at)| name == host && when(at))
+    }
+
+    /// Whether a living host's disk has the guest's deletion.
+    pub fn has_grave(&self, guest: GuestId) -> bool {
+        let host = self.truth.deletion(guest).map(|deletion| self.host(&deletion.host));
+        let host = host.filter(|host| !host.is_written_off());
+        let notes = host.and_then(|host| host.disk.files.lock().get("notes.json").cloned());
+        let notes =
+            notes.and_then(|bytes| serde_json::from_slice::<serde_json::Value>(&bytes).ok());
+        notes.is_some_and(|file| file["notes"]["graves"].to_string().contains(&guest.to_string()))
+    }
+
+    /// Whether any host's disk has a saved copy of the guest.
+    pub fn has_rescue(&self, guest: GuestId) -> bool {
+        let is_its = |name: &String| name.ends_with(".rescue") && name.contains(&guest.to_string());
+        self.hosts.iter().any(|host| host.disk.files.lock().keys().any(is_its))
+    }
+}

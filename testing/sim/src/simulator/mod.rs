@@ -1,0 +1,142 @@
+//! A whole cluster on one thread, with a simulated clock, network, disks and guests.
+//!
+//! The controllers, hosts, page streams, ledger and authorities are the production code. A seed
+//! fixes the fleet, the clients, the faults and the order in which tasks run, so it replays exactly.
+//!
+//! Four judges watch a run. `truth` sees every change of every guest process. The history checker
+//! sees what clients saw. `ending` heals the faults and demands that everything ends. `costs` holds
+//! stalls, aborts and refusals against the faults that may excuse them.
+
+mod answers;
+mod campaign;
+mod clients;
+mod costs;
+mod dice;
+mod disk;
+mod ending;
+mod faults;
+mod fleet;
+mod guest;
+mod ledger;
+mod logging;
+mod losses;
+mod moves;
+mod network;
+mod operator;
+mod patcher;
+mod profile;
+mod rescuer;
+mod revoker;
+mod scheduler;
+#[cfg(test)]
+mod scripts;
+mod stage;
+mod truth;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use campaign::{Campaign, run_seeds};
+pub use stage::Records;
+use stillpoint_checker::{Event, Fault, Harm, History, Nanos, Promise};
+use tokio::time::sleep;
+
+use dice::Dice;
+use fleet::Fleet;
+use network::LATEST_MESSAGE;
+use operator::Operator;
+use profile::Profile;
+use stage::{Stage, note};
+
+/// The name of the one clock, in a run's history.
+const CLOCK: &str = "simulated";
+
+/// Plays one seed. A trace changes nothing in the run, but slows it.
+pub fn run_seed(seed: u64, is_traced: bool) -> Records {
+    run(seed, is_traced, Profile::draw, play)
+}
+
+fn run<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    is_traced: bool,
+    profile: impl FnOnce(&Dice) -> Profile,
+    play: impl FnOnce(Arc<Fleet>) -> F,
+) -> Records {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    // With no other reason to leave its queue, tokio polls the scheduler only when that is empty.
+    runtime.enable_time().start_paused(true).event_interval(u32::MAX);
+    let runtime = runtime.build().expect("a runtime without I/O needs nothing");
+    let (mut records, is_deceived) = runtime.block_on(async {
+        let stage = Stage::new(seed, is_traced);
+        let _listening = logging::listen(&stage);
+        let profile = profile(&stage.dice);
+        note!(stage, "{profile:?}");
+        let fleet = Fleet::start(stage.clone(), profile);
+        tokio::select! {
+            biased;
+            () = stage.scheduler.drive(&stage.dice) => stage.fail("a task spins"),
+            _ = stage.outside.spawn(play(fleet.clone())) => {}
+        }
+        for node in fleet.nodes() {
+            node.computer.processes().iter().for_each(|guest| guest.end(true));
+            fleet.begin_outage(node);
+        }
+        stage.outside.kill();
+        let mut records = stage.take_records();
+        records.failures.extend(costs::unexcused(&records.costs, &records.events, &fleet));
+        records.events.extend(noise_as_faults(&fleet));
+        rescuer::cut_at_recoveries(&mut records.events, &fleet.truth.recoveries());
+        (records, fleet.storm.is_deceived())
+    });
+    let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };
+    let violations = history.check().into_iter();
+    // These two go by what the ledger reports. The truth has judged P6 itself.
+    let is_reported = |promise| matches!(promise, Promise::P2 | Promise::P6);
+    let violations = violations.filter(|it| !(is_deceived && is_reported(it.promise)));
+    records.failures.extend(violations.map(|violation| violation.to_string()));
+    records
+}
+
+async fn play(fleet: Arc<Fleet>) {
+    let (stage, operator) = (&fleet.stage, Operator::new(fleet.clone()));
+    if !populate(&operator).await {
+        return stage.fail("no guest could be created");
+    }
+    stage.set_stormy(true);
+    operator.clients.lock().iter().for_each(|client| operator.set_going(client));
+    stage.outside.spawn(fleet.clone().rage());
+    let work = [(); 2].map(|()| stage.outside.spawn(operator.clone().work()));
+    let jobs = [
+        stage.outside.spawn(operator.clone().patch()),
+        stage.outside.spawn(operator.clone().keep_watch()),
+        stage.outside.spawn(operator.clone().inquire()),
+        stage.outside.spawn(operator.clone().revoke()),
+        stage.outside.spawn(operator.clone().recover_eagerly()),
+    ];
+    sleep(fleet.profile.storm).await;
+    stage.set_stormy(false);
+    operator.habits.lock().extend(work.into_iter().chain(jobs));
+    operator.see_it_end().await;
+}
+
+async fn populate(operator: &Operator) -> bool {
+    for _ in 0..100 {
+        sleep(Duration::from_millis(100)).await;
+        let is_up = operator.sees_all_hosts().await;
+        while is_up && operator.create().await.is_ok() {
+            if operator.clients.lock().len() == operator.fleet.profile.guests {
+                return true;
+            }
+        }
+    }
+    false
+}
+
+/// Lost and late messages disturb every host, which matters to attempts that wait for their hosts.
+fn noise_as_faults(fleet: &Fleet) -> impl Iterator<Item = Event> {
+    let until = Some(fleet.profile.calm_from() + LATEST_MESSAGE.as_nanos() as Nanos);
+    let hosts = fleet.hosts.iter().filter(|_| fleet.profile.noise.loses_time());
+    hosts.map(move |host| {
+        Event::Fault(Fault { node: host.name.clone(), harm: Harm::HostDisturbed, from: 0, until })
+    })
+}

@@ -1,0 +1,66 @@
+//! Brings lost guests back from their saved copies, with `guest recover`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use stillpoint_api::{Guest, Recover, Result};
+use stillpoint_checker::{Event, Nanos, Reply};
+use stillpoint_runstate::moves_of;
+use tokio::time::sleep;
+
+use super::clients::Client;
+use super::operator::Operator;
+
+impl Operator {
+    /// Acts until every fault is over. It does not look whether a guest is lost.
+    pub async fn recover_eagerly(self: Arc<Self>) {
+        let (fleet, dice) = (&self.fleet, &self.fleet.stage.dice);
+        let is_eager = dice.percent(60);
+        while is_eager && (fleet.stage.is_stormy() || fleet.storm.in_force.load(Relaxed) > 0) {
+            sleep(dice.millis(3000)).await;
+            // Nobody may retire a host that still runs, and then recover its guests.
+            let may_run =
+                fleet.hosts.iter().any(|it| it.is_written_off() && !it.is_dead.load(Relaxed));
+            let client = dice.pick(&self.clients.lock());
+            if !may_run && !client.tried_to_delete.load(Relaxed) && fleet.has_rescue(client.guest) {
+                let again = async {
+                    sleep(dice.millis(300)).await;
+                    self.recover(&client).await
+                };
+                drop(tokio::join!(biased; self.recover(&client), again));
+            }
+        }
+    }
+
+    pub async fn recover(&self, client: &Client) -> Result<Guest> {
+        let (dice, id) = (&self.fleet.stage.dice, client.created.id.clone());
+        let host = self.fleet.stage.strikes(50).then(|| dice.pick(&self.fleet.hosts).name.clone());
+        let order = Recover { host, request_id: Some(self.name("recover")), ..Recover::default() };
+        let what = format!("recover {}", client.created.name);
+        let guest =
+            self.ask(&what, |api| async move { api.recover_guest(&id, order).await }).await?;
+        self.fleet.truth.acknowledge_recovery(client.guest);
+        Ok(guest)
+    }
+}
+
+/// A recovery may undo commands, so the history checker gets a guest only up to its first.
+pub fn cut_at_recoveries(events: &mut Vec<Event>, recoveries: &BTreeMap<String, Nanos>) {
+    let is_before = |guest: &String, time| recoveries.get(guest).is_none_or(|at| time < *at);
+    events.retain_mut(|event| match event {
+        Event::Call(call) => {
+            if !is_before(&call.guest, call.during.returned()) {
+                call.reply = Reply::Unknown;
+            }
+            is_before(&call.guest, call.during.sent())
+        }
+        Event::Created(look) | Event::Looked(look) => {
+            is_before(&look.guest, look.during.returned())
+        }
+        Event::Summed(sum) => is_before(&sum.guest, sum.during.returned()),
+        Event::Migration(look) => is_before(&look.guest, look.during.returned()),
+        Event::Ran(run) => moves_of(run.generation) == run.generation,
+        _ => true,
+    });
+}

@@ -1,0 +1,182 @@
+//! A controller's calls that reach a host again, and late.
+
+use stillpoint_handoff::{AttemptId, GuestId, Ticket};
+use stillpoint_protocol::{
+    Attempt, GuestFacts, HostClient, Identity, Mandate, Peer, Plan, Prepared, SigningKey,
+};
+
+use super::*;
+use crate::simulator::operator::OWNER;
+
+fn peer(host: &str) -> Peer {
+    Peer { identity: Identity::Host(host.into()), address: host.into() }
+}
+
+impl Scene {
+    async fn as_controller<T>(&self, host: &str, call: impl AsyncFnOnce(HostClient<'_>) -> T) -> T {
+        let network =
+            self.fleet.wires.plug("echo", Identity::Controller, &self.fleet.stage.outside);
+        call(HostClient { network: &*network, peer: &peer(host), budget: ms(5000) }).await
+    }
+
+    /// For the guest's first move, to B.
+    fn plan(&self, attempt: AttemptId) -> Plan {
+        let guest = GuestFacts {
+            id: self.client.guest,
+            name: "g".into(),
+            vcpus: 2,
+            memory_bytes: GUEST_BYTES,
+        };
+        let ticket = Ticket { attempt, from: A.into(), to: B.into(), generation: 0 };
+        Plan {
+            attempt: Attempt { guest, ticket },
+            time_left: ms(10_000),
+            max_blackout: DEFAULT_MAX_BLACKOUT,
+            min_progress: None,
+            link_bytes_s: None,
+            shares_link: false,
+        }
+    }
+
+    async fn prepare(&self, plan: Plan) -> Result<Prepared> {
+        let prepare = |boot| {
+            let (plan, mandate) = (plan.clone(), mandate(&plan, A));
+            self.as_controller(B, async move |host| host.prepare(plan, mandate, boot).await)
+        };
+        let Prepared::Restarted { boot } = prepare(0).await? else { panic!("any boot will do") };
+        prepare(boot).await
+    }
+}
+
+fn mandate(plan: &Plan, other: &str) -> Mandate {
+    Mandate { signed: SigningKey::insecure(0).sign("ticket", &plan.attempt), peer: peer(other) }
+}
+
+#[test]
+fn a_late_create_does_not_start_a_dead_guest_afresh() {
+    play(|scene| async move {
+        scene.fault(Kind::KillGuest, A, ms(0)).await.await.unwrap();
+        sleep(ms(10)).await;
+        let id = scene.client.guest;
+        scene
+            .as_controller(A, async |host| host.create(id, the_guest(), 0).await)
+            .await
+            .unwrap_err();
+    });
+}
+
+#[test]
+fn a_late_prepare_does_not_replace_a_copy_that_may_have_run() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        scene.fault(Kind::KillGuest, B, ms(0)).await.await.unwrap();
+        sleep(ms(10)).await;
+        let plan = scene.plan(id.parse().unwrap());
+        let refusal = scene.prepare(plan).await;
+        assert_eq!(refusal.unwrap_err().code, Code::TooLate);
+        drop(reached);
+    });
+}
+
+#[test]
+fn a_late_send_does_not_start_a_second_copy() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        let plan = scene.plan(AttemptId(1));
+        let refusal = scene
+            .as_controller(A, async |host| host.send(plan.clone(), mandate(&plan, B)).await)
+            .await;
+        assert_eq!(refusal.unwrap_err().code, Code::AlreadyMigrating);
+        drop(reached);
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+    });
+}
+
+#[test]
+fn a_late_send_does_not_touch_a_guest_that_has_left_and_come_back() {
+    play(|scene| async move {
+        for host in [B, A] {
+            let id = scene.start(move_to(host)).await;
+            assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        }
+        let plan = scene.plan(AttemptId(1));
+        let refusal = scene
+            .as_controller(A, async |host| host.send(plan.clone(), mandate(&plan, B)).await)
+            .await;
+        assert_eq!(refusal.unwrap_err().code, Code::NotHere);
+        sleep(ms(1000)).await;
+        scene.until_copy(A, runs).await;
+    });
+}
+
+#[test]
+fn a_prepare_that_overtakes_its_twin_does_not_abort_the_move() {
+    play(|scene| async move {
+        let cut = scene.cut(Some(CONTROLLER), Some(B), ms(100)).await;
+        let id = scene.start(move_to(B)).await;
+        let plan = scene.plan(id.parse().unwrap());
+        scene.prepare(plan).await.unwrap();
+        cut.await.unwrap();
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+    });
+}
+
+#[test]
+fn a_create_that_arrives_after_it_was_given_up_makes_no_guest() {
+    play(|scene| async move {
+        let guest = NewGuest {
+            name: "h".into(),
+            host: Some(B.into()),
+            request_id: Some("create-h".into()),
+            ..the_guest()
+        };
+        scene.record(B, Harm::HostDisturbed, ms(0));
+        scene.fleet.wires.lose_next("create");
+        let first = guest.clone();
+        let create =
+            scene.operator.ask("create", |api| async move { api.create_guest(first).await });
+        let find_id = async {
+            sleep(ms(100)).await;
+            let list =
+                |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+            scene
+                .operator
+                .ask("guests", list)
+                .await
+                .unwrap()
+                .items
+                .pop()
+                .unwrap()
+                .id
+                .parse()
+                .unwrap()
+        };
+        let (refusal, id) = tokio::join!(biased; create, find_id);
+        assert!(refusal.unwrap_err().outcome_unknown());
+        scene.operator.create_as(guest.clone()).await.unwrap();
+        scene.as_controller(B, async |host| host.create(id, guest, 0).await).await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_create_that_was_refused_does_not_act_when_it_comes_again() {
+    play(|scene| async move {
+        let cordon = async |on| {
+            let call = |api: Arc<dyn FleetService>| async move {
+                match on {
+                    true => api.cordon(B, Default::default(), OWNER).await.map(drop),
+                    false => api.uncordon(B, Default::default(), OWNER).await.map(drop),
+                }
+            };
+            scene.operator.ask("cordon", call).await.unwrap();
+        };
+        for is_cordoned in [true, false] {
+            cordon(is_cordoned).await;
+            let guest = NewGuest { name: "h".into(), ..the_guest() };
+            scene
+                .as_controller(B, async |host| host.create(GuestId(1), guest, 0).await)
+                .await
+                .unwrap_err();
+        }
+    });
+}

@@ -1,0 +1,122 @@
+//! What all parts of one run share: its dice, its clock and its records.
+
+use std::collections::BTreeSet;
+use std::fmt::{Arguments, Display};
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use stillpoint_checker::{During, Event, Nanos};
+use tokio::time::Instant;
+
+use super::costs::Cost;
+use super::dice::Dice;
+use super::scheduler::{Life, Scheduler};
+
+/// Adds a line to the trace, if the run keeps one.
+macro_rules! note {
+    ($stage:expr, $($text:tt)+) => {
+        if $stage.is_traced {
+            $stage.write_note(format_args!($($text)+))
+        }
+    };
+}
+pub(super) use note;
+
+pub struct Stage {
+    pub dice: Dice,
+    pub scheduler: Arc<Scheduler>,
+    /// Runs whatever is not a daemon: clients, faults and the network.
+    pub outside: Arc<Life>,
+    pub is_traced: bool,
+    started: Instant,
+    stormy: AtomicBool,
+    records: Mutex<Records>,
+}
+
+#[derive(Default)]
+pub struct Records {
+    pub failures: Vec<String>,
+    pub marks: BTreeSet<String>,
+    pub trace: Vec<String>,
+    /// How long the ledger had each cleared attempt without an outcome.
+    pub open_for: Vec<Nanos>,
+    pub(super) events: Vec<Event>,
+    pub(super) costs: Vec<Cost>,
+}
+
+impl Stage {
+    pub fn new(seed: u64, is_traced: bool) -> Arc<Self> {
+        let scheduler = Arc::<Scheduler>::default();
+        Arc::new(Self {
+            dice: Dice::new(seed),
+            outside: Life::new(&scheduler),
+            scheduler,
+            is_traced,
+            started: Instant::now(),
+            stormy: false.into(),
+            records: Mutex::default(),
+        })
+    }
+
+    pub fn nanos(&self, instant: Instant) -> Nanos {
+        (instant - self.started).as_nanos() as Nanos
+    }
+
+    pub fn now(&self) -> Nanos {
+        self.nanos(Instant::now())
+    }
+
+    pub fn since(&self, sent: Nanos) -> During {
+        During(sent, self.now())
+    }
+
+    /// Whether faults may begin.
+    pub fn is_stormy(&self) -> bool {
+        self.stormy.load(Relaxed)
+    }
+
+    pub fn set_stormy(&self, stormy: bool) {
+        self.stormy.store(stormy, Relaxed);
+    }
+
+    /// Whether a fault with this chance strikes now.
+    pub fn strikes(&self, percent: u32) -> bool {
+        self.is_stormy() && self.dice.percent(percent)
+    }
+
+    pub fn write_note(&self, text: Arguments<'_>) {
+        let line = format!("{:8.3} {text}", self.now() as f64 / 1e9);
+        self.records.lock().trace.push(line);
+    }
+
+    /// Notes a case that the run reached.
+    pub fn mark(&self, case: impl Display) {
+        self.records.lock().marks.insert(case.to_string());
+    }
+
+    pub fn fail(&self, what: impl Display) {
+        note!(self, "FAILURE: {what}");
+        self.records.lock().failures.push(what.to_string());
+    }
+
+    pub fn record(&self, event: Event) {
+        self.records.lock().events.push(event);
+    }
+
+    pub fn note_open(&self, time: Nanos) {
+        self.records.lock().open_for.push(time);
+    }
+
+    pub fn charge(&self, cost: Cost) {
+        if let Cost::Mistake(what) | Cost::Lapse(what) | Cost::OldState(what) = &cost {
+            note!(self, "MISTAKE: {what}");
+        }
+        self.records.lock().costs.push(cost);
+    }
+
+    pub fn take_records(&self) -> Records {
+        mem::take(&mut *self.records.lock())
+    }
+}

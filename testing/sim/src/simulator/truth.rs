@@ -1,0 +1,390 @@
+//! Follows each guest's right to run through every change of every copy, whatever the engine says.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use stillpoint_api::{Landed, Migration, Outcome};
+use stillpoint_checker::Nanos;
+use stillpoint_handoff::copy::was_deleted;
+use stillpoint_handoff::{AttemptId, Decision, GuestId, Side};
+use stillpoint_runstate::{Admission, Epoch, HoldKind, Tenure};
+
+use super::costs::{Cost, Stretch};
+use super::guest::Copy;
+use super::moves::Move;
+use super::stage::Stage;
+
+pub struct Truth {
+    pub stage: Arc<Stage>,
+    pids: AtomicU32,
+    facts: Mutex<Facts>,
+}
+
+#[derive(Default)]
+struct Facts {
+    guests: BTreeMap<GuestId, Lineage>,
+    moves: BTreeMap<AttemptId, Move>,
+    written_off: BTreeSet<String>,
+}
+
+#[derive(Default)]
+struct Lineage {
+    name: String,
+    /// The process that has the right to run.
+    owner: Option<u32>,
+    /// Where that is, or was.
+    host: String,
+    generation: u64,
+    /// What the last owner had when it gave up the right.
+    legacy: Option<Legacy>,
+    /// A fault ended the process that had the right.
+    owner_died: bool,
+    /// The attempt for which the last owner was sealed.
+    departure: Option<AttemptId>,
+    deletion: Option<Deletion>,
+    may_be_deleted: bool,
+    /// A final answer that holds only if no copy ever goes on by itself.
+    called_gone: Option<String>,
+    recoveries: Vec<Nanos>,
+    /// When the last of them was acknowledged. Until then the guest may be called lost.
+    back_since: Option<Nanos>,
+}
+
+#[derive(Clone)]
+pub struct Deletion {
+    pub host: String,
+    pub at: Nanos,
+    /// Whether the process agreed. One that did not answer was killed.
+    pub was_agreed: bool,
+    /// A fault ended the process before its daemon did.
+    pub witness_died: bool,
+}
+
+#[derive(Debug, PartialEq)]
+struct Legacy {
+    memory: Vec<u64>,
+    steps: u64,
+    /// The stamps of the suspension, and of every hold that is not the engine's.
+    stops: Vec<(Option<HoldKind>, Epoch)>,
+}
+
+impl Legacy {
+    fn of(copy: &Copy) -> Self {
+        let holds = copy.state().holds.iter().filter(|hold| !hold.kind.is_engines());
+        let holds = holds.map(|hold| (Some(hold.kind), hold.epoch));
+        Self {
+            memory: copy.memory.words.clone(),
+            steps: copy.vcpus.steps,
+            stops: holds.chain(copy.state().suspended_at.map(|epoch| (None, epoch))).collect(),
+        }
+    }
+}
+
+impl Facts {
+    fn lineage(&mut self, guest: GuestId) -> &mut Lineage {
+        self.guests.entry(guest).or_default()
+    }
+
+    /// The attempt in which the copy takes part, and its side.
+    fn part_of(&mut self, copy: &Copy) -> Option<(&mut Move, Side)> {
+        let ticket = copy.state().tenure.ticket()?;
+        let new = || {
+            let mut new = Move::new(ticket);
+            for side in Side::BOTH {
+                new.fate(side).has_no_trace = self.written_off.contains(side.host(ticket));
+            }
+            new
+        };
+        let found = self.moves.entry(ticket.attempt).or_insert_with(new);
+        found.side_of(&copy.host).map(|side| (found, side))
+    }
+
+    /// Whether it runs on a host that the operator has not given up.
+    fn lives(&self, lineage: &Lineage) -> bool {
+        lineage.owner.is_some() && !self.written_off.contains(&lineage.host)
+    }
+}
+
+impl Truth {
+    pub fn new(stage: Arc<Stage>) -> Arc<Self> {
+        Arc::new(Self { stage, pids: 1.into(), facts: Mutex::default() })
+    }
+
+    pub fn next_pid(&self) -> u32 {
+        self.pids.fetch_add(1, Relaxed)
+    }
+
+    /// Called after every change of `copy`.
+    pub fn observe(&self, copy: &Copy) {
+        let (state, facts) = (copy.state(), &mut *self.facts.lock());
+        if let Some((attempt, side)) = facts.part_of(copy) {
+            let has_arrived = matches!(state.tenure, Tenure::Arrived(_));
+            attempt.is_verified |= has_arrived;
+            attempt.fate(side).has_begun = true;
+            attempt.fate(side).is_whole = has_arrived || matches!(state.tenure, Tenure::Sealed(_));
+            if matches!(state.tenure, Tenure::Sealed(_)) {
+                attempt.sealed.get_or_insert(self.stage.now());
+            }
+        }
+        let may_run = state.tenure.has_right() || state.admission() != Admission::Closed;
+        let lineage = facts.lineage(copy.shape.id);
+        match (may_run, lineage.owner == Some(copy.pid)) {
+            (true, false) => self.take_right(facts, copy),
+            (false, true) => {
+                (lineage.owner, lineage.legacy) = (None, Some(Legacy::of(copy)));
+                lineage.departure = state.tenure.ticket().map(|ticket| ticket.attempt);
+                if state.tenure == Tenure::Ended {
+                    self.note_deletion(lineage, copy, true);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn note_deletion(&self, lineage: &mut Lineage, copy: &Copy, was_agreed: bool) {
+        if !lineage.may_be_deleted {
+            self.stage.fail(format_args!("P6: {copy} is ended, though nobody deleted it"));
+        }
+        let (host, at) = (copy.host.clone(), self.stage.now());
+        lineage.deletion = Some(Deletion { host, at, was_agreed, witness_died: false });
+    }
+
+    fn take_right(&self, facts: &mut Facts, copy: &Copy) {
+        let (stage, generation) = (&self.stage, copy.state().generation);
+        let is_twin = |other: &Lineage| other.name == copy.shape.name && facts.lives(other);
+        let has_twin = facts.guests.values().any(is_twin);
+        let old = std::mem::take(facts.lineage(copy.shape.id));
+        if let Some(other) = old.owner {
+            stage.fail(format_args!("P3: {copy} may run while pid {other} may"));
+        } else if generation < old.generation {
+            stage.fail(format_args!("P5: {copy} may run again after a newer copy"));
+        } else if let Some(legacy) = old.legacy {
+            self.check_heir(legacy, copy);
+        } else if !old.name.is_empty() && old.recoveries.last() != Some(&stage.now()) {
+            stage.fail(format_args!("P5: {copy} may run by itself, after the guest has ended"));
+        } else if has_twin && old.name.is_empty() {
+            stage.charge(Cost::Mistake(format!("a repeated create has started {copy}")));
+        }
+        if let Some(attempt) = old.departure.and_then(|id| facts.moves.get_mut(&id)) {
+            self.go_on(attempt, copy);
+            let is_given_up = |side: &Side| facts.written_off.contains(side.host(&attempt.ticket));
+            if let Some(answer) = old.called_gone.filter(|_| !Side::BOTH.iter().any(is_given_up)) {
+                stage.charge(Cost::Mistake(format!("{copy} goes on, after the answer: {answer}")));
+            }
+        }
+        *facts.lineage(copy.shape.id) = Lineage {
+            name: copy.shape.name.clone(),
+            owner: Some(copy.pid),
+            host: copy.host.clone(),
+            generation,
+            may_be_deleted: old.may_be_deleted,
+            recoveries: old.recoveries,
+            back_since: old.back_since,
+            ..Lineage::default()
+        };
+    }
+
+    fn check_heir(&self, legacy: Legacy, copy: &Copy) {
+        let heir = Legacy::of(copy);
+        if (&legacy.memory, legacy.steps) != (&heir.memory, heir.steps) {
+            self.stage.fail(format_args!("P3: {copy} lacks writes from before the seal"));
+        }
+        if legacy.stops != heir.stops {
+            let (sealed, now) = (legacy.stops, heir.stops);
+            self.stage.fail(format_args!("P4: {copy} has the stops {now:?}, not {sealed:?}"));
+        }
+        if copy.state().holds.iter().any(|hold| hold.kind.is_engines()) {
+            self.stage.fail(format_args!("P2: {copy} still has the engine's hold"));
+        }
+    }
+
+    fn go_on(&self, attempt: &mut Move, copy: &Copy) {
+        attempt.went_on = attempt.side_of(&copy.host);
+        if attempt.is_called_kept && attempt.went_on != Some(Side::Source) {
+            self.stage.fail(format_args!("P2: {copy} runs, though it landed on its source"));
+        }
+        let (from, until) = (attempt.sealed.unwrap_or_default(), self.stage.now());
+        self.stage.charge(Cost::Stall(Stretch { ticket: attempt.ticket.clone(), from, until }));
+    }
+
+    /// `copy` is about to start from the file of this attempt, which began at that generation.
+    pub fn recover(&self, copy: &Copy, attempt: AttemptId, generation: u64) {
+        let facts = &mut *self.facts.lock();
+        let lineage = facts.lineage(copy.shape.id);
+        lineage.recoveries.push(self.stage.now());
+        lineage.back_since = Some(Nanos::MAX);
+        if lineage.departure.take() == Some(attempt) {
+            return self.stage.mark("recovery: it loses no write");
+        }
+        self.stage.mark("recovery: it loses later writes");
+        if lineage.legacy.take().is_some() && lineage.deletion.is_none()
+            || lineage.generation > generation + 1
+        {
+            let what = format!("P5: {copy} is recovered from before a later move or recovery");
+            self.stage.charge(Cost::OldState(what));
+        }
+    }
+
+    /// `has_file` says whether its host's disk has a good rescue of that attempt.
+    pub fn ended(&self, copy: &Copy, by_fault: bool, has_file: impl FnOnce(AttemptId) -> bool) {
+        let facts = &mut *self.facts.lock();
+        if let Some((attempt, side)) = facts.part_of(copy)
+            && std::mem::take(&mut attempt.fate(side).is_whole)
+            && !by_fault
+        {
+            if let Err(breach) = attempt.end_copy(side, has_file(attempt.ticket.attempt)) {
+                self.stage.fail(format_args!("P6: {copy} {breach}"));
+            }
+            if let Some((cause, _)) = attempt.saved.as_ref().filter(|it| it.1 == copy.host) {
+                self.stage.mark(format_args!("saved: by its {side:?}, since {cause}"));
+            }
+        }
+        let lineage = facts.lineage(copy.shape.id);
+        match lineage.owner.take_if(|owner| *owner == copy.pid) {
+            Some(_) if by_fault => lineage.owner_died = true,
+            Some(_) => self.note_deletion(lineage, copy, false),
+            None => {}
+        }
+        if let Some(deletion) = &mut lineage.deletion {
+            deletion.witness_died |= by_fault && was_deleted(copy.state());
+        }
+    }
+
+    pub fn salvaging(&self, copy: &Copy) {
+        if let Some((attempt, side)) = self.facts.lock().part_of(copy) {
+            attempt.fate(side).was_salvaged = true;
+        }
+    }
+
+    pub fn lose_marks(&self, host: &str) {
+        for attempt in self.facts.lock().moves.values_mut() {
+            if let Some(side) = attempt.side_of(host) {
+                attempt.fate(side).has_no_trace = true;
+            }
+        }
+    }
+
+    pub fn write_off(&self, host: &str) {
+        self.facts.lock().written_off.insert(host.into());
+        self.lose_marks(host);
+    }
+
+    pub fn ledger_records(&self, id: AttemptId, decision: &Decision) {
+        let (moves, now) = (&mut self.facts.lock().moves, self.stage.now());
+        let Some(attempt) = moves.get_mut(&id) else { return };
+        attempt.note_record(decision);
+        if decision.is_cleared() && decision.is_undecided() {
+            attempt.open_since.get_or_insert(now);
+        } else if let Some(since) = attempt.open_since.take() {
+            self.stage.note_open(now - since);
+        }
+    }
+
+    pub fn ledger_forgets(&self) {
+        for attempt in self.facts.lock().moves.values_mut() {
+            Side::BOTH.into_iter().for_each(|side| attempt.fate(side).is_ruled_out = false);
+        }
+    }
+
+    /// Holds what a client was shown of a migration against the facts.
+    pub fn judge_migration(&self, shown: &Migration) {
+        let facts = &mut *self.facts.lock();
+        let id: AttemptId = shown.id.parse().expect("the engine gives ids");
+        // A copy that goes on after an abort gets a record of its own.
+        let id = if facts.moves.contains_key(&id) { id } else { AttemptId(!id.0) };
+        let lineage = shown.guest_id.parse().ok().and_then(|guest| facts.guests.get(&guest));
+        let lives = lineage.is_some_and(|it| facts.lives(it) && it.recoveries.is_empty());
+        let attempt = facts.moves.get_mut(&id);
+        let ran_there = attempt.as_ref().is_some_and(|it| it.went_on == Some(Side::Destination));
+        let is_verified = attempt.as_ref().is_some_and(|it| it.is_verified);
+        if shown.outcome == Some(Outcome::Committed) && !is_verified {
+            self.stage.fail(format_args!("P3: migration {} committed unverified", shown.id));
+        }
+        let is_true = match shown.landed {
+            None => true,
+            Some(Landed::Destination) => ran_there,
+            Some(Landed::Source) => {
+                attempt.into_iter().for_each(|attempt| attempt.is_called_kept = true);
+                !ran_there
+            }
+            Some(Landed::Saved) if !attempt.is_some_and(|it| it.was_salvaged()) => false,
+            Some(Landed::Saved | Landed::Lost) => {
+                if lives {
+                    let what =
+                        format!("migration {} landed nowhere, and its guest lives", shown.id);
+                    self.stage.charge(Cost::Mistake(what));
+                }
+                true
+            }
+        };
+        if !is_true {
+            self.stage
+                .fail(format_args!("P2: migration {} has not landed {:?}", shown.id, shown.landed));
+        }
+    }
+
+    /// A call that was sent at that time has got the final answer that the guest is gone.
+    pub fn judge_absence(&self, guest: GuestId, sent: Nanos, answer: String) {
+        let facts = &mut *self.facts.lock();
+        let Some(lineage) = facts.guests.get(&guest) else { return };
+        if lineage.back_since >= Some(sent) {
+            return;
+        }
+        match facts.lives(lineage) {
+            true => self.stage.charge(Cost::Mistake(format!("{} lives: {answer}", lineage.name))),
+            false => facts.lineage(guest).called_gone = Some(answer),
+        }
+    }
+
+    pub fn acknowledge_recovery(&self, guest: GuestId) {
+        self.facts.lock().lineage(guest).back_since = Some(self.stage.now());
+    }
+
+    /// Whether a process on that host has taken part in the attempt.
+    pub fn has_begun(&self, attempt: &str, host: &str) -> bool {
+        let moves = &mut self.facts.lock().moves;
+        let attempt = attempt.parse().ok().and_then(|id| moves.get_mut(&id));
+        attempt.is_some_and(|it| it.side_of(host).is_some_and(|side| it.fate(side).has_begun))
+    }
+
+    pub fn allow_deletion(&self, guest: GuestId) {
+        self.facts.lock().lineage(guest).may_be_deleted = true;
+    }
+
+    /// Of a guest without a process. Each end of a copy was judged when it came.
+    pub fn cause_of_death(&self, guest: GuestId) -> Option<&'static str> {
+        let facts = self.facts.lock();
+        let lineage = facts.guests.get(&guest)?;
+        if lineage.owner_died {
+            return Some("it died where it ran");
+        }
+        Some(match facts.moves.get(&lineage.departure?)?.saved {
+            Some(_) => "its last copy was saved",
+            None => "its source died sealed, and no other whole copy was left",
+        })
+    }
+
+    /// The attempt and the host of the file that has all that the guest ever did.
+    pub fn last_rescue(&self, guest: GuestId) -> Option<(AttemptId, String)> {
+        let facts = self.facts.lock();
+        let id = facts.guests.get(&guest)?.departure?;
+        facts.moves.get(&id)?.saved.as_ref().map(|(_, host)| (id, host.clone()))
+    }
+
+    /// When each guest was first recovered.
+    pub fn recoveries(&self) -> BTreeMap<String, Nanos> {
+        let first =
+            |(id, it): (&GuestId, &Lineage)| Some((id.to_string(), *it.recoveries.first()?));
+        self.facts.lock().guests.iter().filter_map(first).collect()
+    }
+
+    pub fn guests(&self) -> Vec<GuestId> {
+        self.facts.lock().guests.keys().copied().collect()
+    }
+
+    pub fn deletion(&self, guest: GuestId) -> Option<Deletion> {
+        self.facts.lock().guests.get(&guest)?.deletion.clone()
+    }
+}

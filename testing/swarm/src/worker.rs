@@ -1,0 +1,129 @@
+//! A process that holds some of the hosts. It prints their logs for each line that it reads, and
+//! ends with its input, so it cannot outlive the run.
+
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use stillpoint_api::{Size, Span};
+use stillpoint_handoff::GuestId;
+use stillpoint_lab::host_name;
+use stillpoint_protocol::{GuestFacts, HostFacts, Identity};
+use stillpoint_transport::TlsNetwork;
+use stillpoint_transport::pki::Authority;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::host::LightHost;
+use crate::report::HostLog;
+
+/// Each host has an address of its own from here on. Labs never claim these.
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 255, 0, 1);
+pub const MAX_HOSTS: u32 = 65_000;
+pub const HOSTS_A_RACK: u32 = 40;
+
+/// The guests of every host: vCPUs, and GiB of memory.
+pub const GUESTS: [(u16, u64); 15] = [
+    (64, 64),
+    (16, 32),
+    (4, 16),
+    (4, 16),
+    (4, 16),
+    (4, 16),
+    (2, 8),
+    (2, 8),
+    (2, 8),
+    (2, 8),
+    (2, 8),
+    (2, 4),
+    (2, 4),
+    (2, 2),
+    (2, 2),
+];
+
+/// Room for its own guests and another host's.
+pub const ROOMY: Size = Size(512 << 30);
+/// Its own guests fill 85% of this.
+pub const TIGHT: Size = Size(250 << 30);
+const LINK_BYTES_S: u64 = 1_250_000_000;
+
+pub fn guest_name(host: u32, number: usize) -> String {
+    format!("guest-{host}-{number}")
+}
+
+#[derive(clap::Args)]
+pub struct WorkerArgs {
+    /// The folder with the cluster's authority
+    #[arg(long)]
+    authority: PathBuf,
+    #[arg(long, required = true)]
+    controller: Vec<String>,
+    #[arg(long)]
+    first: u32,
+    #[arg(long)]
+    count: u32,
+    /// Between the starts of two hosts
+    #[arg(long)]
+    gap: Span,
+    #[arg(long)]
+    copy_time: Span,
+    #[arg(long)]
+    memory: Size,
+}
+
+impl WorkerArgs {
+    pub async fn run(self) -> Result<()> {
+        let authority = Authority::load(&self.authority)?;
+        let mut pace = tokio::time::interval(self.gap.0.max(Duration::from_millis(1)));
+        let mut lines = BufReader::new(tokio::io::stdin()).lines();
+        let mut hosts = Vec::new();
+        loop {
+            tokio::select! {
+                _ = pace.tick(), if hosts.len() < self.count as usize => {
+                    hosts.push(self.start_host(&authority, self.first + hosts.len() as u32).await?);
+                }
+                line = lines.next_line() => {
+                    if line?.is_none() {
+                        return Ok(());
+                    }
+                    let logs: Vec<HostLog> = hosts.iter().map(|host| HostLog::of(&host.state.lock())).collect();
+                    println!("{}", serde_json::to_string(&logs)?);
+                }
+            }
+        }
+    }
+
+    async fn start_host(&self, authority: &Authority, number: u32) -> Result<Arc<LightHost>> {
+        let credentials = authority.issue(&Identity::Host(host_name(number)), &[])?;
+        let address = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + number);
+        let network = TlsNetwork::bind((address, 0).into(), &credentials).await?;
+        let guests = GUESTS.iter().enumerate().map(|(index, &(vcpus, gibibytes))| GuestFacts {
+            id: GuestId(rand::random()),
+            name: guest_name(number, index),
+            vcpus,
+            memory_bytes: gibibytes << 30,
+        });
+        let mut controllers = self.controller.clone();
+        controllers.rotate_left(number as usize % self.controller.len());
+        let facts = HostFacts {
+            address: network.local_addr().to_string(),
+            api: String::new(),
+            memory_bytes: self.memory.0,
+            link_bytes_s: Some(LINK_BYTES_S),
+            labels: [("rack".to_owned(), (number / HOSTS_A_RACK).to_string())].into(),
+            ..HostFacts::default()
+        };
+        let host = LightHost::new(
+            host_name(number),
+            facts,
+            network.clone(),
+            controllers,
+            self.copy_time.0,
+            guests,
+        );
+        network.serve(host.clone());
+        tokio::spawn(host.clone().beat());
+        Ok(host)
+    }
+}
