@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use stillpoint_api::{Code, Guest, Problem, Recover, Result, snapshot_host};
+use stillpoint_api::{Code, Guest, GuestState, Problem, Recover, Result, snapshot_host};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, Recovery, RescueReport, Traces};
 use stillpoint_runstate::{moves_of, recovered_generation};
@@ -148,13 +148,9 @@ impl Controller {
         request_id: &str,
     ) -> Result<Option<Choice>> {
         let guest = self.guest_named(&self.store.view(), &id.to_string())?.record.clone();
-        let not_lost = || {
-            let detail = format!("{} is not lost: it is on {}", guest.facts.name, guest.host);
-            Err(Problem::new(Code::TooLate, detail))
-        };
         let was_never_recovered = moves_of(guest.generation) == guest.generation;
         if guest.life != Life::Lost && was_never_recovered {
-            return not_lost();
+            return Err(self.refuse_unlost(&guest).await);
         }
         let first = self.survey(id, |_| false).await?;
         if first.has_served(request_id) {
@@ -166,7 +162,7 @@ impl Controller {
             };
         }
         if guest.life != Life::Lost {
-            return not_lost();
+            return Err(self.refuse_unlost(&guest).await);
         }
         let choice = first.choose(&guest, &order.excuse)?;
         // The recovery that made the keeper's claim shows as a process only to whoever asks later.
@@ -178,6 +174,24 @@ impl Controller {
             warn!(guest = guest.facts.name, host, "recovering without the word of an excused host");
         }
         Ok(Some(choice))
+    }
+
+    /// The ledger lags behind a death, so only the guest's host can say that it is not lost.
+    async fn refuse_unlost(&self, guest: &GuestRecord) -> Problem {
+        let name = &guest.facts.name;
+        match self.show_guest(guest.facts.id, Instant::now() + COMMAND_BUDGET).await {
+            Ok(now) if now.state == GuestState::Lost => {
+                Problem::unsent(format!("{name} has only just been found to be lost"))
+            }
+            Ok(now) => {
+                Problem::new(Code::TooLate, format!("{name} is not lost: it is on {}", now.host))
+            }
+            Err(problem) if problem.code == Code::NotFound => problem,
+            Err(problem) => Problem::unsent(format!(
+                "it is not known whether {name} is lost: {}",
+                problem.detail
+            )),
+        }
     }
 
     /// Asks every host that is not retired, silent or not.
