@@ -97,6 +97,9 @@ pub struct GuestRecord {
     /// For a lost guest, the hosts on which a recovery may be starting it. Each keeps its room.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub recovering_on: BTreeSet<String>,
+    /// For a deleted guest, whether it was known to be lost by then.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_lost: bool,
 }
 
 impl GuestRecord {
@@ -109,6 +112,7 @@ impl GuestRecord {
             dispute: None,
             rescued: None,
             recovering_on: BTreeSet::new(),
+            was_lost: false,
         }
     }
 }

@@ -9,9 +9,9 @@ mod rules;
 mod words;
 
 pub use api::describe;
-#[cfg(test)]
-pub use rules::amend;
 pub use rules::{Move, check_times, is_in_transit, is_movable, rebuild, record};
+#[cfg(test)]
+pub use {oversee::is_lost, rules::amend};
 
 /// What an attempt is signed as.
 pub const TICKETS: &str = "ticket";

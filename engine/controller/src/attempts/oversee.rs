@@ -80,16 +80,17 @@ fn grounds_to_call_off(view: &View, record: &Stored<AttemptRecord>) -> Option<Gr
 
 /// Of a stranded attempt's guest: whether it is lost, with no later move. None until its source has
 /// been audited, and while the guest may be on a host that has not answered.
-fn is_lost(view: &View, record: &AttemptRecord) -> Option<bool> {
+pub fn is_lost(view: &View, record: &AttemptRecord) -> Option<bool> {
     let guest = view.guests.get(&record.attempt.guest.id);
     let ticket = record.ticket();
     if guest.is_some_and(|guest| has_been_lost(view, record, guest)) {
         return Some(true);
     }
-    match guest.filter(|guest| (guest.generation, &guest.host) == (ticket.generation, &ticket.from))
-    {
-        Some(guest) if guest.life == Life::Live => None,
+    // A lost guest is recorded on the host that has its saved copy, which may be the destination.
+    match guest.filter(|guest| guest.generation == ticket.generation) {
+        Some(guest) if guest.life == Life::Live && guest.host == ticket.from => None,
         Some(guest) if guest.life == Life::Lost => view.is_lost(guest).then_some(true),
+        Some(guest) if guest.life == Life::Deleted => Some(guest.was_lost),
         _ => Some(false),
     }
 }

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::{DOUBLE_CHECK, time_to_fill};
 use crate::Controller;
-use crate::hosts::repair::set_life;
+use crate::hosts::repair::set_deleted;
 use crate::hosts::rescues::rescued;
 use crate::records::Life;
 
@@ -137,7 +137,7 @@ impl Controller {
                 Some(guest) if was_lost && guest.life != Life::Lost => {
                     return Err(Problem::unsent("the guest has just been found again"));
                 }
-                Some(guest) => set_life(edit, guest, Life::Deleted),
+                Some(guest) => set_deleted(edit, guest),
                 None => {}
             }
             edit.forget_rules(id);

@@ -123,6 +123,12 @@ pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
     edit.put(Key::Guest(guest.facts.id), &GuestRecord { life, ..guest.clone() });
 }
 
+/// Keeps the loss on record, since the attempt that led to it may still be open.
+pub fn set_deleted(edit: &mut Edit, guest: &Stored<GuestRecord>) {
+    let was_lost = edit.view.is_lost(guest);
+    set_life(edit, &GuestRecord { was_lost, ..guest.record.clone() }, Life::Deleted);
+}
+
 /// Those of a host's deletions that it need not report again.
 pub fn noted_deletions(view: &View, deleted: &[GuestId]) -> Vec<GuestId> {
     let is_noted =

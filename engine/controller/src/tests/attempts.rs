@@ -3,7 +3,9 @@ use std::time::Duration;
 use stillpoint_handoff::{Landing, Verdict};
 
 use super::*;
-use crate::attempts::is_movable;
+use crate::attempts::{is_lost, is_movable};
+use crate::hosts::repair::{set_deleted, set_life};
+use crate::recovery::{Stage, set_stage};
 use crate::trim::trim;
 
 fn under_way() -> (Fleet, GuestId, Attempt) {
@@ -133,4 +135,36 @@ fn seats_are_below_the_limit_and_each_is_offered_once() {
         seats.sort_unstable();
         assert_eq!(seats, Vec::from_iter(0..limit));
     }
+}
+
+#[test]
+fn a_deleted_guest_was_lost_in_its_move_only_if_it_was_known_to_be_lost() {
+    let cases = [
+        (Life::Lost, Stage::Gathered, true),
+        (Life::Live, Stage::Gathered, false),
+        // It may be on a host that has not answered.
+        (Life::Lost, Stage::Gathering, false),
+    ];
+    for (life, stage, was_lost) in cases {
+        let (mut fleet, guest, attempt) = under_way();
+        fleet.edit(|edit| set_stage(edit, stage));
+        fleet.abort(&attempt);
+        fleet.hear(&attempt, Side::Source, HostMark::NoTrace);
+        fleet.edit(|edit| set_life(edit, &edit.view.guests[&guest], life));
+        fleet.edit(|edit| set_deleted(edit, &edit.view.guests[&guest]));
+        fleet.hear(&attempt, Side::Destination, HostMark::Dropped);
+        let record = &fleet.view.attempts[&attempt.ticket.attempt];
+        assert_eq!(is_lost(&fleet.view, record), Some(was_lost), "{life:?}, {stage:?}");
+    }
+}
+
+#[test]
+fn a_guest_that_is_recorded_with_its_destinations_saved_copy_was_lost_in_its_move() {
+    let (mut fleet, guest, attempt) = under_way();
+    fleet.edit(|edit| set_stage(edit, Stage::Gathered));
+    fleet.hear(&attempt, Side::Source, HostMark::NoTrace);
+    fleet.hear(&attempt, Side::Destination, HostMark::Saved);
+    let saved = GuestRecord::new(attempt.guest.clone(), "b".into(), 0, Life::Lost);
+    fleet.edit(|edit| edit.put(Key::Guest(guest), &saved));
+    assert_eq!(is_lost(&fleet.view, &fleet.view.attempts[&attempt.ticket.attempt]), Some(true));
 }

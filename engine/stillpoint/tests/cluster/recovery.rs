@@ -200,6 +200,39 @@ async fn only_a_lost_guest_with_a_saved_copy_is_recovered() {
 }
 
 #[tokio::test]
+async fn a_guest_whose_host_cannot_be_asked_is_not_called_alive() {
+    let lab = four_hosts().await;
+    lab.create(small("g")).await;
+    let outage = lab.fault(FaultKind::PowerOff, A).await;
+    let problem = refused(lab.api.recover("g", on(C)).await, Code::Unreachable);
+    assert!(problem.retryable, "{problem}");
+    lab.undo(outage).await.unwrap();
+    refused(recover(&lab, on(C)).await, Code::Lost);
+}
+
+#[tokio::test]
+async fn a_move_says_lost_though_its_guest_was_deleted_before_its_destination_answered() {
+    let lab = four_hosts().await;
+    lab.create(small("g")).await;
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    let outage = lab.fault(FaultKind::Kill, B).await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    drop(reached);
+    eventually("the host is retired", async || Ok(lab.api.retire(A).await?)).await;
+    lab.assert_lost("g").await;
+    lab.api.delete_guest("g").await.unwrap();
+    assert_eq!(lab.api.migration(&id).await.unwrap().landed, None);
+
+    lab.undo(outage).await.unwrap();
+    eventually("the move says where it landed", async || {
+        let now = lab.api.migration(&id).await?;
+        anyhow::ensure!(now.landed == Some(Landed::Lost), "{now:?}");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn deleting_a_lost_guest_leaves_an_ordinary_snapshot_that_no_new_ledger_brings_back() {
     let (lab, saved) = lab_with_a_lost_guest().await;
     lab.api.delete_guest("g").await.unwrap();
