@@ -23,6 +23,10 @@ Each has a script, which fails with the fix taken out.
 | One failed read made a host start without its revocations. Found by reading. | It refuses to start. |
 | A host answered `not_here` to a pause that had left with the guest, whose hold stayed for ever. | It answers `unreachable`, and withdraws the pause. |
 | A repeated create started a second guest, since the first one's first host was never told its name. | That host is told too. |
+| A destination ended a whole copy that was silent for 2 s, while the source's was gone. | It calls the move off, and ends the copy only on the source's word. |
+| A drain stood for ever. Its mover had seen an abort and refused the step, and its planner had missed the abort and kept it. | The mover drops the step. |
+| A list of snapshots did not name a silent host that an empty ledger knew only from a move or a drain. | It names every host that the ledger mentions. |
+| A host answered `unreachable` to a pause that only a sealed copy had seen. | It says where the guest went. |
 
 One first fix was wrong. It recorded a destination that never began as `dropped`, and
 [the model](handoff-model.md) showed that this could run a guest twice.
@@ -32,6 +36,4 @@ One first fix was wrong. It recorded a destination that never began as `dropped`
 - Three are the fixes above for a source that died sealed, the pause, and the repeated create.
 - Five demanded true answers of a ledger that had gone back unnoticed. Four of them were a false `landed: lost`.
 - In three the simulated operator was at fault: two missed a migration before it was trimmed, and one gave up retiring hosts at the first refusal.
-- Open: a restarted destination ended a whole copy that it had not yet marked `ready`, while the source's copy was gone.
-  It ends a copy that does not answer for 2 s, without asking whether the source lives.
-- Open: a list of snapshots did not name a silent host that an empty ledger knew only from a move.
+- Two are the fixes for the silent copy and the list of snapshots.

@@ -1,6 +1,6 @@
 //! Brings lost guests back from their saved copies, with `guest recover`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -48,6 +48,8 @@ impl Operator {
 /// A recovery may undo commands, so the history checker gets a guest only up to its first.
 pub fn cut_at_recoveries(events: &mut Vec<Event>, recoveries: &BTreeMap<String, Nanos>) {
     let is_before = |guest: &String, time| recoveries.get(guest).is_none_or(|at| time < *at);
+    // Where an earlier move landed may be seen only afterwards.
+    let mut earlier = BTreeSet::new();
     events.retain_mut(|event| match event {
         Event::Call(call) => {
             if !is_before(&call.guest, call.during.returned()) {
@@ -59,7 +61,12 @@ pub fn cut_at_recoveries(events: &mut Vec<Event>, recoveries: &BTreeMap<String, 
             is_before(&look.guest, look.during.returned())
         }
         Event::Summed(sum) => is_before(&sum.guest, sum.during.returned()),
-        Event::Migration(look) => is_before(&look.guest, look.during.returned()),
+        Event::Migration(look) => {
+            if is_before(&look.guest, look.during.returned()) {
+                earlier.insert(look.id.clone());
+            }
+            earlier.contains(&look.id)
+        }
         Event::Ran(run) => moves_of(run.generation) == run.generation,
         _ => true,
     });
