@@ -36,6 +36,19 @@ pub fn on_two_runtimes<T, F: Future<Output = Result<T>>>(
     outcome
 }
 
+/// Ends the process if any thread panics while `task` runs. A host daemon that lacks a task or a worker
+/// could hang for ever, while one that ends is replaced, and its guests run on.
+pub async fn exiting_on_panic<T>(task: impl Future<Output = T>) -> T {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(101);
+    }));
+    let outcome = task.await;
+    drop(std::panic::take_hook());
+    outcome
+}
+
 fn prepare_for_workers() {
     reserve_descriptors();
     // They inherit it.

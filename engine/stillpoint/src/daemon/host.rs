@@ -66,7 +66,10 @@ impl Daemon {
                 .context("cannot find how much memory there is; give --memory")?,
         };
         let workers = (memory.0 / MEMORY_PER_WORKER).clamp(1, MAX_WORKERS);
-        crate::runtime::on_at_most(workers as usize, self.serve(memory))
+        crate::runtime::on_at_most(
+            workers as usize,
+            crate::runtime::exiting_on_panic(self.serve(memory)),
+        )
     }
 
     async fn serve(self, memory: Size) -> Result<()> {
