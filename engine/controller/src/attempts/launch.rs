@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::Problem;
+use stillpoint_api::{Code, Problem};
 use stillpoint_handoff::Side;
 use stillpoint_protocol::{Mandate, Peer, Plan, Prepared, spawn};
 use tokio::time::Instant;
@@ -13,6 +13,9 @@ use crate::Controller;
 use crate::chores::Chore;
 use crate::records::AttemptRecord;
 use crate::view::{Stored, View};
+
+/// A call that fails sooner met a dead connection or a closed port, not a silent host.
+const AT_ONCE: Duration = Duration::from_millis(500);
 
 const SEND_BUDGET: Duration = Duration::from_secs(10);
 
@@ -77,9 +80,17 @@ impl Controller {
             Some(now) => self.host_client(&to, budget).prepare(now, mandate(&from), boot).await,
             None => Ok(Prepared::Ready),
         };
+        let began = Instant::now();
         // The first call only learns the daemon's boot. If it could make a copy, it might do so, be
         // served again after a reboot, and so bring on a second copy.
-        let prepared = match prepare(NO_BOOT).await {
+        let asked = match prepare(NO_BOOT).await {
+            // A connection from before the host's reboot is found dead only by using it.
+            Err(problem) if problem.code == Code::Unreachable && began.elapsed() < AT_ONCE => {
+                prepare(NO_BOOT).await
+            }
+            asked => asked,
+        };
+        let prepared = match asked {
             Ok(Prepared::Restarted { boot }) => prepare(boot).await,
             prepared => prepared,
         };
