@@ -27,7 +27,8 @@ impl Controller {
             let order = edit.view.drains.get(&id).filter(|order| order.ended.is_none());
             let Some(order) = order else { return };
             hosts = order.hosts.len() as u32;
-            has_doubts = !losses::doubts(edit.view, id, order).is_empty();
+            has_doubts =
+                edit.view.is_gathering() || !losses::doubts(edit.view, id, order).is_empty();
             tend(edit, id, order, self.wall_ms());
         });
         // A doubt ends with news of some other host, which does not wake this chore.
@@ -40,7 +41,10 @@ impl Controller {
 }
 
 pub fn tend(edit: &mut Edit, id: DrainId, order: &DrainRecord, wall_ms: u64) {
-    cordon(edit, id, wall_ms);
+    // A drain can come back before its hosts' marks, and a write would then outrank those.
+    if !edit.view.is_gathering() {
+        cordon(edit, id, wall_ms);
+    }
     if edit.is_full() {
         return;
     }

@@ -53,6 +53,20 @@ fn any_host_of_a_small_cluster_brings_back_everything() {
 }
 
 #[test]
+fn a_drain_that_comes_back_first_does_not_outrank_its_hosts_mark() {
+    let mut old = Fleet::new(&HOSTS);
+    old.change_mark("a", 10, |mark| mark.settings.vcpus = Some(8));
+    let id = old.drain(&["a"], DrainRecord::default());
+    let (drains, others): (Vec<_>, Vec<_>) =
+        old.share("c").into_iter().partition(|entry| entry.subject.starts_with("drain/"));
+    let mut fleet = Fleet::new(&[]);
+    fleet.restore(&drains);
+    fleet.edit(|edit| crate::drains::tend::tend(edit, id, &edit.view.drains[&id], 1000));
+    fleet.restore(&others);
+    assert_eq!(fleet.host("a").vcpus(), Some(8));
+}
+
+#[test]
 fn the_higher_version_wins_in_either_order_and_a_retirement_beats_a_later_cordon() {
     let mut first = Fleet::new(&HOSTS);
     first.change_mark("a", 10, |mark| mark.retired = true);
