@@ -97,7 +97,8 @@ async fn a_capture_of_damaged_memory_fails_and_leaves_no_file() {
 #[tokio::test]
 async fn a_guest_from_a_file_of_version_1_keeps_its_checksum_through_moves_and_snapshots() {
     let lab = Lab::start().await;
-    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/../machine/tests/version-1.snapshot");
+    let old =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../machines/interface/tests/version-1.snapshot");
     fs::copy(old, lab.node(A).unwrap().data_dir.join(format!("{A}.old.2.snapshot"))).unwrap();
     lab.cli(&format!("snapshot fetch {A}.old.2 -o /dev/null")).await.done();
     lab.cli(&format!("snapshot restore {A}.old.2 --name g --state suspended")).await.done();

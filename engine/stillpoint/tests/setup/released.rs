@@ -103,7 +103,9 @@ fn once_upgraded_a_hosts_notes_refill_an_empty_ledger_and_its_snapshot_runs() {
     let mut site = restored_site();
     site.join_and_start("b", "@12");
     let notes = site.path("b/host-data/notes.json");
-    site.run("host list", |_| fs::read_to_string(&notes).is_ok_and(|it| it.contains("revoked/")));
+    let subjects = ["revoked/", "host/host-5", "host/host-3", "drain/"];
+    let has_all = |notes: String| subjects.iter().all(|subject| notes.contains(subject));
+    site.run("host list", |_| fs::read_to_string(&notes).is_ok_and(has_all));
     site.stop_daemons();
     fs::remove_file(site.path("first/controller/revoked")).unwrap();
     site.start("host --config b/host.toml");
