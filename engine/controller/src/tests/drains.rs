@@ -214,7 +214,7 @@ fn a_host_that_cannot_be_emptied_takes_no_room_from_one_that_can() {
     fleet.add_guests("b", &[2, 2]);
     fleet.drain(&["a", "b"], DrainRecord::default());
     let blockers = fleet.step("a", &Setbacks::default()).unwrap_err();
-    assert!(blockers[0].contains("8GiB"), "{blockers:?}");
+    assert!(blockers.len() == 1 && blockers[0].contains("8GiB"), "{blockers:?}");
     assert_eq!(sizes(&fleet.fill_queue("b")), [2, 2]);
 }
 

@@ -243,6 +243,8 @@ async fn a_drain_that_cannot_end_is_given_up_with_its_blockers() {
     );
     assert_eq!(["/moved", "/left"].map(|pointer| figure(&report, pointer)), [4.0, 4.0]);
     assert_eq!(report["blockers"].as_array().map(Vec::len), Some(3), "{report:#}");
+    let hosts = [0, 1, 2].map(|index| report["blockers"][index]["host"].as_str().unwrap());
+    assert_eq!(hosts, [hosts[0]; 3]);
     assert_eq!(report["promises_broken"], Value::Array(vec![]));
 }
 

@@ -34,6 +34,12 @@ pub struct Computer {
 }
 
 impl Computer {
+    #[cfg(test)]
+    pub fn mark_values(&self) -> Vec<stillpoint_handoff::Mark> {
+        use stillpoint_handoff::MarkCell;
+        self.marks.lock().iter().map(|mark| mark.get()).collect()
+    }
+
     pub fn new(host: &str, truth: &Arc<Truth>, disk: &Platter) -> Arc<Self> {
         let (processes, marks, has_lost_power) = Default::default();
         let (host, truth, disk) = (host.into(), truth.clone(), disk.clone());

@@ -1,5 +1,6 @@
 //! Faults in the switch-over.
 
+use stillpoint_handoff::Mark;
 use stillpoint_runstate::Command;
 
 use super::*;
@@ -70,9 +71,12 @@ fn a_renunciation_outlives_a_daemon_whose_disk_is_full_and_a_ledger_that_restart
         scene.cut(Some(B), None, ms(3000)).await;
         drop(reached);
         sleep(ms(1000)).await;
+        assert_eq!(scene.node(B).computer.mark_values(), [Mark::Renounced]);
         scene.fault(Kind::KillController, CONTROLLER, ms(4000)).await;
         scene.fault(Kind::KillHost, B, ms(100)).await;
-        sleep(ms(1900)).await;
+        sleep(ms(101)).await;
+        assert_eq!(scene.node(B).computer.mark_values(), [Mark::Renounced]);
+        sleep(ms(1799)).await;
         assert!(!copy.gone.is_cancelled());
         assert!(scene.until_copy(A, runs).await < ms(1000));
         assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
@@ -100,7 +104,7 @@ fn a_source_that_cannot_know_whether_the_guest_ran_saves_it_and_says_where() {
         scene.fault(Kind::PowerOff, B, ms(1000)).await;
         scene.fault(Kind::KillController, CONTROLLER, ms(1000)).await;
         drop(reached);
-        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Saved));
         assert_eq!(scene.client.show().await.unwrap().state, GuestState::Lost);
         let list =
             |api: Arc<dyn FleetService>| async move { api.snapshots(Filter::default()).await };
@@ -131,6 +135,21 @@ fn a_destination_that_reboots_before_it_has_heard_of_the_move_aborts_it() {
         scene.fault(Kind::PowerOff, B, ms(10)).await;
         assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
         assert!(began.elapsed() < ms(2000));
+    });
+}
+
+#[test]
+fn a_move_that_is_not_cleared_takes_no_final_pause_without_its_only_controller() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(2000)).await;
+        drop(reached);
+        for _ in 0..1900 {
+            assert!(scene.until_copy(A, runs).await.is_zero());
+            pass(ms(1)).await;
+        }
+        scene.fault(Kind::PowerOff, B, ms(1000)).await;
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
     });
 }
 
