@@ -4,6 +4,7 @@ import math
 
 from audit.history import RECOVERY_S, History, has_hold, within
 from audit.record import Call
+from audit.rules.fleet import deletion_may_be_forgotten
 from audit.rules.tally import Tally
 
 
@@ -68,7 +69,11 @@ def lost_is_true(history: History, tally: Tally) -> None:
     for call in history.served("drain_status"):
         for lost in call.reply["lost"]:
             killed = history.was_killed(lost["guest_id"], 0, call.done)
-            tally.forbid(not killed, "a drain lost a guest that nothing killed", call)
+            forgotten = deletion_may_be_forgotten(history, lost["guest_id"], call.done)
+            forgotten &= history.first_sent(lost["guest_id"], "delete") < call.done
+            tally.forbid(
+                not (killed or forgotten), "a drain lost a guest that nothing killed", call
+            )
     for guest, made in history.guests.items():
         seen = any(copy.guest == guest for copy in history.copies)
         if seen and history.first_sent(guest, "delete") == math.inf:
