@@ -4,7 +4,6 @@ import math
 
 from audit.history import RECOVERY_S, History, has_hold, within
 from audit.record import Call
-from audit.rules.fleet import deletion_may_be_forgotten
 from audit.rules.tally import Tally
 
 
@@ -43,6 +42,19 @@ def nobody_speaks_for(history: History, guest: str, call: Call) -> bool:
     return may_have_died(history, guest, call) or was_excused(
         history, history.hosts_of(guest), call
     )
+
+
+def deletion_may_be_forgotten(history: History, guest: str, by: float) -> bool:
+    """The cases under "Deletion" in docs/guarantees.md, for a deletion that was answered."""
+    asked = [call.sent for call in history.by_subject[guest] if call.verb == "delete"]
+    if not asked:
+        return False
+    began = asked[0]
+    if history.ledger_forgot(began, by) and history.was_killed(guest, 0, by):
+        return True
+    ledger_away = history.faults_during(began - RECOVERY_S, by, ("controller", "ledger"))
+    disk_lost = any(history.disk_lost(host, began, by) for host in history.hosts_of(guest))
+    return bool(ledger_away) and disk_lost
 
 
 def losses_told(history: History) -> list[tuple[str, Call]]:

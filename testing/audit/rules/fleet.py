@@ -5,24 +5,11 @@ from collections import defaultdict
 
 from audit.history import RECOVERY_S, History, within
 from audit.record import Call
-from audit.rules.absence import file_may_be_gone, is_lost
+from audit.rules.absence import deletion_may_be_forgotten, file_may_be_gone, is_lost
 from audit.rules.tally import Tally
 
 # docs/guarantees.md: after this long, the host's disk is enough to acknowledge a deletion.
 LEDGER_PATIENCE_S = 0.4
-
-
-def deletion_may_be_forgotten(history: History, guest: str, by: float) -> bool:
-    """The cases under "Deletion" in docs/guarantees.md, for a deletion that was answered."""
-    asked = [call.sent for call in history.by_subject[guest] if call.verb == "delete"]
-    if not asked:
-        return False
-    began = asked[0]
-    if history.ledger_forgot(began, by) and history.was_killed(guest, 0, by):
-        return True
-    ledger_away = history.faults_during(began - RECOVERY_S, by, ("controller", "ledger"))
-    disk_lost = any(history.disk_lost(host, began, by) for host in history.hosts_of(guest))
-    return bool(ledger_away) and disk_lost
 
 
 def deleted_stays_deleted(history: History, tally: Tally) -> None:

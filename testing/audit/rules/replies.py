@@ -2,8 +2,7 @@
 
 from audit.history import History, has_hold
 from audit.record import Call, Json
-from audit.rules.absence import file_may_be_gone, nobody_speaks_for
-from audit.rules.fleet import deletion_may_be_forgotten
+from audit.rules.absence import deletion_may_be_forgotten, file_may_be_gone, nobody_speaks_for
 from audit.rules.tally import Tally
 
 GUEST = "id name host pid state executing epoch holds suspended_at steps reboots rescued"
