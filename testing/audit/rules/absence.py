@@ -46,15 +46,19 @@ def nobody_speaks_for(history: History, guest: str, call: Call) -> bool:
 
 def deletion_may_be_forgotten(history: History, guest: str, by: float) -> bool:
     """The cases under "Deletion" in docs/guarantees.md, for a deletion that was answered."""
-    asked = [call.sent for call in history.by_subject[guest] if call.verb == "delete"]
+    deletes = [it for it in history.by_subject[guest] if it.verb == "delete" and it.sent < by]
+    asked = [it for it in deletes if it.ok or it.unknown]
     if not asked:
         return False
-    began = asked[0]
-    if history.ledger_forgot(began, by) and history.was_killed(guest, 0, by):
+    began = asked[0].sent
+    forgot = history.ledger_forgot(began, by)
+    if forgot and history.was_killed(guest, 0, by):
         return True
-    ledger_away = history.faults_during(began - RECOVERY_S, by, ("controller", "ledger"))
+    answered = min([by, *(it.done for it in asked if it.ok)])
+    away = history.faults_during(began - RECOVERY_S, answered, ("controller", "ledger"))
+    # Any host that it was on: the record does not always say which one deleted it.
     disk_lost = any(history.disk_lost(host, began, by) for host in history.hosts_of(guest))
-    return bool(ledger_away) and disk_lost
+    return bool(forgot or away) and disk_lost
 
 
 def losses_told(history: History) -> list[tuple[str, Call]]:
@@ -82,7 +86,6 @@ def lost_is_true(history: History, tally: Tally) -> None:
         for lost in call.reply["lost"]:
             killed = history.was_killed(lost["guest_id"], 0, call.done)
             forgotten = deletion_may_be_forgotten(history, lost["guest_id"], call.done)
-            forgotten &= history.first_sent(lost["guest_id"], "delete") < call.done
             tally.forbid(
                 not (killed or forgotten), "a drain lost a guest that nothing killed", call
             )
