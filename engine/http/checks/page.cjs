@@ -49,8 +49,8 @@ async function showsAGuestsPastAndPresent(page) {
 }
 
 async function followsADrain(page) {
-  // Nowhere else has room for this one.
-  for (const host of [6, 7, 8, 9]) cli(`guest create cache-${host} --memory 96MiB --fill 0.1 --host host-${host}`);
+  // Nowhere else has room for this one, and the pins keep the drain from making any.
+  for (const host of [6, 7, 8, 9]) cli(`guest create cache-${host} --memory 96MiB --fill 0.1 --pinned --host host-${host}`);
   cli("guest create warehouse --memory 200MiB --fill 0.1 --host host-5");
   for (const [host, guests] of [1, 1, 4, 5, 4].entries()) {
     for (let n = 0; n < guests; n++) {
