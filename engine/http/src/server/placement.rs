@@ -22,7 +22,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 /// Change a guest's labels and rules
 ///
 /// The guest stays where it is. If that breaks a rule, `broken_rule` says so.
-#[utoipa::path(patch, path = "/v1/guests/{guest}", request_body = GuestChange,
+#[utoipa::path(patch, path = "/v1/guests/{guest}", request_body = Option<GuestChange>,
     responses((status = OK, body = Guest)))]
 async fn change_guest(
     State(api): Shared,
@@ -36,7 +36,7 @@ async fn change_guest(
 /// Change a host's link, labels and vCPUs
 ///
 /// They take effect at once, and outlast restarts of its daemon.
-#[utoipa::path(patch, path = "/v1/hosts/{host}", request_body = HostChange,
+#[utoipa::path(patch, path = "/v1/hosts/{host}", request_body = Option<HostChange>,
     responses((status = OK, body = Host)))]
 async fn change_host(
     State(api): Shared,
