@@ -1,0 +1,45 @@
+# What the first whole runs of 0.3.0 found
+
+Each part of 0.3.0 had passed its own tests, on a machine so busy that the whole suite, the whole fault table and long audits
+could not run. This is what they found once they could.
+
+## Faults
+
+| Found by | Fault | Choice |
+| --- | --- | --- |
+| A placement test, once in 11 runs | After a lost ledger, a host's acknowledged settings were gone. Its drain had come back first, and wrote a cordon into an empty mark, whose new stamp outranked the real one. Other owners' cordons could go the same way. | A drain writes no cordon while the ledger gathers. It still counts as one. |
+| Failing each system call | A failed write to the runtime's eventfd panicked one worker, and the host daemon then neither served nor ended. | A panic ends a host daemon. Controllers still catch theirs, since a client's request could otherwise end them. |
+| The table on etcd, 5 cases | The first move to a host that had lost power aborted, on a connection from before the reboot. | The question for the host's boot has no effect, so it is asked again if it fails at once. No case failed so afterwards. |
+| The audit | A wiped host took revoked tokens for 3 to 7 s after it had heard a controller. | It gets the revocations before its own entry. Refusing all tokens until then would also stop pauses while no controller is up. |
+| The audit | A retryable refusal of `join` had already spent the invitation. | What a repeat can cure is checked first. |
+
+## Tests that were wrong
+
+- With the other cluster tests and other jobs, at a load of 800, most table tests failed in moves that met no fault. Alone they passed.
+  They are now a program of their own, with the same limits. That says nothing for the engine at such a load.
+- The audit blamed a drain for listing a deleted guest as lost, in 2 of 4 runs. Both the ledger's and the host's record of the deletion were gone, which
+  [the guarantees](../docs/guarantees.md#deletion) allow, and the audit's other rules did. A reviewer found the shared excuse too wide, so it is now narrower.
+- The page's check expected a blocker that the planner now removes by moving other guests. Those are pinned.
+
+## Left open
+
+- A host that is deaf for 5 s can be called silent just after it hears again, since the call that decides began earlier. A move in that
+  moment, with no other destination, gets `no_capacity`: 4 cases of about 1,500 on etcd, and 5 in the run before.
+- Six moves on one of twelve machines missed their blackout limit with no fault. The cause was not traced.
+- Once, a destination did not start its copy in time while the source's daemon was dead, and the guest stood for 5.8 s until that was back.
+- Seeds 2068710 and 2082866 end with a reservation. A recovery whose outcome is unknown keeps its room until it is repeated or the guest is deleted.
+- Seed 2035211 ends with a host that has not heard of a revocation. It was not traced.
+- The history checker excuses `landed: lost` after any delete, and a missing outcome after faults at any time in the run.
+  The simulator also judges by its own truth, but labs have only the checker.
+
+## Rollouts and racks
+
+Five fresh seeds each, in a release build on an 8-core machine. None had an abort or a broken promise.
+
+| Scenario | Ratio | Moves a guest |
+| --- | --- | --- |
+| `rollout` | 1.14 to 1.17 | 1.00 |
+| `rollout-full` | 1.19 to 1.25 | 1.11 |
+| `racks` | 1.17 to 1.23 | 1.00 |
+
+On 32 cores, `racks` had given at most 1.095 on its own seed. Whether the cores or the seeds make that difference is not known.
