@@ -18,8 +18,8 @@ pub enum GuestCall {
     Delete,
     /// Answered with [`GuestReply::Checksums`].
     Checksum,
-    /// Answered with [`GuestReply::Meter`].
-    Meter { restart: bool },
+    /// Answered with [`GuestReply::Meter`]. `restart` is the id of a request to start it again.
+    Meter { restart: Option<String> },
     /// Answered with [`GuestReply::Answer`].
     Command(CommandCall),
     /// Answered with [`GuestReply::History`].

@@ -77,6 +77,7 @@ pub struct Controller {
     /// The attempts whose `prepare` or `send` is under way.
     launching: Mutex<BTreeSet<AttemptId>>,
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
+    ranks: Mutex<record::Ranks>,
     audits: Semaphore,
     /// Wakes the clients that wait for a rollout to change.
     rollout_news: tokio::sync::Notify,
@@ -106,6 +107,7 @@ impl Controller {
             setbacks: Mutex::default(),
             launching: Mutex::default(),
             presence: Mutex::default(),
+            ranks: Mutex::default(),
             audits: Semaphore::new(MAX_AUDITS),
             rollout_news: Default::default(),
             vigil: Mutex::new(members::Vigil::new()),

@@ -48,7 +48,7 @@ impl Host {
     pub(crate) async fn read_meter(
         &self,
         guest: GuestId,
-        restart: bool,
+        restart: Option<&str>,
         deadline: Instant,
     ) -> Result<serde_json::Value> {
         let json = self.at_owner(guest, deadline, |copy| async move {

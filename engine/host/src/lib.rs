@@ -19,6 +19,7 @@ mod record;
 mod registry;
 mod service;
 mod snapshots;
+mod tokens;
 mod uplink;
 mod withdrawals;
 
@@ -33,6 +34,7 @@ use stillpoint_machine::{Hypervisor, MachineError};
 use stillpoint_protocol::{Courier, Entropy, HostFacts, Network, spawn};
 use stillpoint_transfer::Link;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 pub use crate::platform::Platform;
 use crate::registry::Registry;
@@ -55,6 +57,7 @@ pub struct Host {
     config: HostConfig,
     /// Tells this run of the daemon from every other.
     boot: u64,
+    started: Instant,
     network: Arc<dyn Network>,
     hypervisor: Arc<dyn Hypervisor>,
     disk: Arc<dyn Disk>,
@@ -80,13 +83,15 @@ impl Host {
         entropy: Arc<Entropy>,
     ) -> Result<Arc<Self>> {
         stillpoint_api::check_name("host", &config.name)?;
-        let notes = notes::load(&*disk).await?;
+        let mut notes = notes::load(&*disk).await?;
         let snapshots = SnapshotStore::new(disk.clone());
         let marks = hypervisor.marks().map_err(problem_of)?;
         let adopted = hypervisor.adopt().await.map_err(problem_of)?;
+        notes.lacks_revocations |= notes.is_blank(&config.name) && !adopted.is_empty();
         let host = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             boot: entropy.draw(),
+            started: Instant::now(),
             uplink: Uplink::new(network.clone(), config.controllers.clone()),
             courier: Courier::new(entropy.clone()),
             registry: Mutex::new(Registry::new(notes)),

@@ -41,6 +41,9 @@ pub struct Notes {
     pub standing: Option<Standing>,
     /// The ids of tokens that were revoked under 0.2.
     pub revoked: BTreeSet<String>,
+    /// The notes were lost while guests ran. A ledger that is itself gathering cannot make up for that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_revocations: bool,
     /// Deleted here, and not yet noted by the ledger.
     pub deleted: BTreeSet<GuestId>,
     /// Deleted here lately, oldest first.

@@ -30,6 +30,11 @@ impl Notes {
         }
     }
 
+    /// Whether no controller has written to them. It gives the revocations before the host's entry.
+    pub fn is_blank(&self, host: &str) -> bool {
+        self.record.is_cordoned(host).is_none() && self.standing.is_none()
+    }
+
     pub fn is_revoked(&self, token_id: &str) -> bool {
         self.record.is_revoked(token_id) || self.revoked.contains(token_id)
     }
@@ -60,7 +65,9 @@ impl Host {
             let before = notes.record.digests(name);
             let holdings = notes.exchange(name, offer);
             notes.edition += u64::from(holdings.digests != before);
-            (holdings, notes.edition, registry.stored_notes.edition == notes.edition)
+            let edition = notes.edition;
+            registry.compare_revocations(name);
+            (holdings, edition, registry.stored_notes.edition == edition)
         });
         self.follow_link_setting();
         if !is_stored {

@@ -11,6 +11,7 @@ use crate::attempt::Attempts;
 use crate::copy::GuestCopy;
 use crate::notes::Notes;
 use crate::recent::Recent;
+use crate::tokens::Comparison;
 
 #[derive(Default)]
 pub struct Registry {
@@ -24,6 +25,7 @@ pub struct Registry {
     pub notes: Notes,
     /// As this daemon last wrote them.
     pub stored_notes: Notes,
+    pub comparison: Comparison,
 }
 
 impl Registry {

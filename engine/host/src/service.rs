@@ -65,7 +65,7 @@ impl Host {
             GuestCall::Delete => self.delete_guest(id, soon).await.map(|()| GuestReply::Deleted)?,
             GuestCall::Checksum => GuestReply::Checksums(self.sum_memory(id, in_turn).await?),
             GuestCall::Meter { restart } => {
-                GuestReply::Meter(self.read_meter(id, restart, soon).await?)
+                GuestReply::Meter(self.read_meter(id, restart.as_deref(), soon).await?)
             }
             GuestCall::History => GuestReply::History(self.guest_history(id, soon).await?),
             GuestCall::Command(call) => {
@@ -168,9 +168,9 @@ impl HostService for Host {
         &self,
         context: Context,
         guest: GuestId,
-        restart: bool,
+        restart: Option<String>,
     ) -> Result<serde_json::Value> {
-        self.read_meter(guest, restart, deadline(&context)).await
+        self.read_meter(guest, restart.as_deref(), deadline(&context)).await
     }
 
     async fn take_snapshot(
@@ -271,9 +271,9 @@ impl HostService for Host {
         if self.registry.lock().notes.record.is_retired(&self.config.name) {
             return Err(Problem::unsent(format!("{} has been retired", self.config.name)));
         }
-        match token.is_some_and(|id| self.is_revoked(&id)) {
-            true => Err(stillpoint_api::revoked_token()),
-            false => Ok(()),
+        match token {
+            Some(id) => self.check_token(&id).await,
+            None => Ok(()),
         }
     }
 

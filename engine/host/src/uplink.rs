@@ -162,7 +162,8 @@ mod tests {
         async fn call(&self, to: &Peer, _: Bytes, interval: Duration) -> Result<Bytes> {
             self.called.lock().push_str(&to.address);
             let is_stale = self.stale.lock().contains(&to.address);
-            let pulse = Pulse { interval, controllers: ALL.map(Into::into).into(), is_stale };
+            let controllers = ALL.map(Into::into).into();
+            let pulse = Pulse { interval, controllers, is_stale, revocations: None };
             Ok(serde_json::to_vec(&Ok::<_, Problem>(pulse)).unwrap().into())
         }
 

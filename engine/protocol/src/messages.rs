@@ -102,6 +102,9 @@ pub struct Pulse {
     pub controllers: Vec<String>,
     /// The controller cannot show that its view is current, so another is better.
     pub is_stale: bool,
+    /// The digest of all revocations. None while the ledger gathers, and may lack some.
+    #[serde(default)]
+    pub revocations: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

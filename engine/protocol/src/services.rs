@@ -105,7 +105,7 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn command(guest: GuestId, request: Request) -> Answer;
     fn delete(guest: GuestId) -> ();
     fn checksum(guest: GuestId) -> Checksums;
-    fn meter(guest: GuestId, restart: bool) -> serde_json::Value;
+    fn meter(guest: GuestId, restart: Option<String>) -> serde_json::Value;
     /// Returns once the file is safe on disk.
     fn take_snapshot(guest: GuestId, current: SnapshotTry) -> SnapshotTaken;
 

@@ -79,7 +79,7 @@ pub fn words_of(page: &[u8; PAGE_BYTES]) -> [u64; PAGE_WORDS] {
 }
 
 /// The sums of some pages by every formula, for a reader that does not know their guest's.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Sums(pub [u64; Formula::ALL.len()]);
 
 impl Sums {

@@ -202,9 +202,9 @@ pub trait Machine: Send + Sync {
     /// Sums all memory. The caller keeps a hold meanwhile.
     async fn checksums(&self) -> Result<Checksums>;
 
-    /// The guest's own measurements, as JSON that the engine passes on unread. `restart` begins a
-    /// new period afterwards.
-    async fn meter(&self, restart: bool) -> Result<String>;
+    /// The guest's own measurements, as JSON that the engine passes on unread. `restart` is the id of
+    /// a request to begin a new period afterwards. Its repeat gets the same reading, and begins none.
+    async fn meter(&self, restart: Option<&str>) -> Result<String>;
 
     /// The pages written since the last call, ascending, which it clears in the log. Its cost
     /// follows their number and not the size of memory.

@@ -114,6 +114,8 @@ pub enum Call {
     Checksums,
     Meter {
         restart: bool,
+        #[serde(default)]
+        request_id: Option<String>,
     },
     TakeDirty,
     LimitDirtying(Option<u32>),

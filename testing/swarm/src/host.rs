@@ -269,7 +269,7 @@ impl HostService for LightHost {
         not_simulated()
     }
 
-    async fn meter(&self, _: Context, _: GuestId, _: bool) -> Result<serde_json::Value> {
+    async fn meter(&self, _: Context, _: GuestId, _: Option<String>) -> Result<serde_json::Value> {
         not_simulated()
     }
 

@@ -62,6 +62,7 @@ impl Controller {
         deadline: Instant,
     ) -> Result<GuestReply> {
         let id = guest.id;
+        self.check_home_not_retired(id).await?;
         let long = Instant::now() + time_to_fill(guest.memory_bytes);
         Ok(match call {
             GuestCall::Show => GuestReply::Guest(Box::new(self.show_guest(id, deadline).await?)),
@@ -85,8 +86,9 @@ impl Controller {
                 GuestReply::Checksums(self.follow(id, long, call).await?)
             }
             GuestCall::Meter { restart } => {
+                let restart = &restart;
                 let call = |peer, budget| async move {
-                    self.host_client(&peer, budget).meter(id, restart).await
+                    self.host_client(&peer, budget).meter(id, restart.clone()).await
                 };
                 GuestReply::Meter(self.follow(id, deadline, call).await?)
             }

@@ -17,6 +17,7 @@ use tracing::warn;
 use super::snapshots::HOSTS_AT_ONCE;
 use super::time_to_fill;
 use crate::Controller;
+use crate::hosts::rescues::{self, RESERVATION_GRACE};
 use crate::key::Key;
 use crate::placement::{Demand, Place, Wish, check_takes, pinned};
 use crate::records::{GuestRecord, Life};
@@ -112,13 +113,18 @@ impl Controller {
             let Choice { keeper, rescue, claimed, generation } = choice;
             let named = order.host.as_deref();
             let reserve = |edit: &mut Edit| self.reserve_host(edit, id, &keeper, named, &refusers);
-            let peer = self.peer_named(&keeper)?;
+            let (peer, began) = (self.peer_named(&keeper)?, Instant::now());
             // The last host's cause says more than that no other host has room.
             let to = self.transact_for_client(reserve).await.map_err(|it| last.unwrap_or(it))?;
             let request_id = request_id.clone();
             let recovery = Recovery { rescue, keeper: peer, to, claimed, generation, request_id };
             let lent = self.host_client(&recovery.keeper, ASK_BUDGET).lend_rescue(recovery.clone());
-            if let Err(problem) = lent.await {
+            // Audits free the room of a recovery that has not reached its host in time.
+            let in_time = |()| match began.elapsed() < RESERVATION_GRACE / 2 {
+                true => Ok(()),
+                false => Err(Problem::unsent("the recovery took too long to begin")),
+            };
+            if let Err(problem) = lent.await.and_then(in_time) {
                 self.release_host(id, &recovery.to).await;
                 return Err(problem);
             }
@@ -194,10 +200,10 @@ impl Controller {
         }
     }
 
-    /// Asks every host that is not retired, silent or not.
+    /// Asks every host that is not retired, silent or not, even if only a move names it.
     async fn survey(&self, id: GuestId, is_skipped: impl Fn(&str) -> bool) -> Result<Survey> {
         self.caught_up().await?;
-        let hosts = self.hosts_after("", |host| !is_skipped(host));
+        let hosts = self.named_hosts("", |host| !is_skipped(host));
         let ask = |(name, peer, _)| async move {
             let traces = match peer {
                 Some(peer) => self.host_client(&peer, ASK_BUDGET).traces(id).await,
@@ -265,13 +271,11 @@ impl Controller {
         Ok(host.name.clone())
     }
 
-    /// If this fails, the room stays reserved until the guest is recovered or deleted.
+    /// If this fails, an audit does the same.
     async fn release_host(&self, id: GuestId, host: &str) {
         let release = self.store.transact(|edit| {
-            if let Some(mut record) = edit.view.guests.get(&id).map(|it| it.record.clone())
-                && record.recovering_on.remove(host)
-            {
-                edit.put(Key::Guest(id), &record);
+            if let Some(guest) = edit.view.guests.get(&id) {
+                rescues::release(edit, guest, host);
             }
             Ok(())
         });

@@ -13,7 +13,6 @@ use tokio::time::Instant;
 
 use super::time_to_fill;
 use crate::Controller;
-use crate::view::View;
 
 const LIST_BUDGET: Duration = Duration::from_secs(4);
 
@@ -65,24 +64,16 @@ impl Controller {
         })
     }
 
-    /// The hosts that are not retired, from the name `first` on, and whether each is up.
-    pub(super) fn hosts_after(
+    /// The hosts from `first` on that are not retired, and whether each is up. A ledger that lost its
+    /// disk may know one only from a move or a drain.
+    pub(super) fn named_hosts(
         &self,
         first: &str,
         is_wanted: impl Fn(&str) -> bool,
     ) -> Vec<(String, Option<Peer>, bool)> {
-        self.named_hosts(first, |view, name| view.record.has_joined(name) && is_wanted(name))
-    }
-
-    /// The same, with those that a ledger which lost its disk knows only from a move or a drain.
-    fn named_hosts(
-        &self,
-        first: &str,
-        is_wanted: impl Fn(&View, &str) -> bool,
-    ) -> Vec<(String, Option<Peer>, bool)> {
         let view = self.store.view();
         let hosts = view.hosts.range(first.to_owned()..);
-        let hosts = hosts.filter(|(name, host)| !host.mark.retired && is_wanted(&view, name));
+        let hosts = hosts.filter(|(name, host)| !host.mark.retired && is_wanted(name));
         hosts.map(|(name, host)| (name.clone(), host.peer(), host.is_up())).collect()
     }
 
@@ -95,7 +86,7 @@ impl Controller {
         if let Some(host) = only {
             self.host_named(&self.store.view(), host)?;
         }
-        let hosts = self.named_hosts(first, |_, name| only.is_none_or(|only| only == name));
+        let hosts = self.named_hosts(first, |name| only.is_none_or(|only| only == name));
         let guest = &filter.guest;
         let ask = |(host, peer, is_up): (String, Option<Peer>, bool)| async move {
             let after = after.filter(|_| host == first).map(str::to_owned);

@@ -97,6 +97,12 @@ impl Controller {
         if !controllers.contains(&self.config.address) {
             controllers.push(self.config.address.clone());
         }
-        Pulse { interval: heartbeat_interval(&view), controllers, is_stale: self.is_stale() }
+        let revocations = (!view.is_gathering()).then(|| view.record.revocations_digest());
+        Pulse {
+            interval: heartbeat_interval(&view),
+            controllers,
+            is_stale: self.is_stale(),
+            revocations,
+        }
     }
 }

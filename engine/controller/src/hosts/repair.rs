@@ -8,7 +8,7 @@ use stillpoint_protocol::{Attempt, Inventory, Role};
 use stillpoint_store::Revision;
 use tokio::time::Instant;
 
-use super::ownership;
+use super::{ownership, rescues};
 use crate::attempts::{is_in_transit, rebuild};
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
@@ -96,9 +96,10 @@ fn note_lost_names(edit: &mut Edit, inventory: &Inventory) {
     }
 }
 
-/// Gives up the guests of a retired host.
+/// Gives up the guests of a retired host, and the recoveries there.
 pub fn bury(edit: &mut Edit, name: &str) {
     let view = edit.view;
+    rescues::recoveries_on(view, name).for_each(|guest| rescues::release(edit, guest, name));
     for (_, id) in view.hosts.get(name).into_iter().flat_map(|host| &host.guests) {
         if !edit.is_full() {
             give_up(edit, &view.guests[id]);

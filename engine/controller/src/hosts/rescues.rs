@@ -1,5 +1,7 @@
 //! Keeps the ledger's word on lost guests' saved copies the same as their hosts'.
 
+use std::time::Duration;
+
 use stillpoint_api::snapshot_host;
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Attempt, RescueReport};
@@ -7,7 +9,10 @@ use stillpoint_protocol::{Attempt, RescueReport};
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
-use crate::view::View;
+use crate::view::{Stored, View};
+
+/// A recovery that has not shown on its host by then never will.
+pub const RESERVATION_GRACE: Duration = Duration::from_secs(16);
 
 /// The last part of a snapshot's id.
 fn epoch_of(snapshot: &str) -> Option<u64> {
@@ -64,10 +69,33 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
 pub fn differ(view: &View, host: &str, rescues: Option<&[RescueReport]>) -> bool {
     rescues.is_some_and(|rescues| !corrections(view, host, rescues).is_empty())
         || !outdated(view, rescues).is_empty()
+        || recoveries_on(view, host).any(|guest| guest.written.elapsed() >= RESERVATION_GRACE)
+}
+
+pub fn recoveries_on<'a>(
+    view: &'a View,
+    host: &str,
+) -> impl Iterator<Item = &'a Stored<GuestRecord>> + use<'a> {
+    let ids = view.hosts.get(host).into_iter().flat_map(|host| &host.recovering);
+    ids.map(|id| &view.guests[id])
+}
+
+/// Frees the room that `host` keeps for the guest's recovery.
+pub fn release(edit: &mut Edit, guest: &GuestRecord, host: &str) {
+    let (key, mut record) = (Key::Guest(guest.facts.id), guest.clone());
+    if record.recovering_on.remove(host) && !edit.is_full() && !edit.has_written(&key) {
+        edit.put(key, &record);
+    }
 }
 
 pub fn repair(edit: &mut Edit, evidence: &super::repair::Evidence) {
     let (view, inventory) = (edit.view, evidence.inventory);
+    for guest in recoveries_on(view, evidence.host) {
+        let has_process = inventory.copies.iter().any(|copy| copy.guest.id == guest.facts.id);
+        if !has_process && guest.written + RESERVATION_GRACE <= evidence.asked {
+            release(edit, guest, evidence.host);
+        }
+    }
     let Some(rescues) = &inventory.rescues else { return };
     for record in corrections(view, evidence.host, rescues) {
         let (id, key) = (record.facts.id, Key::Guest(record.facts.id));

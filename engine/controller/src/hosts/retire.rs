@@ -6,6 +6,7 @@ use stillpoint_api::{GivenUp, Host, Problem, Result, Retirement, SnapshotsKept};
 use stillpoint_protocol::{Heartbeat, Identity, Peer, snapshots_digest, spawn};
 use tokio::time::{Instant, sleep};
 
+use super::tend::MISSED_HEARTBEATS;
 use super::{heartbeat_interval, mark, repair};
 use crate::Controller;
 use crate::key::Key;
@@ -43,12 +44,15 @@ impl Snapshots {
     }
 }
 
-/// Whether no controller hears the host.
-fn is_unheard(view: &View, host: &HostEntry) -> bool {
-    let objections = heartbeat_interval(view) * HEARTBEATS_TO_OBJECT;
-    host.record.as_ref().is_none_or(|record| {
-        record.silent && (view.members.len() <= 1 || record.written.elapsed() >= objections)
-    })
+/// Whether no controller hears the host. This one last did at `heard`, and was `asked` to retire it.
+fn is_unheard(view: &View, host: &HostEntry, heard: Option<Instant>, asked: Instant) -> bool {
+    let interval = heartbeat_interval(view);
+    // A sick ledger may have kept a host that is heard from being recorded as up, or at all.
+    let is_heard_here = heard.is_some_and(|heard| heard.elapsed() < interval * MISSED_HEARTBEATS);
+    let since = host.record.as_ref().map_or(asked, |record| record.written);
+    !is_heard_here
+        && !host.is_up()
+        && (view.members.len() <= 1 || since.elapsed() >= interval * HEARTBEATS_TO_OBJECT)
 }
 
 fn given_up(view: &View, host: &HostEntry) -> Option<GivenUp> {
@@ -86,7 +90,7 @@ impl Controller {
                 if is_back || heard > Some(arrived + CALL_BUDGET) {
                     return Err(alive());
                 }
-                if is_unheard(view, host) {
+                if is_unheard(view, host, heard, arrived) {
                     edit.require(Key::Host(name.into()));
                     mark::amend(edit, host, self.wall_ms(), |mark| mark.retired = true);
                 }

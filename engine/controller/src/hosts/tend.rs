@@ -17,7 +17,7 @@ use crate::records::HostRecord;
 use crate::view::{HostEntry, View};
 
 /// A host that misses this many heartbeats is called, and is silent if it does not answer.
-const MISSED_HEARTBEATS: u32 = 3;
+pub const MISSED_HEARTBEATS: u32 = 3;
 
 /// Between audits of a host that should be empty by now. It doubles, up to a second.
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
@@ -68,7 +68,9 @@ impl Controller {
         });
         let kept = view.hosts.get(name).filter(|_| self.keeps_host(&view, name));
         if view.host_is(name, |host| host.mark.retired) {
-            return kept.filter(|host| !host.guests.is_empty()).map(|_| Need::Burial);
+            return kept
+                .filter(|host| !host.guests.is_empty() || !host.recovering.is_empty())
+                .map(|_| Need::Burial);
         }
         // Before the audit, which a host that differs for long would ask for each time.
         if wants_record && let Some((peer, has)) = view.hosts.get(name)?.peer().zip(has) {

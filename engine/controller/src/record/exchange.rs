@@ -141,17 +141,26 @@ impl Controller {
     }
 
     /// Gives the host its own entry, without which it takes no guest. Returns what it then has.
-    pub(crate) async fn tell_own(&self, name: &str, peer: &Peer, has: Digests) -> Result<Digests> {
-        let own = self.store.view().record.own(name);
+    pub(crate) async fn tell_own(
+        &self,
+        name: &str,
+        peer: &Peer,
+        mut has: Digests,
+    ) -> Result<Digests> {
+        let (own, revocations) = {
+            let record = &self.store.view().record;
+            let mut missing = record.revocations_since(has.revocations);
+            if missing.is_empty() && has.revocations != record.revocations_digest() {
+                missing.extend(record.revocations().cloned());
+            }
+            (record.own(name), missing)
+        };
+        // First, since a host with old notes or none would take guests, and revoked tokens for them.
+        for some in revocations.chunks(REVOCATIONS_AT_ONCE) {
+            has = self.offer(peer, some, Offer::default()).await?.digests;
+        }
         if own.label.digest == has.own {
             return Ok(has);
-        }
-        // One that has lost its notes would otherwise take guests, and revoked tokens for them.
-        if has.own == 0 {
-            let revocations: Vec<_> = self.store.view().record.revocations().cloned().collect();
-            for some in revocations.chunks(REVOCATIONS_AT_ONCE) {
-                self.offer(peer, some, Offer::default()).await?;
-            }
         }
         Ok(self.offer(peer, &[own], Offer::default()).await?.digests)
     }

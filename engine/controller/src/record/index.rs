@@ -131,6 +131,10 @@ impl Index {
         self.revocations.values()
     }
 
+    pub fn revocations_digest(&self) -> u64 {
+        self.revocations_digest
+    }
+
     /// The latest revocations, if they are all that a host with this digest lacks.
     pub fn revocations_since(&self, mut digest: u64) -> Vec<Arc<Item>> {
         let mut missing = Vec::new();

@@ -14,6 +14,7 @@ mod floor;
 mod index;
 mod names;
 mod restore;
+mod retirements;
 mod share;
 
 use std::fmt;
@@ -23,6 +24,7 @@ pub use index::Index;
 use index::Item;
 #[cfg(test)]
 pub use restore::restore;
+pub use retirements::Ranks;
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::{REVOKED, host_subject, rules_subject};
 

@@ -266,6 +266,7 @@ impl View {
             self.losses.count_guest(id, add);
             for name in &guest.recovering_on {
                 self.change_host(name, |host| {
+                    toggle(&mut host.recovering, id, add);
                     shift(&mut host.reserved_bytes, bytes, add);
                     shift(&mut host.reserved_vcpus, guest.facts.vcpus.into(), add);
                 });

@@ -30,6 +30,8 @@ pub struct HostEntry {
     /// Its starting and live guests, by memory.
     pub guests: BTreeSet<(u64, GuestId)>,
     pub lost: BTreeSet<GuestId>,
+    /// The lost guests for whose recovery it keeps room.
+    pub recovering: BTreeSet<GuestId>,
     /// Other hosts' guests that it says that it runs, with an alarm if those say so too.
     pub disputed: BTreeMap<GuestId, Option<String>>,
     pub starting: u32,

@@ -34,8 +34,8 @@ pub enum CaptureError {
     Machine(#[from] MachineError),
     #[error("the snapshot could not be written: {0}")]
     Disk(#[from] io::Error),
-    #[error("the guest's memory is damaged: its pages do not sum to its checksum, {0:016x}")]
-    Damaged(u64),
+    #[error("the guest's memory is damaged: its pages do not sum to its checksum, {checksum:016x}")]
+    Damaged { checksum: u64, found: Sums },
 }
 
 impl CaptureError {
@@ -56,7 +56,15 @@ pub struct Slot<'a> {
 impl<'a> Slot<'a> {
     pub fn begin(self, id: String) -> Draft<'a> {
         self.store.unfinished.lock().insert(id.clone());
-        Draft { slot: self, id, request_id: None, rescue: None, guard: None, writer: None }
+        Draft {
+            slot: self,
+            id,
+            request_id: None,
+            rescue: None,
+            guard: None,
+            damage: None,
+            writer: None,
+        }
     }
 }
 
@@ -68,6 +76,8 @@ pub struct Draft<'a> {
     pub rescue: Option<Rescue>,
     /// Kept until the file has its name, even if the draft is dropped, so that no discard comes first.
     pub guard: Option<Arc<OwnedMutexGuard<()>>>,
+    /// Wrong sums that are accepted, since an earlier capture found the same.
+    pub damage: Option<Sums>,
     writer: Option<JoinHandle<Result<Written, CaptureError>>>,
 }
 
@@ -144,6 +154,7 @@ impl Draft<'_> {
         let attempt = header.rescue.as_ref().map(|rescue| rescue.ticket.attempt);
         let name = FileName { id: self.id.clone(), attempt };
         let (disk, add_page) = (self.slot.store.disk.clone(), machine.page_summer());
+        let damage = self.damage;
         self.writer = Some(spawn(async move {
             let mut file = disk.create(&name.text()).await?;
             let (mut encoder, start) = Encoder::new(&header);
@@ -158,7 +169,9 @@ impl Draft<'_> {
                 file.append(chunk).await?;
             }
             let checksum = header.saved.checksum;
-            sums.formula_of(checksum).ok_or(CaptureError::Damaged(checksum))?;
+            if sums.formula_of(checksum).is_none() && damage != Some(sums) {
+                return Err(CaptureError::Damaged { checksum, found: sums });
+            }
             let end = encoder.finish();
             bytes += end.len();
             file.append(end).await?;
@@ -173,20 +186,21 @@ impl Draft<'_> {
     }
 
     /// Returns once the file is safe on disk.
-    pub async fn finish(mut self) -> Result<Snapshot> {
+    pub async fn finish(self) -> Result<Snapshot> {
+        self.commit().await.map_err(|error| Problem::new(Code::Failed, error))
+    }
+
+    pub(super) async fn commit(mut self) -> Result<Snapshot, CaptureError> {
         let store = self.slot.store;
-        let committed = async {
-            let Written { file, name, header, bytes } = self.written().await?;
-            let guard = self.guard.take();
-            let commit = spawn(async move { (file.commit().await, guard).0 });
-            if let Err(error) = commit.await.map_err(io::Error::from).flatten() {
-                // It may have its name already, and would be taken for durable.
-                let _ = store.remove(&name).await;
-                return Err(error.into());
-            }
-            Ok(store.describe(&name, &header, bytes))
-        };
-        committed.await.map_err(|error: CaptureError| Problem::new(Code::Failed, error))
+        let Written { file, name, header, bytes } = self.written().await?;
+        let guard = self.guard.take();
+        let commit = spawn(async move { (file.commit().await, guard).0 });
+        if let Err(error) = commit.await.map_err(io::Error::from).flatten() {
+            // It may have its name already, and would be taken for durable.
+            let _ = store.remove(&name).await;
+            return Err(error.into());
+        }
+        Ok(store.describe(&name, &header, bytes))
     }
 }
 

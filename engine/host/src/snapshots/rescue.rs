@@ -9,7 +9,7 @@ use stillpoint_machine::{Machine, MachineError};
 use stillpoint_runstate::{AttemptId, Refusal, Tenure, Ticket};
 use tracing::warn;
 
-use super::draft::unless_stalled;
+use super::draft::{CaptureError, unless_stalled};
 use super::{FileName, SnapshotStore};
 use crate::{Host, problem_of};
 
@@ -65,10 +65,22 @@ impl Host {
             store.remove(&earlier).await?;
         }
 
-        let mut draft = store.reserve()?.begin(file.id.clone());
-        (draft.rescue, draft.guard) = (Some(rescue), Some(alone.clone()));
-        draft.capture(machine, epoch).await.map_err(|error| error.into_problem(problem_of))?;
-        let snapshot = draft.finish().await?;
+        let write = async |damage| {
+            let mut draft = store.reserve()?.begin(file.id.clone());
+            (draft.rescue, draft.guard) = (Some(rescue.clone()), Some(alone.clone()));
+            draft.damage = damage;
+            Ok::<_, Problem>(match draft.capture(machine, epoch).await {
+                Ok(()) => draft.commit().await,
+                Err(error) => Err(error),
+            })
+        };
+        let mut written = write(None).await?;
+        // If a second reading agrees, the damage is in the guest, and the file loses nothing of it.
+        if let Err(error @ CaptureError::Damaged { found, .. }) = &written {
+            warn!(guest = machine.shape().name, %error, "saving a last copy as it is");
+            written = write(Some(*found)).await?;
+        }
+        let snapshot = written.map_err(|error| error.into_problem(problem_of))?;
         if let Err(error) = store.verify(&file.text()).await {
             store.remove(&file).await?;
             let detail = format!("{} did not read back as it was written: {error}", snapshot.path);

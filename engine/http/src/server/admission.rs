@@ -82,10 +82,13 @@ async fn screen_and_serve(
     };
     let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
-    if let Side::Controller(controller) = &api.side {
-        let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
-        let subject = percent_decode_str(subject).decode_utf8_lossy();
-        controller.tokens.check_token(&claims.id, concern(route, &subject), due.0).await?;
+    match &api.side {
+        Side::Controller(controller) => {
+            let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
+            let subject = percent_decode_str(subject).decode_utf8_lossy();
+            controller.tokens.check_token(&claims.id, concern(route, &subject), due.0).await?;
+        }
+        Side::Host(host) => host.check_token(&claims.id).await?,
     }
     parts.extensions.insert(claims);
     parts.extensions.insert(due);

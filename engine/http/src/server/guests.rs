@@ -67,7 +67,7 @@ async fn checksum(State(api): Shared, Name(guest): Name) -> Reply<Checksums> {
 /// Read what a guest has measured of itself
 #[utoipa::path(get, path = "/v1/guests/{guest}/meter", responses((status = OK, body = Object)))]
 async fn meter(State(api): Shared, Name(guest): Name) -> Reply<serde_json::Value> {
-    ask!(api, guest, GuestCall::Meter { restart: false }, GuestReply::Meter(meter) => meter)
+    ask!(api, guest, GuestCall::Meter { restart: None }, GuestReply::Meter(meter) => meter)
 }
 
 /// Read a guest's meter, and start it again
@@ -78,8 +78,8 @@ async fn restart_meter(
     Name(guest): Name,
     Body(once): Body<Once>,
 ) -> Reply<serde_json::Value> {
-    request_id(once.request_id)?;
-    ask!(api, guest, GuestCall::Meter { restart: true }, GuestReply::Meter(meter) => meter)
+    let restart = Some(request_id(once.request_id)?);
+    ask!(api, guest, GuestCall::Meter { restart }, GuestReply::Meter(meter) => meter)
 }
 
 /// Take a snapshot

@@ -61,6 +61,8 @@ pub struct ControllerSide {
 /// What a host's server needs beyond the host's guests.
 #[async_trait]
 pub trait HostSide: Send + Sync {
+    /// Refuses a token that is revoked, or may be.
+    async fn check_token(&self, id: &str) -> Result<()>;
     /// One of this host's own snapshots.
     async fn snapshot(&self, id: &str) -> Result<Snapshot>;
     async fn delete_snapshot(&self, id: &str) -> Result<()>;

@@ -70,6 +70,10 @@ impl GuestService for OneGuest {
 
 #[async_trait]
 impl HostSide for OneGuest {
+    async fn check_token(&self, _: &str) -> Result<()> {
+        Ok(())
+    }
+
     async fn snapshot(&self, _: &str) -> Result<Snapshot> {
         Err(Problem::new(Code::NotFound, "no such snapshot"))
     }

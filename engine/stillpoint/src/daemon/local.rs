@@ -19,6 +19,10 @@ fn context() -> Context {
 
 #[async_trait]
 impl HostSide for Local {
+    async fn check_token(&self, id: &str) -> Result<()> {
+        self.0.check_token(id).await
+    }
+
     async fn snapshot(&self, id: &str) -> Result<Snapshot> {
         self.0.snapshot(context(), id.into()).await
     }

@@ -133,7 +133,7 @@ impl Machine for MemoryMachine {
         Ok(Checksums { running: self.checksum(), memory: self.checksum() })
     }
 
-    async fn meter(&self, _: bool) -> Result<String> {
+    async fn meter(&self, _: Option<&str>) -> Result<String> {
         unsupported()
     }
 

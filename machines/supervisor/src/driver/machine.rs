@@ -161,8 +161,9 @@ impl Machine for ProcessMachine {
         ask!(self, Call::Checksums, Reply::Checksums)
     }
 
-    async fn meter(&self, restart: bool) -> Result<String> {
-        ask!(self, Call::Meter { restart }, Reply::Meter)
+    async fn meter(&self, restart: Option<&str>) -> Result<String> {
+        let request_id = restart.map(str::to_owned);
+        ask!(self, Call::Meter { restart: restart.is_some(), request_id }, Reply::Meter)
     }
 
     async fn take_dirty(&self) -> Result<Vec<PageNumber>> {

@@ -51,7 +51,7 @@ fn calls() -> Vec<Call> {
         order(Order::Begin(ticket())),
         Call::LimitDirtying(Some(300)),
         Call::SaveAhead { cursor: 1 },
-        Call::Meter { restart: true },
+        Call::Meter { restart: true, request_id: Some("m".into()) },
         order(Order::HoldForMigration(ATTEMPT)),
     ]
 }
@@ -115,7 +115,7 @@ proptest! {
         }
         destination.perform(order(Order::Activate(ATTEMPT))).unwrap();
         destination.upkeep();
-        destination.perform(Call::Meter { restart: true }).unwrap();
+        destination.perform(Call::Meter { restart: true, request_id: Some("m".into()) }).unwrap();
     }
 
     #[test]

@@ -154,7 +154,11 @@ impl Monitor {
                 Box::new(Status { state: authority.state().clone(), steps: guest.steps() })
             })),
             Call::History => Reply::History(control.with(|authority| authority.history())),
-            Call::Meter { restart } => Reply::Meter(self.meter(restart)),
+            Call::Meter { restart, request_id } => {
+                let earlier = request_id.as_ref().and_then(|id| self.guest.gauges.reading_for(id));
+                let meter = earlier.unwrap_or_else(|| self.meter(restart, request_id));
+                Reply::Meter(serde_json::to_string(&meter).expect("a meter is plain numbers"))
+            }
             Call::TakeDirty => Reply::Dirty(guest.gauges.copying(|| guest.memory.dirty.take())),
             Call::LimitDirtying(limit) => self.limit_dirtying(limit).map(|()| Reply::Done)?,
             Call::SaveAhead { cursor } => {
@@ -179,7 +183,7 @@ impl Monitor {
         })
     }
 
-    fn meter(&self, restart: bool) -> String {
+    fn meter(&self, restart: bool, request_id: Option<String>) -> Meter {
         let guest = &self.guest;
         let reboots = guest.control.with(|authority| authority.state().reboots);
         let counts =
@@ -190,9 +194,9 @@ impl Monitor {
             ..guest.gauges.read(counts, throttled_since)
         };
         if restart {
-            guest.gauges.restart(counts);
+            guest.gauges.restart(counts, request_id.map(|id| (id, meter.clone())));
         }
-        serde_json::to_string(&meter).expect("a meter is plain numbers")
+        meter
     }
 
     fn limit_dirtying(&mut self, limit: Option<u32>) -> Result<()> {

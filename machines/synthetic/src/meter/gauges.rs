@@ -1,5 +1,6 @@
 //! The clocks and counters that a guest's threads share, from which a [`Meter`] is read.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,6 +13,9 @@ use super::progress::Progress;
 use super::timeline::Timeline;
 use crate::clock::{process_cpu_ns, thread_cpu_ns};
 use crate::{boot_id, monotonic_ns};
+
+/// They travel in the final pause, so they are few.
+const REMEMBERED_RESTARTS: usize = 16;
 
 /// One moment on three clocks. The last two belong to the guest, and travel with it.
 #[derive(Clone, Copy)]
@@ -40,9 +44,11 @@ struct Origin {
 
 #[derive(Default)]
 pub struct Gauges {
-    /// Only the control thread takes these two locks.
+    /// Only the control thread takes these three locks.
     timeline: Mutex<Timeline>,
     origin: Mutex<Origin>,
+    /// The latest requests to restart, with their answers.
+    restarts: Mutex<VecDeque<(String, Meter)>>,
     /// What vCPUs need of the timeline. It is set before the gate opens.
     running_offset_ns: AtomicU64,
     stalled_ns: AtomicU64,
@@ -58,6 +64,8 @@ pub struct SavedGauges {
     boot_id: String,
     timeline: Timeline,
     origin: Origin,
+    #[serde(default)]
+    restarts: VecDeque<(String, Meter)>,
     progress: Progress,
     longest_throttle_ns: u64,
     copy_cpu_ns: u64,
@@ -133,7 +141,18 @@ impl Gauges {
         }
     }
 
-    pub fn restart(&self, counts: Counts) {
+    /// The answer to an earlier delivery of a request to restart.
+    pub fn reading_for(&self, request_id: &str) -> Option<Meter> {
+        let restarts = self.restarts.lock();
+        restarts.iter().find(|(id, _)| id == request_id).map(|(_, meter)| meter.clone())
+    }
+
+    pub fn restart(&self, counts: Counts, answered: Option<(String, Meter)>) {
+        let mut restarts = self.restarts.lock();
+        restarts.extend(answered);
+        if restarts.len() > REMEMBERED_RESTARTS {
+            restarts.pop_front();
+        }
         let mut timeline = self.timeline.lock();
         timeline.longest_stall_ns = 0;
         timeline.blackouts_ns.clear();
@@ -150,6 +169,7 @@ impl Gauges {
             boot_id: boot_id().into(),
             timeline: self.timeline.lock().clone(),
             origin: *self.origin.lock(),
+            restarts: self.restarts.lock().clone(),
             progress: self.progress.lock().clone(),
             longest_throttle_ns: self.longest_throttle_ns.load(Relaxed),
             copy_cpu_ns: self.copy_cpu_ns.load(Relaxed),
@@ -160,6 +180,7 @@ impl Gauges {
         saved.timeline.arrive(saved.boot_id == boot_id(), monotonic_ns());
         *self.timeline.lock() = saved.timeline;
         *self.origin.lock() = saved.origin;
+        *self.restarts.lock() = saved.restarts;
         *self.progress.lock() = saved.progress;
         self.longest_throttle_ns.store(saved.longest_throttle_ns, Relaxed);
         // Until now this process has done nothing but receive.

@@ -194,7 +194,8 @@ pub async fn holds(guest: &Guest) -> usize {
 }
 
 pub async fn meter(guest: &Guest, restart: bool) -> Meter {
-    serde_json::from_str(&guest.meter(restart).await.unwrap()).unwrap()
+    let request_id = restart.then(|| stillpoint_synthetic::monotonic_ns().to_string());
+    serde_json::from_str(&guest.meter(request_id.as_deref()).await.unwrap()).unwrap()
 }
 
 pub async fn read_pages(guest: &Guest) -> Vec<[u8; PAGE_BYTES]> {

@@ -230,7 +230,7 @@ impl Machine for Handle {
             .await
     }
 
-    async fn meter(&self, _restart: bool) -> Result<String> {
+    async fn meter(&self, _restart: Option<&str>) -> Result<String> {
         self.ask(|_| Ok("{}".into())).await
     }
 

@@ -1,0 +1,74 @@
+//! Keeps a ledger on an old disk from sending calls to a host that has been retired since.
+//!
+//! Calls on a guest do not wait for the gathering that would bring the retirement back. So meanwhile
+//! the host's carriers are asked directly, once for each host.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use stillpoint_api::{Problem, Result};
+use stillpoint_handoff::{GuestId, Incarnation};
+use stillpoint_protocol::Peer;
+use stillpoint_protocol::record::Offer;
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+
+use super::Subject;
+use super::index::DOMAIN;
+use crate::Controller;
+
+/// What a silent carrier may cost a pause.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+/// By host, the highest rank that its carriers have given it in one incarnation.
+#[derive(Default)]
+pub struct Ranks(Incarnation, BTreeMap<String, Arc<OnceCell<u64>>>);
+
+impl Controller {
+    pub(crate) async fn check_home_not_retired(&self, guest: GuestId) -> Result<()> {
+        let (host, known, carriers, rank) = {
+            let view = self.store.view();
+            let Some(guest) = view.guests.get(&guest).filter(|_| view.is_gathering()) else {
+                return Ok(());
+            };
+            let (host, subject) = (guest.host.clone(), Subject::Host(guest.host.clone()));
+            // Those that have answered have given back what they knew.
+            let carriers = view.record.carriers_of(&subject).map(|name| &view.hosts[name]);
+            let unheard = carriers.filter(|carrier| !carrier.audited);
+            let peers: Vec<_> = unheard.filter_map(|carrier| carrier.peer()).collect();
+            let mut ranks = self.ranks.lock();
+            if ranks.0 != view.incarnation {
+                *ranks = Ranks(view.incarnation, BTreeMap::new());
+            }
+            let rank = ranks.1.entry(host.clone()).or_default().clone();
+            (host, view.record.own(&guest.host).label.version.rank, peers, rank)
+        };
+        if *rank.get_or_init(|| self.rank_given_by(&carriers, &host, known)).await > known {
+            return Err(Problem::unsent(format!(
+                "the ledger has the guest on {host}, but has an old disk: {host} was retired since"
+            )));
+        }
+        Ok(())
+    }
+
+    /// The first above `known`, if there is one.
+    async fn rank_given_by(&self, carriers: &[Peer], host: &str, known: u64) -> u64 {
+        let subject = Subject::Host(host.into()).to_string();
+        let ask = async |peer| {
+            let offer = Offer { want: vec![subject.clone()], ..Offer::default() };
+            let held = timeout(PATIENCE, self.offer(peer, &[], offer)).await.ok()?.ok()?;
+            let entry = self.config.key.verify(DOMAIN, held.entries.first()?)?;
+            (entry.subject == subject).then_some(entry.version.rank)
+        };
+        let mut answers: FuturesUnordered<_> = carriers.iter().map(ask).collect();
+        while let Some(rank) = answers.next().await {
+            if let Some(higher) = rank.filter(|rank| *rank > known) {
+                return higher;
+            }
+        }
+        known
+    }
+}

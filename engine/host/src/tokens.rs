@@ -1,0 +1,75 @@
+//! Judges tokens, but not by a list of revocations that this daemon has cause to doubt.
+
+use std::time::Duration;
+
+use stillpoint_api::{Problem, Result, revoked_token};
+use tokio::time::timeout_at;
+
+use crate::Host;
+use crate::registry::Registry;
+
+/// How long a new daemon holds calls back for a controller's word. It leaves a pause time to act.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// Whether the revocations in the notes have been compared with a controller's. A daemon cannot
+/// tell an old disk from a good one, so each asks.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Comparison {
+    #[default]
+    Unasked,
+    /// No controller answers, or its ledger is still gathering.
+    Unanswered,
+    /// The controller's digest.
+    Differs(u64),
+    Agreed,
+}
+
+impl Registry {
+    /// Follows a heartbeat, with the controller's digest if it gave one.
+    pub fn hear_revocations(&mut self, host: &str, theirs: Option<u64>) {
+        if self.comparison != Comparison::Agreed {
+            self.comparison = theirs.map_or(Comparison::Unanswered, Comparison::Differs);
+            self.compare_revocations(host);
+        }
+    }
+
+    pub fn compare_revocations(&mut self, host: &str) {
+        if self.comparison == Comparison::Differs(self.notes.record.digests(host).revocations) {
+            (self.comparison, self.notes.lacks_revocations) = (Comparison::Agreed, false);
+        }
+    }
+}
+
+impl Host {
+    /// Refuses a token that is revoked, or may be. Only a new daemon waits, and only briefly.
+    pub async fn check_token(&self, id: &str) -> Result<()> {
+        let name = &self.config.name;
+        let has_no_list = |it: &Registry| it.notes.lacks_revocations || it.notes.is_blank(name);
+        let is_settled = |it: &Registry| {
+            !has_no_list(it) && matches!(it.comparison, Comparison::Unanswered | Comparison::Agreed)
+        };
+        let settled = self.until(|registry| is_settled(registry).then_some(()));
+        let _ = timeout_at(self.started + PATIENCE, settled).await;
+        let registry = self.registry.lock();
+        if registry.notes.is_revoked(id) {
+            return Err(revoked_token());
+        }
+        if has_no_list(&registry) {
+            return Err(Problem::unsent(format!(
+                "{name} has no list of revoked tokens, and no controller has given it one yet"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn note_pulse(&self, revocations: Option<u64>) {
+        let has_ended = self.update(|registry| {
+            let lacked = registry.notes.lacks_revocations;
+            registry.hear_revocations(&self.config.name, revocations);
+            lacked && !registry.notes.lacks_revocations
+        });
+        if has_ended {
+            self.notes_changed.notify_one();
+        }
+    }
+}
