@@ -240,6 +240,10 @@ impl Fleet {
                     if self.is_host(node) { &node.disk.troubles } else { &self.store.troubles };
                 let Troubles { slow, full, failing, damaging } = &**troubles;
                 count_during(dice.pick(&[slow, full, failing, damaging]), time).await;
+                // As an operator would, after a failed sync.
+                if kind == Kind::LedgerDisk && self.store.has_unseen_write() && dice.percent(50) {
+                    self.restart_control(node, None, dice.millis(500)).await;
+                }
             }
             Kind::KillController | Kind::LedgerForgets => {
                 let disk = (kind == Kind::LedgerForgets).then(|| self.old_disks().0);

@@ -55,6 +55,10 @@ impl Store {
         }
     }
 
+    pub fn has_unseen_write(&self) -> bool {
+        self.unseen.lock().is_some()
+    }
+
     pub fn roll_back(&self, old: Backup) {
         self.truth.ledger_forgets();
         self.memory.restore(old);
