@@ -31,6 +31,11 @@ states once the second waits until the guest has gone on, and words that nobody 
 | A sealed source of version 0.2 counts as `given`, and the deadline passes. | An unverified commit | A record of format 1 takes no outcome from that word. |
 | A ledger loses a clearance unnoticed and aborts. The source loses power, and the destination then runs. | `landed` said `lost`. | An attempt closes only on both hosts' words, or on proof that the destination never ran. |
 | A save is overtaken, the host says `kept`, and loses power before it removes the file. It then says `saved`. | The attempt never settled. | `saved` after another final mark counts as a host that has lost its marks. |
+| A destination says `no_trace` and restarts. A controller asks for its new boot and prepares that, and the ledger has lost the abort unnoticed. | `landed` said `saved` or `lost`, and an empty copy went uncounted. | Only the boot in the attempt's record is prepared. |
+
+The last was excused at first, since a new boot reaches the ledger some time after the daemon serves, and moves would abort meanwhile.
+But the question for the boot only had to come before the record, not after it. A client's move now asks first. A drain takes the
+ledger's boot, saves the round trip, and tries again in the rare case. This also replaces the first mend. The model passes without both excuses.
 
 Reading suggested the first, second, third and fifth before the model confirmed them. The first was confirmed
 in a model that lets any boot be prepared. Its mend is in the controller, and has no test of its own.
@@ -43,11 +48,6 @@ alone answers, so the fault would have come back. Trying again ends no copy eith
 - No prepare or send is served after its host has finished 1,024 later attempts. Without that, a source that
   had said `kept` and forgotten it could begin. The network begins no call after its budget.
 - `guest recover` runs only when every process is dead. An operator who retires a living host can break that.
-- `landed` may read `saved` or `lost` for a while in one case. A destination says `no_trace`, restarts, and is
-  prepared by a controller with a stale view, and the ledger has lost the abort unnoticed. The guest runs once, and
-  its `ran` corrects the landing. The same restart can leave an empty copy uncounted until its deadline.
-  Preparing only the boot in the attempt's record would close both. But a new boot reaches the ledger some time
-  after the daemon serves, and every move to that host would abort meanwhile.
 - For a process of version 0.2, `kept` is marked before the order. The model takes that mark as having gone on.
 
 ## Breaking the rules

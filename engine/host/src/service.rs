@@ -12,8 +12,8 @@ use stillpoint_handoff::{AttemptId, GuestId, Side};
 use stillpoint_protocol::record::{Holdings, Offer};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, HostService, Identity, Inventory, Mandate,
-    PeerService, Plan, Prepared, Recovery, Report, SnapshotBatch, SnapshotTaken, SnapshotTry,
-    Statement, Stream, Traces, serve_host, serve_peer,
+    PeerService, Plan, Recovery, Report, SnapshotBatch, SnapshotTaken, SnapshotTry, Statement,
+    Stream, Traces, serve_host, serve_peer,
 };
 use stillpoint_runstate::{Answer, Request};
 use tokio::time::Instant;
@@ -217,13 +217,11 @@ impl HostService for Host {
         self.snapshots.outdate(guest, below, None).await
     }
 
-    async fn prepare(
-        &self,
-        _: Context,
-        plan: Plan,
-        mandate: Mandate,
-        boot: u64,
-    ) -> Result<Prepared> {
+    async fn boot(&self, _: Context) -> Result<u64> {
+        Ok(self.boot)
+    }
+
+    async fn prepare(&self, _: Context, plan: Plan, mandate: Mandate, boot: u64) -> Result<()> {
         self.make_room(plan, mandate, boot).await
     }
 

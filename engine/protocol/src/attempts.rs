@@ -17,16 +17,6 @@ pub struct Mandate {
     pub peer: Peer,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Prepared {
-    Ready,
-    /// The call was meant for an earlier run of the daemon, and did nothing.
-    Restarted {
-        boot: u64,
-    },
-}
-
 /// A host's word, for the other host.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Statement {

@@ -17,7 +17,7 @@ mod snapshots;
 mod task;
 mod traffic;
 
-pub use attempts::{Mandate, Prepared, Report, Statement};
+pub use attempts::{Mandate, Report, Statement};
 pub use delivery::{COMMAND_BUDGET, Courier, Deliver};
 pub use entropy::Entropy;
 pub use machine::MachineFacts;

@@ -123,9 +123,11 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// The guest's saved copies of lower generations become ordinary snapshots.
     fn outdate_rescues(guest: GuestId, below: u64) -> ();
 
-    /// Makes the destination's empty copy. Sent once, after the attempt is recorded; on any
-    /// failure the attempt is aborted. `boot` names the run of the daemon that it is meant for.
-    fn prepare(plan: Plan, mandate: Mandate, boot: u64) -> Prepared;
+    /// Names this run of the daemon.
+    fn boot() -> u64;
+    /// Makes the destination's empty copy, after the attempt is recorded; on any failure the attempt
+    /// is aborted. Only the run of the daemon that the record names takes it.
+    fn prepare(plan: Plan, mandate: Mandate, boot: u64) -> ();
     /// Starts the source's copy, and returns at once. Sent once, after `prepare` has succeeded; on
     /// any failure the attempt is aborted.
     fn send(plan: Plan, mandate: Mandate) -> ();

@@ -144,7 +144,11 @@ impl HostService for LightHost {
         }
     }
 
-    async fn prepare(&self, _: Context, plan: Plan, mandate: Mandate, _: u64) -> Result<Prepared> {
+    async fn boot(&self, _: Context) -> Result<u64> {
+        Ok(BOOT)
+    }
+
+    async fn prepare(&self, _: Context, plan: Plan, mandate: Mandate, _: u64) -> Result<()> {
         let Attempt { guest, ticket } = plan.attempt.clone();
         let mut state = self.state.lock();
         if state.record.is_cordoned(&self.name) != Some(false)
@@ -158,7 +162,7 @@ impl HostService for LightHost {
         let copy =
             CopyReport { guest, generation: ticket.generation + 1, role: Role::Incoming(ticket) };
         state.copies.insert(copy.guest.id, copy);
-        Ok(Prepared::Ready)
+        Ok(())
     }
 
     async fn send(&self, _: Context, plan: Plan, mandate: Mandate) -> Result<()> {

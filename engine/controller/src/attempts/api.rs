@@ -9,6 +9,7 @@ use stillpoint_api::{
     word,
 };
 use stillpoint_handoff::{AttemptId, GuestId, Landing, Side, Verdict};
+use stillpoint_runstate::moves_of;
 use tokio::time::{Instant, sleep};
 
 use super::rules::{Move, check_times, is_movable};
@@ -48,6 +49,31 @@ const STATES: [&str; 8] = [
     "committed",
     "aborted",
 ];
+
+/// What one call has learnt of destinations.
+struct Search<'a> {
+    refusals: &'a [(AttemptId, String)],
+    /// The same for each try, so that it comes back to the host that it has asked.
+    dice: u64,
+    /// Hosts, and the runs of their daemons. A move to one that has just restarted must not abort.
+    asked: Vec<(String, Option<u64>)>,
+}
+
+enum Recorded {
+    As(AttemptId),
+    NotBeforeAsking(String),
+}
+
+/// Whether the guest has gone on from an attempt that an old ledger took for its end.
+fn has_turned_up(view: &View, record: &AttemptRecord) -> bool {
+    let recoveries = |generation| generation - moves_of(generation);
+    let began_at = record.ticket().generation;
+    view.guests.get(&record.attempt.guest.id).is_some_and(|guest| {
+        guest.life == Life::Live
+            && guest.generation > began_at
+            && recoveries(guest.generation) == recoveries(began_at)
+    })
+}
 
 /// Whether nothing more can be expected soon: each host has finished its part, or is silent and
 /// does not hold the guest.
@@ -110,6 +136,7 @@ pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
         landed: decision.landed().and_then(|landing| match landing {
             Landing::Source => Some(Landed::Source),
             Landing::Destination => Some(Landed::Destination),
+            Landing::Saved | Landing::Lost if has_turned_up(view, record) => None,
             Landing::Saved => Some(Landed::Saved),
             Landing::Lost => Some(Landed::Lost),
             Landing::Unknown => None,
@@ -153,13 +180,18 @@ impl Controller {
         // A repeat then finds the last try by its id.
         fresh.value = refusals.last().map_or(fresh.value, |(last, _)| last.0.saturating_add(1));
         let began = Instant::now();
+        let mut search = Search { refusals, dice: self.entropy.draw(), asked: Vec::new() };
         loop {
             let record = |edit: &mut Edit| {
                 let may_wait = Instant::now() < began + OUTCOME_PATIENCE;
-                self.record_order(edit, order, fresh, refusals, may_wait)
+                self.record_order(edit, order, fresh, &search, may_wait)
             };
             match self.transact_for_client(record).await {
-                Ok(id) => return Ok((id, id == AttemptId(fresh.value))),
+                Ok(Recorded::As(id)) => return Ok((id, id == AttemptId(fresh.value))),
+                Ok(Recorded::NotBeforeAsking(host)) => {
+                    let boot = self.ask_boot(&host).await;
+                    search.asked.push((host, boot));
+                }
                 // The caller may have seen the last verdict before the hosts have acted on it.
                 Err(problem)
                     if problem.code == Code::SwitchingOver && Instant::now() < began + SETTLING =>
@@ -189,10 +221,10 @@ impl Controller {
         edit: &mut Edit,
         order: &NewMigration,
         fresh: FreshId,
-        refusals: &[(AttemptId, String)],
+        search: &Search,
         may_wait: bool,
-    ) -> Result<AttemptId> {
-        let view = edit.view;
+    ) -> Result<Recorded> {
+        let (view, refusals) = (edit.view, search.refusals);
         let is_replaced = |id: &AttemptId, record: &AttemptRecord| {
             !record.is_answer && refusals.last().is_some_and(|(refused, _)| refused == id)
         };
@@ -210,7 +242,7 @@ impl Controller {
                 let answer = AttemptRecord { is_answer: true, ..first.record.clone() };
                 edit.put(Key::Attempt(*id), &answer);
             }
-            return Ok(*id);
+            return Ok(Recorded::As(*id));
         }
         let guest = self.guest_named(view, &order.guest)?;
         let (name, bytes, from) =
@@ -258,7 +290,7 @@ impl Controller {
         let has_refused = |name: &str| refusals.iter().any(|(_, host)| host == name);
         let to = match &order.to {
             Some(to) => check_takes(self.host_named(view, to)?, &demand)?,
-            None => match Wish::of(&demand, self.entropy.draw())
+            None => match Wish::of(&demand, search.dice)
                 .shunning(&has_refused)
                 .leaving(from, limits.per_destination)
                 .place(view)
@@ -281,11 +313,16 @@ impl Controller {
                 return Err(at_limit(&host.name));
             }
         }
+        let asked = search.asked.iter().find(|(host, _)| *host == to.name);
+        if asked.is_none() && search.asked.len() < MAX_HOSTS {
+            return Ok(Recorded::NotBeforeAsking(to.name.clone()));
+        }
         let seat = edit.free_seat(Pool::Fleet, limits.fleet, self.entropy.draw());
         let step = Move {
             id: AttemptId(fresh.value),
             guest,
             to,
+            boot: asked.and_then(|(_, boot)| *boot),
             drain: None,
             deadline: order.deadline.map(|span| span.0),
             max_blackout: order.max_blackout.map(|span| span.0),
@@ -294,7 +331,7 @@ impl Controller {
         };
         fresh.guard(edit);
         self.record_move(edit, step);
-        Ok(AttemptId(fresh.value))
+        Ok(Recorded::As(AttemptId(fresh.value)))
     }
 
     fn find<T>(

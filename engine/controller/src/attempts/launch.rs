@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem};
+use stillpoint_api::{Code, Result};
 use stillpoint_handoff::Side;
-use stillpoint_protocol::{Mandate, Peer, Plan, Prepared, spawn};
+use stillpoint_protocol::{Mandate, Peer, Plan, spawn};
 use tokio::time::Instant;
 
 use super::TICKETS;
@@ -19,10 +19,31 @@ const AT_ONCE: Duration = Duration::from_millis(500);
 
 const SEND_BUDGET: Duration = Duration::from_secs(10);
 
-/// Daemons draw theirs from 64 random bits.
-const NO_BOOT: u64 = 0;
+const BOOT_BUDGET: Duration = Duration::from_millis(500);
+
+/// A connection from before a host's reboot is found dead only by using it.
+async fn on_a_live_connection<T, F>(call: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let began = Instant::now();
+    match call().await {
+        Err(problem) if problem.code == Code::Unreachable && began.elapsed() < AT_ONCE => {
+            call().await
+        }
+        answer => answer,
+    }
+}
 
 impl Controller {
+    /// The run of a host's daemon, which the ledger hears of only some time after it serves.
+    pub(super) async fn ask_boot(&self, host: &str) -> Option<u64> {
+        let peer = self.store.view().hosts.get(host)?.peer()?;
+        on_a_live_connection(|| async { self.host_client(&peer, BOOT_BUDGET).boot().await })
+            .await
+            .ok()
+    }
+
     /// Tells both hosts, once. The watch shows a recording exactly once, even if the reply to the
     /// transaction was lost, so that is where this is called from.
     pub(crate) fn launch(&self, view: &View, record: &Stored<AttemptRecord>) {
@@ -44,9 +65,10 @@ impl Controller {
             shares_link: terms.shares_link,
         };
         let (controller, id) = (self.shared(), record.ticket().attempt);
+        let boot = terms.destination_boot;
         self.launching.lock().insert(id);
         spawn(async move {
-            if let Err(grounds) = controller.start_copy(plan, from, to, deadline).await {
+            if let Err(grounds) = controller.start_copy(plan, from, to, boot, deadline).await {
                 // Ends with the attempt, which its deadline decides at the latest.
                 while controller.call_off(id, &grounds).await.is_err() {
                     tokio::time::sleep(RETRY_AFTER).await;
@@ -62,8 +84,9 @@ impl Controller {
         plan: Plan,
         from: Peer,
         to: Peer,
+        boot: u64,
         deadline: Instant,
-    ) -> Result<(), Grounds> {
+    ) -> std::result::Result<(), Grounds> {
         let ticket = &plan.attempt.ticket;
         let plan_now = || {
             let view = self.store.view();
@@ -76,33 +99,13 @@ impl Controller {
         let signed = self.config.key.sign(TICKETS, &plan.attempt);
         let mandate = |peer: &Peer| Mandate { signed: signed.clone(), peer: peer.clone() };
         let budget = crate::guests::time_to_fill(plan.attempt.guest.memory_bytes);
-        let prepare = async |boot| match plan_now() {
-            Some(now) => self.host_client(&to, budget).prepare(now, mandate(&from), boot).await,
-            None => Ok(Prepared::Ready),
+        let prepare = || async {
+            let Some(now) = plan_now() else { return Ok(()) };
+            self.host_client(&to, budget).prepare(now, mandate(&from), boot).await
         };
-        let began = Instant::now();
-        // The first call only learns the daemon's boot. If it could make a copy, it might do so, be
-        // served again after a reboot, and so bring on a second copy.
-        let asked = match prepare(NO_BOOT).await {
-            // A connection from before the host's reboot is found dead only by using it.
-            Err(problem) if problem.code == Code::Unreachable && began.elapsed() < AT_ONCE => {
-                prepare(NO_BOOT).await
-            }
-            asked => asked,
-        };
-        let prepared = match asked {
-            Ok(Prepared::Restarted { boot }) => prepare(boot).await,
-            prepared => prepared,
-        };
-        let restarted = || Problem::unreachable("its daemon has just restarted");
-        prepared
-            .and_then(|it| (it == Prepared::Ready).then_some(()).ok_or_else(restarted))
-            .map_err(|problem| {
-                (
-                    format!("{} could not take the guest: {problem}", ticket.to),
-                    Some(Side::Destination),
-                )
-            })?;
+        on_a_live_connection(prepare).await.map_err(|problem| {
+            (format!("{} could not take the guest: {problem}", ticket.to), Some(Side::Destination))
+        })?;
         let Some(now) = plan_now() else { return Ok(()) };
         self.host_client(&from, SEND_BUDGET).send(now, mandate(&to)).await.map_err(|problem| {
             self.suspect(&ticket.from);

@@ -21,6 +21,8 @@ pub struct Move<'a> {
     pub id: AttemptId,
     pub guest: &'a GuestRecord,
     pub to: &'a HostEntry,
+    /// The run of its daemon, if that was asked. No other is ever prepared.
+    pub boot: Option<u64>,
     pub drain: Option<DrainId>,
     pub deadline: Option<Duration>,
     pub max_blackout: Option<Duration>,
@@ -92,7 +94,7 @@ pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) {
         shares_link: step.shares_link,
         starter,
         source_boot: edit.view.hosts[from].boot().unwrap_or(0),
-        destination_boot: step.to.boot().unwrap_or(0),
+        destination_boot: step.boot.or(step.to.boot()).unwrap_or(0),
     };
     let record = AttemptRecord {
         decision: Decision::pending(edit.view.incarnation),

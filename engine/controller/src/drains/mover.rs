@@ -313,6 +313,7 @@ impl Mover {
             id: AttemptId(controller.entropy.draw()),
             guest: &view.guests[&guest],
             to: &view.hosts[&to],
+            boot: None,
             drain: Some(drain),
             deadline: order.deadline,
             max_blackout: order.max_blackout,

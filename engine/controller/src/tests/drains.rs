@@ -376,6 +376,7 @@ fn a_move_counts_against_its_drains_limit_until_it_has_an_outcome() {
             id,
             guest: &edit.view.guests[&guest],
             to: &edit.view.hosts["x"],
+            boot: None,
             drain: Some(drain),
             deadline: None,
             max_blackout: None,

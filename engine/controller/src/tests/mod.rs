@@ -108,6 +108,7 @@ impl Fleet {
                 id,
                 guest,
                 to: &view.hosts[to],
+                boot: None,
                 drain: view.hosts[&guest.host].drain(),
                 deadline: None,
                 max_blackout: None,

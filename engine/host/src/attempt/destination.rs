@@ -8,9 +8,7 @@ use stillpoint_api::{Code, Problem, Result, checksum_text};
 use stillpoint_handoff::part::Condition;
 use stillpoint_handoff::{Mark, Side, Word};
 use stillpoint_machine::{MachineError, Origin};
-use stillpoint_protocol::{
-    CopyReport, Identity, Mandate, PeerClient, Plan, Prepared, Role, Stream, spawn,
-};
+use stillpoint_protocol::{CopyReport, Identity, Mandate, PeerClient, Plan, Role, Stream, spawn};
 use stillpoint_runstate::Tenure;
 use stillpoint_transfer::{Inbound, read_greeting};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -31,16 +29,11 @@ const VERIFY_WITHIN: Duration = Duration::from_secs(2);
 const GREET_EVERY: Duration = Duration::from_secs(20);
 
 impl Host {
-    pub(crate) async fn make_room(
-        &self,
-        plan: Plan,
-        mandate: Mandate,
-        boot: u64,
-    ) -> Result<Prepared> {
-        // One attempt never gets two copies, or the second's word could pass for the first's. This
-        // daemon remembers its own, and may have lost the marks of an earlier one.
+    pub(crate) async fn make_room(&self, plan: Plan, mandate: Mandate, boot: u64) -> Result<()> {
+        // An earlier daemon may have had a copy, or said that it had none, and its word could pass
+        // for this one's.
         if boot != self.boot {
-            return Ok(Prepared::Restarted { boot: self.boot });
+            return Err(Problem::new(Code::TooLate, "its daemon has just restarted"));
         }
         let deadline = Instant::now() + plan.time_left + DEADLINE_GRACE;
         let ticket = &plan.attempt.ticket;
@@ -58,7 +51,7 @@ impl Host {
                 .then(|| registry.attempts.parts.get(&ticket.attempt).is_some_and(is_empty))
         };
         if self.until(is_repeat).await {
-            return Ok(Prepared::Ready);
+            return Ok(());
         }
         self.update(|registry| {
             if registry.attempts.has_seen(ticket.attempt) || is_launching(registry) {
@@ -83,7 +76,7 @@ impl Host {
         };
         let host = self.shared();
         spawn(async move { host.play(&part, host.receive(&part, deadline)).await });
-        Ok(Prepared::Ready)
+        Ok(())
     }
 
     /// Takes pages only for a prepared attempt, and only from its source.

@@ -200,7 +200,7 @@ impl World {
         role.went_on |= mark == Mark::Kept;
         let is_sure = (seat.1, mark) == (Side::Destination, Mark::NoTrace) && !role.is_forgotten;
         let (boot, attempt) = (self.hosts[self.host_of(seat)].boot, &mut self.attempts[seat.0]);
-        let is_recorded_boot = boot == attempt.boot && !attempt.facts.learnt_boot_late;
+        let is_recorded_boot = boot == attempt.boot;
         attempt.has_said_never_began |= is_sure && is_recorded_boot && attempt.decision.is_some();
         word
     }

@@ -39,16 +39,6 @@ impl World {
         Some(())
     }
 
-    /// It asks once, before it prepares, and perhaps on a stale view.
-    pub fn learn_boot(&mut self, attempt: usize) -> Option<()> {
-        let attempt = &mut self.attempts[attempt];
-        let boot = self.hosts[attempt.hosts[1]].boot;
-        let is_first = !attempt.is_prepared && !attempt.facts.learnt_boot_late;
-        (is_first && !attempt.facts.is_released && boot != attempt.boot).then_some(())?;
-        (attempt.boot, attempt.facts.learnt_boot_late) = (boot, true);
-        Some(())
-    }
-
     pub fn ask_for_clearance(&mut self, seat: Seat) -> Option<()> {
         let current = self.current();
         let is_cleared = self.attempts[seat.0].decision.as_mut().is_none_or(|it| it.clear(current));

@@ -43,7 +43,6 @@ pub struct Bounds {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Record { to: usize },
-    LearnBoot(usize),
     Start(Seat),
     Work(Seat),
     ReadInbox(usize),
@@ -80,7 +79,6 @@ impl World {
     fn apply(&mut self, action: Action, has_ledger: bool) -> Option<()> {
         match action {
             Action::Record { to } => self.record(to, has_ledger)?,
-            Action::LearnBoot(attempt) => self.learn_boot(attempt)?,
             Action::Start(seat) => self.start(seat)?,
             Action::Work(seat) => self.work(seat)?,
             Action::ReadInbox(process) => self.read_inbox(process, false)?,
@@ -212,7 +210,7 @@ impl Model for Bounds {
         let mut faults = Vec::new();
         for seat in world.seats() {
             let (role, host) = (world.role(seat), world.host_of(seat));
-            actions.extend([LearnBoot(seat.0), Start(seat), Ask(seat)]);
+            actions.extend([Start(seat), Ask(seat)]);
             if role.part.is_some() {
                 actions.extend([Work(seat), TimeOut(seat)]);
                 actions.extend(world.role(seat.other()).said.iter().map(|word| Hear(seat, word)));

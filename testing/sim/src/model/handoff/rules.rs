@@ -102,9 +102,6 @@ impl World {
         };
         // An operator who retires a living host has told the ledger that its guests are gone.
         let is_gone = self.has_retired(attempt) || !runs(0) && !runs(1);
-        // A destination said that it had no trace, restarted, and was given a copy all the same,
-        // which a ledger that had lost the abort then cleared. Its `Ran` corrects the landing.
-        let is_gone = is_gone || attempt.facts.learnt_boot_late && self.lost_writes_unnoticed;
         match decision.landed() {
             Some(Landing::Destination) => destination.went_on,
             Some(Landing::Source) => source.went_on && !destination.went_on,
@@ -132,8 +129,6 @@ impl World {
         let mut images = here.flat_map(|process| process.image);
         attempt.decision.as_ref().is_none_or(|decision| !decision.has_finished(seat.1))
             || self.has_retired(attempt)
-            // A restart lifts the bar. The empty copy then ends at its deadline.
-            || attempt.facts.learnt_boot_late
             || !images.any(|image| {
                 let tenure = &image.authority.state().tenure;
                 tenure.ticket() == Some(&ticket) && !tenure.has_right()

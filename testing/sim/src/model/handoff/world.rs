@@ -157,8 +157,6 @@ pub struct Facts {
     pub was_ready: bool,
     pub was_saved: bool,
     pub was_revived: bool,
-    /// The destination's daemon restarted before the controller asked for its boot.
-    pub learnt_boot_late: bool,
     /// The outcome was given at the deadline, on one host's word.
     pub has_expired: bool,
     /// It began under the released build.

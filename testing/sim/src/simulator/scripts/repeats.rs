@@ -2,7 +2,7 @@
 
 use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_protocol::{
-    Attempt, GuestFacts, HostClient, Identity, Mandate, Peer, Plan, Prepared, SigningKey,
+    Attempt, GuestFacts, HostClient, Identity, Mandate, Peer, Plan, SigningKey,
 };
 
 use super::*;
@@ -38,13 +38,12 @@ impl Scene {
         }
     }
 
-    async fn prepare(&self, plan: Plan) -> Result<Prepared> {
-        let prepare = |boot| {
-            let (plan, mandate) = (plan.clone(), mandate(&plan, A));
-            self.as_controller(B, async move |host| host.prepare(plan, mandate, boot).await)
-        };
-        let Prepared::Restarted { boot } = prepare(0).await? else { panic!("any boot will do") };
-        prepare(boot).await
+    async fn prepare(&self, plan: Plan) -> Result<()> {
+        let mandate = mandate(&plan, A);
+        self.as_controller(B, async move |host| {
+            host.prepare(plan, mandate, host.boot().await?).await
+        })
+        .await
     }
 }
 
@@ -75,6 +74,22 @@ fn a_late_prepare_does_not_replace_a_copy_that_may_have_run() {
         let refusal = scene.prepare(plan).await;
         assert_eq!(refusal.unwrap_err().code, Code::TooLate);
         drop(reached);
+    });
+}
+
+#[test]
+fn a_move_that_was_recorded_for_an_earlier_daemon_makes_no_copy() {
+    play(|scene| async move {
+        let boot = scene.as_controller(B, async |host| host.boot().await).await.unwrap();
+        scene.fault(Kind::KillHost, B, ms(10)).await.await.unwrap();
+        sleep(ms(1000)).await;
+        let plan = scene.plan(AttemptId(1));
+        let mandate = mandate(&plan, A);
+        let late =
+            scene.as_controller(B, async move |host| host.prepare(plan, mandate, boot).await);
+        assert_eq!(late.await.unwrap_err().code, Code::TooLate);
+        let id = scene.start(move_to(B)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
     });
 }
 
