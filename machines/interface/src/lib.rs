@@ -1,8 +1,8 @@
 //! The interface between the migration engine and a guest.
 //!
-//! It asks only for what a real hypervisor has: run-state commands, 4 KiB pages, a dirty log, a
-//! per-vCPU dirty limit, opaque vCPU state and a running checksum. The engine never learns what a
-//! guest does.
+//! Every [`Machine`] has run control and opaque state. It moves its [`Memory`] either as pages,
+//! which the engine chooses, or as a stream, which the engine only carries. The engine never learns
+//! what a guest does.
 //!
 //! No call has a time limit of its own unless it takes a `budget`. Dropping its future stops the
 //! wait, but the guest may still act on it. Calls take effect in the order in which they were
@@ -11,6 +11,7 @@
 pub mod checksum;
 pub mod encoding;
 mod marks;
+mod memory;
 pub mod snapshot;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 pub use marks::StoredMark;
+pub use memory::{Flow, LANE_PAGES, Lane, Memory, Pages, Pipe, Purpose, Streaming};
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::{GuestId, Mark};
 use stillpoint_runstate::{
@@ -25,9 +27,6 @@ use stillpoint_runstate::{
 };
 
 pub const PAGE_BYTES: usize = 4096;
-
-/// The most pages in one read or write of a [`Lane`].
-pub const LANE_PAGES: usize = 256;
 
 /// A guest ends the engine's holds and dirty limit when it has not heard from the engine for this
 /// long. A [`Machine`] keeps them alive for as long as its runtime does.
@@ -44,6 +43,9 @@ pub struct Shape {
     pub vcpus: u16,
     /// A multiple of [`PAGE_BYTES`].
     pub memory_bytes: u64,
+    /// Describes a real machine, and is opaque to the engine. None is the stand-in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machine: Option<String>,
 }
 
 impl Shape {
@@ -78,7 +80,7 @@ pub enum Start {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub state: State,
-    /// A count for each vCPU, never reset.
+    /// A count for each vCPU, never reset. Empty if the machine keeps none.
     pub steps: Vec<u64>,
 }
 
@@ -88,7 +90,7 @@ pub struct Saved {
     /// Opaque to the engine.
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
-    /// The running checksum of memory.
+    /// The running checksum of memory, or else what the machine compares in its place.
     pub checksum: u64,
 }
 
@@ -103,7 +105,7 @@ pub struct SavedAhead {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Checksums {
-    /// Kept by the writers.
+    /// Kept by the writers. A machine that keeps none repeats `memory`.
     pub running: u64,
     /// Recomputed from every page.
     pub memory: u64,
@@ -206,16 +208,7 @@ pub trait Machine: Send + Sync {
     /// a request to begin a new period afterwards. Its repeat gets the same reading, and begins none.
     async fn meter(&self, restart: Option<&str>) -> Result<String>;
 
-    /// The pages written since the last call, ascending, which it clears in the log. Its cost
-    /// follows their number and not the size of memory.
-    async fn take_dirty(&self) -> Result<Vec<PageNumber>>;
-
-    /// Lets each vCPU turn at most so many clean pages dirty in a second. `None` lifts the limit, as
-    /// does the end of the attempt.
-    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()>;
-
-    /// Opens a path for pages. Lanes work in parallel, and never delay a command.
-    async fn open_lane(&self) -> Result<Box<dyn Lane>>;
+    fn memory(&self) -> Memory<'_>;
 
     /// State that only grows, from `cursor` on. Start at 0.
     async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead>;
@@ -233,29 +226,9 @@ pub trait Machine: Send + Sync {
     /// The vCPU state of a held or sealed guest, for a snapshot.
     async fn save_vcpus(&self) -> Result<Saved>;
 
-    /// Adds a page, as a lane gave it, to what [`Saved::checksum`] is compared with.
-    fn page_summer(&self) -> fn(&mut checksum::Sums, PageNumber, &[u8; PAGE_BYTES]) {
-        checksum::Sums::add_page
-    }
-
     /// Ends the process, even a frozen one, and returns when it is gone.
     async fn destroy(&self);
 
     /// Returns when the process is gone, for whatever reason.
     async fn gone(&self);
-}
-
-/// Moves pages between guest memory and a buffer of [`LANE_PAGES`] pages. After an error or a
-/// dropped call, open another.
-#[async_trait]
-pub trait Lane: Send {
-    /// Copies `pages` as they are now. Those that are all zero are left out of the buffer, in which
-    /// the others follow each other in order. Returns whether each page was zero.
-    async fn read(&mut self, pages: &[PageNumber]) -> Result<Vec<bool>>;
-
-    /// Stores the buffer's first pages at `pages` and clears `zeroed`, in an incoming copy only.
-    /// Two lanes must not write one page at the same time.
-    async fn write(&mut self, pages: &[PageNumber], zeroed: &[PageNumber]) -> Result<()>;
-
-    fn buffer(&mut self) -> &mut [u8];
 }

@@ -21,8 +21,8 @@ pub struct Badge {
 
 impl Badge {
     /// The arguments that follow [`SUBCOMMAND`].
-    pub fn to_args(&self) -> [String; 7] {
-        [
+    pub fn to_args(&self) -> Vec<String> {
+        let always = [
             self.cluster.clone(),
             self.host.clone(),
             self.shape.name.clone(),
@@ -30,11 +30,19 @@ impl Badge {
             self.shape.vcpus.to_string(),
             self.shape.memory_bytes.to_string(),
             self.socket.to_string(),
-        ]
+        ];
+        always.into_iter().chain(self.shape.machine.clone()).collect()
     }
 
     pub fn from_args(args: &[impl AsRef<str>]) -> Option<Self> {
-        let [cluster, host, name, id, vcpus, memory_bytes, socket] = args else { return None };
+        let [cluster, host, name, id, vcpus, memory_bytes, socket, rest @ ..] = args else {
+            return None;
+        };
+        let machine = match rest {
+            [] => None,
+            [machine] => Some(machine.as_ref().into()),
+            _ => return None,
+        };
         Some(Self {
             cluster: cluster.as_ref().into(),
             host: host.as_ref().into(),
@@ -43,6 +51,7 @@ impl Badge {
                 name: name.as_ref().into(),
                 vcpus: vcpus.as_ref().parse().ok()?,
                 memory_bytes: memory_bytes.as_ref().parse().ok()?,
+                machine,
             },
             socket: socket.as_ref().parse().ok()?,
         })

@@ -1,7 +1,8 @@
 //! Runs each guest as a process, and drives it over a unix socket.
 //!
 //! [`protocol`] and [`frame`] are what both sides speak. [`ProcessHypervisor`] is the daemon's
-//! side, and implements the `machine` interface.
+//! side, and implements the `machine` interface. [`server`] is the guest's side, into which each
+//! machine plugs.
 
 mod badge;
 #[cfg(feature = "driver")]
@@ -12,6 +13,7 @@ pub mod protocol;
 #[cfg(feature = "driver")]
 mod runtime_folder;
 mod scan;
+pub mod server;
 pub mod v1;
 
 pub use badge::{Badge, SUBCOMMAND};

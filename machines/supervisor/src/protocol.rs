@@ -26,7 +26,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use stillpoint_machine::encoding;
 use stillpoint_machine::{
-    Checksums, LANE_PAGES, MachineError, Origin, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status,
+    Checksums, Flow, LANE_PAGES, MachineError, Origin, PAGE_BYTES, PageNumber, Purpose, Saved,
+    SavedAhead, Status,
 };
 use stillpoint_runstate::{Answer, AttemptId, Epoch, Event, Order, Request};
 
@@ -98,6 +99,8 @@ pub enum Call {
     Launch {
         origin: Origin,
         witness_dir: Option<PathBuf>,
+        #[serde(default)]
+        settings: Option<String>,
     },
     /// Keeps the engine's holds and dirty limit alive, as any call does.
     Ping,
@@ -137,6 +140,11 @@ pub enum Call {
         path: PathBuf,
     },
     SaveVcpus,
+    /// Comes with a socket for the stream, as does the next.
+    OpenOutlet(Purpose),
+    OpenInlet,
+    Flow,
+    SlowDown(u8),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -151,6 +159,7 @@ pub enum Reply {
     SavedAhead(SavedAhead),
     Saved(Saved),
     Arrived(u64),
+    Flow(Flow),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,5 @@
 //! One copy of a guest: what its threads share, and how it comes to be.
 
-use std::io;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,15 +8,15 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Mutex, RwLock};
 use stillpoint_api::{MEMORY_BYTES, VCPUS};
 use stillpoint_machine::checksum::Formula;
-use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Result, Shape, Start};
+use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Result, Shape};
 use stillpoint_priority::Role;
-use stillpoint_runstate::{Authority, Command, Epoch, Request, RunControl};
+use stillpoint_runstate::{Authority, RunControl};
 use stillpoint_supervisor::Badge;
+pub use stillpoint_supervisor::server::cannot;
+use stillpoint_supervisor::server::{Doorbell, Expendable, first_authority};
 
-use crate::control::Doorbell;
 use crate::memory::Memory;
 use crate::meter::Gauges;
-use crate::oom::Expendable;
 use crate::snapshot;
 use crate::threads;
 use crate::vcpu::{self, AtomicOption, Vcpu};
@@ -65,16 +64,13 @@ impl Intake {
     }
 }
 
-pub fn cannot(action: &str) -> impl Fn(io::Error) -> MachineError {
-    move |cause| MachineError::Failed(format!("the guest process cannot {action}: {cause}"))
-}
-
 impl Guest {
     /// Fills a new guest's memory. It has no threads yet.
     pub fn new(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Self> {
         let shape = badge.shape.clone();
         check_shape(&shape)?;
-        let expendable = Expendable::new().map_err(cannot("set its oom_score_adj"))?;
+        let expendable =
+            Expendable::new(std::process::id()).map_err(cannot("set its oom_score_adj"))?;
         let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
         let mut steps = vec![0; shape.vcpus.into()];
         let (authority, program) = match origin {
@@ -166,15 +162,4 @@ fn check_shape(Shape { vcpus, memory_bytes, .. }: &Shape) -> Result<()> {
     Err(MachineError::Invalid(format!(
         "a guest has 2 to 64 vCPUs and 1MiB to 1TiB in whole pages, not {vcpus} and {memory_bytes}B"
     )))
-}
-
-fn first_authority(shape: &Shape, start: Start, epoch: Epoch) -> Result<Authority> {
-    let mut authority = Authority::owner_from(epoch);
-    let command = match start {
-        Start::Running => return Ok(authority),
-        Start::Paused => Command::Pause { ttl: None, holder: "creator".into() },
-        Start::Suspended => Command::Suspend,
-    };
-    authority.submit(&Request::new(format!("create-{}", shape.id), command))?;
-    Ok(authority)
 }

@@ -16,10 +16,8 @@ mod guest;
 mod lane;
 mod memory;
 mod meter;
-mod oom;
 mod saved;
 mod snapshot;
-mod startup;
 mod threads;
 mod vcpu;
 mod witness;
@@ -28,6 +26,10 @@ mod workload;
 pub use clock::boot_id;
 pub use footprint::drop_startup_pages;
 pub use meter::{Meter, PROGRESS_WINDOW};
-pub use startup::main;
 pub use stillpoint_supervisor::protocol::monotonic_ns;
 pub use witness::{Stretch, VcpuWitness, Witness};
+
+/// Runs a guest process. `args` are those after `guest-process`.
+pub fn main(args: impl IntoIterator<Item = std::ffi::OsString>) -> std::process::ExitCode {
+    stillpoint_supervisor::server::main::<control::StandIn>(args)
+}

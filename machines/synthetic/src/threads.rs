@@ -4,19 +4,15 @@ use std::io;
 use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::{self, Builder};
+use std::thread;
 
 use stillpoint_machine::PageNumber;
+pub use stillpoint_supervisor::server::thread as builder;
 
-const STACK_BYTES: usize = 256 << 10;
 /// One huge page, so that two threads do not fault the same one.
 pub const CHUNK_PAGES: PageNumber = 512;
 /// Less than this is not worth a thread.
 pub const PAGES_PER_THREAD: PageNumber = 8 * CHUNK_PAGES;
-
-pub fn builder(name: &str) -> Builder {
-    Builder::new().name(name.into()).stack_size(STACK_BYTES)
-}
 
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     builder(name).spawn(work).map(drop)

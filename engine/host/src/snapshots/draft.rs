@@ -11,7 +11,7 @@ use stillpoint_machine::checksum::Sums;
 use stillpoint_machine::snapshot::{
     Encoder, Header, RECORD_BYTES, Rescue, decode_page, encode_page,
 };
-use stillpoint_machine::{LANE_PAGES, Lane, Machine, MachineError, PAGE_BYTES, PageNumber};
+use stillpoint_machine::{LANE_PAGES, Lane, Machine, MachineError, PAGE_BYTES, PageNumber, Pages};
 use stillpoint_protocol::spawn;
 use stillpoint_runstate::Epoch;
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, SemaphorePermit, mpsc};
@@ -122,13 +122,13 @@ impl Draft<'_> {
         let patience = if rescue.is_some() { Duration::MAX } else { STALL };
         let header = Header { shape: machine.shape().clone(), epoch, saved, request_id, rescue };
         let pages = header.shape.pages();
-        let chunks = self.start_writing(machine, header);
+        let chunks = self.start_writing(machine.pages()?, header);
         let mut batches =
             (0..pages).step_by(LANE_PAGES).map(|first| (first..pages).take(LANE_PAGES));
         let lanes = (batches.len() / BATCHES_A_LANE).clamp(1, MOST_LANES);
         let mut reads = FuturesOrdered::new();
         for batch in batches.by_ref().take(lanes) {
-            let lane = unless_stalled(machine.open_lane()).await?;
+            let lane = unless_stalled(machine.pages()?.open_lane()).await?;
             reads.push_back(read_chunk(lane, batch.collect()));
         }
         // Only time spent on the guest counts as its stall, since reads rest while the disk is slow.
@@ -147,13 +147,13 @@ impl Draft<'_> {
     /// Sums and digests are left to the writer, so that they do not lengthen the hold.
     fn start_writing(
         &mut self,
-        machine: &dyn Machine,
+        pages: &dyn Pages,
         header: Header,
     ) -> mpsc::UnboundedSender<(Vec<u8>, OwnedSemaphorePermit)> {
         let (chunks, mut queued) = mpsc::unbounded_channel::<(Vec<u8>, _)>();
         let attempt = header.rescue.as_ref().map(|rescue| rescue.ticket.attempt);
         let name = FileName { id: self.id.clone(), attempt };
-        let (disk, add_page) = (self.slot.store.disk.clone(), machine.page_summer());
+        let (disk, add_page) = (self.slot.store.disk.clone(), pages.page_summer());
         let damage = self.damage;
         self.writer = Some(spawn(async move {
             let mut file = disk.create(&name.text()).await?;

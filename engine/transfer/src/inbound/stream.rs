@@ -92,7 +92,7 @@ impl Receiver<'_> {
         // A source that only has to repeat the saved state needs no lane, and could get none.
         let mut lane = None;
         if inbound.saved.borrow().is_none() {
-            let open = async { inbound.machine.open_lane().await.map_err(lane_refused) };
+            let open = async { inbound.machine.pages()?.open_lane().await.map_err(lane_refused) };
             lane = Some(within(ABANDONED, open).await?);
         }
         inbound.heard_source();

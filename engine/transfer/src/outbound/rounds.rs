@@ -67,7 +67,7 @@ impl Rounds {
     pub async fn first(&mut self) -> Result<()> {
         if self.streams.is_unopened() {
             // Clear, then copy. What was written before says little about what is hot now.
-            ask(self.shared.machine.take_dirty()).await?;
+            ask(self.shared.machine.pages()?.take_dirty()).await?;
             self.sampled.0 = Instant::now();
             self.shared.set_urgency(Urgency::Bulk);
             self.streams.open(&self.shared);
@@ -226,7 +226,7 @@ impl Rounds {
     }
 
     async fn harvest(&mut self) -> Result<()> {
-        let dirty = ask(self.shared.machine.take_dirty()).await?;
+        let dirty = ask(self.shared.machine.pages()?.take_dirty()).await?;
         if dirty.iter().max() >= Some(&self.shared.machine.shape().pages()) {
             return Err(MachineError::Failed("the dirty log is outside memory".into()).into());
         }
@@ -297,7 +297,7 @@ impl Rounds {
 
     async fn set_limit(&mut self, limit: Option<u32>) -> Result<()> {
         if std::mem::replace(&mut self.limit, limit) != limit {
-            ask(self.shared.machine.limit_dirtying(limit)).await?;
+            ask(self.shared.machine.pages()?.limit_dirtying(limit)).await?;
         }
         Ok(())
     }

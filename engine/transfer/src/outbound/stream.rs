@@ -56,7 +56,7 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<Word> {
     let claim =
         Claim { owner: 0, urgency: claim.urgency.max(Urgency::Tail), deadline: None, ..claim };
     shared.link.outgoing.admit(claim, &alarm).await;
-    let open_lane = async { shared.machine.open_lane().await.map_err(lane_refused) };
+    let open_lane = async { shared.machine.pages()?.open_lane().await.map_err(lane_refused) };
     let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };
     let ((mut stream, packets), mut lane) = within(SILENCE * 2, open).await?;
     let pace = shared.layout.pace(packets, shared.link.bytes_s());

@@ -8,8 +8,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_machine::{
-    Checksums, LANE_PAGES, Lane, Machine, MachineError, PAGE_BYTES, PageNumber, Result, Saved,
-    SavedAhead, Shape, Status, StoredMark,
+    Checksums, LANE_PAGES, Lane, Machine, MachineError, Memory, PAGE_BYTES, PageNumber, Pages,
+    Result, Saved, SavedAhead, Shape, Status, StoredMark,
 };
 use stillpoint_runstate::{Answer, AttemptId, Epoch, Order, Request};
 
@@ -137,18 +137,8 @@ impl Machine for MemoryMachine {
         unsupported()
     }
 
-    async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
-        Ok(std::mem::take(&mut self.inner.lock().dirty).into_iter().collect())
-    }
-
-    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
-        self.inner.lock().dirty_limit = pages_per_second;
-        Ok(())
-    }
-
-    async fn open_lane(&self) -> Result<Box<dyn Lane>> {
-        let buffer = vec![0; LANE_PAGES * PAGE_BYTES];
-        Ok(Box::new(MemoryLane { inner: self.inner.clone(), buffer }))
+    fn memory(&self) -> Memory<'_> {
+        Memory::Pages(self)
     }
 
     async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead> {
@@ -215,5 +205,22 @@ impl Lane for MemoryLane {
 
     fn buffer(&mut self) -> &mut [u8] {
         &mut self.buffer
+    }
+}
+
+#[async_trait]
+impl Pages for MemoryMachine {
+    async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
+        Ok(std::mem::take(&mut self.inner.lock().dirty).into_iter().collect())
+    }
+
+    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
+        self.inner.lock().dirty_limit = pages_per_second;
+        Ok(())
+    }
+
+    async fn open_lane(&self) -> Result<Box<dyn Lane>> {
+        let buffer = vec![0; LANE_PAGES * PAGE_BYTES];
+        Ok(Box::new(MemoryLane { inner: self.inner.clone(), buffer }))
     }
 }

@@ -77,7 +77,7 @@ impl Setup {
         static ATTEMPTS: AtomicU64 = AtomicU64::new(1);
         let (id, name, memory_bytes) =
             (GuestId(1), "g".to_string(), u64::from(self.pages) * PAGE_BYTES as u64);
-        let shape = Shape { id, name: name.clone(), vcpus: VCPUS, memory_bytes };
+        let shape = Shape { id, name: name.clone(), vcpus: VCPUS, memory_bytes, machine: None };
         let (source, destination) = (MemoryMachine::new(shape.clone()), MemoryMachine::new(shape));
         (0..self.filled).for_each(|page| source.write(page, noise(page.into())));
         let attempt = AttemptId(ATTEMPTS.fetch_add(1, Relaxed).into());

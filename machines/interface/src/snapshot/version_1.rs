@@ -14,7 +14,7 @@ pub fn decode(body: &[u8]) -> io::Result<Header> {
     let ((id, name, vcpus, memory_bytes), epoch, (bytes, checksum)): Stored =
         postcard::from_bytes(body).map_err(damaged)?;
     Ok(Header {
-        shape: Shape { id, name, vcpus, memory_bytes },
+        shape: Shape { id, name, vcpus, memory_bytes, machine: None },
         epoch,
         saved: Saved { bytes, checksum },
         request_id: None,

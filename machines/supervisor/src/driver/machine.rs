@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_handoff::Marker;
 use stillpoint_machine::{
-    Checksums, Lane, Machine, MachineError, PageNumber, Result, Saved, SavedAhead, Shape, Status,
-    StoredMark,
+    Checksums, Flow, Lane, Machine, MachineError, Memory, PageNumber, Pages, Pipe, Purpose, Result,
+    Saved, SavedAhead, Shape, Status, StoredMark, Streaming,
 };
 use stillpoint_runstate::{Answer, AttemptId, Command, Epoch, Event, Order, Request};
 use tokio::task::JoinHandle;
@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use super::calls::Calls;
 use super::lane::ProcessLane;
 use super::old_resumes::OldResumes;
+use super::pipe::ProcessPipe;
 use super::process::Process;
 use super::room::Reservation;
 use super::version::Version;
@@ -77,6 +78,12 @@ impl ProcessMachine {
 
     pub async fn perform(&self, call: Call) -> Result<()> {
         self.calls.call(call, Vec::new()).await.map(drop)
+    }
+
+    async fn open_pipe(&self, call: Call) -> Result<Box<dyn Pipe>> {
+        let (pipe, far_end) = ProcessPipe::new().map_err(|cause| failed("open a stream", cause))?;
+        self.calls.call(call, vec![far_end]).await?;
+        Ok(Box::new(pipe))
     }
 
     fn permit(&self, order: &Order) -> Result<()> {
@@ -166,20 +173,8 @@ impl Machine for ProcessMachine {
         ask!(self, Call::Meter { restart: restart.is_some(), request_id }, Reply::Meter)
     }
 
-    async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
-        let words = ask!(self, Call::TakeDirty, Reply::Dirty)?;
-        Ok(words.into_iter().flat_map(DirtyWord::pages).collect())
-    }
-
-    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
-        self.perform(Call::LimitDirtying(pages_per_second)).await
-    }
-
-    async fn open_lane(&self) -> Result<Box<dyn Lane>> {
-        let (lane, far_end) = ProcessLane::new(self.process.clone(), self.version().await?)
-            .map_err(|cause| failed("open a lane", cause))?;
-        self.calls.call(Call::OpenLane, far_end).await?;
-        Ok(Box::new(lane))
+    fn memory(&self) -> Memory<'_> {
+        if self.shape.machine.is_some() { Memory::Stream(self) } else { Memory::Pages(self) }
     }
 
     async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead> {
@@ -209,9 +204,51 @@ impl Machine for ProcessMachine {
     async fn destroy(&self) {
         self.process.kill();
         self.process.gone().await;
+        // A real machine's hypervisor dies with its supervisor, and keeps its disks until then.
+        if self.shape.machine.is_some() {
+            self.process.group_gone().await;
+        }
     }
 
     async fn gone(&self) {
         self.process.gone().await;
+    }
+}
+
+#[async_trait]
+impl Pages for ProcessMachine {
+    async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
+        let words = ask!(self, Call::TakeDirty, Reply::Dirty)?;
+        Ok(words.into_iter().flat_map(DirtyWord::pages).collect())
+    }
+
+    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
+        self.perform(Call::LimitDirtying(pages_per_second)).await
+    }
+
+    async fn open_lane(&self) -> Result<Box<dyn Lane>> {
+        let (lane, far_end) = ProcessLane::new(self.process.clone(), self.version().await?)
+            .map_err(|cause| failed("open a lane", cause))?;
+        self.calls.call(Call::OpenLane, far_end).await?;
+        Ok(Box::new(lane))
+    }
+}
+
+#[async_trait]
+impl Streaming for ProcessMachine {
+    async fn open_outlet(&self, purpose: Purpose) -> Result<Box<dyn Pipe>> {
+        self.open_pipe(Call::OpenOutlet(purpose)).await
+    }
+
+    async fn open_inlet(&self) -> Result<Box<dyn Pipe>> {
+        self.open_pipe(Call::OpenInlet).await
+    }
+
+    async fn flow(&self) -> Result<Flow> {
+        ask!(self, Call::Flow, Reply::Flow)
+    }
+
+    async fn slow_down(&self, percent: u8) -> Result<()> {
+        self.perform(Call::SlowDown(percent)).await
     }
 }

@@ -5,6 +5,7 @@ mod connection;
 mod lane;
 mod machine;
 mod old_resumes;
+mod pipe;
 mod process;
 mod room;
 mod socket;
@@ -37,6 +38,7 @@ pub struct ProcessHypervisor {
     host: String,
     program: PathBuf,
     witness_dir: Option<PathBuf>,
+    machine_settings: Option<String>,
     room: Arc<Room>,
     runtime_folder: Arc<RuntimeFolder>,
 }
@@ -54,6 +56,7 @@ impl ProcessHypervisor {
         Ok(Self {
             runtime_folder: RuntimeFolder::lock(&cluster, &host)?.into(),
             program: program.into(),
+            machine_settings: None,
             room: Arc::default(),
             witness_dir: witness_dir.map(std::path::absolute).transpose()?,
             cluster,
@@ -69,6 +72,11 @@ impl ProcessHypervisor {
     /// Runs new guests in the cgroup that has this folder, and not in the daemon's own.
     pub fn with_cgroup(self, folder: Option<PathBuf>) -> Self {
         Self { room: Room::in_cgroup(folder), ..self }
+    }
+
+    /// What each real machine is told of this host. Only it reads them.
+    pub fn with_machine_settings(self, machine_settings: Option<String>) -> Self {
+        Self { machine_settings, ..self }
     }
 
     async fn spawn(&self, badge: &Badge) -> io::Result<(Unfinished, UnixStream)> {
@@ -120,7 +128,8 @@ impl Hypervisor for ProcessHypervisor {
         let machine = ProcessMachine::start(badge, process, Some(socket), lock);
         let (room, pid, bytes) = (self.room.clone(), machine.pid(), shape.memory_bytes);
         let is_incoming = matches!(origin, Origin::Incoming(_));
-        let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone() };
+        let settings = shape.machine.as_ref().and(self.machine_settings.clone());
+        let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone(), settings };
         let launched = async {
             let admitted = tokio::task::spawn_blocking(move || room.admit(pid, bytes)).await;
             let reservation = admitted.map_err(|cause| failed("make room", cause))??;

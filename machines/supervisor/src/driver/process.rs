@@ -17,6 +17,11 @@ pub struct Process {
     pidfd: AsyncFd<OwnedFd>,
 }
 
+fn group_of(pid: u32) -> Option<u32> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(')')?.1.split_whitespace().nth(2)?.parse().ok()
+}
+
 impl Process {
     /// `None` if it has ended.
     pub fn find(pid: u32) -> io::Result<Option<Arc<Self>>> {
@@ -43,6 +48,21 @@ impl Process {
 
     pub fn pid(&self) -> u32 {
         self.pid
+    }
+
+    /// Waits for the rest of the group that this process led, as far as it can be found.
+    pub async fn group_gone(&self) {
+        let leader = self.pid;
+        let members = tokio::task::spawn_blocking(move || {
+            let names = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+            let pids = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
+            pids.filter(|pid| group_of(*pid) == Some(leader)).collect::<Vec<_>>()
+        });
+        for pid in members.await.unwrap_or_default() {
+            if let Ok(Some(member)) = Self::find(pid) {
+                member.gone().await;
+            }
+        }
     }
 
     pub fn kill(&self) {

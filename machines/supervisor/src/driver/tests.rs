@@ -6,7 +6,7 @@ use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::Arc;
 
 use serde_json::json;
-use stillpoint_machine::{Machine, MachineError};
+use stillpoint_machine::{Machine, MachineError, Pages};
 
 use super::machine::ProcessMachine;
 use super::process::Process;

@@ -11,22 +11,35 @@ use stillpoint_machine::{Origin, Saved, Shape, Start, encoding};
 use stillpoint_runstate::{Answer, AttemptId, Command, Order, Request, Tenure, Ticket};
 use stillpoint_supervisor::Badge;
 use stillpoint_supervisor::MarkFile;
+use stillpoint_supervisor::frame::Inbox;
 use stillpoint_supervisor::protocol::{Call, Reply};
+use stillpoint_supervisor::server;
 
-use super::monitor::Monitor;
+use super::StandIn;
 use crate::guest::Guest;
 
 const ATTEMPT: AttemptId = AttemptId(7);
+
+/// With no connection.
+struct Monitor(server::Monitor<StandIn>);
+
+impl Monitor {
+    fn perform(&mut self, call: Call) -> stillpoint_machine::Result<Reply> {
+        self.0.perform(call, &mut Default::default(), &mut Inbox::default())
+    }
+}
 
 fn ticket() -> Ticket {
     Ticket { attempt: ATTEMPT, from: "a".into(), to: "b".into(), generation: 0 }
 }
 
 fn monitor(origin: Origin) -> Monitor {
-    let shape = Shape { id: GuestId(1), name: "g".into(), vcpus: 2, memory_bytes: 1 << 20 };
+    let shape =
+        Shape { id: GuestId(1), name: "g".into(), vcpus: 2, memory_bytes: 1 << 20, machine: None };
     let badge = Badge { cluster: "c".into(), host: "a".into(), shape, socket: 0 };
     let mark = if matches!(origin, Origin::Incoming(_)) { Mark::Ready } else { Mark::Open };
-    let mut monitor = Monitor::new(Arc::new(Guest::new(&badge, origin, None).unwrap()));
+    let guest = Arc::new(Guest::new(&badge, origin, None).unwrap());
+    let mut monitor = Monitor(server::Monitor::new(StandIn::new(guest)));
     let folder = tempfile::tempdir().unwrap();
     let path = MarkFile::create(folder.path(), 0, b"", mark).unwrap().path().into();
     monitor.perform(Call::FollowMark { attempt: ATTEMPT, path }).unwrap();
@@ -108,13 +121,13 @@ proptest! {
         let damaged = Saved { bytes: damage(saved.bytes.clone(), &damages), ..saved };
         let mut destination = monitor(Origin::Incoming(ticket()));
         if destination.perform(Call::Arrive(damaged)).is_err() {
-            prop_assert!(!damages.is_empty() && destination.guest.intake.is_open());
-            let tenure = destination.guest.control.with(|a| a.state().tenure.clone());
+            prop_assert!(!damages.is_empty() && destination.0.backend.guest.intake.is_open());
+            let tenure = destination.0.backend.guest.control.with(|a| a.state().tenure.clone());
             prop_assert_eq!(tenure, Tenure::Incoming(ticket()));
             destination.perform(Call::Arrive(saved)).unwrap();
         }
         destination.perform(order(Order::Activate(ATTEMPT))).unwrap();
-        destination.upkeep();
+        destination.0.upkeep();
         destination.perform(Call::Meter { restart: true, request_id: Some("m".into()) }).unwrap();
     }
 
@@ -135,7 +148,7 @@ proptest! {
         }
         for call in calls {
             drop(source.perform(call));
-            source.upkeep();
+            source.0.upkeep();
         }
         prop_assert!(matches!(source.perform(Call::Status), Ok(Reply::Status(_))));
     }

@@ -14,7 +14,7 @@ async fn serve(bytes: Vec<u8>) {
     let mut stream = join(std::io::Cursor::new(bytes), empty());
     let Ok(greeting) = read_greeting(&mut stream).await else { return };
     let (id, name, vcpus, memory_bytes) = (Default::default(), String::new(), 2, 4 * 4096);
-    let machine = MemoryMachine::new(Shape { id, name: name.clone(), vcpus, memory_bytes });
+    let machine = MemoryMachine::new(Shape { id, name: name.clone(), vcpus, memory_bytes, machine: None });
     let attempt: AttemptId = greeting.attempt;
     let ticket = Ticket { attempt, from: "a".into(), to: "b".into(), generation: 0 };
     let plan = Plan {

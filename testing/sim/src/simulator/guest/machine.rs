@@ -234,25 +234,8 @@ impl Machine for Handle {
         self.ask(|_| Ok("{}".into())).await
     }
 
-    async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
-        self.ask(|copy| Ok(std::mem::take(&mut copy.memory.dirty).into_iter().collect())).await
-    }
-
-    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
-        if pages_per_second.is_some() {
-            self.stage().mark("guest: it is throttled");
-        }
-        self.ask(move |copy| {
-            copy.dirty_limit = pages_per_second;
-            Ok(())
-        })
-        .await
-    }
-
-    async fn open_lane(&self) -> Result<Box<dyn Lane>> {
-        self.ask(|_| Ok(())).await?;
-        self.driver.run_short()?;
-        Ok(Box::new(PageLane::new(self.clone())))
+    fn memory(&self) -> stillpoint_machine::Memory<'_> {
+        stillpoint_machine::Memory::Pages(self)
     }
 
     async fn save_ahead(&self, cursor: u64) -> Result<SavedAhead> {
@@ -288,13 +271,6 @@ impl Machine for Handle {
         self.ask(|copy| Ok(copy.save(None))).await
     }
 
-    fn page_summer(&self) -> fn(&mut checksum::Sums, PageNumber, &[u8; PAGE_BYTES]) {
-        |checksum::Sums(sums), page, bytes| {
-            let term = Memory::read(page, bytes).map_or(1, |word| term(page, word));
-            *sums = sums.map(|sum| sum.wrapping_add(term));
-        }
-    }
-
     async fn destroy(&self) {
         if !self.driver.life.is_dead() {
             self.process.end(false);
@@ -304,5 +280,36 @@ impl Machine for Handle {
 
     async fn gone(&self) {
         self.process.gone.cancelled().await;
+    }
+}
+
+#[async_trait]
+impl Pages for Handle {
+    async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
+        self.ask(|copy| Ok(std::mem::take(&mut copy.memory.dirty).into_iter().collect())).await
+    }
+
+    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
+        if pages_per_second.is_some() {
+            self.stage().mark("guest: it is throttled");
+        }
+        self.ask(move |copy| {
+            copy.dirty_limit = pages_per_second;
+            Ok(())
+        })
+        .await
+    }
+
+    async fn open_lane(&self) -> Result<Box<dyn Lane>> {
+        self.ask(|_| Ok(())).await?;
+        self.driver.run_short()?;
+        Ok(Box::new(PageLane::new(self.clone())))
+    }
+
+    fn page_summer(&self) -> fn(&mut checksum::Sums, PageNumber, &[u8; PAGE_BYTES]) {
+        |checksum::Sums(sums), page, bytes| {
+            let term = Memory::read(page, bytes).map_or(1, |word| term(page, word));
+            *sums = sums.map(|sum| sum.wrapping_add(term));
+        }
     }
 }

@@ -5,9 +5,9 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 
-use stillpoint_supervisor::Badge;
-use stillpoint_supervisor::frame::Inbox;
-use stillpoint_supervisor::protocol::{Hello, require_same_user};
+use crate::Badge;
+use crate::frame::Inbox;
+use crate::protocol::{Hello, require_same_user};
 
 pub struct Listener {
     listener: UnixListener,

@@ -6,37 +6,32 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, poll};
-use stillpoint_machine::{Origin, Result};
+use stillpoint_machine::Result;
 use stillpoint_priority::Role;
-use stillpoint_supervisor::Badge;
-use stillpoint_supervisor::frame::{Frame, Inbox};
-use stillpoint_supervisor::protocol::{
-    Call, Hello, Numbered, Outcome, Reply, decode_call, require_same_user,
-};
 
-use crate::control::{self, Doorbell, Listener, ORPHAN_LIFE};
-use crate::guest::{Guest, cannot};
-use crate::threads;
+use super::{Backend, Doorbell, Launch, Listener, ORPHAN_LIFE, cannot, serve, thread};
+use crate::Badge;
+use crate::frame::{Frame, Inbox};
+use crate::protocol::{Call, Hello, Numbered, Outcome, Reply, decode_call, require_same_user};
 
 /// Runs a guest process. `args` are those after `guest-process`. Call it before anything opens a
 /// file, since it closes all but the standard ones.
-pub fn main(args: impl IntoIterator<Item = impl Into<OsString>>) -> ExitCode {
+pub fn main<B: Backend>(args: impl IntoIterator<Item = impl Into<OsString>>) -> ExitCode {
     let args: Vec<String> = args.into_iter().flat_map(|arg| arg.into().into_string()).collect();
     let Some(badge) = Badge::from_args(&args).filter(|_| require_same_user(io::stdin()).is_ok())
     else {
         eprintln!("error: a guest process is started by its host daemon, not by hand");
         return ExitCode::from(2);
     };
-    match run(&badge) {
+    match run::<B>(&badge) {
         Ok(()) => ExitCode::SUCCESS,
         Err(_) => ExitCode::FAILURE,
     }
 }
 
-fn run(badge: &Badge) -> io::Result<()> {
+fn run<B: Backend>(badge: &Badge) -> io::Result<()> {
     Role::Control.assume();
     let (socket, mut inbox) = (detach()?, Inbox::default());
     socket.set_read_timeout(Some(ORPHAN_LIFE))?;
@@ -50,28 +45,23 @@ fn run(badge: &Badge) -> io::Result<()> {
         let body = Outcome { result, wants_pings: false };
         Frame::new(&Numbered { number, body })?.send(&socket)
     };
-    let (origin, witness_dir) = match body {
-        Ok(Call::Launch { origin, witness_dir }) => (origin, witness_dir),
+    let (origin, witness_dir, settings) = match body {
+        Ok(Call::Launch { origin, witness_dir, settings }) => (origin, witness_dir, settings),
         Ok(_) => return Err(io::ErrorKind::InvalidData.into()),
         Err(refusal) => return answer(Err(refusal)),
     };
-    let is_quick = match origin {
-        Origin::Incoming(_) => true,
-        Origin::New { .. } => badge.shape.pages() <= threads::PAGES_PER_THREAD,
-        Origin::Snapshot { .. } | Origin::Rescue { .. } => false,
-    };
+    let is_quick = B::launches_quickly(&badge.shape, &origin);
     let launch = || {
         let listener = Listener::bind(badge).map_err(cannot("listen for its next daemon"))?;
-        let guest = Arc::new(Guest::new(badge, origin, witness_dir.as_deref())?);
-        guest.start_threads()?;
-        Ok((guest, listener))
+        let (witness_dir, settings) = (witness_dir.as_deref(), settings.as_deref());
+        Ok((B::launch(Launch { badge, origin, witness_dir, settings })?, listener))
     };
     let launched = if is_quick { launch() } else { unless_abandoned(&socket, launch) };
     answer(launched.as_ref().map(|_| Reply::Done).map_err(Clone::clone))?;
-    let (guest, listener) = launched.map_err(io::Error::other)?;
-    guest.fault_in_ahead();
+    let (backend, listener) = launched.map_err(io::Error::other)?;
+    backend.launched();
     socket.set_nonblocking(true)?;
-    control::serve(guest, listener, socket, inbox);
+    serve(backend, listener, socket, inbox);
     Ok(())
 }
 
@@ -101,7 +91,7 @@ fn unless_abandoned<T: Send>(
 ) -> Result<T> {
     let done = Doorbell::new().map_err(cannot("create an eventfd"))?;
     std::thread::scope(|scope| {
-        let worker = threads::builder("helper")
+        let worker = thread("helper")
             .spawn_scoped(scope, || {
                 Role::Bulk.assume();
                 (work(), done.ring()).0

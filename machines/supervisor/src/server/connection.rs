@@ -7,29 +7,28 @@ use std::os::unix::net::UnixStream;
 use std::time::Instant;
 
 use rustix::event::{PollFd, PollFlags};
-use stillpoint_machine::{MachineError, Result};
-use stillpoint_supervisor::frame::{Frame, Inbox};
-use stillpoint_supervisor::protocol::{Call, Numbered, Outcome, Reply, decode_call};
+use stillpoint_machine::Result;
 
-use super::monitor::Monitor;
 use super::sums::Sums;
-use crate::lane::Lanes;
+use super::{Backend, Monitor};
+use crate::frame::{Frame, Inbox};
+use crate::protocol::{Call, Numbered, Outcome, Reply, decode_call};
 
-pub struct Connection {
+pub struct Connection<B: Backend> {
     socket: UnixStream,
     inbox: Inbox,
     /// No call is read while a reply waits here, which keeps it short.
     outbox: VecDeque<Frame>,
-    lanes: Lanes,
+    session: B::Session,
     sums: Sums,
     /// When the daemon last sent or took something.
     pub heard_at: Instant,
 }
 
-impl Connection {
+impl<B: Backend> Connection<B> {
     pub fn new(socket: UnixStream, inbox: Inbox) -> Self {
-        let (outbox, lanes, sums) = Default::default();
-        Self { socket, inbox, outbox, lanes, sums, heard_at: Instant::now() }
+        let (outbox, session, sums) = Default::default();
+        Self { socket, inbox, outbox, session, sums, heard_at: Instant::now() }
     }
 
     pub fn interest(&self) -> PollFd<'_> {
@@ -39,7 +38,7 @@ impl Connection {
 
     /// Does what can be done without waiting. `ready` says that the socket has stirred. After an
     /// error, drop the connection.
-    pub fn serve(&mut self, monitor: &mut Monitor, ready: bool) -> io::Result<()> {
+    pub fn serve(&mut self, monitor: &mut Monitor<B>, ready: bool) -> io::Result<()> {
         let served = self.exchange(monitor, ready);
         if ready {
             self.heard_at = Instant::now();
@@ -51,7 +50,7 @@ impl Connection {
     }
 
     /// Reads at most once, so that a busy daemon cannot keep the control thread here.
-    fn exchange(&mut self, monitor: &mut Monitor, ready: bool) -> io::Result<()> {
+    fn exchange(&mut self, monitor: &mut Monitor<B>, ready: bool) -> io::Result<()> {
         self.serve_received(monitor)?;
         if ready {
             self.inbox.receive(&self.socket)?;
@@ -60,9 +59,9 @@ impl Connection {
         Ok(())
     }
 
-    fn serve_received(&mut self, monitor: &mut Monitor) -> io::Result<()> {
+    fn serve_received(&mut self, monitor: &mut Monitor<B>) -> io::Result<()> {
         loop {
-            for (number, sums) in self.sums.advance(&monitor.guest) {
+            for (number, sums) in self.sums.advance(&monitor.backend) {
                 self.reply(monitor, number, sums.map(Reply::Checksums))?;
             }
             while let Some(frame) = self.outbox.front_mut() {
@@ -78,22 +77,17 @@ impl Connection {
                     self.sums.ask(number);
                     continue;
                 }
-                Ok(Call::OpenLane) => self.open_lane(monitor),
-                call => call.and_then(|call| monitor.perform(call)),
+                call => {
+                    call.and_then(|call| monitor.perform(call, &mut self.session, &mut self.inbox))
+                }
             };
             self.reply(monitor, number, result)?;
         }
     }
 
-    fn open_lane(&mut self, monitor: &Monitor) -> Result<Reply> {
-        let (socket, buffer) = (self.inbox.take_descriptor().zip(self.inbox.take_descriptor()))
-            .ok_or_else(|| MachineError::Failed("a lane's descriptors did not arrive".into()))?;
-        self.lanes.open(&monitor.guest, socket, buffer).map(|()| Reply::Done)
-    }
-
     fn reply(
         &mut self,
-        monitor: &mut Monitor,
+        monitor: &mut Monitor<B>,
         number: u64,
         result: Result<Reply>,
     ) -> io::Result<()> {

@@ -15,8 +15,10 @@ pub struct Expendable {
 }
 
 impl Expendable {
-    pub fn new() -> io::Result<Self> {
-        let score = File::options().read(true).write(true).open("/proc/self/oom_score_adj")?;
+    /// `pid` is the process that has the guest's memory.
+    pub fn new(pid: u32) -> io::Result<Self> {
+        let path = format!("/proc/{pid}/oom_score_adj");
+        let score = File::options().read(true).write(true).open(path)?;
         let usual = io::read_to_string(&score)?;
         score.write_all_at(FIRST_VICTIM, 0)?;
         Ok(Self { score, usual })

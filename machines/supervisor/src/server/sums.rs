@@ -1,18 +1,16 @@
 //! Sums all memory away from the control thread, one sweep at a time.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 
 use stillpoint_machine::{Checksums, Result};
 use stillpoint_priority::Role;
 
-use crate::guest::{Guest, cannot};
-use crate::threads;
+use super::{Backend, cannot, thread};
 
 #[derive(Default)]
 pub struct Sums {
     /// The calls that the sweep under way will answer.
-    sweeping: Option<(Vec<u64>, Receiver<Checksums>)>,
+    sweeping: Option<(Vec<u64>, Receiver<Result<Checksums>>)>,
     /// Later calls. Their holds may be newer than that sweep, so they share the next.
     waiting: Vec<u64>,
 }
@@ -23,16 +21,16 @@ impl Sums {
     }
 
     /// Starts a sweep if one is wanted, and gives the calls that can be answered now.
-    pub fn advance(&mut self, guest: &Arc<Guest>) -> Vec<(u64, Result<Checksums>)> {
+    pub fn advance(&mut self, backend: &impl Backend) -> Vec<(u64, Result<Checksums>)> {
         let mut answers = Vec::new();
         if let Some((calls, result)) = &self.sweeping {
             let Ok(sums) = result.try_recv() else { return answers };
-            answers.extend(calls.iter().map(|call| (*call, Ok(sums))));
+            answers.extend(calls.iter().map(|call| (*call, sums.clone())));
             self.sweeping = None;
         }
         if !self.waiting.is_empty() {
             let calls = std::mem::take(&mut self.waiting);
-            match sweep(guest.clone()) {
+            match sweep(backend) {
                 Ok(result) => self.sweeping = Some((calls, result)),
                 Err(error) => answers.extend(calls.iter().map(|call| (*call, Err(error.clone())))),
             }
@@ -41,15 +39,15 @@ impl Sums {
     }
 }
 
-fn sweep(guest: Arc<Guest>) -> Result<Receiver<Checksums>> {
-    let (sender, receiver) = mpsc::channel();
-    threads::spawn("helper", move || {
+fn sweep(backend: &impl Backend) -> Result<Receiver<Result<Checksums>>> {
+    let ((sender, receiver), sum) = (mpsc::channel(), backend.summer());
+    let doorbell = backend.doorbell().clone();
+    let work = move || {
         Role::Bulk.assume();
-        let running = guest.memory.running_checksum();
         // Nobody listens if the daemon has gone meanwhile.
-        let _ = sender.send(Checksums { running, memory: guest.memory.recompute_checksum() });
-        guest.doorbell.ring();
-    })
-    .map_err(cannot("start a thread"))?;
+        let _ = sender.send(sum());
+        doorbell.ring();
+    };
+    thread("helper").spawn(work).map_err(cannot("start a thread"))?;
     Ok(receiver)
 }

@@ -1,0 +1,119 @@
+//! The two ways in which a machine can move its memory.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+
+use crate::{Machine, MachineError, PAGE_BYTES, PageNumber, Result, checksum};
+
+/// The most pages in one read or write of a [`Lane`].
+pub const LANE_PAGES: usize = 256;
+
+pub enum Memory<'a> {
+    Pages(&'a dyn Pages),
+    Stream(&'a dyn Streaming),
+}
+
+impl dyn Machine + '_ {
+    pub fn pages(&self) -> Result<&dyn Pages> {
+        match self.memory() {
+            Memory::Pages(pages) => Ok(pages),
+            Memory::Stream(_) => Err(MachineError::Invalid("this guest moves as a stream".into())),
+        }
+    }
+
+    pub fn streaming(&self) -> Result<&dyn Streaming> {
+        match self.memory() {
+            Memory::Stream(streaming) => Ok(streaming),
+            Memory::Pages(_) => Err(MachineError::Invalid("this guest moves as pages".into())),
+        }
+    }
+}
+
+/// The engine chooses which pages to copy, and when.
+#[async_trait]
+pub trait Pages: Send + Sync {
+    /// The pages written since the last call, ascending, which it clears in the log. Its cost
+    /// follows their number and not the size of memory.
+    async fn take_dirty(&self) -> Result<Vec<PageNumber>>;
+
+    /// Lets each vCPU turn at most so many clean pages dirty in a second. `None` lifts the limit, as
+    /// does the end of the attempt.
+    async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()>;
+
+    /// Opens a path for pages. Lanes work in parallel, and never delay a command.
+    async fn open_lane(&self) -> Result<Box<dyn Lane>>;
+
+    /// Adds a page, as a lane gave it, to what [`Saved::checksum`](crate::Saved) is compared with.
+    fn page_summer(&self) -> fn(&mut checksum::Sums, PageNumber, &[u8; PAGE_BYTES]) {
+        checksum::Sums::add_page
+    }
+}
+
+/// Moves pages between guest memory and a buffer of [`LANE_PAGES`] pages. After an error or a
+/// dropped call, open another.
+#[async_trait]
+pub trait Lane: Send {
+    /// Copies `pages` as they are now. Those that are all zero are left out of the buffer, in which
+    /// the others follow each other in order. Returns whether each page was zero.
+    async fn read(&mut self, pages: &[PageNumber]) -> Result<Vec<bool>>;
+
+    /// Stores the buffer's first pages at `pages` and clears `zeroed`, in an incoming copy only.
+    /// Two lanes must not write one page at the same time.
+    async fn write(&mut self, pages: &[PageNumber], zeroed: &[PageNumber]) -> Result<()>;
+
+    fn buffer(&mut self) -> &mut [u8];
+}
+
+/// The machine writes its memory and devices as one stream of bytes, in passes, as fast as the
+/// engine reads. The engine carries the bytes, and chooses when to stop the guest.
+#[async_trait]
+pub trait Streaming: Send + Sync {
+    /// Begins a stream, which ends only under the hold that it is for. If that hold is lifted, or
+    /// the pipe is dropped early, the stream fails and the guest is as it was.
+    async fn open_outlet(&self, purpose: Purpose) -> Result<Box<dyn Pipe>>;
+
+    /// An incoming copy takes one stream.
+    async fn open_inlet(&self) -> Result<Box<dyn Pipe>>;
+
+    /// How the outgoing stream stands, or why it failed.
+    async fn flow(&self) -> Result<Flow>;
+
+    /// Keeps the vCPUs asleep for this share of the time, until the stream ends. It may take
+    /// seconds to act.
+    async fn slow_down(&self, percent: u8) -> Result<()>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The attempt that has begun. A guest that is resumed while its stream [is
+    /// drained](Flow::is_drained) waits for the final pause, but only for `patience`.
+    Move { patience: Duration },
+    /// A file of a held, sealed or arrived copy. It is empty if the guest is to boot afresh.
+    Save,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Flow {
+    /// Counts from 1. Each sends what was written during the one before.
+    pub pass: u64,
+    /// The memory that this pass has yet to send, zero or not.
+    pub left_bytes: u64,
+    pub dirty_bytes_s: u64,
+    /// All memory of a stopped guest has been written. It can now run only if the stream ends.
+    pub is_drained: bool,
+    /// How long it has been kept from running by that.
+    pub stalled_for: Duration,
+}
+
+/// The engine's end of a stream. A call that is dropped has moved no byte.
+#[async_trait]
+pub trait Pipe: Send + Sync {
+    /// Adds what has come to the spare room of `buffer`. Returns how much, or 0 once the stream has
+    /// ended or failed.
+    async fn read(&self, buffer: &mut Vec<u8>) -> Result<usize>;
+
+    /// Returns how many of the bytes were taken.
+    async fn write(&self, bytes: &[u8]) -> Result<usize>;
+}
