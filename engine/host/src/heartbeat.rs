@@ -17,7 +17,7 @@ impl Host {
         loop {
             let beat = self.heartbeat(boot);
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.entropy.draw()).await;
-            self.note_pulse(pulse.as_ref().ok().and_then(|pulse| pulse.revocations));
+            self.note_pulse(pulse.as_ref().ok());
             // A refusal says what to do, so it is logged even after a time without an answer.
             let news = pulse.as_ref().err().map(|it| (!it.retryable).then(|| it.detail.clone()));
             if heard.replace(news.clone()) != Some(news) {

@@ -61,9 +61,11 @@ impl Host {
     pub(crate) async fn exchange_record(&self, offer: Offer) -> Result<Holdings> {
         let (name, durably) = (&self.config.name, offer.durably);
         let (holdings, edition, is_stored) = self.update(|registry| {
+            registry.has_names |= offer.names.is_some();
             let notes = &mut registry.notes;
             let before = notes.record.digests(name);
-            let holdings = notes.exchange(name, offer);
+            let mut holdings = notes.exchange(name, offer);
+            holdings.knows_name &= registry.has_names;
             notes.edition += u64::from(holdings.digests != before);
             let edition = notes.edition;
             registry.compare_revocations(name);

@@ -26,6 +26,9 @@ pub struct Registry {
     /// As this daemon last wrote them.
     pub stored_notes: Notes,
     pub comparison: Comparison,
+    /// A controller has given or confirmed the guests' names in the notes since this daemon started.
+    /// Until then they may lack the guests that were made while it was down.
+    pub has_names: bool,
 }
 
 impl Registry {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{Problem, Result, revoked_token};
+use stillpoint_protocol::Pulse;
 use tokio::time::timeout_at;
 
 use crate::Host;
@@ -62,10 +63,11 @@ impl Host {
         Ok(())
     }
 
-    pub(crate) fn note_pulse(&self, revocations: Option<u64>) {
+    pub(crate) fn note_pulse(&self, pulse: Option<&Pulse>) {
         let has_ended = self.update(|registry| {
             let lacked = registry.notes.lacks_revocations;
-            registry.hear_revocations(&self.config.name, revocations);
+            registry.has_names |= pulse.is_some_and(|pulse| pulse.has_names);
+            registry.hear_revocations(&self.config.name, pulse.and_then(|it| it.revocations));
             lacked && !registry.notes.lacks_revocations
         });
         if has_ended {

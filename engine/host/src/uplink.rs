@@ -163,7 +163,8 @@ mod tests {
             self.called.lock().push_str(&to.address);
             let is_stale = self.stale.lock().contains(&to.address);
             let controllers = ALL.map(Into::into).into();
-            let pulse = Pulse { interval, controllers, is_stale, revocations: None };
+            let pulse =
+                Pulse { interval, controllers, is_stale, revocations: None, has_names: false };
             Ok(serde_json::to_vec(&Ok::<_, Problem>(pulse)).unwrap().into())
         }
 

@@ -105,6 +105,9 @@ pub struct Pulse {
     /// The digest of all revocations. None while the ledger gathers, and may lack some.
     #[serde(default)]
     pub revocations: Option<u64>,
+    /// The host carries just the guests' names that it should.
+    #[serde(default)]
+    pub has_names: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

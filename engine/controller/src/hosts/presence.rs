@@ -71,6 +71,7 @@ impl Controller {
         let has_news = host.zip(beat.snapshots).is_some_and(|(it, new)| it.snapshots.digest != new);
         let is_unsure = host.is_some_and(|host| host.account.is_unsure);
         let is_told = view.is_told(name, beat.record);
+        let has_names = is_told && view.vouches_for_names(name, beat.record);
 
         let rescues_differ = super::rescues::differ(&view, name, beat.rescues.as_deref());
 
@@ -103,6 +104,7 @@ impl Controller {
             controllers,
             is_stale: self.is_stale(),
             revocations,
+            has_names,
         }
     }
 }

@@ -51,6 +51,14 @@ impl View {
         Digests { names: if is_given { all.names } else { has.names }, ..all }
     }
 
+    /// Whether a host that is told has every name of its sector, as far as any ledger can know.
+    pub fn vouches_for_names(&self, host: &str, has: Digests) -> bool {
+        self.has_all_answers()
+            || !self.is_gathering()
+                && self.remembers_the_unanswered()
+                && self.digests(host).names == has.names
+    }
+
     pub fn is_told(&self, host: &str, has: Digests) -> bool {
         match self.is_gathering() {
             // The ring is still filling, so any share would soon be wrong.

@@ -215,7 +215,17 @@ impl Client {
 
     /// Reads the meter and starts it again.
     pub async fn restart_meter<T: DeserializeOwned>(&self, guest: &str) -> Result<T> {
-        self.post_once(path("guests", guest, "/meter/restart")).await
+        self.restart_meter_under(guest, &new_request_id()).await
+    }
+
+    /// The same. A repeat under this id gets the same reading, and starts nothing.
+    pub async fn restart_meter_under<T: DeserializeOwned>(
+        &self,
+        guest: &str,
+        request_id: &str,
+    ) -> Result<T> {
+        let once = Once { request_id: Some(request_id.into()) };
+        self.post(Pace::Ordinary, path("guests", guest, "/meter/restart"), &once).await
     }
 
     /// If the outcome is unknown, or this future is dropped, the pause is withdrawn by its request

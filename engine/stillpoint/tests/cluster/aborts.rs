@@ -156,3 +156,13 @@ async fn an_incoming_copy_that_dies_aborts_the_move() {
         lab.assert_tidy().await;
     }
 }
+
+#[tokio::test]
+async fn a_repeated_restart_of_the_meter_gets_the_first_reading_even_after_a_move() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let first: Meter = lab.api.restart_meter_under("g", "once").await.unwrap();
+    lab.move_to("g", B).await;
+    assert_eq!(lab.api.restart_meter_under::<Meter>("g", "once").await.unwrap(), first);
+    assert_eq!(lab.api.meter::<Meter>("g").await.unwrap().blackouts_ms.len(), 1);
+}

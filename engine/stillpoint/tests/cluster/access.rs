@@ -88,6 +88,26 @@ async fn a_host_that_lost_its_disk_has_the_revocations_before_it_takes_a_guest()
 }
 
 #[tokio::test]
+async fn a_host_that_lost_its_disk_takes_no_token_until_a_controller_has_told_it() {
+    let lab = Lab::start().await;
+    lab.create(small("vm")).await;
+    let (kept, revoked) = (lab.issue("kept", Scope::Read).await, lab.issue("x", Scope::Read).await);
+    lab.api.revoke_token(&revoked.record.id).await.unwrap();
+    let down = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    lab.undo(lab.fault(FaultKind::Wipe, A).await).await.unwrap();
+    eventually("the host says what it lacks", async || {
+        let problem = refused(lab.bearing(&revoked, A).guest("vm").await, Code::Unreachable);
+        anyhow::ensure!(problem.detail.contains("revoked tokens"), "{problem}");
+        Ok(())
+    })
+    .await;
+
+    lab.recover(down).await;
+    eventually("it serves", async || Ok(lab.bearing(&kept, A).guest("vm").await?)).await;
+    refused(lab.bearing(&revoked, A).guest("vm").await, Code::Unauthorized);
+}
+
+#[tokio::test]
 async fn tokens_are_made_listed_and_recovered_from_the_command_line() {
     let lab = Lab::start().await;
     let create = "token create page --scope read --ttl 1h --request-id once";

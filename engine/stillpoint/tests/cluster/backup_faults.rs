@@ -9,6 +9,7 @@ use stillpoint_machine::snapshot::{Header, Reader};
 
 use crate::disks::{lab_with_a_guest, spoil};
 use crate::harness::*;
+use crate::recovery::{lose_in_a_move_after, recover};
 use crate::snapshots::assert_whole;
 
 fn under(request_id: &str) -> NewSnapshot {
@@ -81,14 +82,33 @@ fn damage_memory(pid: u32, bytes: &[u8; 4096]) {
     panic!("the page is not in the process");
 }
 
-#[tokio::test]
-async fn a_capture_of_damaged_memory_fails_and_leaves_no_file() {
-    let lab = Lab::start().await;
+/// Makes the paused guest `g`. Returns its process, a snapshot, and one of its pages.
+async fn guest_to_damage(lab: &Lab) -> (u32, Snapshot, [u8; 4096]) {
     let guest = lab.create_in(GuestState::Paused, "g").await;
     let good = lab.api.take_snapshot("g", NewSnapshot::default()).await.unwrap();
     let mut page = [0; 4096];
     Reader::open(fs::File::open(&good.path).unwrap()).unwrap().next_page(&mut page).unwrap();
-    damage_memory(guest.pid.unwrap(), &page);
+    (guest.pid.unwrap(), good, page)
+}
+
+#[tokio::test]
+async fn a_last_copy_that_is_damaged_is_saved_as_it_is_and_never_started() {
+    let lab = Lab::start().await;
+    let (pid, _, mut page) = guest_to_damage(&lab).await;
+    let saved = lose_in_a_move_after(&lab, || damage_memory(pid, &page)).await;
+    let sound = page;
+    Reader::open(fs::File::open(&saved.path).unwrap()).unwrap().next_page(&mut page).unwrap();
+    assert_eq!((page[0], &page[1..]), (sound[0] ^ 1, &sound[1..]));
+    let problem = refused(recover(&lab, Recover::default()).await, Code::Invalid);
+    assert!(problem.detail.contains("damaged"), "{problem}");
+    lab.api.snapshot(&saved.id).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_capture_of_damaged_memory_fails_and_leaves_no_file() {
+    let lab = Lab::start().await;
+    let (pid, good, page) = guest_to_damage(&lab).await;
+    damage_memory(pid, &page);
     let problem = refused(lab.api.take_snapshot("g", NewSnapshot::default()).await, Code::Failed);
     assert!(problem.detail.contains("memory is damaged"), "{problem}");
     assert_eq!(list(&lab).await.items, [good]);

@@ -14,7 +14,12 @@ async fn four_hosts() -> Lab {
 
 /// Moves `g` from A to B, whose machine dies when it may run the guest, and is retired.
 pub async fn lose_in_a_move(lab: &Lab) -> Snapshot {
+    lose_in_a_move_after(lab, || ()).await
+}
+
+pub async fn lose_in_a_move_after(lab: &Lab, once_sealed: impl FnOnce()) -> Snapshot {
     let (_, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
+    once_sealed();
     lab.fault(FaultKind::PowerOff, B).await;
     drop(reached);
     eventually("the host is retired", async || Ok(lab.api.retire(B).await?)).await;

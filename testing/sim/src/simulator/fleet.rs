@@ -64,6 +64,7 @@ struct Daemon {
     outages: u32,
     life: Option<Arc<Life>>,
     guests: Option<Arc<dyn GuestService>>,
+    host: Option<Arc<Host>>,
     fleet: Option<Arc<dyn FleetService>>,
     tokens: Option<Arc<dyn TokenCheck>>,
 }
@@ -89,6 +90,10 @@ impl Node {
 
     pub fn guest_door(&self) -> Result<Door<dyn GuestService>> {
         self.door(|daemon| daemon.guests.clone())
+    }
+
+    pub fn host_door(&self) -> Result<Door<Host>> {
+        self.door(|daemon| daemon.host.clone())
     }
 
     pub fn fleet_door(&self) -> Result<Door<dyn FleetService>> {
@@ -233,7 +238,9 @@ impl Fleet {
             sleep(START_AGAIN_AFTER).await;
         };
         plug.listen(host.clone());
-        node.daemon.lock().guests = Some(host);
+        let daemon = &mut *node.daemon.lock();
+        daemon.guests = Some(host.clone());
+        daemon.host = Some(host);
     }
 
     async fn run_controller(self: Arc<Self>, node: Arc<Node>, life: Arc<Life>) {

@@ -116,6 +116,7 @@ impl Wires {
         *self.doomed.lock() = Some(call);
     }
 
+    /// Loses the requests that have `text`, which may begin with the receiver's name and a space.
     #[cfg(test)]
     pub fn lose_all(&self, text: &'static str, time: Duration) {
         *self.banned.lock() = Some((text, Instant::now() + time));
@@ -222,7 +223,8 @@ impl Plug {
     async fn exchange(self, to: Peer, request: Bytes, budget: Duration) -> Result<Option<Bytes>> {
         let Self { wires, node: from, identity, .. } = self;
         let (stage, sent) = (&wires.stage, Instant::now());
-        let has = |text| String::from_utf8_lossy(&request).contains(text);
+        let has =
+            |text| format!("{} {}", to.address, String::from_utf8_lossy(&request)).contains(text);
         let is_banned = wires.banned.lock().is_some_and(|(text, end)| sent < end && has(text));
         if is_banned || wires.doomed.lock().take_if(|call| *call == method(&request)).is_some() {
             std::future::pending::<()>().await;

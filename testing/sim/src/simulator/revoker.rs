@@ -47,6 +47,7 @@ impl Operator {
                     stage.fail(format_args!("{} has forgotten a revocation", host.name));
                 }
             }
+            self.show_to_a_wiped_host().await;
             let controller = stage.dice.pick(&fleet.controllers);
             let is_known = revoked.elapsed() > GRACE
                 && fleet.hosts.iter().all(|host| host.notes_contain(TOKEN));
@@ -59,6 +60,19 @@ impl Operator {
                 stage.charge(Cost::Lapse(format!("{} takes a revoked token", controller.name)));
             }
             sleep(stage.dice.millis(1000)).await;
+        }
+    }
+
+    /// One without notes knows that it does not know, whatever else has failed.
+    async fn show_to_a_wiped_host(&self) {
+        let (fleet, stage) = (&self.fleet, &self.fleet.stage);
+        let host = stage.dice.pick(&fleet.hosts);
+        let is_blank = !host.notes_contain(&format!("host/{}", host.name));
+        let Some(door) = host.host_door().ok().filter(|_| is_blank) else { return };
+        let verdict = door.life.spawn(async move { door.service.check_token(TOKEN).await });
+        stage.mark("token: a revoked one is shown to a wiped host");
+        if matches!(verdict.await, Ok(Ok(()))) && !fleet.storm.ledger_forgot.load(Relaxed) {
+            stage.fail(format_args!("{} has lost its disk, and takes a revoked token", host.name));
         }
     }
 

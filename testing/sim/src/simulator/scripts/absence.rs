@@ -144,3 +144,84 @@ fn a_host_that_a_new_guest_has_left_does_not_let_an_empty_ledger_create_it_again
         assert!(scene.operator.repeat_create("h").await.unwrap_err().retryable);
     });
 }
+
+#[test]
+fn a_host_that_was_down_at_a_create_does_not_let_an_empty_ledger_make_it_again() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let away = scene.fault(Kind::KillHost, B, ms(10_000)).await;
+        sleep(ms(6000)).await;
+        let guest =
+            NewGuest { name: "h".into(), request_id: Some("create-h".into()), ..the_guest() };
+        scene.operator.create_as(guest).await.unwrap();
+        for host in [A, "h2"] {
+            scene.fault(Kind::KillHost, host, ms(30_000)).await;
+        }
+        scene.roll_back(Backup::default()).await;
+        away.await.unwrap();
+        sleep(ms(10_000)).await;
+        let problem = scene.operator.repeat_create("h").await.unwrap_err();
+        assert!(problem.retryable && problem.detail.contains("may exist"), "{problem}");
+    });
+}
+
+#[test]
+fn a_host_that_is_heard_is_not_retired_though_the_ledger_has_yet_to_record_it() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        // Its heartbeats arrive, and every audit of it fails.
+        scene.record(A, Harm::HostDisturbed, ms(20_000));
+        scene.fleet.wires.lose_all(r#"h0 {"inventory""#, ms(20_000));
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(8000)).await;
+        let retire = |api: Arc<dyn FleetService>| async move { api.retire(A).await };
+        let problem = scene.operator.ask("retire", retire).await.unwrap_err();
+        assert!(problem.detail.contains("is alive"), "{problem}");
+    });
+}
+
+#[test]
+fn a_ledger_on_an_old_disk_sends_no_call_to_a_host_that_was_retired_since() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let old = scene.fleet.store.memory.backup();
+        let away = scene.fault(Kind::KillHost, A, ms(15_000)).await;
+        scene.node(A).written_off.store(true, Relaxed);
+        scene.fleet.truth.write_off(A);
+        while scene.operator.retire_the_dead().await.is_err() {}
+        sleep(ms(2000)).await;
+        let down = scene.fault(Kind::KillController, CONTROLLER, ms(15_000)).await;
+        away.await.unwrap();
+        // No audit gives the retirement back, and the host has never heard of it.
+        scene.fleet.wires.lose_all("with_graves", ms(15_000));
+        scene.roll_back(old).await;
+        down.await.unwrap();
+        for _ in 0..100 {
+            sleep(ms(10)).await;
+            scene.call(CONTROLLER, GuestCall::Show).await.map(drop).unwrap_err();
+        }
+        scene.fleet.begin_outage(&scene.node(A));
+        scene.node(A).computer.lose_power();
+        scene.node(A).is_dead.store(true, Relaxed);
+    });
+}
+
+#[test]
+fn a_daemon_on_an_old_disk_asks_a_controller_before_it_takes_a_token() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let old = scene.node(A).disk.files.lock().clone();
+        let revoke = |api: Arc<dyn FleetService>| async move { api.revoke_token(TOKEN).await };
+        scene.operator.ask("revoke", revoke).await.unwrap();
+        sleep(ms(2000)).await;
+        scene.swap_disk(A, old).await;
+        let door = loop {
+            match scene.node(A).host_door() {
+                Ok(door) => break door,
+                Err(_) => sleep(ms(1)).await,
+            }
+        };
+        let verdict = door.life.spawn(async move { door.service.check_token(TOKEN).await });
+        assert_eq!(verdict.await.unwrap(), Err(revoked_token()));
+    });
+}

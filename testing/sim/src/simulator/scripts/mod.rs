@@ -9,6 +9,7 @@ mod control;
 mod deletions;
 mod drains;
 mod handoffs;
+mod recoveries;
 mod repeats;
 mod rollouts;
 mod withdrawals;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep};
 
 use super::clients::Client;
 use super::dice::{Dice, pass};
+use super::disk::Files;
 use super::faults::Kind;
 use super::fleet::{Fleet, GUEST_BYTES, Node};
 use super::guest::{Copy, Process};
@@ -165,6 +167,15 @@ impl Scene {
     async fn roll_back(&self, disk: Backup) {
         self.record(CONTROLLER, Harm::LedgerForgot, ms(100));
         self.fleet.restart_control(&self.node(CONTROLLER), Some(disk), ms(100)).await;
+    }
+
+    /// Restarts the host's daemon on that disk.
+    async fn swap_disk(&self, host: &str, files: Files) {
+        let (storm, node) = (&self.fleet.storm, self.node(host));
+        self.record(host, Harm::HostDisturbed, ms(100));
+        storm.wipes.lock().push((host.into(), self.fleet.stage.now()));
+        storm.host_forgot.store(true, Relaxed);
+        self.fleet.keep_down(&node, ms(100), || *node.disk.files.lock() = files).await;
     }
 
     async fn start(&self, order: NewMigration) -> String {

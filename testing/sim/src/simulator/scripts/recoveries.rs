@@ -1,0 +1,66 @@
+//! `guest recover`, when it does not go smoothly.
+
+use super::*;
+
+const C: &str = "h2";
+
+impl Scene {
+    /// B loses power when it may run the guest, and A saves its copy.
+    async fn lose_in_a_move(&self) {
+        let (id, reached) = self.hold_at(Step::Given, move_to(B)).await;
+        self.fault(Kind::PowerOff, B, ms(100)).await;
+        drop(reached);
+        assert_eq!(self.end_of(&id).await.1, Landed::Saved);
+        sleep(ms(3000)).await;
+    }
+
+    async fn recover_on(&self, host: &str) -> Result<Guest> {
+        let order = Recover { host: Some(host.into()), ..Recover::default() };
+        self.operator.ask("recover", |api| async move { api.recover_guest("g", order).await }).await
+    }
+
+    async fn reserved_on(&self, host: &'static str) -> u64 {
+        let host = self.operator.ask("host", |api| async move { api.host(host).await }).await;
+        host.unwrap().reserved_bytes
+    }
+}
+
+#[test]
+fn a_recovery_whose_order_is_lost_frees_its_room() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        scene.record(C, Harm::HostDisturbed, ms(1000));
+        scene.fleet.wires.lose_all(r#"{"recover""#, ms(1000));
+        let kill = async {
+            sleep(ms(500)).await;
+            assert_eq!(scene.reserved_on(C).await, GUEST_BYTES);
+            scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        };
+        assert!(tokio::join!(biased; scene.recover_on(C), kill).0.unwrap_err().outcome_unknown());
+        sleep(ms(20_000)).await;
+        assert_eq!(scene.reserved_on(C).await, 0);
+    });
+}
+
+#[test]
+fn a_recovery_waits_for_a_host_that_the_ledger_knows_only_from_a_move() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        let guest =
+            NewGuest { name: "h".into(), request_id: Some("create-h".into()), ..the_guest() };
+        scene.operator.create_as(guest).await.unwrap();
+        let order = NewMigration { guest: "h".into(), ..unhurried(C) };
+        let (_, reached) = scene.hold_at(Step::Committed, order).await;
+        // Nobody's notes name C any more, but A still reports its move.
+        scene.fault(Kind::FreezeDaemon, C, ms(20_000)).await;
+        scene.fault(Kind::KillHost, B, ms(20_000)).await;
+        let mut files = scene.node(A).disk.files.lock().clone();
+        files.remove("notes.json");
+        scene.swap_disk(A, files).await;
+        scene.roll_back(Backup::default()).await;
+        drop(reached);
+        sleep(ms(8000)).await;
+        let problem = scene.recover_on(A).await.unwrap_err();
+        assert!(problem.retryable && problem.detail.contains(C), "{problem}");
+    });
+}
