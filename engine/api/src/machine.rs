@@ -1,0 +1,289 @@
+//! The definition of a real VM, and what a host offers to one.
+
+use std::collections::BTreeSet;
+use std::path::{Component, Path};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Problem;
+
+const MAX_DISKS: usize = 8;
+const MAX_NICS: usize = 4;
+const MAX_PATH_BYTES: usize = 255;
+/// Linux's own limit on x86.
+const MAX_CMDLINE_BYTES: usize = 2047;
+const DEFAULT_CPU: &str = "qemu64";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MachineKind {
+    /// The stand-in: a process whose threads write memory.
+    #[default]
+    Synthetic,
+    /// An x86-64 VM under QEMU.
+    Qemu,
+}
+
+/// What runs a VM's vCPUs. A VM moves only between hosts that have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Accelerator {
+    Kvm,
+    /// QEMU's emulation.
+    Tcg,
+}
+
+/// A VM. Every path is absolute, and lies in a folder that its host allows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Vm {
+    /// A Linux kernel. Without one, it boots from its first disk.
+    pub kernel: Option<String>,
+    pub initrd: Option<String>,
+    /// The kernel's command line.
+    pub cmdline: Option<String>,
+    /// At most 8.
+    pub disks: Vec<VmDisk>,
+    /// At most 4.
+    pub nics: Vec<VmNic>,
+    /// A file to which its first serial port appends.
+    pub serial_log: Option<String>,
+    /// Such as `pc-q35-10.0`. By default the newest that its first host has.
+    pub machine_type: Option<String>,
+    /// One of QEMU's CPU models. By default `qemu64`.
+    pub cpu: Option<String>,
+    /// By default its first host's.
+    pub accelerator: Option<Accelerator>,
+    /// Compare all of its memory on both hosts before a move commits. Its blackout then grows with
+    /// its memory.
+    pub compare_memory: bool,
+}
+
+/// A virtio disk, on storage that the hosts share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VmDisk {
+    pub path: String,
+    /// Never guessed from the content, which the guest controls.
+    #[serde(default)]
+    pub format: DiskFormat,
+    #[serde(default)]
+    pub read_only: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskFormat {
+    #[default]
+    Raw,
+    Qcow2,
+}
+
+/// A virtio network card, whose tap joins a bridge of the host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VmNic {
+    pub bridge: String,
+    /// By default one is made from the guest's id.
+    #[serde(default)]
+    pub mac: Option<String>,
+}
+
+/// What a host can give to VMs.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+#[serde(default)]
+pub struct QemuOffer {
+    /// Why it takes no VMs, such as a QEMU that is too old.
+    pub unusable: Option<String>,
+    pub version: String,
+    pub accelerator: Option<Accelerator>,
+    /// Newest first.
+    pub machine_types: Vec<String>,
+    pub cpus: BTreeSet<String>,
+    pub folders: Vec<String>,
+    pub bridges: BTreeSet<String>,
+}
+
+/// Whether it can be one of QEMU's or the kernel's names, and so nothing else on a command line.
+pub fn is_plain_name(name: &str, max_bytes: usize) -> bool {
+    (1..=max_bytes).contains(&name.len())
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}
+
+fn is_unicast_mac(mac: &str) -> bool {
+    let byte = |part: &str| {
+        let is_hex = part.len() == 2 && part.bytes().all(|digit| digit.is_ascii_hexdigit());
+        u8::from_str_radix(part, 16).ok().filter(|_| is_hex)
+    };
+    let bytes: Option<Vec<u8>> = mac.split(':').map(byte).collect();
+    bytes.is_some_and(|bytes| bytes.len() == 6 && bytes[0] & 1 == 0 && bytes != [0; 6])
+}
+
+fn check_path(path: &str) -> Result<(), Problem> {
+    let is_direct = Path::new(path).components().all(|part| part != Component::ParentDir);
+    if path.starts_with('/') && is_direct && path.len() <= MAX_PATH_BYTES && !path.contains('\0') {
+        return Ok(());
+    }
+    Err(Problem::invalid(format!(
+        "a VM's path is absolute, has no \"..\" and at most {MAX_PATH_BYTES} bytes, unlike {path:?}"
+    )))
+}
+
+impl Vm {
+    /// The machine's description, which the engine stores and carries unread.
+    pub fn describe(&self) -> String {
+        serde_json::to_string(self).expect("a VM has only string keys")
+    }
+
+    pub fn described_by(description: &str) -> Result<Self, Problem> {
+        serde_json::from_str(description).map_err(|cause| {
+            Problem::invalid(format!("the VM's definition is unreadable: {cause}"))
+        })
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        let disks = self.disks.iter().map(|disk| &disk.path);
+        self.kernel.iter().chain(&self.initrd).chain(disks).chain(&self.serial_log)
+    }
+
+    pub fn check(&self) -> Result<(), Problem> {
+        self.paths().try_for_each(|path| check_path(path))?;
+        let distinct: BTreeSet<_> = self.paths().map(Path::new).collect();
+        let is_text = |text: &String| text.len() <= MAX_CMDLINE_BYTES && !text.contains('\0');
+        let mut models = self.machine_type.iter().chain(&self.cpu);
+        let mut macs = self.nics.iter().flat_map(|nic| &nic.mac);
+        let rules = [
+            (self.kernel.is_some() || !self.disks.is_empty(), "a VM needs a kernel or a disk"),
+            (
+                self.kernel.is_some() || (self.initrd.is_none() && self.cmdline.is_none()),
+                "initrd and cmdline need a kernel",
+            ),
+            (self.cmdline.iter().all(is_text), "cmdline has at most 2047 bytes, and no NUL"),
+            (self.disks.len() <= MAX_DISKS, "a VM has at most 8 disks"),
+            (self.nics.len() <= MAX_NICS, "a VM has at most 4 network cards"),
+            (distinct.len() == self.paths().count(), "a VM cannot use one file twice"),
+            (
+                models.all(|name| is_plain_name(name, 63)),
+                "machine_type and cpu are plain names, without options",
+            ),
+            (
+                self.nics.iter().all(|nic| is_plain_name(&nic.bridge, 15)),
+                "a bridge's name is 1 to 15 letters, digits, '-', '_' or '.'",
+            ),
+            (macs.all(|mac| is_unicast_mac(mac)), "a mac is unicast, like 52:54:00:12:34:56"),
+        ];
+        rules.iter().find(|(kept, _)| !kept).map_or(Ok(()), |(_, rule)| Err(Problem::invalid(rule)))
+    }
+
+    /// Fixes all that was left open, so that it is the same machine on every later host.
+    pub fn completed(
+        mut self,
+        id: u128,
+        machine_type: Option<&String>,
+        accelerator: Option<Accelerator>,
+    ) -> Self {
+        self.machine_type = self.machine_type.or(machine_type.cloned());
+        self.accelerator = self.accelerator.or(accelerator);
+        self.cpu.get_or_insert_with(|| DEFAULT_CPU.into());
+        let [a, b, c, d, e, ..] = (id as u64 ^ (id >> 64) as u64).to_be_bytes();
+        for (index, nic) in self.nics.iter_mut().enumerate() {
+            // Unicast and locally administered.
+            let first = index << 4 | 2;
+            let mac = format!("{first:02x}:{a:02x}:{b:02x}:{c:02x}:{d:02x}:{e:02x}");
+            nic.mac.get_or_insert(mac);
+        }
+        self
+    }
+
+    /// Why a host cannot run it. It reads on from the host's name.
+    pub fn obstacle(&self, offer: Option<&QemuOffer>) -> Option<String> {
+        let Some(offer) = offer else {
+            return Some("runs no VMs, since it was given no --vm-folder".into());
+        };
+        if let Some(cause) = &offer.unusable {
+            return Some(format!("runs no VMs: {cause}"));
+        }
+        let version = &offer.version;
+        if let Some(kind) =
+            self.machine_type.as_ref().filter(|it| !offer.machine_types.contains(it))
+        {
+            return Some(format!("has QEMU {version}, which lacks the machine type {kind}"));
+        }
+        match self.accelerator.filter(|own| Some(*own) != offer.accelerator) {
+            Some(Accelerator::Kvm) => return Some("has no KVM, which the VM needs".into()),
+            Some(Accelerator::Tcg) => return Some("uses KVM, and the VM is emulated".into()),
+            None => {}
+        }
+        let cpu = self.cpu.as_deref().unwrap_or(DEFAULT_CPU);
+        if !offer.cpus.contains(cpu) {
+            return Some(format!("cannot run the CPU model {cpu}"));
+        }
+        let is_allowed =
+            |path: &str| offer.folders.iter().any(|it| Path::new(path).starts_with(it));
+        if let Some(path) = self.paths().find(|path| !is_allowed(path)) {
+            return Some(format!("has no --vm-folder that holds {path}"));
+        }
+        let nic = self.nics.iter().find(|nic| !offer.bridges.contains(&nic.bridge))?;
+        Some(format!("has no --vm-bridge {}", nic.bridge))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn vm(mut more: Value) -> Vm {
+        more.as_object_mut().unwrap().entry("kernel").or_insert("/vms/linux".into());
+        serde_json::from_value(more).unwrap()
+    }
+
+    #[test]
+    fn a_definition_that_could_mean_something_else_is_refused() {
+        let nic = |mac| json!({"nics": [{"bridge": "br0", "mac": mac}]});
+        for (bad, words) in [
+            (json!({"kernel": null}), "a kernel or a disk"),
+            (json!({"kernel": "linux"}), "absolute"),
+            (json!({"kernel": "/vms/../etc/shadow"}), "absolute"),
+            (json!({"serial_log": "/vms//linux"}), "twice"),
+            (json!({"cpu": "qemu64,+avx"}), "without options"),
+            (json!({"machine_type": "-help"}), "without options"),
+            (json!({"nics": [{"bridge": "br0,script=x"}]}), "bridge's name"),
+            (nic("53:54:00:12:34:56"), "unicast"),
+            (nic("52:54:00:12:34:+6"), "unicast"),
+        ] {
+            let detail = vm(bad.clone()).check().unwrap_err().detail;
+            assert!(detail.contains(words), "{bad}: {detail}");
+        }
+        let made = vm(json!({"nics": [{"bridge": "a"}, {"bridge": "b"}]})).completed(7, None, None);
+        made.check().unwrap();
+        assert_ne!(made.nics[0].mac, made.nics[1].mac);
+    }
+
+    #[test]
+    fn a_host_is_told_what_it_lacks() {
+        let offer = QemuOffer {
+            version: "10.0.2".into(),
+            accelerator: Some(Accelerator::Tcg),
+            machine_types: vec!["pc-q35-10.0".into()],
+            cpus: ["qemu64".into()].into(),
+            folders: vec!["/vms".into()],
+            ..QemuOffer::default()
+        };
+        assert_eq!(vm(json!({})).obstacle(Some(&offer)), None);
+        for (more, words) in [
+            (json!({"machine_type": "pc-q35-10.1"}), "lacks the machine type"),
+            (json!({"cpu": "EPYC"}), "CPU model EPYC"),
+            (json!({"accelerator": "kvm"}), "no KVM"),
+            (json!({"disks": [{"path": "/vms2/disk"}]}), "holds /vms2/disk"),
+            (json!({"nics": [{"bridge": "br0"}]}), "--vm-bridge br0"),
+        ] {
+            assert!(vm(more).obstacle(Some(&offer)).unwrap().contains(words), "{words}");
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Starts QEMU so that a guest which takes it over reaches neither the host's key nor another guest.
+//!
+//! It runs as the daemon's user, but without capabilities, in a Landlock domain of its own, and
+//! unable to make a socket.
+
+use std::fs::File;
+use std::io::{self, Error};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use landlock::{
+    ABI, Access as _, AccessFs, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr,
+    RulesetCreated, RulesetCreatedAttr, RulesetError, Scope, path_beneath_rules,
+};
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+use crate::files::Access;
+
+/// The first that keeps signals within a domain.
+const LANDLOCK: ABI = ABI::V6;
+const SANDBOX: &str = "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny";
+const READABLE: &[&str] = &[
+    "/etc/ld.so.cache",
+    "/lib",
+    "/lib64",
+    "/usr/lib",
+    "/usr/lib64",
+    "/usr/share",
+    "/dev/urandom",
+    "/sys/devices/system/cpu",
+    "/sys/kernel/mm/transparent_hugepage",
+];
+const WRITABLE: &[&str] = &["/dev/null", "/dev/kvm"];
+
+/// Ways to other processes' sockets and to files' attributes, which Landlock leaves open.
+const FORBIDDEN_CALLS: &[i64] = &[
+    libc::SYS_socket,
+    libc::SYS_socketpair,
+    libc::SYS_io_uring_setup,
+    libc::SYS_chmod,
+    libc::SYS_fchmod,
+    libc::SYS_fchmodat,
+    libc::SYS_fchmodat2,
+    libc::SYS_chown,
+    libc::SYS_fchown,
+    libc::SYS_lchown,
+    libc::SYS_fchownat,
+    libc::SYS_setxattr,
+    libc::SYS_lsetxattr,
+    libc::SYS_fsetxattr,
+    SYS_SETXATTRAT,
+];
+const SYS_SETXATTRAT: i64 = 463;
+
+/// It inherits `files` and `others` under their numbers, and may open `files` again.
+pub fn qemu(program: &Path, files: &[(File, Access)], others: Vec<RawFd>) -> io::Result<Command> {
+    let mut command = confined(program, files, others)?;
+    command.args(["-nodefaults", "-no-user-config", "-display", "none", "-sandbox", SANDBOX]);
+    Ok(command)
+}
+
+#[allow(unsafe_code)]
+fn confined(program: &Path, files: &[(File, Access)], mut kept: Vec<RawFd>) -> io::Result<Command> {
+    let mut domain = Some(domain(program, files).map_err(|cause| {
+        Error::other(format!("QEMU can be confined only by Linux 6.12 with Landlock on: {cause}"))
+    })?);
+    let filter = filter().map_err(Error::other)?;
+    kept.extend(files.iter().map(|(file, _)| file.as_raw_fd()));
+    let enter = move || {
+        for number in &kept {
+            // SAFETY: the descriptor is only named in this one call, which fails if it is closed.
+            fcntl_setfd(unsafe { BorrowedFd::borrow_raw(*number) }, FdFlags::empty())?;
+        }
+        let none = CapabilitySet::empty();
+        let sets = CapabilitySets { effective: none, permitted: none, inheritable: none };
+        set_capabilities(None, sets)?;
+        // This also sets `no_new_privs`, so that root does not get its capabilities back.
+        domain.take().and_then(|it| it.restrict_self().ok()).ok_or_else(Error::last_os_error)?;
+        seccompiler::apply_filter(&filter).map_err(|_| Error::last_os_error())
+    };
+    let mut command = Command::new(program);
+    // SAFETY: `enter` makes only system calls, and does not allocate.
+    unsafe { command.env_clear().pre_exec(enter) };
+    Ok(command)
+}
+
+fn domain(program: &Path, files: &[(File, Access)]) -> Result<RulesetCreated, RulesetError> {
+    let write = AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate;
+    // A QEMU that was built by hand keeps its firmware and modules under its own prefix.
+    let prefix = program.ancestors().nth(2).unwrap_or(Path::new("/usr"));
+    let own = [program.to_owned(), prefix.join("share/qemu"), prefix.join("lib/qemu")];
+    let mut domain = Ruleset::default()
+        .set_compatibility(CompatLevel::HardRequirement)
+        .handle_access(AccessFs::from_all(LANDLOCK))?
+        .scope(Scope::from_all(LANDLOCK))?
+        .create()?
+        .add_rules(path_beneath_rules(READABLE, AccessFs::from_read(LANDLOCK)))?
+        .add_rules(path_beneath_rules(own, AccessFs::from_read(LANDLOCK)))?
+        .add_rules(path_beneath_rules(WRITABLE, write | AccessFs::IoctlDev))?;
+    for (file, access) in files {
+        let allowed = if *access == Access::Write { write } else { AccessFs::ReadFile.into() };
+        domain = domain.add_rule(PathBeneath::new(file, allowed))?;
+    }
+    Ok(domain)
+}
+
+fn filter() -> Result<BpfProgram, seccompiler::BackendError> {
+    let calls = FORBIDDEN_CALLS.iter().map(|call| (*call, Vec::new())).collect();
+    let refuse = SeccompAction::Errno(libc::EPERM as u32);
+    let arch = std::env::consts::ARCH.try_into()?;
+    SeccompFilter::new(calls, SeccompAction::Allow, refuse, arch)?.try_into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_confined_program_reaches_its_own_files_and_nothing_else() {
+        let folder = tempfile::tempdir().unwrap();
+        let bash = Path::new("/bin/bash").canonicalize().unwrap();
+        if let Err(cause) = domain(&bash, &[]) {
+            return eprintln!("left out, since this kernel cannot confine QEMU: {cause}");
+        }
+        for name in ["disk", "kernel", "key"] {
+            fs::write(folder.path().join(name), "text\n").unwrap();
+        }
+        let open = |name| File::open(folder.path().join(name)).unwrap();
+        let files = [(open("disk"), Access::Write), (open("kernel"), Access::Read)];
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let connect = format!(": </dev/tcp/127.0.0.1/{}", listener.local_addr().unwrap().port());
+        let reopen = format!("echo >/proc/self/fd/{}", files[0].0.as_raw_fd());
+        let works = |mut shell: Command, script: &str| {
+            shell.args(["-c", script]).current_dir(&folder).output().unwrap().status.success()
+        };
+        for script in ["read <kernel", &reopen] {
+            assert!(works(confined(&bash, &files, Vec::new()).unwrap(), script), "{script}");
+        }
+        let parent = ["kill -0 $PPID", ": </proc/$PPID/environ"];
+        for script in ["read <key", "echo >kernel", "echo >new", &connect].iter().chain(&parent) {
+            assert!(!works(confined(&bash, &files, Vec::new()).unwrap(), script), "{script}");
+            assert!(works(Command::new(&bash), script), "{script}");
+        }
+    }
+}

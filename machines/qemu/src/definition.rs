@@ -1,0 +1,235 @@
+//! Turns a VM's definition into QEMU's devices, within what the host allows.
+//!
+//! Every file is opened here, and QEMU names it by its descriptor. So no text of an operator's
+//! reaches QEMU's option parser, and a file cannot be swapped after it has been checked.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use stillpoint_api::{Accelerator, DiskFormat, Vm, VmDisk};
+
+use crate::files::Access;
+use crate::{confine, files, tap};
+
+/// What a host's operator allows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Policy {
+    /// QEMU itself, by its absolute path.
+    pub program: PathBuf,
+    pub folders: Vec<PathBuf>,
+    pub bridges: BTreeSet<String>,
+}
+
+/// Whether another copy of the guest must have its disks open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// It is new, or its last copy was saved.
+    Alone,
+    /// It is on its way from another host.
+    Incoming,
+}
+
+/// Keep it for as long as the copy lives, since its files carry the marks on the disks.
+#[derive(Debug)]
+pub struct Opened {
+    pub machine_type: String,
+    pub cpu: String,
+    pub accelerator: Accelerator,
+    /// The kernel, disks, network cards and serial port.
+    args: Vec<String>,
+    files: Vec<(File, Access)>,
+    taps: Vec<OwnedFd>,
+}
+
+/// `vm` must have been [completed](Vm::completed). An error is a sentence for the operator.
+pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Opened, String> {
+    vm.check().map_err(|problem| problem.detail)?;
+    let incomplete = || "the VM's definition is incomplete".to_owned();
+    let mut opened = Opened {
+        machine_type: vm.machine_type.clone().ok_or_else(incomplete)?,
+        cpu: vm.cpu.clone().ok_or_else(incomplete)?,
+        accelerator: vm.accelerator.ok_or_else(incomplete)?,
+        args: Vec::new(),
+        files: Vec::new(),
+        taps: Vec::new(),
+    };
+    let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
+    for (flag, path) in [("-kernel", &vm.kernel), ("-initrd", &vm.initrd)] {
+        let Some(path) = path else { continue };
+        let file =
+            files::open(&policy.folders, path, Access::Read).map_err(|it| naming(path, it))?;
+        let name = opened.keep(file, Access::Read);
+        opened.add(flag, name);
+    }
+    if let Some(cmdline) = &vm.cmdline {
+        opened.add("-append", cmdline);
+    }
+    for (index, disk) in vm.disks.iter().enumerate() {
+        let added = opened.add_disk(index, disk, id, arrival, policy);
+        added.map_err(|cause| naming(&disk.path, cause))?;
+    }
+    for (index, nic) in vm.nics.iter().enumerate() {
+        let bridge = &nic.bridge;
+        if !policy.bridges.contains(bridge) {
+            return Err(format!("the host has no --vm-bridge {bridge}"));
+        }
+        let tap = tap::on_bridge(bridge)
+            .map_err(|cause| format!("cannot put a tap on the bridge {bridge}: {cause}"))?;
+        let (name, mac) = (format!("nic{index}"), nic.mac.as_ref().ok_or_else(incomplete)?);
+        opened.add("-netdev", format!("tap,id={name},fd={},vhost=off", tap.as_raw_fd()));
+        opened.add("-device", format!("virtio-net-pci,netdev={name},romfile=,mac={mac}"));
+        opened.taps.push(tap);
+    }
+    let backend = match &vm.serial_log {
+        Some(path) => {
+            let file = files::open_log(&policy.folders, path).map_err(|it| naming(path, it))?;
+            format!("file,append=on,path={}", opened.keep(file, Access::Write))
+        }
+        None => "null".into(),
+    };
+    opened.add("-chardev", format!("{backend},id=serial"));
+    opened.add("-serial", "chardev:serial");
+    Ok(opened)
+}
+
+impl Opened {
+    /// A confined QEMU with these devices. It also inherits `others`, under their numbers.
+    pub fn command(&self, policy: &Policy, others: &[RawFd]) -> std::io::Result<Command> {
+        let taps = self.taps.iter().map(AsRawFd::as_raw_fd);
+        let inherited = taps.chain(others.iter().copied()).collect();
+        let mut command = confine::qemu(&policy.program, &self.files, inherited)?;
+        command.args(&self.args);
+        Ok(command)
+    }
+
+    fn add(&mut self, flag: &str, value: impl ToString) {
+        self.args.extend([flag.into(), value.to_string()]);
+    }
+
+    /// Returns QEMU's name for the file.
+    fn keep(&mut self, file: File, access: Access) -> String {
+        let name = format!("/proc/self/fd/{}", file.as_raw_fd());
+        self.files.push((file, access));
+        name
+    }
+
+    fn add_disk(
+        &mut self,
+        index: usize,
+        disk: &VmDisk,
+        id: u128,
+        arrival: Arrival,
+        policy: &Policy,
+    ) -> std::io::Result<()> {
+        let access = if disk.read_only { Access::Read } else { Access::Write };
+        let file = files::open(&policy.folders, &disk.path, access)?;
+        if disk.format == DiskFormat::Qcow2 {
+            files::check_stands_alone(&file)?;
+        }
+        if access == Access::Write {
+            files::mark(&file, id, arrival)?;
+        }
+        let name = format!("disk{index}");
+        let mut node = json!({
+            "node-name": name,
+            "driver": disk.format,
+            "read-only": disk.read_only,
+            // Another host's cache must not hide a write.
+            "cache": {"direct": true},
+            "file": {"driver": "file", "filename": self.keep(file, access)},
+        });
+        if disk.format == DiskFormat::Qcow2 {
+            node["backing"] = json!(null);
+        }
+        self.add("-blockdev", node);
+        // A disk that fails stops the guest, which is better than a guest that loses a write.
+        self.add("-device", format!("virtio-blk-pci,drive={name},werror=stop,rerror=stop"));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    struct Rig(tempfile::TempDir);
+
+    impl Rig {
+        fn new() -> Self {
+            let rig = Self(tempfile::tempdir().unwrap());
+            fs::create_dir(rig.path("vms")).unwrap();
+            rig
+        }
+
+        fn path(&self, name: &str) -> PathBuf {
+            self.0.path().join(name)
+        }
+
+        fn open(&self, name: &str, format: &str, id: u128, how: Arrival) -> Result<Opened, String> {
+            let vm = json!({"disks": [{"path": self.path(name), "format": format}]});
+            let vm: Vm = serde_json::from_value(vm).unwrap();
+            let vm = vm.completed(id, Some(&"q35".into()), Some(Accelerator::Tcg));
+            open(&vm, id, how, &Policy { folders: vec![self.path("vms")], ..Policy::default() })
+        }
+
+        fn refusal(&self, name: &str, format: &str) -> String {
+            self.open(name, format, 1, Arrival::Alone).unwrap_err()
+        }
+    }
+
+    #[test]
+    fn only_plain_files_within_the_folders_are_opened() {
+        let rig = Rig::new();
+        fs::write(rig.path("outside"), "").unwrap();
+        symlink("../outside", rig.path("vms/relative")).unwrap();
+        symlink(rig.0.path(), rig.path("vms/absolute")).unwrap();
+        let (fifo, mode) = (rig.path("vms/fifo"), rustix::fs::Mode::RWXU);
+        rustix::fs::mkfifoat(rustix::fs::CWD, fifo, mode).unwrap();
+        assert!(rig.refusal("outside", "raw").contains("no --vm-folder"));
+        assert!(rig.refusal("vms/relative", "raw").contains("leads out"));
+        assert!(rig.refusal("vms/absolute/outside", "raw").contains("leads out"));
+        assert!(rig.refusal("vms/fifo", "raw").contains("not a plain file"));
+        assert!(rig.refusal("vms/absent", "raw").contains("No such file"));
+
+        fs::write(rig.path("vms/a,readonly=off"), "").unwrap();
+        let opened = rig.open("vms/a,readonly=off", "raw", 1, Arrival::Alone).unwrap();
+        assert!(opened.args.iter().all(|arg| !arg.contains("readonly=off")));
+    }
+
+    #[test]
+    fn an_image_that_names_another_file_is_refused() {
+        let rig = Rig::new();
+        let mut plain = [0; 104];
+        plain[..8].copy_from_slice(b"QFI\xfb\0\0\0\x03");
+        for (at, bits, words) in [(15, 104, "backing file"), (79, 4, "data file"), (0, 0, "qcow2")]
+        {
+            let mut header = plain;
+            header[at] = bits;
+            fs::write(rig.path("vms/image"), header).unwrap();
+            assert!(rig.refusal("vms/image", "qcow2").contains(words), "{words}");
+        }
+        fs::write(rig.path("vms/image"), plain).unwrap();
+        rig.open("vms/image", "qcow2", 1, Arrival::Alone).unwrap();
+    }
+
+    #[test]
+    fn a_disk_has_one_guest_and_must_be_the_one_that_the_source_has_open() {
+        let rig = Rig::new();
+        fs::write(rig.path("vms/disk"), "").unwrap();
+        let open = |id, how| rig.open("vms/disk", "raw", id, how);
+        assert!(open(1, Arrival::Incoming).unwrap_err().contains("not shared"));
+        let source = open(1, Arrival::Alone).unwrap();
+        let destination = open(1, Arrival::Incoming).unwrap();
+        drop(source);
+        assert!(open(2, Arrival::Alone).unwrap_err().contains("another VM"));
+        drop(destination);
+    }
+}

@@ -1,0 +1,7 @@
+//! Runs a real VM under stock QEMU.
+
+mod confine;
+pub mod definition;
+mod files;
+pub mod probe;
+mod tap;

@@ -1,0 +1,129 @@
+//! Asks the host's QEMU what it can run.
+
+use std::cmp::Reverse;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Error, Result, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use stillpoint_api::{Accelerator, QemuOffer};
+
+use crate::confine;
+use crate::definition::Policy;
+
+pub const PROGRAM: &str = "qemu-system-x86_64";
+const OLDEST_MAJOR: u64 = 10;
+const PATIENCE: Duration = Duration::from_secs(30);
+const INSTALL: &str = "on Debian 12, install qemu-system-x86 from bookworm-backports";
+
+/// Where the program is, by way of `PATH` if it is a bare name.
+pub fn locate(program: &Path) -> PathBuf {
+    let path = std::env::var_os("PATH").filter(|_| program.parent() == Some(Path::new("")));
+    let mut places = path.iter().flat_map(std::env::split_paths).map(|it| it.join(program));
+    let found = places.find(|place| place.is_file()).unwrap_or_else(|| program.into());
+    found.canonicalize().unwrap_or(found)
+}
+
+/// A QEMU that is missing or too old makes an offer that says so.
+pub fn offer(policy: &Policy) -> QemuOffer {
+    let with = |accelerator| {
+        let mut offer = QemuOffer {
+            folders: policy.folders.iter().map(|folder| folder.display().to_string()).collect(),
+            bridges: policy.bridges.clone(),
+            accelerator: Some(accelerator),
+            ..QemuOffer::default()
+        };
+        offer.unusable = question(&policy.program, &mut offer).err().map(|cause| cause.to_string());
+        offer
+    };
+    let fast = has_kvm().then(|| with(Accelerator::Kvm));
+    fast.filter(|offer| offer.unusable.is_none()).unwrap_or_else(|| with(Accelerator::Tcg))
+}
+
+/// Some paravirtual KVMs open without the processor's help, and then cannot boot a stock kernel.
+fn has_kvm() -> bool {
+    let processors = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    processors.split_whitespace().any(|flag| flag == "vmx" || flag == "svm")
+        && File::options().read(true).write(true).open("/dev/kvm").is_ok()
+}
+
+fn question(program: &Path, offer: &mut QemuOffer) -> Result<()> {
+    if !program.is_file() {
+        return Err(Error::other(format!("{} is not installed; {INSTALL}", program.display())));
+    }
+    let (ours, theirs) = UnixStream::pair()?;
+    ours.set_read_timeout(Some(PATIENCE))?;
+    let accelerator = if offer.accelerator == Some(Accelerator::Kvm) { "kvm" } else { "tcg" };
+    let mut qemu = confine::qemu(program, &[], Vec::new())?
+        .args(["-machine", "none", "-accel", accelerator, "-qmp", "stdio"])
+        .stdin(OwnedFd::from(theirs.try_clone()?))
+        .stdout(OwnedFd::from(theirs))
+        .stderr(Stdio::null())
+        .spawn()?;
+    let outcome = converse(&ours, offer);
+    qemu.kill()?;
+    qemu.wait()?;
+    outcome
+}
+
+fn converse(mut monitor: &UnixStream, offer: &mut QemuOffer) -> Result<()> {
+    let mut lines = BufReader::new(monitor).lines();
+    let mut read = |key: &str| -> Result<Value> {
+        let line = lines.next().ok_or_else(|| Error::other("QEMU ended without an answer"))??;
+        let answer = serde_json::from_str::<Value>(&line)?.get_mut(key).map(Value::take);
+        answer.ok_or_else(|| Error::other(format!("QEMU answered {line}")))
+    };
+    let version = read("QMP")?["version"]["qemu"].take();
+    offer.version = format!("{}.{}.{}", version["major"], version["minor"], version["micro"]);
+    if version["major"].as_u64() < Some(OLDEST_MAJOR) {
+        return Err(Error::other(format!(
+            "QEMU {} is older than 10.0, and older ones can lose writes or wake a suspended guest \
+             in a move; {INSTALL}",
+            offer.version
+        )));
+    }
+    let mut list = |command: &str| -> Result<Vec<Value>> {
+        writeln!(monitor, "{}", json!({"execute": command}))?;
+        let mut items = read("return")?.as_array().cloned().unwrap_or_default();
+        items.retain(|item| item["deprecated"] != true);
+        Ok(items)
+    };
+    let name = |item: &Value| item["name"].as_str().map(String::from);
+    list("qmp_capabilities")?;
+    offer.machine_types = list("query-machines")?.iter().filter_map(name).collect();
+    offer.machine_types.retain(|name| q35_version(name).is_some());
+    offer.machine_types.sort_by_key(|name| Reverse(q35_version(name)));
+    let moves_safely =
+        |cpu: &&Value| cpu["migration-safe"] == true && cpu["unavailable-features"] == json!([]);
+    offer.cpus =
+        list("query-cpu-definitions")?.iter().filter(moves_safely).filter_map(name).collect();
+    Ok(())
+}
+
+/// Only a type with a version is the same machine under every QEMU.
+fn q35_version(name: &str) -> Option<(u32, u32)> {
+    let (major, minor) = name.strip_prefix("pc-q35-")?.split_once('.')?;
+    Some((major.parse().ok()?, minor.parse().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_qemu_that_is_missing_or_old_is_refused_with_the_reason() {
+        let program = locate(Path::new("no-such-qemu"));
+        let missing = offer(&Policy { program, ..Policy::default() }).unusable.unwrap();
+        assert!(missing.contains("not installed") && missing.contains("backports"), "{missing}");
+
+        let (ours, mut theirs) = UnixStream::pair().unwrap();
+        let version = json!({"major": 7, "minor": 2, "micro": 22});
+        writeln!(theirs, "{}", json!({"QMP": {"version": {"qemu": version}}})).unwrap();
+        let old = converse(&ours, &mut QemuOffer::default()).unwrap_err().to_string();
+        assert!(old.contains("7.2.22 is older than 10.0"), "{old}");
+    }
+}

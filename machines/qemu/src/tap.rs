@@ -1,0 +1,54 @@
+//! Makes a tap on a bridge. It lasts as long as its descriptor, so no crash leaves one behind.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io::{Error, Result};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+
+use rustix::net::{AddressFamily, SocketFlags, SocketType, netdevice, socket_with};
+
+const SIOCBRADDIF: libc::Ioctl = 0x89a2;
+
+/// Needs `CAP_NET_ADMIN`.
+pub fn on_bridge(bridge: &str) -> Result<OwnedFd> {
+    let tap = File::options().read(true).write(true).open("/dev/net/tun")?;
+    let mut request = request_for("stillpoint%d");
+    request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as i16;
+    call(&tap, libc::TUNSETIFF, &mut request)?;
+    let name: String = (request.ifr_name.iter())
+        .take_while(|byte| **byte != 0)
+        .map(|byte| char::from(*byte as u8))
+        .collect();
+
+    let socket = socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+    let index = netdevice::name_to_index(&socket, &name)?;
+    // A bridge takes the lowest address of its ports, and must not change it whenever a VM moves.
+    let mut address = libc::sockaddr { sa_family: libc::ARPHRD_ETHER, sa_data: [0; 14] };
+    let bytes = [0xfe, 0xff].into_iter().chain((!index).to_be_bytes());
+    address.sa_data.iter_mut().zip(bytes).for_each(|(place, byte)| *place = byte as _);
+    request.ifr_ifru.ifru_hwaddr = address;
+    call(&socket, libc::SIOCSIFHWADDR, &mut request)?;
+
+    let mut joining = request_for(bridge);
+    joining.ifr_ifru.ifru_ifindex = index as i32;
+    call(&socket, SIOCBRADDIF, &mut joining)?;
+    request.ifr_ifru.ifru_flags = (libc::IFF_UP | libc::IFF_BROADCAST | libc::IFF_MULTICAST) as i16;
+    call(&socket, libc::SIOCSIFFLAGS, &mut request)?;
+    Ok(tap.into())
+}
+
+fn request_for(name: &str) -> libc::ifreq {
+    // SAFETY: an `ifreq` is plain data, for which zeroes are valid.
+    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+    let places = request.ifr_name.iter_mut().take(libc::IFNAMSIZ - 1);
+    places.zip(name.bytes()).for_each(|(place, byte)| *place = byte as _);
+    request
+}
+
+fn call(file: impl AsFd, command: libc::Ioctl, request: &mut libc::ifreq) -> Result<()> {
+    // SAFETY: each command of this module takes an `ifreq`, which outlives the call.
+    match unsafe { libc::ioctl(file.as_fd().as_raw_fd(), command, request as *mut libc::ifreq) } {
+        -1 => Err(Error::last_os_error()),
+        _ => Ok(()),
+    }
+}
