@@ -180,14 +180,9 @@ impl Vm {
     }
 
     /// Fixes all that was left open, so that it is the same machine on every later host.
-    pub fn completed(
-        mut self,
-        id: u128,
-        machine_type: Option<&String>,
-        accelerator: Option<Accelerator>,
-    ) -> Self {
-        self.machine_type = self.machine_type.or(machine_type.cloned());
-        self.accelerator = self.accelerator.or(accelerator);
+    pub fn completed(mut self, id: u128, offer: &QemuOffer) -> Self {
+        self.machine_type = self.machine_type.or(offer.machine_types.first().cloned());
+        self.accelerator = self.accelerator.or(offer.accelerator);
         self.cpu.get_or_insert_with(|| DEFAULT_CPU.into());
         let [a, b, c, d, e, ..] = (id as u64 ^ (id >> 64) as u64).to_be_bytes();
         for (index, nic) in self.nics.iter_mut().enumerate() {
@@ -260,7 +255,8 @@ mod tests {
             let detail = vm(bad.clone()).check().unwrap_err().detail;
             assert!(detail.contains(words), "{bad}: {detail}");
         }
-        let made = vm(json!({"nics": [{"bridge": "a"}, {"bridge": "b"}]})).completed(7, None, None);
+        let made = vm(json!({"nics": [{"bridge": "a"}, {"bridge": "b"}]}))
+            .completed(7, &QemuOffer::default());
         made.check().unwrap();
         assert_ne!(made.nics[0].mac, made.nics[1].mac);
     }

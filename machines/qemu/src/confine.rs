@@ -127,7 +127,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let bash = Path::new("/bin/bash").canonicalize().unwrap();
         if let Err(cause) = domain(&bash, &[]) {
-            return eprintln!("left out, since this kernel cannot confine QEMU: {cause}");
+            return crate::probe::leave_out("QEMU's confinement", &cause);
         }
         for name in ["disk", "kernel", "key"] {
             fs::write(folder.path().join(name), "text\n").unwrap();

@@ -176,7 +176,8 @@ mod tests {
         fn open(&self, name: &str, format: &str, id: u128, how: Arrival) -> Result<Opened, String> {
             let vm = json!({"disks": [{"path": self.path(name), "format": format}]});
             let vm: Vm = serde_json::from_value(vm).unwrap();
-            let vm = vm.completed(id, Some(&"q35".into()), Some(Accelerator::Tcg));
+            let (machine_type, accelerator) = (Some("q35".into()), Some(Accelerator::Tcg));
+            let vm = Vm { machine_type, accelerator, ..vm }.completed(id, &Default::default());
             open(&vm, id, how, &Policy { folders: vec![self.path("vms")], ..Policy::default() })
         }
 

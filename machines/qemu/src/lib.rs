@@ -3,5 +3,6 @@
 mod confine;
 pub mod definition;
 mod files;
+pub mod launch;
 pub mod probe;
 mod tap;

@@ -44,6 +44,13 @@ pub fn offer(policy: &Policy) -> QemuOffer {
     fast.filter(|offer| offer.unusable.is_none()).unwrap_or_else(|| with(Accelerator::Tcg))
 }
 
+/// For a test that needs what this machine lacks. With `STILLPOINT_NEED_QEMU` set, it fails instead.
+pub fn leave_out(test: &str, cause: &dyn std::fmt::Display) {
+    assert!(std::env::var_os("STILLPOINT_NEED_QEMU").is_none(), "{cause}");
+    // The test harness hides what `eprintln!` says.
+    _ = writeln!(std::io::stderr(), "left out: {test}, since {cause}");
+}
+
 /// Some paravirtual KVMs open without the processor's help, and then cannot boot a stock kernel.
 fn has_kvm() -> bool {
     let processors = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
