@@ -15,10 +15,12 @@ pub type Epoch = u64;
 pub enum RunState {
     /// Neither suspended nor held from outside.
     Running,
-    /// Held by a caller or a snapshot.
+    /// Held by a caller, a snapshot or a disk error.
     Paused,
     /// Asleep until a wake names the suspension's epoch.
     Suspended,
+    /// It has shut itself down or panicked. A reboot starts it again.
+    Stopped,
 }
 
 /// Who owns a hold, which settles its fate.
@@ -35,12 +37,23 @@ pub enum HoldKind {
     Checksum,
     /// A migration's final pause.
     Migration,
+    /// The guest has shut itself down. Like the next two it travels, and a reboot ends it.
+    PowerOff,
+    /// The guest's kernel has panicked.
+    Panic,
+    /// A disk has failed a request. A resume ends it too, and the request is tried again.
+    DiskError,
 }
 
 impl HoldKind {
     /// The engine's own holds never travel, and end when it dies or goes silent.
     pub fn is_engines(self) -> bool {
         self.is_capture() || self == Self::Migration
+    }
+
+    /// Whether the machine has stopped by itself.
+    pub fn is_halt(self) -> bool {
+        matches!(self, Self::PowerOff | Self::Panic | Self::DiskError)
     }
 
     /// Whether memory is being read whole under this hold.
@@ -161,10 +174,12 @@ impl State {
 
     /// The run state that callers see.
     pub fn run_state(&self) -> RunState {
-        if self.suspended_at.is_some() {
+        let has = |kinds: &[HoldKind]| self.holds.iter().any(|hold| kinds.contains(&hold.kind));
+        if has(&[HoldKind::PowerOff, HoldKind::Panic]) {
+            RunState::Stopped
+        } else if self.suspended_at.is_some() {
             RunState::Suspended
-        } else if self.holds.iter().any(|h| matches!(h.kind, HoldKind::Pause | HoldKind::Snapshot))
-        {
+        } else if has(&[HoldKind::Pause, HoldKind::Snapshot, HoldKind::DiskError]) {
             RunState::Paused
         } else {
             RunState::Running

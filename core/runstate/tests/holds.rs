@@ -201,3 +201,31 @@ fn a_resume_by_request_id_succeeds_only_if_nothing_else_ended_the_hold() {
         assert_eq!(refusal, (!has_lasted).then_some(Refusal::StaleEpoch(1)));
     }
 }
+
+#[test]
+fn only_a_reboot_starts_a_guest_that_has_stopped_itself() {
+    for kind in [HoldKind::PowerOff, HoldKind::Panic] {
+        let mut guest = Authority::owner();
+        guest.halted(kind).unwrap();
+        let epoch = guest.state().epoch;
+        let resume = guest.submit(&Request::new("resume", Command::Resume { epoch }));
+        assert_eq!(resume, Err(Refusal::StaleEpoch(epoch)));
+        assert_eq!(guest.state().run_state(), RunState::Stopped);
+        guest.submit(&Request::new("reboot", Command::Reboot)).unwrap();
+        // The old boot's last word, which crossed the reboot.
+        guest.halted(kind).unwrap();
+        assert_eq!(guest.state().admission(), Admission::Reset);
+    }
+}
+
+#[test]
+fn a_disk_error_outlasts_a_pause_and_ends_by_its_own_resume() {
+    let mut guest = Authority::owner();
+    let pause = Command::Pause { ttl: None, holder: "test".into() };
+    guest.submit(&Request::new("pause", pause)).unwrap();
+    guest.halted(HoldKind::DiskError).unwrap();
+    guest.submit(&Request::new("first", Command::Resume { epoch: 1 })).unwrap();
+    assert_eq!(guest.state().run_state(), RunState::Paused);
+    guest.submit(&Request::new("second", Command::Resume { epoch: 2 })).unwrap();
+    assert_eq!(guest.state().admission(), Admission::Open);
+}

@@ -172,7 +172,7 @@ impl NewGuest {
                 self.memory
             )));
         }
-        if self.state == Some(GuestState::Lost) {
+        if matches!(self.state, Some(GuestState::Stopped | GuestState::Lost)) {
             return Err(Problem::invalid("state is running, paused or suspended"));
         }
         self.rules().check()?;
@@ -186,6 +186,8 @@ pub enum GuestState {
     Running,
     Paused,
     Suspended,
+    /// It has shut itself down, or panicked. A reboot starts it again.
+    Stopped,
     /// Its process is known to be gone.
     Lost,
 }
@@ -196,6 +198,7 @@ impl From<RunState> for GuestState {
             RunState::Running => Self::Running,
             RunState::Paused => Self::Paused,
             RunState::Suspended => Self::Suspended,
+            RunState::Stopped => Self::Stopped,
         }
     }
 }
@@ -258,7 +261,8 @@ pub struct Hold {
     pub holder: String,
     /// The name of the token that took it.
     pub owner: Option<String>,
-    /// `pause`, `snapshot`, `checksum`, `reboot` or `migration`.
+    /// `pause`, `snapshot`, `checksum`, `reboot` or `migration`; for a VM also `power_off`, `panic`
+    /// or `disk_error`.
     #[schema(value_type = String)]
     pub kind: stillpoint_runstate::HoldKind,
     pub request_id: Option<String>,

@@ -107,6 +107,7 @@ pub enum RunState {
     Running,
     Paused,
     Suspended,
+    Stopped,
 }
 
 /// A guest as a client was shown it.
@@ -141,6 +142,9 @@ pub enum HoldKind {
     Snapshot,
     Checksum,
     Migration,
+    /// It has powered itself off, or panicked.
+    Halt,
+    DiskError,
 }
 
 /// A guest's checksum under the hold `epoch`, from a checksum call or a snapshot's file.

@@ -65,6 +65,7 @@ impl RunState {
             runstate::RunState::Running => Self::Running,
             runstate::RunState::Paused => Self::Paused,
             runstate::RunState::Suspended => Self::Suspended,
+            runstate::RunState::Stopped => Self::Stopped,
         }
     }
 
@@ -74,6 +75,7 @@ impl RunState {
             GuestState::Running => Some(Self::Running),
             GuestState::Paused => Some(Self::Paused),
             GuestState::Suspended => Some(Self::Suspended),
+            GuestState::Stopped => Some(Self::Stopped),
             GuestState::Lost => None,
         }
     }
@@ -106,6 +108,8 @@ impl Hold {
             runstate::HoldKind::Snapshot => HoldKind::Snapshot,
             runstate::HoldKind::Checksum => HoldKind::Checksum,
             runstate::HoldKind::Migration => HoldKind::Migration,
+            runstate::HoldKind::PowerOff | runstate::HoldKind::Panic => HoldKind::Halt,
+            runstate::HoldKind::DiskError => HoldKind::DiskError,
         };
         Self { epoch: hold.epoch, kind, request: hold.request_id.clone() }
     }

@@ -91,7 +91,7 @@ impl Authority {
             }
             Command::Renew { epoch, ttl } => self.renew(*epoch, *ttl),
             Command::Resume { epoch } => {
-                self.end_hold(|hold| hold.is_pause_at(*epoch))
+                self.end_hold(|hold| hold.is_pause_at(*epoch) || hold.is_disk_error_at(*epoch))
                     .ok_or_else(|| self.no_such_hold(*epoch))?;
                 Ok(self.released())
             }
@@ -223,6 +223,10 @@ impl Hold {
 
     fn is_pause_at(&self, epoch: Epoch) -> bool {
         self.kind == HoldKind::Pause && self.epoch == epoch
+    }
+
+    fn is_disk_error_at(&self, epoch: Epoch) -> bool {
+        self.kind == HoldKind::DiskError && self.epoch == epoch
     }
 
     fn is_pause_of(&self, request_id: &str) -> bool {

@@ -96,6 +96,25 @@ impl Authority {
         }
     }
 
+    /// The machine has stopped by itself, for a reason that [is a halt](HoldKind::is_halt). A
+    /// pending reset makes that moot.
+    pub fn halted(&mut self, kind: HoldKind) -> Result<(), Refusal> {
+        self.require_right()?;
+        if [kind, HoldKind::Reboot].iter().all(|kind| self.state.hold_of(*kind).is_none()) {
+            self.take_hold(kind, "guest");
+        }
+        Ok(())
+    }
+
+    /// The guest has put itself to sleep.
+    pub fn fell_asleep(&mut self) -> Result<(), Refusal> {
+        self.require_right()?;
+        if self.state.suspended_at.is_none() {
+            self.state.suspended_at = Some(self.record(Change::Suspended));
+        }
+        Ok(())
+    }
+
     fn next_epoch(&mut self) -> Epoch {
         self.state.epoch += 1;
         self.state.epoch
@@ -173,6 +192,7 @@ impl Authority {
     fn reboot(&mut self, holder: &str) -> Answer {
         let shared = self.state.hold_of(HoldKind::Reboot).map(|hold| hold.epoch);
         let epoch = shared.unwrap_or_else(|| self.take_hold(HoldKind::Reboot, holder).1.epoch);
+        while self.end_hold(|hold| hold.kind.is_halt()).is_some() {}
         Answer::Accepted { epoch }
     }
 

@@ -79,8 +79,11 @@ fn shows_no_other(look: &Look, model: &Model) -> Verdict {
 }
 
 fn agrees_with_itself(look: &Look) -> Verdict {
-    let outside = |hold: &Hold| matches!(hold.kind, HoldKind::Pause | HoldKind::Snapshot);
+    let outside = |hold: &Hold| {
+        matches!(hold.kind, HoldKind::Pause | HoldKind::Snapshot | HoldKind::DiskError)
+    };
     let due = match look.suspended_at {
+        _ if look.holds.iter().any(|hold| hold.kind == HoldKind::Halt) => RunState::Stopped,
         Some(_) => RunState::Suspended,
         None if look.holds.iter().any(outside) => RunState::Paused,
         None => RunState::Running,

@@ -299,6 +299,8 @@ impl<'a> Model<'a> {
                 self.maybe_held.touches(epochs) && !self.surely_suspended.covers(epochs)
             }
             RunState::Suspended => self.maybe_suspended.touches(epochs),
+            // No caller can cause it, and no recorded guest is meant to stop itself.
+            RunState::Stopped => false,
         }
     }
 }
