@@ -65,6 +65,11 @@ Longer limits would only make these rarer. Now a member is used once a majority 
 its hash, and the comparison is repeated until then. The price: a controller that reaches only a minority can use no new
 connection, although that member could serve it. The supervisor's rule stays, since there a doubt must cost no disk.
 
+"A majority of the configured members" was still too little. A controller that was given one URL took that member for
+the majority, and a test read a store that the others had left behind. Refusing a short list would break configs that
+worked. Using every member that etcd lists would ignore the operator's choice of path. So the controller asks etcd who
+votes, and keeps a connection to the others only to compare with them. Members count by id, not by URL.
+
 ## A test on two cores
 
 `etcds_leader_fails_just_before_commit` failed on two cores in two ways. One was a stall of over 2 s, from an

@@ -5,6 +5,7 @@
 //! revisions that never fall from one read to the next, and the same hash for the same revision.
 
 use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -55,6 +56,7 @@ pub(crate) async fn tally(members: &[&Connection], depth: Depth) -> Vec<Option<T
 
 struct Sample {
     cluster_id: u64,
+    member_id: u64,
     /// Every member's `earlier` revision was read before any member's `later` one.
     earlier: u64,
     later: u64,
@@ -76,7 +78,11 @@ impl Sample {
     }
 
     fn tally(&self, samples: &[Option<Self>]) -> Tally {
-        let others = || samples.iter().flatten().filter(|other| !std::ptr::eq(*other, self));
+        // A member that is known by two URLs counts once.
+        let id = |sample: &Self| (sample.cluster_id, sample.member_id);
+        let mut others: HashMap<_, _> = samples.iter().flatten().map(|it| (id(it), it)).collect();
+        others.remove(&id(self));
+        let others = || others.values();
         let against = others().filter(|other| self.differs_from(other)).count();
         let matching = others().filter(|other| self.matches(other)).count();
         Tally { against, with: others().count() - against, matching }
@@ -86,8 +92,9 @@ impl Sample {
 async fn look(members: &[&Connection], depth: Depth) -> Vec<Option<Tally>> {
     let earlier = join_all(members.iter().map(|member| read(member))).await;
     let mut samples = join_all(members.iter().zip(earlier).map(|(member, earlier)| async {
-        let (earlier, Header { cluster_id, revision, .. }) = (earlier?, read(member).await?);
-        Some(Sample { cluster_id, earlier: earlier.revision, later: revision, hash: None })
+        let (earlier, later) = (earlier?.revision, read(member).await?);
+        let Header { cluster_id, member_id, revision: later, .. } = later;
+        Some(Sample { cluster_id, member_id, earlier, later, hash: None })
     }))
     .await;
     // An outvoted member's revision may be one that the others have compacted.

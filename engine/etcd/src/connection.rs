@@ -67,6 +67,11 @@ impl Route {
         Ok(Self { url: url.to_owned(), address, name, identity: identity.into(), from })
     }
 
+    /// To another member, with the same identity.
+    pub fn to(&self, url: &str) -> Result<Self> {
+        Self::new(url, &self.identity, Some(self.from))
+    }
+
     /// To the same member, while it listens somewhere else.
     pub fn at(self, address: SocketAddr) -> Self {
         Self { address: address.to_string(), ..self }

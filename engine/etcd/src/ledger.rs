@@ -37,7 +37,7 @@ const PAGE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug)]
 pub struct EtcdConfig {
-    /// Every member's client URL, as `https://HOST:PORT`.
+    /// The client URLs of the members to use, as `https://HOST:PORT`. Others are only compared with.
     pub urls: Vec<String>,
     /// The controller's identity folder, which has a [`TLS_FOLDER`](crate::TLS_FOLDER).
     pub identity: PathBuf,
@@ -75,6 +75,7 @@ impl Etcd {
             let attend = |(member, route)| shared.attend(member, route);
             tokio::join!(
                 join_all(routes.into_iter().enumerate().map(attend)),
+                shared.attend_witnesses(),
                 upkeep::answer_knocks(&shared),
                 upkeep::compact(&shared, history),
             );

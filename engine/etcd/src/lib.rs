@@ -20,6 +20,7 @@ mod shunning;
 mod trust;
 mod upkeep;
 mod watch;
+mod witnesses;
 
 pub use connection::{Health, probe};
 pub use identity::{TLS_FOLDER, provision};

@@ -13,6 +13,7 @@ use crate::connection::{Connection, Health, Route};
 use crate::layout::Layout;
 use crate::shunning::{Comparison, Verdict};
 use crate::trust::{self, Doubt};
+use crate::witnesses::Witnesses;
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A follower gets no requests while the leader serves, so it is checked this much later.
@@ -47,6 +48,7 @@ pub(crate) struct Session {
     /// For each member, its seat or why it has none.
     seats: watch::Sender<Vec<Result<Seat>>>,
     comparison: Comparison,
+    witnesses: Witnesses,
 }
 
 /// The leader of the newest term if it can be had, since that saves a hop.
@@ -62,7 +64,8 @@ impl Session {
     pub fn new(layout: Layout, routes: &[Route]) -> Self {
         let unseated = |route| Err(at(route, unavailable("not connected yet")));
         let seats = watch::Sender::new(routes.iter().map(unseated).collect());
-        Self { layout, seats, comparison: Comparison::new(routes.len()) }
+        let (comparison, witnesses) = (Comparison::new(routes.len()), Witnesses::new(routes));
+        Self { layout, seats, comparison, witnesses }
     }
 
     pub async fn choose(&self) -> Result<Seat> {
@@ -129,6 +132,10 @@ impl Session {
         }
     }
 
+    pub async fn attend_witnesses(&self) {
+        self.witnesses.attend(&self.comparison).await;
+    }
+
     /// Earns trust for a connection, and publishes its health until it ends.
     async fn keep(
         &self,
@@ -183,6 +190,7 @@ impl Session {
         let no_writes = |_| unavailable("it takes no writes");
         let knock = timeout(CHOICE_TIME, trust::knock(connection, &self.layout)).await;
         let knocked_at = knock.map_err(no_writes)??;
+        self.comparison.count_among(self.witnesses.discover(connection).await?);
         // After the knock: a member that is ahead skips entries, and differs only once it applies one.
         let verdicts = self.comparison.enter(member, connection).await;
         let has_used_another_store = self.unseat_unmatched(&verdicts);
@@ -207,7 +215,7 @@ impl Session {
     fn unseat_unmatched(&self, verdicts: &[Verdict]) -> bool {
         let mut was_any_outvoted = false;
         for (member, verdict) in verdicts.iter().enumerate() {
-            let Ok(seat) = self.seats.borrow()[member].clone() else { continue };
+            let Some(Ok(seat)) = self.seats.borrow().get(member).cloned() else { continue };
             let reason = match verdict {
                 Verdict::Matches => continue,
                 Verdict::Unknown => UNVOUCHED,

@@ -1,6 +1,7 @@
 //! Keeps a controller from using a member until its store is known to match a majority's.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
@@ -29,21 +30,34 @@ struct Entrant {
 /// Each new connection has all members compared, since it may be the old ones that are wrong.
 pub(crate) struct Comparison {
     members: watch::Sender<Vec<Option<Entrant>>>,
+    /// How many members a majority is counted among.
+    voters: AtomicUsize,
     /// When the last one began. Connections that come together share one.
     began: Mutex<Option<Instant>>,
 }
 
 impl Comparison {
     pub fn new(members: usize) -> Self {
-        Self { members: watch::Sender::new(vec![None; members]), began: Mutex::default() }
+        let (voters, began) = (members.into(), Mutex::default());
+        Self { members: watch::Sender::new(vec![None; members]), voters, began }
+    }
+
+    /// Returns its number.
+    pub fn add_member(&self) -> usize {
+        self.members.send_modify(|members| members.push(None));
+        self.members.borrow().len() - 1
+    }
+
+    pub fn count_among(&self, voters: usize) {
+        self.voters.store(voters, Ordering::Release);
     }
 
     /// Returns each member's verdict, with this one counted.
     pub async fn enter(&self, member: usize, connection: &Arc<Connection>) -> Vec<Verdict> {
         let entrant = Entrant { connection: connection.clone(), verdict: Verdict::Unknown };
         self.members.send_modify(|members| _ = members[member].get_or_insert(entrant));
-        let has_majority =
-            |members: &Vec<Option<_>>| 2 * members.iter().flatten().count() > members.len();
+        let voters = self.voters.load(Ordering::Acquire);
+        let has_majority = |members: &Vec<Option<_>>| 2 * members.iter().flatten().count() > voters;
         let _ = timeout(COMPANY_TIME, self.members.subscribe().wait_for(has_majority)).await;
         let entered = Instant::now();
         let mut began = self.began.lock().await;
@@ -69,7 +83,7 @@ impl Comparison {
     }
 
     async fn compare(&self) {
-        let all = self.members.borrow().len();
+        let all = self.voters.load(Ordering::Acquire);
         let entrants: Vec<_> = self.members.borrow().iter().flatten().cloned().collect();
         let connections: Vec<_> = entrants.iter().map(|entrant| &*entrant.connection).collect();
         let tallies = compare::tally(&connections, Depth::Hashes).await;

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use rustix::process::Signal;
-use stillpoint_etcd::{Etcd, FORMED_FILE};
+use stillpoint_etcd::{Etcd, EtcdConfig, FORMED_FILE};
 use stillpoint_store::{Ledger, LedgerSource};
 
 use crate::cluster::*;
@@ -201,6 +201,28 @@ async fn a_member_with_another_store_is_not_used_even_as_leader() {
         assert_eq!(value(&source, "key").await, "the true value");
         assert_eq!(voters_once_serving(&source, &["m1", "m2"]).await, 3);
     }
+}
+
+#[tokio::test]
+async fn a_member_with_another_store_is_not_used_although_it_is_the_only_one_configured() {
+    let (mut cluster, _source) = ledger_with_a_key::<3>().await;
+    falsify_first(&mut cluster).await;
+    cluster.run(0).await;
+    cluster.retire_supervisor(0);
+    cluster.leader().await;
+    let only = |member: usize, times| {
+        let urls = vec![cluster.config().urls[member].clone(); times];
+        Etcd::connect(&EtcdConfig { urls, ..cluster.config() }).unwrap()
+    };
+    let is_refused = async |source: Etcd| {
+        let names_the_cause = async || {
+            let refusal = source.open().await.err().expect("the false store was used");
+            refusal.to_string().contains("another store").then_some(())
+        };
+        eventually(names_the_cause).await;
+    };
+    tokio::join!(is_refused(only(0, 1)), is_refused(only(0, 2)));
+    assert_eq!(value(&only(1, 1), "key").await, "the true value");
 }
 
 #[tokio::test]
