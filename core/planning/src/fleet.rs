@@ -128,6 +128,12 @@ impl Fleet {
         }
     }
 
+    /// Gives these hosts a label with an empty value.
+    pub fn add_label(&mut self, key: &str, hosts: impl Iterator<Item = usize>) {
+        hosts.for_each(|host| _ = self.hosts[host].labels.insert(key.into(), String::new()));
+        self.labelled.take();
+    }
+
     pub fn hosts(&self) -> &[Host] {
         &self.hosts
     }

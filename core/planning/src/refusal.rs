@@ -40,7 +40,7 @@ impl Refusal {
 /// How far a host got in the checks.
 fn closeness(breach: &Breach) -> u8 {
     match breach {
-        Breach::Requires { .. } => 0,
+        Breach::Machine(_) | Breach::Requires { .. } => 0,
         Breach::NoDomain { .. } => 1,
         Breach::Spread { .. } => 2,
         Breach::Vcpus => 3,

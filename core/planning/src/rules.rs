@@ -38,6 +38,8 @@ pub struct Offer<'a> {
 /// The rule that a placement would break. It reads on from the host's name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Breach {
+    /// It cannot run the guest's machine. Only the caller can tell.
+    Machine(String),
     Requires {
         key: String,
         value: String,
@@ -88,6 +90,7 @@ pub fn check<'a>(
 impl fmt::Display for Breach {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Machine(cause) => f.write_str(cause),
             Self::Requires { key, value } => {
                 write!(f, "lacks the label {key}={value}, which the guest requires")
             }

@@ -6,10 +6,12 @@ use serde::{Deserialize, Serialize};
 use stillpoint_runstate::RunState;
 use utoipa::ToSchema;
 
-use crate::{Limit, Problem, Rate, Rules, Size, Span, Spread};
+use crate::{Limit, MachineKind, Problem, Rate, Rules, Size, Span, Spread, Vm};
 
-pub const VCPUS: std::ops::RangeInclusive<u16> = 2..=64;
+pub const VCPUS: std::ops::RangeInclusive<u16> = 1..=64;
 pub const MEMORY_BYTES: std::ops::RangeInclusive<u64> = 1 << 20..=1 << 40;
+/// Firmware alone needs some.
+const LEAST_VM_BYTES: u64 = 16 << 20;
 
 /// Names of guests and hosts appear in paths and certificates, so they are DNS labels.
 pub fn check_name(what: &str, name: &str) -> Result<(), Problem> {
@@ -34,7 +36,7 @@ pub enum Content {
     Mixed,
 }
 
-/// What a guest's vCPUs do. The engine passes this on unread.
+/// What the stand-in's vCPUs do. The engine passes this on unread.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Workload {
@@ -93,8 +95,14 @@ impl Workload {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NewGuest {
     pub name: String,
+    /// The stand-in needs at least 2.
     pub vcpus: u16,
     pub memory: Size,
+    #[serde(default, skip_serializing_if = "MachineKind::is_default")]
+    pub machine: MachineKind,
+    /// Defines a `qemu` machine, which has no workload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vm: Option<Vm>,
     pub host: Option<String>,
     /// `running` by default. A guest that starts `paused` has one hold, which never lapses.
     pub state: Option<GuestState>,
@@ -137,6 +145,8 @@ impl NewGuest {
             name: name.into(),
             vcpus,
             memory,
+            machine: MachineKind::Synthetic,
+            vm: None,
             host: None,
             state: None,
             request_id: None,
@@ -163,8 +173,10 @@ impl NewGuest {
             return Err(Problem::invalid(format!("unknown key {key:?}")));
         }
         check_name("guest", &self.name)?;
-        if !VCPUS.contains(&self.vcpus) {
-            return Err(Problem::invalid(format!("a guest has 2 to 64 vCPUs, not {}", self.vcpus)));
+        let least = if self.machine == MachineKind::Synthetic { 2 } else { *VCPUS.start() };
+        if !(least..=*VCPUS.end()).contains(&self.vcpus) {
+            let vcpus = self.vcpus;
+            return Err(Problem::invalid(format!("a guest has {least} to 64 vCPUs, not {vcpus}")));
         }
         if !MEMORY_BYTES.contains(&self.memory.0) || !self.memory.0.is_multiple_of(4096) {
             return Err(Problem::invalid(format!(
@@ -176,7 +188,20 @@ impl NewGuest {
             return Err(Problem::invalid("state is running, paused or suspended"));
         }
         self.rules().check()?;
-        self.workload.check()
+        self.check_machine()
+    }
+
+    fn check_machine(&self) -> Result<(), Problem> {
+        let cause = match (self.machine, &self.vm) {
+            (MachineKind::Synthetic, None) => return self.workload.check(),
+            (MachineKind::Synthetic, Some(_)) => "a VM's definition needs the machine qemu",
+            _ if self.workload != Workload::default() => "only the stand-in has a workload",
+            _ if self.memory.0 < LEAST_VM_BYTES || !self.memory.0.is_multiple_of(1 << 20) => {
+                "a VM's memory is a multiple of 1MiB, and at least 16MiB"
+            }
+            (MachineKind::Qemu, vm) => return vm.clone().unwrap_or_default().check(),
+        };
+        Err(Problem::invalid(cause))
     }
 }
 
@@ -212,13 +237,18 @@ pub struct Guest {
     pub pid: Option<u32>,
     pub vcpus: u16,
     pub memory_bytes: u64,
+    #[serde(default)]
+    pub machine: MachineKind,
+    /// A real VM's definition, with all that was left open filled in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vm: Option<Vm>,
     pub state: GuestState,
     /// Whether the vCPUs may step now.
     pub executing: bool,
     pub epoch: u64,
     pub holds: Vec<Hold>,
     pub suspended_at: Option<u64>,
-    /// A count for each vCPU, never reset.
+    /// A count for each vCPU, never reset. A real VM has one: the milliseconds that it has run.
     pub steps: Vec<u64>,
     pub reboots: u64,
     /// How many times it has moved.
@@ -242,6 +272,8 @@ pub struct GuestSummary {
     pub host: String,
     pub vcpus: u16,
     pub memory_bytes: u64,
+    #[serde(default)]
+    pub machine: MachineKind,
     pub lost: bool,
     /// For a lost guest, the snapshot of its last copy.
     #[serde(default)]

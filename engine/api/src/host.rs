@@ -41,6 +41,9 @@ pub struct Host {
     /// Null if the link has no limit.
     pub link_bytes_s: Option<u64>,
     pub labels: BTreeMap<String, String>,
+    /// What it offers to real VMs. Null if it has no `--vm-folder`.
+    #[serde(default)]
+    pub qemu: Option<crate::QemuOffer>,
     /// Its own HTTPS address.
     pub api: String,
 }

@@ -25,6 +25,16 @@ pub enum MachineKind {
     Qemu,
 }
 
+impl MachineKind {
+    pub fn of(description: &Option<String>) -> Self {
+        if description.is_some() { Self::Qemu } else { Self::Synthetic }
+    }
+
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// What runs a VM's vCPUs. A VM moves only between hosts that have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -143,6 +153,19 @@ impl Vm {
         serde_json::from_str(description).map_err(|cause| {
             Problem::invalid(format!("the VM's definition is unreadable: {cause}"))
         })
+    }
+
+    /// None for the stand-in, and for a VM that only a later release can read.
+    pub fn shown(description: &Option<String>) -> Option<Self> {
+        Self::described_by(description.as_ref()?).ok()
+    }
+
+    /// Whether `made` is what became of this definition.
+    pub fn is_origin_of(&self, made: &Self, id: u128) -> bool {
+        let machine_types = made.machine_type.iter().cloned().collect();
+        let offer =
+            QemuOffer { machine_types, accelerator: made.accelerator, ..Default::default() };
+        self.clone().completed(id, &offer) == *made
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &String> {

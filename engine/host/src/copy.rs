@@ -91,13 +91,13 @@ impl GuestCopy {
 }
 
 pub fn facts_of(shape: &Shape) -> GuestFacts {
-    let Shape { id, name, vcpus, memory_bytes, .. } = shape.clone();
-    GuestFacts { id, name, vcpus, memory_bytes }
+    let Shape { id, name, vcpus, memory_bytes, machine } = shape.clone();
+    GuestFacts { id, name, vcpus, memory_bytes, machine }
 }
 
 pub fn shape_of(facts: &GuestFacts) -> Shape {
-    let GuestFacts { id, name, vcpus, memory_bytes } = facts.clone();
-    Shape { id, name, vcpus, memory_bytes, machine: None }
+    let GuestFacts { id, name, vcpus, memory_bytes, machine } = facts.clone();
+    Shape { id, name, vcpus, memory_bytes, machine }
 }
 
 impl Host {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stillpoint_api::{Code, Event, Guest, Hold, Problem, Result};
+use stillpoint_api::{Code, Event, Guest, Hold, MachineKind, Problem, Result, Vm};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::{MachineError, Shape, Status};
 use stillpoint_runstate::{self as runstate, Admission, Change, Refusal};
@@ -90,6 +90,8 @@ fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status
         pid: Some(pid),
         vcpus: shape.vcpus,
         memory_bytes: shape.memory_bytes,
+        machine: MachineKind::of(&shape.machine),
+        vm: Vm::shown(&shape.machine),
         state: state.run_state().into(),
         executing: state.admission() == Admission::Open,
         epoch: state.epoch,

@@ -44,8 +44,7 @@ impl Host {
                 first_epoch,
             },
         };
-        let facts =
-            GuestFacts { id, name: guest.name, vcpus: guest.vcpus, memory_bytes: guest.memory.0 };
+        let facts = GuestFacts::of(id, &guest);
         let launch = CopyReport { guest: facts, generation: 0, role: Role::Starting };
         let is_repeat = self.update(|registry| {
             let known = registry.created.get(&id).is_some()

@@ -1,10 +1,11 @@
 //! The arguments and replies of the calls.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{HostProblem, OldestHold, SnapshotsKept};
+use stillpoint_api::{HostProblem, NewGuest, OldestHold, QemuOffer, SnapshotsKept, Vm};
 use stillpoint_handoff::{GuestId, Ticket};
 use twox_hash::XxHash3_64;
 
@@ -25,6 +26,16 @@ pub struct GuestFacts {
     pub name: String,
     pub vcpus: u16,
     pub memory_bytes: u64,
+    /// A real VM, as [`Vm::describe`] gives it. None is the stand-in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machine: Option<String>,
+}
+
+impl GuestFacts {
+    pub fn of(id: GuestId, new: &NewGuest) -> Self {
+        let machine = new.vm.as_ref().map(Vm::describe);
+        Self { id, name: new.name.clone(), vcpus: new.vcpus, memory_bytes: new.memory.0, machine }
+    }
 }
 
 /// What a controller tells both hosts of an attempt.
@@ -55,6 +66,8 @@ pub struct HostFacts {
     pub labels: BTreeMap<String, String>,
     #[serde(default, skip_serializing_if = "MachineFacts::is_unknown")]
     pub machine: MachineFacts,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub qemu: Option<Arc<QemuOffer>>,
     /// Each change is a write to the ledger, so a problem's words stay the same while it lasts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub problems: Vec<HostProblem>,

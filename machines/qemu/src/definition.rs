@@ -128,8 +128,11 @@ impl Opened {
     ) -> std::io::Result<()> {
         let access = if disk.read_only { Access::Read } else { Access::Write };
         let file = files::open(&policy.folders, &disk.path, access)?;
-        if disk.format == DiskFormat::Qcow2 {
-            files::check_stands_alone(&file)?;
+        match (disk.format, arrival) {
+            (DiskFormat::Qcow2, _) => files::check_stands_alone(&file)?,
+            (DiskFormat::Raw, Arrival::Alone) => files::check_is_raw(&file)?,
+            // What a guest writes must not keep it from moving.
+            (DiskFormat::Raw, Arrival::Incoming) => {}
         }
         if access == Access::Write {
             files::mark(&file, id, arrival)?;
@@ -219,6 +222,7 @@ mod tests {
         }
         fs::write(rig.path("vms/image"), plain).unwrap();
         rig.open("vms/image", "qcow2", 1, Arrival::Alone).unwrap();
+        assert!(rig.refusal("vms/image", "raw").contains("not raw"));
     }
 
     #[test]

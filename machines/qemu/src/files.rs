@@ -44,12 +44,21 @@ fn open_within(folders: &[PathBuf], path: &str, flags: OFlags, mode: Mode) -> Re
     if file.metadata()?.is_file() { Ok(file) } else { Err(Error::other("it is not a plain file")) }
 }
 
+const QCOW2: &[u8; 4] = b"QFI\xfb";
+
+/// A guest that took a qcow2 image for raw would write over its tables.
+pub fn check_is_raw(image: &File) -> Result<()> {
+    let mut magic = [0; 4];
+    image.read_at(&mut magic, 0)?;
+    if magic == *QCOW2 { Err(Error::other("it is a qcow2 image, and not raw")) } else { Ok(()) }
+}
+
 /// A qcow2 image can name other files, which may be any of the host's.
 pub fn check_stands_alone(image: &File) -> Result<()> {
     const EXTERNAL_DATA: u8 = 1 << 2;
     let mut header = [0; 80];
     let length = image.read_at(&mut header, 0)?;
-    let cause = if length < header.len() || !header.starts_with(b"QFI\xfb") {
+    let cause = if length < header.len() || !header.starts_with(QCOW2) {
         "it is not a qcow2 image"
     } else if header[8..16] != [0; 8] {
         "it names a backing file; flatten it with `qemu-img convert`"

@@ -247,6 +247,8 @@ impl HostService for LightHost {
             pid: None,
             vcpus: copy.guest.vcpus,
             memory_bytes: copy.guest.memory_bytes,
+            machine: Default::default(),
+            vm: None,
             state: GuestState::Running,
             executing: false,
             epoch: 0,

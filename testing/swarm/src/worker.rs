@@ -103,6 +103,7 @@ impl WorkerArgs {
             name: guest_name(number, index),
             vcpus,
             memory_bytes: gibibytes << 30,
+            machine: None,
         });
         let mut controllers = self.controller.clone();
         controllers.rotate_left(number as usize % self.controller.len());

@@ -1,7 +1,7 @@
 //! The view as the planning crate sees it. It is a copy, so that planning does not hold the view.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use stillpoint_api::{Blocker, Size};
@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::setbacks::Setbacks;
 use crate::Controller;
 use crate::attempts::is_movable;
+use crate::placement::Fitness;
 use crate::records::{DrainRecord, GuestRecord, Life};
 use crate::view::{HostEntry, View};
 
@@ -24,6 +25,8 @@ pub struct Model {
     /// Its hosts are in the order of their names.
     pub fleet: Fleet,
     shunned: BTreeSet<usize>,
+    /// Why some host cannot run a VM.
+    obstacles: BTreeMap<u128, String>,
     /// Of all but the guests and hosts.
     hasher: twox_hash::XxHash3_64,
 }
@@ -86,7 +89,12 @@ impl Model {
                 + if host.inbound > 0 { host.reserved_bytes } else { 0 },
         };
         let fleet = Fleet::new(entries.iter().map(describe).collect(), |rack| view.uplink(rack));
-        let mut model = Self { fleet, shunned: BTreeSet::new(), hasher: Default::default() };
+        let mut model = Self {
+            fleet,
+            shunned: BTreeSet::new(),
+            obstacles: BTreeMap::new(),
+            hasher: Default::default(),
+        };
         model.shunned = setbacks.resting(now).filter_map(|name| model.index(name)).collect();
         model.shunned.hash(&mut model.hasher);
 
@@ -99,24 +107,27 @@ impl Model {
         roomy.sort_by_key(|at| Reverse((hosts[*at].free_bytes, *at)));
         let named = names.into_iter().filter_map(|name| model.index(name));
         let loaded: BTreeSet<usize> = named.chain(roomy.into_iter().take(MAKING_ROOM)).collect();
-        let mut groups = BTreeSet::new();
+        let (mut groups, mut fitness) = (BTreeSet::new(), Fitness::new(&entries));
         for host in loaded {
             for guest in entries[host].guests.iter().map(|(_, id)| &view.guests[id].record) {
                 let (id, spread) = (guest.facts.id, view.spread_of(guest.facts.id));
                 let tried = setbacks.of(view, id).into_iter().flat_map(|setback| &setback.tried);
                 groups.extend(spread.map(|spread| spread.group));
+                let requires = view.rules.of(id).requires.clone();
+                let requires = fitness.narrow(&mut model.fleet, &guest.facts, requires);
                 model.fleet.add_guest(Guest {
                     id: id.0,
                     host,
                     bytes: guest.facts.memory_bytes,
                     vcpus: guest.facts.vcpus.into(),
-                    requires: view.rules.of(id).requires.clone(),
+                    requires,
                     spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
                     mobility: mobility(view, setbacks, guest, now),
                     shuns: tried.filter_map(|name| model.index(name)).collect(),
                 });
             }
         }
+        model.obstacles = fitness.obstacles;
         for group in groups {
             let planned = |id| view.steps_of(id).map(move |(_, step)| (id, &*step.to));
             for (id, name) in view.places_of(group).chain(view.rules.group(group).flat_map(planned))
@@ -176,6 +187,16 @@ impl Model {
             Why::NoRoom => {
                 format!(
                     "no room: no {host} has {size} to spare once this host's other guests have places"
+                )
+            }
+            Why::Rule(Breach::Requires { key, .. })
+            | Why::NoPlanFound(Breach::Requires { key, .. })
+                if Fitness::is_own_label(key) =>
+            {
+                let example = self.obstacles.get(&self.id(refusal.guest).0);
+                format!(
+                    "no {host} can run this VM{}",
+                    example.map_or("".into(), |it| format!(": {it}"))
                 )
             }
             Why::Rule(Breach::Vcpus) => format!("no room: every {host} has too few free vcpus"),

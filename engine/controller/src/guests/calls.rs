@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use stillpoint_api::{
-    Code, Guest, GuestCall, GuestReply, GuestService, GuestState, Problem, Result,
+    Code, Guest, GuestCall, GuestReply, GuestService, GuestState, MachineKind, Problem, Result, Vm,
 };
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, SnapshotTry};
@@ -114,6 +114,8 @@ impl Controller {
             pid: None,
             vcpus: guest.facts.vcpus,
             memory_bytes: guest.facts.memory_bytes,
+            machine: MachineKind::of(&guest.facts.machine),
+            vm: Vm::shown(&guest.facts.machine),
             state: GuestState::Lost,
             executing: false,
             epoch: 0,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Guest, GuestState, NewGuest, Problem, Result, Rules, Size};
+use stillpoint_api::{Code, Guest, GuestState, NewGuest, Problem, Result, Rules, Size, Vm};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts};
 use tokio::time::Instant;
@@ -111,6 +111,11 @@ impl Controller {
             let facts = &first.facts;
             let same = (&facts.name, facts.vcpus, facts.memory_bytes)
                 == (&new.name, new.vcpus, new.memory.0);
+            let same = same
+                && match (&new.vm, Vm::shown(&facts.machine)) {
+                    (Some(asked), Some(made)) => asked.is_origin_of(&made, id.0),
+                    (asked, _) => asked.is_none() && facts.machine.is_none(),
+                };
             return if same { Ok(Claim::Repeat(*id)) } else { Err(reused()) };
         }
         if let Some(other) = view.guests_named(&new.name).next() {
@@ -119,8 +124,7 @@ impl Controller {
             return Err(Problem::new(Code::AlreadyExists, detail));
         }
         let (id, rules) = (GuestId(fresh.value), new.rules());
-        let facts =
-            GuestFacts { id, name: new.name.clone(), vcpus: new.vcpus, memory_bytes: new.memory.0 };
+        let mut facts = GuestFacts::of(id, new);
         view.check_may_join(id, &rules)?;
         let demand = Demand::new(view, &facts, &rules)?;
         let host = match &new.host {
@@ -133,6 +137,8 @@ impl Controller {
                 }
             }
         };
+        let vm = new.vm.clone().zip(host.qemu());
+        facts.machine = vm.map(|(vm, offer)| vm.completed(id.0, offer).describe());
         let record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
         fresh.guard(edit);
         edit.touch(Key::name_guard(hash(&new.name)));
@@ -174,7 +180,8 @@ impl Controller {
             if new.rules() != Rules::default() {
                 self.entrust_rules(id).await?;
             }
-            let call = self.host_client(&peer, budget).create(id, new.clone(), first_epoch);
+            let new = NewGuest { vm: Vm::shown(&record.facts.machine), ..new.clone() };
+            let call = self.host_client(&peer, budget).create(id, new, first_epoch);
             self.unless_silent(&record.host, budget, call).await
         };
         let outcome = outcome.await;

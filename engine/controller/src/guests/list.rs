@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use stillpoint_api::{Filter, GuestSummary, Page, Result};
+use stillpoint_api::{Filter, GuestSummary, MachineKind, Page, Result};
 use stillpoint_handoff::GuestId;
 
 use crate::Controller;
@@ -21,6 +21,7 @@ fn summarize(view: &View, guest: &Stored<GuestRecord>) -> GuestSummary {
         host: guest.host.clone(),
         vcpus: guest.facts.vcpus,
         memory_bytes: guest.facts.memory_bytes,
+        machine: MachineKind::of(&guest.facts.machine),
         lost: view.is_lost(guest),
         rescued: crate::hosts::rescues::rescued(view, guest),
         migration: under_way.map(|record| record.ticket().attempt.to_string()),

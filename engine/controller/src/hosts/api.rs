@@ -32,6 +32,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         guests: host.guests.len() as u32,
         link_bytes_s: host.link_bytes_s(),
         labels: host.labels.clone(),
+        qemu: host.qemu().cloned(),
         api: facts.map(|facts| facts.api.clone()).unwrap_or_default(),
     }
 }

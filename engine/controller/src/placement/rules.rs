@@ -7,6 +7,7 @@ use stillpoint_handoff::{GuestId, Side};
 use stillpoint_planning::{Breach, Needs, Offer, Spread, check};
 use stillpoint_protocol::GuestFacts;
 
+use super::machines::Machine;
 use crate::key::{Key, hash};
 use crate::records::{AttemptRecord, GuestRecord, Life};
 use crate::store::Edit;
@@ -15,6 +16,7 @@ use crate::view::{HostEntry, View};
 /// What a guest asks of its host, given where the rest of its group is.
 pub struct Demand<'a> {
     needs: Needs<'a>,
+    machine: Machine,
     peers: Vec<&'a HostEntry>,
 }
 
@@ -135,7 +137,7 @@ impl<'a> Demand<'a> {
             requires: &rules.requires,
             spread: rules.spread.as_ref().map(|it| Spread { group: &it.group, by: &it.by }),
         };
-        (Self { needs, peers }, is_whole)
+        (Self { needs, machine: Machine::of(guest), peers }, is_whole)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -157,6 +159,7 @@ impl<'a> Demand<'a> {
         free_bytes: u64,
         free_vcpus: Option<u32>,
     ) -> Result<(), Breach> {
+        self.machine.obstacle(host.qemu()).map_or(Ok(()), |cause| Err(Breach::Machine(cause)))?;
         let offer = Offer { name: &host.name, labels: &host.labels, free_bytes, free_vcpus };
         check(&self.needs, &offer, self.peers.iter().map(|peer| (&*peer.name, &peer.labels)))
     }

@@ -7,6 +7,7 @@ mod machines;
 mod placement;
 mod record;
 mod repair;
+mod vms;
 
 use std::collections::BTreeMap;
 
@@ -84,7 +85,13 @@ impl Fleet {
     fn new_guest(&mut self, gibibytes: u64) -> GuestFacts {
         self.last_id += 1;
         let name = format!("g{}", self.last_id);
-        GuestFacts { id: GuestId(self.last_id), name, vcpus: 2, memory_bytes: gibibytes * GIB }
+        GuestFacts {
+            id: GuestId(self.last_id),
+            name,
+            vcpus: 2,
+            memory_bytes: gibibytes * GIB,
+            machine: None,
+        }
     }
 
     fn add_guest(&mut self, host: &str, gibibytes: u64) -> GuestId {

@@ -17,6 +17,7 @@ use super::NodeFlags;
 use super::local::{Local, survey_holds};
 use super::machine::{RealMachine, claim_folder, most_of_the_memory, own_addresses};
 use super::user::require_own_guests;
+use super::vms::VmFlags;
 use crate::flags::{address, distinct_labels, label};
 
 /// With the main thread and the log's, an idle daemon stays under 8 threads.
@@ -56,6 +57,8 @@ pub struct Daemon {
     in_shared_lab: bool,
     #[command(flatten)]
     steps: stillpoint_lab::StepArgs,
+    #[command(flatten, next_help_heading = "Real VMs")]
+    vms: VmFlags,
 }
 
 impl Daemon {
@@ -81,13 +84,15 @@ impl Daemon {
         let checker = Checker::load(&self.node.identity).map_err(Problem::invalid)?;
         let NodeFlags { identity, data_dir, .. } = &self.node;
         require_own_guests(&node.credentials.cluster_id(), &self.name, identity, data_dir)?;
+        let (vm_settings, qemu) = self.vms.offer(&[identity, data_dir])?.unzip();
         let hypervisor = ProcessHypervisor::new(
             node.credentials.cluster_id(),
             &self.name,
             std::env::current_exe()?,
             self.witness_dir,
         )?
-        .with_cgroup(self.guest_cgroup);
+        .with_cgroup(self.guest_cgroup)
+        .with_machine_settings(vm_settings);
         let disk = FileDisk::open(&self.node.data_dir)
             .with_context(|| format!("cannot use the folder {}", self.node.data_dir.display()))?;
         let (cluster, entropy) = (node.credentials.cluster_id(), Arc::new(Entropy::from_os()));
@@ -109,6 +114,7 @@ impl Daemon {
                 link_bytes_s,
                 labels: distinct_labels(self.label)?,
                 machine,
+                qemu: qemu.map(Arc::new),
                 ..HostFacts::default()
             },
             controllers: self.controller,

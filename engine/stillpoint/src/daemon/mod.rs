@@ -8,6 +8,7 @@ pub mod machine;
 mod revocations;
 pub mod settings;
 mod user;
+mod vms;
 
 use std::fs::DirBuilder;
 use std::net::SocketAddr;

@@ -84,7 +84,10 @@ impl Setup {
         let ticket =
             Ticket { attempt, from: self.source_name.into(), to: "z".into(), generation: 0 };
         let plan = Plan {
-            attempt: Attempt { guest: GuestFacts { id, name, vcpus: VCPUS, memory_bytes }, ticket },
+            attempt: Attempt {
+                guest: GuestFacts { id, name, vcpus: VCPUS, memory_bytes, machine: None },
+                ticket,
+            },
             time_left: self.deadline,
             max_blackout: self.max_blackout,
             min_progress: None,

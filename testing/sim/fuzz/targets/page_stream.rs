@@ -18,7 +18,7 @@ async fn serve(bytes: Vec<u8>) {
     let attempt: AttemptId = greeting.attempt;
     let ticket = Ticket { attempt, from: "a".into(), to: "b".into(), generation: 0 };
     let plan = Plan {
-        attempt: Attempt { guest: GuestFacts { id, name, vcpus, memory_bytes }, ticket },
+        attempt: Attempt { guest: GuestFacts { id, name, vcpus, memory_bytes, machine: None }, ticket },
         time_left: Duration::from_secs(60),
         max_blackout: Duration::from_millis(300),
         min_progress: None,

@@ -221,7 +221,13 @@ impl Rig {
             };
             let guests = guests.iter().map(|size| {
                 let id = GuestId(ids.draw());
-                GuestFacts { id, name: format!("g{id}"), vcpus: 2, memory_bytes: size << 30 }
+                GuestFacts {
+                    id,
+                    name: format!("g{id}"),
+                    vcpus: 2,
+                    memory_bytes: size << 30,
+                    machine: None,
+                }
             });
             let host = LightHost::new(
                 name.clone(),

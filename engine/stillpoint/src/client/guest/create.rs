@@ -5,16 +5,19 @@ use stillpoint_api::{
     Content, GuestState, Limit, NewGuest, Problem, Rate, Size, Span, Workload, variant,
 };
 
+use super::vm::VmFlags;
 use crate::client::Repeatable;
 use crate::client::placement::RuleFlags;
 
 #[derive(Args)]
 pub struct Create {
     name: String,
-    /// From 2 to 64
+    /// From 2 to 64, or from 1 for a real VM
     #[arg(long, value_name = "N", default_value_t = 2)]
     vcpus: u16,
-    #[arg(long, value_name = "SIZE", default_value = "64MiB")]
+    /// [default: 64MiB, or 512MiB for a real VM]
+    #[arg(long, value_name = "SIZE", default_value = "64MiB", hide_default_value = true)]
+    #[arg(default_value_if("machine", "qemu", "512MiB"))]
     memory: Size,
     /// Where to start it [default: a host with room]
     #[arg(long)]
@@ -26,6 +29,8 @@ pub struct Create {
     repeatable: Repeatable,
     #[command(flatten, next_help_heading = "Rules")]
     rules: RuleFlags,
+    #[command(flatten, next_help_heading = "Machine")]
+    vm: VmFlags,
     #[command(flatten, next_help_heading = "Workload")]
     workload: WorkloadFlags,
 }
@@ -63,7 +68,8 @@ struct WorkloadFlags {
 
 impl Create {
     pub fn into_request(self) -> Result<NewGuest, Problem> {
-        let Self { name, vcpus, memory, host, state, repeatable, rules, workload: flags } = self;
+        let Self { name, vcpus, memory, host, state, repeatable, rules, vm, workload: flags } =
+            self;
         let workload = Workload {
             seed: flags.seed,
             fill: flags.fill,
@@ -75,11 +81,13 @@ impl Create {
             write_bytes: flags.write_bytes,
             reboot_every: flags.reboot_every,
         };
-        let request_id = repeatable.request_id;
+        let (request_id, (machine, vm)) = (repeatable.request_id, vm.into_request());
         rules.add_to(NewGuest {
             host,
             state,
             request_id,
+            machine,
+            vm,
             workload,
             ..NewGuest::new(name, vcpus, memory)
         })

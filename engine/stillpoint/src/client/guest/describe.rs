@@ -3,6 +3,7 @@
 use stillpoint_api::{Guest, GuestState, GuestSummary, Recovered};
 use stillpoint_http::{History, Released};
 
+use super::vm::add_vm;
 use crate::client::or_dash;
 use crate::client::placement::add_rules;
 use crate::terminal::{Table, Tame, bytes, seconds, word};
@@ -46,10 +47,12 @@ pub fn describe(guest: &Guest) -> String {
         .row(&[&"pid", &or_dash(guest.pid)])
         .row(&[&"size", &format!("{} vCPUs, {}", guest.vcpus, bytes(guest.memory_bytes))])
         .row(&[&"state", &word(&guest.state)])
-        .row(&[&"epoch", &guest.epoch])
-        .row(&[&"steps", &guest.steps.iter().sum::<u64>()])
-        .row(&[&"reboots", &guest.reboots])
-        .row(&[&"moves", &guest.moves]);
+        .row(&[&"epoch", &guest.epoch]);
+    if guest.vm.is_none() {
+        facts.row(&[&"steps", &guest.steps.iter().sum::<u64>()]);
+    }
+    facts.row(&[&"reboots", &guest.reboots]).row(&[&"moves", &guest.moves]);
+    guest.vm.iter().for_each(|vm| add_vm(&mut facts, vm));
     add_rules(&mut facts, &guest.rules, guest.broken_rule.as_ref());
     match why_not_running(guest).as_slice() {
         [] => facts.to_string(),

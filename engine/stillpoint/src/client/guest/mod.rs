@@ -3,6 +3,7 @@
 mod create;
 pub mod describe;
 mod hold;
+mod vm;
 
 use std::collections::HashMap;
 

@@ -26,6 +26,7 @@ impl Scene {
             name: "g".into(),
             vcpus: 2,
             memory_bytes: GUEST_BYTES,
+            machine: None,
         };
         let ticket = Ticket { attempt, from: A.into(), to: B.into(), generation: 0 };
         Plan {
