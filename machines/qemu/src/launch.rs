@@ -61,6 +61,7 @@ fn spawn(
     let mut command = opened.command(policy, &[theirs.as_raw_fd()])?;
     command
         .args(["-S", "-machine", &machine, "-accel", accelerator, "-cpu", &opened.cpu])
+        .args(["-name", &format!("{},debug-threads=on", shape.id)])
         .args(["-smp", &shape.vcpus.to_string(), "-m", &format!("{}B", shape.memory_bytes)])
         // QEMU must never run a vCPU again by itself: not after a reset, and not for an alarm.
         .args(["-action", "reboot=shutdown,shutdown=pause,panic=pause", "-rtc", "clock=vm"])

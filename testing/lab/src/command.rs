@@ -48,6 +48,12 @@ pub struct Up {
     /// Have guests record when they execute, under DIR/witness until the lab ends
     #[arg(long)]
     witness: bool,
+    /// Let hosts run real VMs whose files are in this folder. Repeat it for several
+    #[arg(long, value_name = "DIR")]
+    vm_folder: Vec<PathBuf>,
+    /// Let those VMs join this bridge. Repeat it for several
+    #[arg(long, value_name = "NAME", requires = "vm_folder")]
+    vm_bridge: Vec<String>,
     /// Start this machine's share of the lab that `lab plan` made in this folder
     #[arg(long, value_name = "DIR", requires_all = ["machine", "first_host"])]
     #[arg(conflicts_with_all = ["ledger", "controllers"], help_heading = ACROSS)]
@@ -115,7 +121,11 @@ impl Up {
             }
             _ => None,
         };
-        let defaults = LabConfig::new(self.dir, std::env::current_exe()?);
+        let defaults = LabConfig {
+            vm_folders: self.vm_folder,
+            vm_bridges: self.vm_bridge,
+            ..LabConfig::new(self.dir, std::env::current_exe()?)
+        };
         let config =
             LabConfig { hosts, link, host_memory, ledger, controllers, witness, share, ..defaults };
         let mut interruption = std::pin::pin!(interrupted());

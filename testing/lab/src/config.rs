@@ -11,7 +11,7 @@ use stillpoint_api::{Limit, Problem, Rate, Size};
 
 use crate::addresses::MAX_NODES;
 use crate::plan::{Plan, Seat};
-use crate::{Needs, Network};
+use crate::{Needs, Network, TestGuest};
 
 pub const ETCD_MEMBERS: usize = 3;
 const MAX_CONTROLLERS: usize = 16;
@@ -87,6 +87,11 @@ pub struct LabConfig {
     pub steps: bool,
     /// Makes guests record when they execute, in the lab's witness folder.
     pub witness: bool,
+    /// Lets hosts run the VMs of [`Cluster::define_vm`](crate::Cluster::define_vm).
+    pub test_guest: Option<TestGuest>,
+    /// Where hosts allow other VMs' files.
+    pub vm_folders: Vec<PathBuf>,
+    pub vm_bridges: Vec<String>,
     /// What the guests will need, for the check that the machine is large enough.
     pub guests: Needs,
     /// Added to the environment of each daemon.
@@ -113,6 +118,9 @@ impl LabConfig {
             fallible_syncs: false,
             steps: false,
             witness: false,
+            test_guest: None,
+            vm_folders: Vec::new(),
+            vm_bridges: Vec::new(),
             guests: Needs::default(),
             env: Vec::new(),
             share: None,

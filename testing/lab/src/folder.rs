@@ -14,7 +14,7 @@ use crate::LabFile;
 const LOCK: &str = "lab.lock";
 const LAB_FILE: &str = "lab.json";
 const FILES: [&str; 2] = [LAB_FILE, "ca.pem"];
-const FOLDERS: [&str; 4] = ["identity", "data", "logs", "witness"];
+const FOLDERS: [&str; 5] = ["identity", "data", "logs", "witness", "test-vms"];
 
 /// A lab that was just killed keeps the lock until its processes are gone.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -104,6 +104,11 @@ impl Folder {
 
     pub fn log(&self, node: &str) -> PathBuf {
         self.root.join("logs").join(format!("{node}.log"))
+    }
+
+    /// The disks and serial logs of VMs that run the test guest.
+    pub fn vms(&self) -> PathBuf {
+        self.root.join("test-vms")
     }
 
     pub fn witness(&self) -> PathBuf {

@@ -61,6 +61,12 @@ impl Layout<'_> {
         if self.config.witness {
             flags.push(("--witness-dir", text(&self.folder.witness())?));
         }
+        let test_folders =
+            self.config.test_guest.iter().flat_map(|it| [it.folder.clone(), self.folder.vms()]);
+        for folder in test_folders.chain(self.config.vm_folders.clone()) {
+            flags.push(("--vm-folder", text(&std::path::absolute(folder)?)?));
+        }
+        flags.extend(self.config.vm_bridges.iter().map(|bridge| ("--vm-bridge", bridge.clone())));
         flags.extend(self.config.share.as_ref().map(|_| ("--in-shared-lab", "true".into())));
         flags.extend(self.step_socket.map(|socket| (crate::hook::FLAG, socket.into())));
         flags.extend(self.config.racks.map(|_| ("--label", format!("rack=r{rack}"))));

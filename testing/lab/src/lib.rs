@@ -24,6 +24,7 @@ mod readiness;
 mod reaper;
 mod syncs;
 mod traps;
+mod vms;
 mod wiring;
 
 pub use capacity::Needs;
@@ -38,3 +39,4 @@ pub use node::{LabFile, Node, Role};
 pub use processes::Process;
 pub use stillpoint_host::Step;
 pub use traps::{Reached, Trap};
+pub use vms::{TestGuest, VM_KERNEL_BYTES, VmStatus};
