@@ -438,13 +438,82 @@ fn landed_is_true_whatever_the_ledger_forgot() {
 fn a_move_loses_no_guest_whose_source_lives_and_saves_none_without_a_death() {
     let cost = |place, host, harm| {
         let night = Night::good().verdict(|look| look.landed = Some(place));
-        night.and(missing("b")).and(fault(host, harm, 6000, None))
+        night.and(missing("b")).and(fault(host, harm, 45, None))
     };
     cost(Landed::Saved, "b", Harm::HostDied).passes();
     cost(Landed::Saved, "b", Harm::HostDisturbed).breaks(Promise::P6, "could have been kept");
     cost(Landed::Lost, "b", Harm::HostDied).breaks(Promise::P6, "could have been kept");
     let saved = Night::good().verdict(|look| look.landed = Some(Landed::Saved)).and(missing("b"));
     saved.and(fault("b", Harm::HostDied, 95_000, None)).breaks(P5, "no machine that may have");
+}
+
+/// The guest is made on `a`, and a move that begins at 20 s is seen so at `ms`.
+fn a_move_that_ends(ms: u64, outcome: Option<Outcome>, landed: Option<Landed>) -> Night {
+    Night(vec![
+        Event::Created(running(0, "a", 0, 1)),
+        Event::Looked(running(19_000, "a", 0, 2)),
+        Event::Migration(migration(20_000, None)),
+        Event::Migration(MigrationLook { landed, ..migration(ms, outcome) }),
+    ])
+}
+
+#[test]
+fn a_death_excuses_a_loss_only_between_the_last_sign_of_life_and_the_report() {
+    let lost = |from, until| {
+        let night = a_move_that_ends(40_000, Some(Outcome::Aborted), Some(Landed::Lost));
+        night.and(fault("a", Harm::HostDied, from, Some(until)))
+    };
+    lost(19_500, 19_600).passes();
+    lost(1000, 2000).breaks(P6, "could have been kept");
+    lost(41_000, 42_000).breaks(P6, "could have been kept");
+}
+
+#[test]
+fn a_deletion_excuses_a_loss_only_if_both_its_records_may_be_gone() {
+    let lost = |ms, reply| {
+        let night = a_move_that_ends(40_000, Some(Outcome::Aborted), Some(Landed::Lost));
+        night.and(call(ms, "delete", Command::Delete, reply))
+    };
+    let wipe = |host, ms| fault(host, Harm::HostDisturbed, ms, Some(ms + 100));
+    let forgot = |ms| fault("c", Harm::LedgerForgot, ms, Some(ms + 100));
+    let deleted = || lost(21_000, Reply::Deleted);
+    deleted().and(wipe("a", 30_000)).and(forgot(30_000)).passes();
+    deleted().and(wipe("a", 30_000)).and(fault("c", Harm::ControlDisturbed, 0, None)).passes();
+    lost(21_000, Reply::Unknown).and(wipe("a", 30_000)).passes();
+    for night in [
+        deleted().and(wipe("a", 30_000)),
+        deleted().and(wipe("b", 1000)).and(forgot(30_000)),
+        deleted().and(wipe("a", 30_000)).and(forgot(1000)),
+        deleted().and(wipe("a", 41_000)).and(forgot(30_000)),
+        lost(21_000, Reply::Unknown).and(wipe("b", 30_000)),
+        lost(21_000, refused("switching_over")).and(wipe("a", 30_000)).and(forgot(30_000)),
+        lost(41_000, Reply::Deleted).and(wipe("a", 39_000)).and(forgot(39_000)),
+    ] {
+        night.breaks(P6, "could have been kept");
+    }
+}
+
+#[test]
+fn only_hosts_that_lost_their_marks_before_the_deadline_excuse_a_missing_outcome() {
+    let open = || a_move_that_ends(60_000, None, None);
+    let closed = || a_move_that_ends(25_000, None, Some(Landed::Lost));
+    let death = |host, ms| fault(host, Harm::HostDied, ms, Some(ms + 100));
+    open().and(death("a", 21_000)).and(death("b", 22_000)).passes();
+    open().and(death("a", 21_000)).and(death("b", 1000)).breaks(P2, "after its deadline");
+    open().and(death("a", 21_000)).and(death("b", 50_000)).breaks(P2, "after its deadline");
+    // A controller that has just started does not know a migration's age.
+    let unseen = || open().and(fault("c", Harm::ControlDisturbed, 500, Some(19_000)));
+    unseen().and(death("a", 21_000)).and(death("b", 1000)).passes();
+    closed().and(death("a", 21_000)).and(death("b", 22_000)).passes();
+    closed().and(death("a", 21_000)).breaks(P2, "closed without an outcome");
+    closed().and(death("a", 21_000)).and(death("b", 26_000)).breaks(P2, "without an outcome");
+
+    let restart = |host, ms| fault(host, Harm::HostDisturbed, ms, Some(ms + 100));
+    let restarted = |ms| open().and(restart("a", ms)).and(restart("b", ms));
+    let delete = |ms| call(ms, "delete", Command::Delete, Reply::Deleted);
+    restarted(21_000).and(delete(22_000)).passes();
+    restarted(21_000).and(delete(61_000)).breaks(P2, "after its deadline");
+    restarted(1000).and(delete(22_000)).breaks(P2, "after its deadline");
 }
 
 #[test]

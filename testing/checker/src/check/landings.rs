@@ -1,7 +1,9 @@
 //! Judges what migrations say of where their guest landed. No fault of the ledger excuses anything.
 
+use std::ops::RangeInclusive;
+
 use super::moves::migrations;
-use super::{Record, Verdict, World, require};
+use super::{NEVER, Record, Verdict, World, require};
 use crate::*;
 
 pub fn are_true(record: &Record, world: &World) -> Verdict {
@@ -39,21 +41,28 @@ pub fn are_true(record: &Record, world: &World) -> Verdict {
 
 /// While the source's copy lives, a move may save its guest, but never lose it.
 pub fn cost_no_guest(record: &Record, world: &World) -> Verdict {
-    let died = |host| {
-        world.faults_of(host).any(|fault| matches!(fault.harm, Harm::HostDied | Harm::ProcessDied))
-    };
     for migration in migrations(record) {
         let MigrationLook { id, from, to, .. } = migration.first;
-        let had_to = match migration.landed() {
-            // A deletion whose records are gone shows as a loss. And an old ledger may try to move
-            // a guest from a host that it had left before it died.
-            Some(Landed::Lost) => {
+        let Some(landed @ (Landed::Lost | Landed::Saved)) = migration.landed() else { continue };
+        let looks = migration.looks.iter().filter(|look| look.landed == Some(landed));
+        let said = looks.map(|look| look.during.returned()).min().unwrap_or(NEVER);
+        // A death matters only if the guest was not seen alive between it and the move.
+        let began = migration.not_begun_before(world);
+        let earlier = record.looks.iter().filter(|look| look.during.returned() <= began);
+        let alive = earlier.map(|look| look.during.sent()).max().unwrap_or(0);
+        let is_death = |fault: &&Fault| {
+            matches!(fault.harm, Harm::HostDied | Harm::ProcessDied)
+                && fault.is_felt_in(alive..=said)
+        };
+        let died = |host| world.faults_of(host).any(is_death);
+        let had_to = match landed {
+            Landed::Saved => died(from) || died(to),
+            // An old ledger may try to move a guest from a host that it had left before it died.
+            _ => {
                 died(from)
-                    || record.was_sent_a_delete()
-                    || world.ledger_forgot() && world.faults.iter().any(|it| died(&it.node))
+                    || world.forgot_in(0..=said) && world.faults.iter().any(is_death)
+                    || record.deletes().any(|it| may_show_as_lost(it, from, said, world))
             }
-            Some(Landed::Saved) => died(from) || died(to),
-            _ => continue,
         };
         require!(
             had_to,
@@ -64,8 +73,34 @@ pub fn cost_no_guest(record: &Record, world: &World) -> Verdict {
     Ok(())
 }
 
+/// Whether both records of a deletion may have been gone `by` then: the ledger's, which it never
+/// got or has lost, and its host's. That host is the `source`, unless the ledger is an old one.
+fn may_show_as_lost(delete: &Call, source: &str, by: Nanos, world: &World) -> bool {
+    let During(sent, returned) = delete.during;
+    let forgot = world.forgot_in(sent..=by);
+    let ledger_lacks_it = forgot
+        || delete.reply == Reply::Unknown
+        || world.control_faults().any(|fault| fault.is_felt_in(sent..=returned))
+        || world.faults_of(source).any(|fault| fault.is_felt_in(sent..=returned));
+    let host_lacks_it = world.faults.iter().any(|fault| {
+        matches!(fault.harm, Harm::HostDisturbed | Harm::HostDied)
+            && (fault.node == source || world.forgot_in(0..=by))
+            && fault.is_felt_in(sent..=by)
+    });
+    sent <= by && ledger_lacks_it && host_lacks_it
+}
+
+impl World<'_> {
+    fn forgot_in(&self, times: RangeInclusive<Nanos>) -> bool {
+        let mut losses = self.faults.iter().filter(|fault| fault.harm == Harm::LedgerForgot);
+        losses.any(|fault| fault.is_felt_in(times.clone()))
+    }
+}
+
 impl Record<'_> {
-    pub fn was_sent_a_delete(&self) -> bool {
-        self.calls.iter().any(|call| call.command == Command::Delete)
+    /// Those that may have acted.
+    pub fn deletes(&self) -> impl Iterator<Item = &Call> {
+        let deletes = self.calls.iter().copied().filter(|call| call.command == Command::Delete);
+        deletes.filter(|call| !matches!(call.reply, Reply::Refused(_)))
     }
 }

@@ -1,5 +1,7 @@
 //! Judges migrations and lost guests, given the faults that the tester caused.
 
+use std::ops::RangeInclusive;
+
 use super::{NEVER, Record, SECOND, Verdict, World, require, seconds};
 use crate::*;
 
@@ -37,7 +39,15 @@ impl Migration<'_> {
         }))
     }
 
-    /// It was still undecided at these times. One whose hosts have no trace of it closes without an outcome.
+    /// Its age tells that only while it is open, and only from a controller that saw it begin.
+    pub fn not_begun_before(&self, world: &World) -> Nanos {
+        let began = self.first.earliest_start();
+        let is_open = self.undecided_at().next().is_some();
+        let was_seen = !world.control_faults().any(|fault| fault.is_felt_in(began..=began));
+        if is_open && was_seen { began } else { 0 }
+    }
+
+    /// It was still undecided at these times.
     fn undecided_at(&self) -> impl Iterator<Item = Nanos> {
         let undecided =
             self.looks.iter().take_while(|it| it.outcome.is_none() && it.landed.is_none());
@@ -46,7 +56,7 @@ impl Migration<'_> {
 }
 
 impl World<'_> {
-    fn control_faults(&self) -> impl Iterator<Item = &&Fault> {
+    pub fn control_faults(&self) -> impl Iterator<Item = &&Fault> {
         let on_control = |harm| matches!(harm, Harm::ControlDisturbed | Harm::LedgerForgot);
         self.faults.iter().filter(move |fault| on_control(fault.harm))
     }
@@ -102,6 +112,14 @@ impl World<'_> {
     }
 }
 
+impl Fault {
+    /// Whether it, or the takeover after it, falls in those times.
+    pub(super) fn is_felt_in(&self, times: RangeInclusive<Nanos>) -> bool {
+        self.from <= *times.end()
+            && self.until.is_none_or(|until| until.saturating_add(TAKEOVER) >= *times.start())
+    }
+}
+
 impl MigrationLook {
     fn earliest_start(&self) -> Nanos {
         let age = if self.is_rebuilt() { NEVER } else { self.elapsed };
@@ -124,16 +142,19 @@ fn outlast(spans: impl Iterator<Item = (Nanos, Option<Nanos>)>, due: Nanos) -> N
     })
 }
 
-/// Whether both hosts may have nothing to say of it. One has lost its marks if it lost power. If the
+/// From when both hosts may have nothing to say of it. One has lost its marks if it lost power. If the
 /// guest is gone, one that restarted cannot tell that from never having been told of the migration.
-fn may_have_no_trace(migration: &Migration, record: &Record, world: &World) -> bool {
-    let is_gone = migration.landed() == Some(Landed::Lost) || record.was_sent_a_delete();
-    let erases = |fault: &&Fault| {
-        fault.harm == Harm::HostDied || is_gone && fault.harm == Harm::HostDisturbed
+fn without_trace_from(migration: &Migration, record: &Record, world: &World) -> Option<Nanos> {
+    let last_look = migration.looks.last()?.during.returned();
+    let is_gone = migration.landed() == Some(Landed::Lost)
+        || record.deletes().any(|delete| delete.during.sent() <= last_look);
+    let began = migration.not_begun_before(world);
+    let erases = |fault: &&&Fault| {
+        (fault.harm == Harm::HostDied || is_gone && fault.harm == Harm::HostDisturbed)
+            && fault.is_felt_in(began..=last_look)
     };
-    [&migration.first.from, &migration.first.to]
-        .iter()
-        .all(|host| world.faults_of(host).any(erases))
+    let erased = |host| world.faults_of(host).filter(erases).map(|fault| fault.from).min();
+    Some(erased(&migration.first.from)?.max(erased(&migration.first.to)?))
 }
 
 pub fn end_in_time(record: &Record, world: &World) -> Verdict {
@@ -141,8 +162,16 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
         let MigrationLook { id, deadline, during, elapsed, .. } = migration.first;
         let age = if migration.first.is_rebuilt() { 0 } else { *elapsed };
         let due = during.returned().saturating_sub(age).saturating_add(*deadline);
-        if migration.outcome().is_none() && may_have_no_trace(&migration, record, world) {
-            continue;
+        if migration.outcome().is_none() {
+            let erased = without_trace_from(&migration, record, world);
+            if erased.is_some_and(|at| world.may_be_undecided(migration.first, due, at)) {
+                continue;
+            }
+            require!(
+                migration.landed().is_none(),
+                Promise::P2,
+                "migration {id:?} closed without an outcome, though a host could have given one"
+            );
         }
         for undecided in migration.undecided_at() {
             require!(
@@ -227,10 +256,8 @@ pub fn abort_for_a_dead_destination(record: &Record, world: &World) -> Verdict {
         let MigrationLook { id, from, to, during, .. } = migration.first;
         // The source may have heard in time that the guest ran there, and been unable to say so.
         let (began, last_open) = (migration.first.earliest_start(), migration.undecided_at().max());
-        if world.faults_of(from).any(|fault| {
-            Some(fault.from) <= last_open
-                && fault.until.is_none_or(|until| until.saturating_add(TAKEOVER) >= began)
-        }) {
+        if last_open.is_some_and(|open| world.faults_of(from).any(|it| it.is_felt_in(began..=open)))
+        {
             continue;
         }
         for (died, _) in
