@@ -10,6 +10,14 @@ fn footprint(pid: Option<u32>) -> (u64, u64) {
     (status.vmrss.unwrap() << 10, status.threads)
 }
 
+/// The bytes that are the process's own, and those with its share of the program's pages. Its
+/// resident size would count all of the page cache that the kernel maps around each page it uses.
+fn cost(pid: Option<u32>) -> (u64, u64) {
+    let process = procfs::process::Process::new(pid.unwrap() as i32).unwrap();
+    let sizes = &process.smaps_rollup().unwrap().memory_map_rollup.0[0].extension.map;
+    (sizes["Pss_Anon"] + sizes["Pss_Shmem"], sizes["Pss"])
+}
+
 #[tokio::test]
 async fn an_idle_guest_costs_under_5_mib_beyond_its_memory_even_after_a_move() {
     let lab = Lab::start().await;
@@ -19,8 +27,12 @@ async fn an_idle_guest_costs_under_5_mib_beyond_its_memory_even_after_a_move() {
     for next in [B, C] {
         eventually("the guest is small", async || {
             let guest = lab.show("g").await;
-            let beyond = footprint(guest.pid).0.saturating_sub(guest.memory_bytes);
-            anyhow::ensure!(beyond < 5 * MIB, "{beyond} bytes on {}", guest.host);
+            let ((own, all), memory) = (cost(guest.pid), guest.memory_bytes);
+            anyhow::ensure!(
+                own < memory + 2 * MIB && all < memory + 5 * MIB,
+                "{own} bytes of its own and {all} in all, on {}",
+                guest.host
+            );
             Ok(())
         })
         .await;
