@@ -12,6 +12,12 @@ could not run. This is what they found once they could.
 | The table on etcd, 5 cases | The first move to a host that had lost power aborted, on a connection from before the reboot. | The question for the host's boot has no effect, so it is asked again if it fails at once. No case failed so afterwards. |
 | The audit | A wiped host took revoked tokens for 3 to 7 s after it had heard a controller. | It gets the revocations before its own entry. Refusing all tokens until then would also stop pauses while no controller is up. |
 | The audit | A retryable refusal of `join` had already spent the invitation. | What a repeat can cure is checked first. |
+| Seeds 2068710 and 2082866 | A recovery whose outcome was unknown kept its room for ever. | An audit frees it after 16 s, if the host has no process of the guest. A recovery that takes half as long to begin gives up. |
+| Seed 2035211 | A host never heard of a revocation, because it had been retired while it lived: its heartbeats arrived, and a flaky ledger had not yet recorded it as up. | A controller that hears a host does not retire it. |
+| Seeds 3821 and 5498, after that | The mend for wiped hosts rested on the order of two calls. A controller that did not know of the wipe sent a cordon alone, and the host took that for a whole record. | Every exchange carries the digest of the sender's revocations, and the host itself doubts a first entry that comes without them. Sending all 10,000 with each entry would cost megabytes a cordon. Doubting every new host would refuse calls in a new cluster's first second. |
+
+A seed stops reaching its fault as soon as the code changes, so passing again proves nothing. The first three were replayed on commit
+91e782d. Each fault now has a script, and a planted bug that puts it back.
 
 ## Tests that were wrong
 
@@ -20,6 +26,12 @@ could not run. This is what they found once they could.
 - The audit blamed a drain for listing a deleted guest as lost, in 2 of 4 runs. Both the ledger's and the host's record of the deletion were gone, which
   [the guarantees](../docs/guarantees.md#deletion) allow, and the audit's other rules did. A reviewer found the shared excuse too wide, so it is now narrower.
 - The page's check expected a blocker that the planner now removes by moving other guests. Those are pinned.
+- The history checker excused `landed: lost` after any delete, and a missing outcome after faults at any time in the run. Each excuse now needs
+  its faults at the times that the guarantees name. A first try took a migration's start from `elapsed_s`, and blamed 4 seeds of 8,000 wrongly:
+  a controller that starts later does not know a migration's age.
+- The idle guest's test counted its resident size, of which three quarters is the program's page cache. The kernel maps whole folios around
+  each page that is used, so the same bytes gave 5.4 MiB as linked and 8.2 MiB after `cp`. `MADV_RANDOM` changes nothing, and unmapping after every call would
+  slow pauses. The test now holds the guest's proportional size to the same 5 MiB, and its own pages, which are 1.4 MiB, to 2 MiB.
 
 ## Left open
 
@@ -27,10 +39,6 @@ could not run. This is what they found once they could.
   moment, with no other destination, gets `no_capacity`: 4 cases of about 1,500 on etcd, and 5 in the run before.
 - Six moves on one of twelve machines missed their blackout limit with no fault. The cause was not traced.
 - Once, a destination did not start its copy in time while the source's daemon was dead, and the guest stood for 5.8 s until that was back.
-- Seeds 2068710 and 2082866 end with a reservation. A recovery whose outcome is unknown keeps its room until it is repeated or the guest is deleted.
-- Seed 2035211 ends with a host that has not heard of a revocation. It was not traced.
-- The history checker excuses `landed: lost` after any delete, and a missing outcome after faults at any time in the run.
-  The simulator also judges by its own truth, but labs have only the checker.
 
 ## Rollouts and racks
 

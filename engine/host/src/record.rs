@@ -30,7 +30,7 @@ impl Notes {
         }
     }
 
-    /// Whether no controller has written to them. It gives the revocations before the host's entry.
+    /// Whether no controller has given them the host's own entry.
     pub fn is_blank(&self, host: &str) -> bool {
         self.record.is_cordoned(host).is_none() && self.standing.is_none()
     }
@@ -62,6 +62,7 @@ impl Host {
         let (name, durably) = (&self.config.name, offer.durably);
         let (holdings, edition, is_stored) = self.update(|registry| {
             registry.has_names |= offer.names.is_some();
+            let (was_blank, theirs) = (registry.notes.is_blank(name), offer.revocations);
             let notes = &mut registry.notes;
             let before = notes.record.digests(name);
             let mut holdings = notes.exchange(name, offer);
@@ -69,6 +70,9 @@ impl Host {
             notes.edition += u64::from(holdings.digests != before);
             let edition = notes.edition;
             registry.compare_revocations(name);
+            if was_blank {
+                registry.doubt_first_list(name, theirs);
+            }
             (holdings, edition, registry.stored_notes.edition == edition)
         });
         self.follow_link_setting();

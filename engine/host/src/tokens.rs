@@ -34,6 +34,17 @@ impl Registry {
         }
     }
 
+    /// A controller that does not know that the notes were lost sends the host's entry alone.
+    /// `theirs` is the digest of that controller's revocations.
+    pub fn doubt_first_list(&mut self, host: &str, theirs: Option<u64>) {
+        let is_whole = match self.comparison {
+            Comparison::Agreed => true,
+            Comparison::Differs(_) => false,
+            _ => theirs == Some(self.notes.record.digests(host).revocations),
+        };
+        self.notes.lacks_revocations |= !is_whole && !self.notes.is_blank(host);
+    }
+
     pub fn compare_revocations(&mut self, host: &str) {
         if self.comparison == Comparison::Differs(self.notes.record.digests(host).revocations) {
             (self.comparison, self.notes.lacks_revocations) = (Comparison::Agreed, false);

@@ -121,6 +121,8 @@ pub struct Offer {
     pub look_up_name: Option<u64>,
     /// Fails unless the host's disk has it all.
     pub durably: bool,
+    /// The digest of all the revocations that the sender knows.
+    pub revocations: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

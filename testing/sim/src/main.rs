@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 
 use clap::{Parser, Subcommand};
 use stillpoint_sim::model::{self, Findings};
-use stillpoint_sim::simulator::{Records, run_seed, run_seeds};
+use stillpoint_sim::simulator::{Records, run_night, run_seed, run_seeds};
 
 #[derive(Parser)]
 #[command(about)]
@@ -32,9 +32,16 @@ enum Check {
         /// Stops once this many seeds have failed.
         #[arg(long, default_value_t = 20)]
         most_failures: usize,
+        /// Each seed plays a rollout.
+        #[arg(long)]
+        rollout: bool,
     },
     /// One seed, with its trace.
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        #[arg(long)]
+        rollout: bool,
+    },
 }
 
 fn main() -> ExitCode {
@@ -44,16 +51,22 @@ fn main() -> ExitCode {
         println!("{findings}");
         findings.failures.is_empty()
     };
+    let play = |rollout| if rollout { run_night } else { run_seed };
     let passed = match check {
         Check::Authority(bounds) => report(model::explore(bounds, threads)),
         Check::Handoff(bounds) => report(model::explore(bounds, threads)),
-        Check::Seeds { count, first, most_failures } => {
-            let campaign = run_seeds(first..first.saturating_add(count), threads, most_failures);
+        Check::Seeds { count, first, most_failures, rollout } => {
+            let campaign = run_seeds(
+                play(rollout),
+                first..first.saturating_add(count),
+                threads,
+                most_failures,
+            );
             println!("{campaign}");
             campaign.failures.is_empty()
         }
-        Check::Replay { seed } => {
-            let Records { trace, failures, .. } = run_seed(seed, true);
+        Check::Replay { seed, rollout } => {
+            let Records { trace, failures, .. } = play(rollout)(seed, true);
             // A reader that has seen enough may close the pipe.
             drop(writeln!(stdout(), "{}\n{}", trace.join("\n"), failures.join("\n")));
             failures.is_empty()

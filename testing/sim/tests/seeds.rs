@@ -2,12 +2,15 @@
 
 use std::thread;
 
-use stillpoint_sim::simulator::{run_seed, run_seeds};
+use stillpoint_sim::simulator::{run_night, run_seed, run_seeds};
+
+fn threads() -> usize {
+    thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
+}
 
 #[test]
 fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
-    let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let campaign = run_seeds(0..1000, threads, 1);
+    let campaign = run_seeds(run_seed, 0..1000, threads(), 1);
     assert!(campaign.failures.is_empty(), "{campaign}");
     for case in [
         "drain: a job patches a host",
@@ -28,6 +31,22 @@ fn no_seed_breaks_a_promise_and_the_rare_cases_are_reached() {
         "refusal: SwitchingOver",
         "step: a fault at Committed",
         "token: a revoked one is shown",
+    ] {
+        assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
+    }
+}
+
+#[test]
+fn no_seeds_rollout_breaks_a_limit_a_rule_or_a_promise() {
+    let campaign = run_seeds(run_night, 0..200, threads(), 1);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    for case in [
+        "rollout: a host is asked for while it is over its budget of failures",
+        "rollout: a host is asked for while it is paused",
+        "rollout: a host never returns",
+        "rollout: a runner dies",
+        "rollout: it is Done",
+        "rollout: it is Halted",
     ] {
         assert!(campaign.marks.contains_key(case), "no seed reached {case:?}");
     }

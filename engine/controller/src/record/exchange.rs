@@ -76,7 +76,8 @@ impl Controller {
         offer: Offer,
     ) -> Result<Holdings> {
         let put = batch(put.iter().map(|item| item.signed(&self.config.key)));
-        self.host_client(peer, CALL_BUDGET).exchange(Offer { put, ..offer }).await
+        let revocations = Some(self.store.view().record.revocations_digest());
+        self.host_client(peer, CALL_BUDGET).exchange(Offer { put, revocations, ..offer }).await
     }
 
     /// Takes back what a host knows better, the first time that it answers this incarnation.

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::{Records, run_seed};
+use super::Records;
 
 /// A seed takes milliseconds. One that takes this long is in a loop that never yields. The seconds
 /// are waited one by one, so that a campaign can be stopped and continued.
@@ -26,7 +26,12 @@ pub struct Campaign {
 }
 
 /// Plays `seeds`, and starts no more once `most_failures` have failed.
-pub fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: usize) -> Campaign {
+pub fn run_seeds(
+    play: fn(u64, bool) -> Records,
+    seeds: Range<u64>,
+    threads: usize,
+    most_failures: usize,
+) -> Campaign {
     let (started, mut campaign) = (Instant::now(), Campaign::default());
     let (seeds, (report, reports)) = (Arc::new(Mutex::new(seeds)), channel());
     for _ in 0..threads {
@@ -34,7 +39,7 @@ pub fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: usize) -> Cam
         thread::spawn(move || {
             while let Some(seed) = seeds.lock().ok().and_then(|mut seeds| seeds.next()) {
                 report.send((seed, None)).ok()?;
-                report.send((seed, Some(run_seed(seed, false)))).ok()?;
+                report.send((seed, Some(play(seed, false)))).ok()?;
             }
             Some(())
         });

@@ -296,10 +296,25 @@ impl Fleet {
             self.cut_for(isolation(node), time).await;
             sleep(self.stage.dice.millis(LONGEST)).await;
         }
+        self.switch_off_for_good(node);
+        self.cut_for(isolation(node), time).await;
+    }
+
+    fn switch_off_for_good(&self, node: &Node) {
         self.begin_outage(node);
         node.computer.lose_power();
         node.is_dead.store(true, Relaxed);
-        self.cut_for(isolation(node), time).await;
+    }
+
+    /// The machine dies now, and the operator may retire it.
+    pub fn lose_for_good(&self, node: &Node) {
+        note!(self.stage, "FAULT: {} dies for good", node.name);
+        node.written_off.store(true, Relaxed);
+        self.storm.host_forgot.store(true, Relaxed);
+        self.truth.write_off(&node.name);
+        self.switch_off_for_good(node);
+        let (node, from) = (node.name.clone(), self.stage.now());
+        self.stage.record(Event::Fault(Fault { node, harm: Harm::HostDied, from, until: None }));
     }
 
     async fn freeze_daemon(&self, node: &Node, time: Duration) {

@@ -19,6 +19,7 @@ use super::faults::{StepFaults, Storm};
 use super::guest::{Computer, Driver, Process};
 use super::ledger::{Access, Store};
 use super::network::Wires;
+use super::placement::labels_of;
 use super::profile::{KEEP_FINISHED, Profile};
 use super::scheduler::Life;
 use super::stage::{Stage, note};
@@ -214,7 +215,7 @@ impl Fleet {
                 api: format!("https://{name}"),
                 memory_bytes: *memory_bytes,
                 link_bytes_s,
-                labels: Default::default(),
+                labels: if self.profile.has_rules { labels_of(name) } else { Default::default() },
                 ..HostFacts::default()
             },
             controllers: self.controllers.iter().map(|node| node.name.clone()).collect(),

@@ -22,8 +22,10 @@ mod logging;
 mod losses;
 mod moves;
 mod network;
+mod night;
 mod operator;
 mod patcher;
+mod placement;
 mod profile;
 mod rescuer;
 mod revoker;
@@ -37,6 +39,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use campaign::{Campaign, run_seeds};
+pub use night::run_night;
 pub use stage::Records;
 use stillpoint_checker::{Event, Fault, Harm, History, Nanos, Promise};
 use tokio::time::sleep;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::clients::{Client, Habit, PATIENCE, RETRY_AFTER};
 use super::costs::Cost;
 use super::fleet::{Fleet, GUEST_BYTES, Node};
+use super::placement::draw_rules;
 use super::profile::KEEP_FINISHED;
 use super::stage::note;
 
@@ -33,7 +34,9 @@ pub struct Operator {
     /// Migrations with the default limits, which it has not tried to cancel.
     should_commit: Mutex<BTreeSet<String>>,
     /// By drain.
-    most_in_flight: Mutex<BTreeMap<String, u32>>,
+    pub most_in_flight: Mutex<BTreeMap<String, u32>>,
+    /// Hosts that it has tried to retire.
+    given_up: Mutex<BTreeSet<String>>,
     /// Hosts whose retirement was acknowledged.
     retired: Mutex<BTreeSet<String>>,
     pub has_revoked: AtomicBool,
@@ -43,7 +46,7 @@ pub struct Operator {
 impl Operator {
     pub fn new(fleet: Arc<Fleet>) -> Arc<Self> {
         let (clients, habits, drains, retired, has_revoked, names) = Default::default();
-        let (cordoned, uncordoned, should_commit, most_in_flight) = Default::default();
+        let (cordoned, uncordoned, should_commit, most_in_flight, given_up) = Default::default();
         Arc::new(Self {
             fleet,
             clients,
@@ -53,6 +56,7 @@ impl Operator {
             uncordoned,
             should_commit,
             most_in_flight,
+            given_up,
             retired,
             has_revoked,
             names,
@@ -110,7 +114,7 @@ impl Operator {
     pub async fn create(&self) -> Result<Arc<Client>> {
         let (dice, name) = (&self.fleet.stage.dice, self.name("g"));
         let state = [GuestState::Running, GuestState::Paused, GuestState::Suspended];
-        let guest = NewGuest {
+        let mut guest = NewGuest {
             request_id: Some(format!("create-{name}")),
             host: dice.percent(70).then(|| self.mortal_host()),
             state: Some(dice.pick(&[state[0], state[0], dice.pick(&state)])),
@@ -123,6 +127,10 @@ impl Operator {
             },
             ..NewGuest::new(name, 2, Size(GUEST_BYTES))
         };
+        if self.fleet.profile.has_rules {
+            draw_rules(dice, &mut guest);
+            self.fleet.truth.note_rules(&guest);
+        }
         self.create_as(guest).await
     }
 
@@ -284,6 +292,7 @@ impl Operator {
         for host in self.fleet.hosts.iter().filter(|host| host.is_written_off()) {
             let name = host.name.clone();
             let what = format!("retire {name}");
+            self.given_up.lock().insert(name.clone());
             match self.ask(&what, |api| async move { api.retire(&name).await }).await {
                 Err(problem) if problem.code != Code::NotFound => outcome = Err(problem),
                 Err(_) => {}
@@ -291,6 +300,10 @@ impl Operator {
             }
         }
         outcome
+    }
+
+    pub fn has_tried_to_retire(&self, host: &str) -> bool {
+        self.given_up.lock().contains(host)
     }
 
     pub async fn sees_all_hosts(&self) -> bool {
@@ -305,6 +318,7 @@ impl Operator {
             self.ask("migrations", |api| async move { api.migrations(all()).await }).await?;
         migrations.items.iter().for_each(|migration| self.record(migration, sent));
         self.check_limits(&migrations.items);
+        self.check_groups(&migrations.items);
         let retired = self.retired.lock().clone();
         let hosts = self.ask("hosts", |api| async move { api.hosts(all()).await }).await?;
         for host in hosts.items.iter().filter(|host| retired.contains(&host.name)) {
@@ -318,14 +332,21 @@ impl Operator {
         Ok((migrations.items, hosts.items))
     }
 
-    /// An attempt counts until it has an outcome, or is done without one.
+    fn check_groups(&self, migrations: &[Migration]) {
+        // One that a new ledger has rebuilt has no deadline, and may be long over.
+        let moving = || migrations.iter().filter(|it| is_in_flight(it) && it.deadline_s > 0.0);
+        for (one, other) in moving().flat_map(|one| moving().map(move |other| (one, other))) {
+            if self.fleet.truth.share_a_group(&one.guest, &other.guest) {
+                let what = format!("{} and {} of one group move at once", one.guest, other.guest);
+                self.fleet.stage.charge(Cost::Lapse(what));
+            }
+        }
+    }
+
     fn check_limits(&self, migrations: &[Migration]) {
         for (drain, limit) in self.most_in_flight.lock().iter() {
-            let is_in_flight = |it: &&Migration| {
-                (it.outcome, it.drain.as_ref()) == (None, Some(drain))
-                    && it.progress.phase != Phase::Done
-            };
-            let in_flight = migrations.iter().filter(is_in_flight).count();
+            let its = migrations.iter().filter(|it| it.drain.as_ref() == Some(drain));
+            let in_flight = its.filter(|it| is_in_flight(it)).count();
             if in_flight > *limit as usize && !self.fleet.storm.ledger_forgot.load(Relaxed) {
                 self.fleet
                     .stage
@@ -342,6 +363,11 @@ impl Operator {
                 .fail(format_args!("{} is called safe to reboot, and has a guest", host.name));
         }
     }
+}
+
+/// An attempt counts until it has an outcome, or is done without one.
+fn is_in_flight(migration: &Migration) -> bool {
+    migration.outcome.is_none() && migration.progress.phase != Phase::Done
 }
 
 fn millis(time: u64) -> Span {

@@ -23,6 +23,8 @@ pub struct Profile {
     /// The ledger lives in the one controller, and restarts with it.
     pub embedded: bool,
     pub guests: usize,
+    /// Hosts have labels, and guests placement rules.
+    pub has_rules: bool,
     pub link_bytes_s: Option<u64>,
     pub storm: Duration,
     pub noise: Noise,
@@ -83,6 +85,7 @@ impl Profile {
             controllers: if embedded { 1 } else { dice.range(1..=3) },
             embedded,
             guests: dice.range(1..=3),
+            has_rules: false,
             link_bytes_s: dice.pick(&[None, Some(512 << 10), Some(4 << 20)]),
             storm: Duration::from_millis(dice.range(1000..6000)),
             noise: Noise {

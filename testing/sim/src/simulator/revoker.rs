@@ -14,7 +14,7 @@ use super::fleet::Node;
 use super::operator::Operator;
 use super::stage::note;
 
-const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+pub const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 
 /// How long a controller may take a token for one guest on the word of its own view.
 const GRACE: Duration = Duration::from_secs(1);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use stillpoint_api::{Landed, Migration, Outcome};
+use stillpoint_api::{Landed, Migration, NewGuest, Outcome};
 use stillpoint_checker::Nanos;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Side};
@@ -14,6 +14,7 @@ use stillpoint_runstate::{Admission, Epoch, HoldKind, Tenure};
 use super::costs::{Cost, Stretch};
 use super::guest::Copy;
 use super::moves::Move;
+use super::placement::Rulebook;
 use super::stage::Stage;
 
 pub struct Truth {
@@ -27,6 +28,9 @@ struct Facts {
     guests: BTreeMap<GuestId, Lineage>,
     moves: BTreeMap<AttemptId, Move>,
     written_off: BTreeSet<String>,
+    rules: Rulebook,
+    /// Every guest that was ever given rules.
+    ruled: Vec<String>,
 }
 
 #[derive(Default)]
@@ -167,6 +171,7 @@ impl Truth {
         } else if has_twin && old.name.is_empty() {
             stage.charge(Cost::Mistake(format!("a repeated create has started {copy}")));
         }
+        self.check_place(facts, copy, &old.host);
         if let Some(attempt) = old.departure.and_then(|id| facts.moves.get_mut(&id)) {
             self.go_on(attempt, copy);
             let is_given_up = |side: &Side| facts.written_off.contains(side.host(&attempt.ticket));
@@ -184,6 +189,38 @@ impl Truth {
             back_since: old.back_since,
             ..Lineage::default()
         };
+    }
+
+    fn check_place(&self, facts: &Facts, copy: &Copy, last: &str) {
+        let others = facts.guests.values().filter(|other| facts.lives(other));
+        let others = others.map(|other| (&*other.name, &*other.host));
+        let last = Some(last).filter(|host| !host.is_empty());
+        if let Some(rule) = facts.rules.broken(&copy.shape.name, last, &copy.host, others)
+            && !facts.written_off.contains(&copy.host)
+        {
+            self.stage.charge(Cost::Mistake(format!("{copy} may run, and {rule}")));
+        }
+    }
+
+    pub fn note_rules(&self, guest: &NewGuest) {
+        let facts = &mut *self.facts.lock();
+        facts.rules.0.insert(guest.name.clone(), guest.clone());
+        facts.ruled.push(guest.name.clone());
+    }
+
+    /// Returns the guests that had any.
+    pub fn lift_rules(&self) -> Vec<String> {
+        let facts = &mut *self.facts.lock();
+        facts.rules.0.clear();
+        facts.ruled.clone()
+    }
+
+    /// A deleted guest has left its group, though its last move may still be open.
+    pub fn share_a_group(&self, one: &str, other: &str) -> bool {
+        let facts = self.facts.lock();
+        let mut deleted = facts.guests.values().filter(|guest| guest.deletion.is_some());
+        facts.rules.share_a_group(one, other)
+            && !deleted.any(|it| [one, other].contains(&&*it.name))
     }
 
     fn check_heir(&self, legacy: Legacy, copy: &Copy) {

@@ -11,7 +11,7 @@ mod drains;
 mod handoffs;
 mod recoveries;
 mod repeats;
-mod rollouts;
+mod revocations;
 mod withdrawals;
 
 use std::sync::Arc;

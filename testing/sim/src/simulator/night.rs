@@ -1,0 +1,383 @@
+//! A rollout in a storm of the usual faults, among guests with placement rules.
+//!
+//! Three runners race for its hosts. A runner may die or report a failure, and a host may never
+//! return from its patch. The operator pauses and resumes it, and in half the seeds also moves guests
+//! and drains hosts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stillpoint_api::*;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+
+use super::clients::RETRY_AFTER;
+use super::costs::Cost;
+use super::dice::Dice;
+use super::faults::Kind;
+use super::fleet::Fleet;
+use super::operator::Operator;
+use super::profile::Profile;
+use super::stage::{Records, Stage, note};
+use super::{populate, run};
+
+const OWNER: &str = "runner";
+const PATCH_TIMEOUT: Duration = Duration::from_secs(30);
+const LONGEST_NIGHT: Duration = Duration::from_secs(600);
+
+/// How long a rollout is blocked, after the last fault, before the operator lifts the rules.
+const BLOCKED_FOR: Duration = Duration::from_secs(20);
+
+/// Plays one seed's rollout.
+pub fn run_night(seed: u64, is_traced: bool) -> Records {
+    let profile = |dice: &Dice| {
+        let mut usual = Profile::draw(dice);
+        // Only the guests' safety is promised then.
+        usual.faults.retain(|kind| *kind != Kind::LedgerDeceives);
+        let (hosts, guests) = (dice.range(4..=6), dice.range(2..=5));
+        let storm = Duration::from_millis(dice.range(3000..12_000));
+        Profile { hosts, guests, storm, has_rules: true, ..usual }
+    };
+    run(seed, is_traced, profile, play)
+}
+
+struct Night {
+    operator: Arc<Operator>,
+    id: String,
+    max_down: usize,
+    seen: Mutex<Knowledge>,
+}
+
+/// What the runners and the operator know between them.
+#[derive(Default)]
+struct Knowledge {
+    handed_out: BTreeSet<String>,
+    /// Handed out, and nobody has tried to call it patched.
+    down: BTreeSet<String>,
+    /// Acknowledged as failed, and nobody has tried to repair it.
+    failed: BTreeSet<String>,
+    /// The operator has tried to call these patched by hand.
+    repaired: BTreeSet<String>,
+    /// The highest that was ever sent.
+    max_failures: usize,
+    /// A pause was acknowledged, and no resume has been sent since.
+    is_paused: bool,
+    /// How many resumes and repairs have been sent.
+    openings: u32,
+}
+
+impl Knowledge {
+    /// Why no host may be handed out.
+    fn stop(&self) -> Option<&'static str> {
+        let is_halted = self.failed.len() > self.max_failures;
+        self.is_paused.then_some("paused").or(is_halted.then_some("over its budget of failures"))
+    }
+}
+
+async fn insist<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+    loop {
+        match call().await {
+            Err(problem) if problem.retryable => sleep(RETRY_AFTER).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+impl Night {
+    fn stage(&self) -> &Stage {
+        &self.operator.fleet.stage
+    }
+
+    fn ledger_forgot(&self) -> bool {
+        self.operator.fleet.storm.ledger_forgot.load(Relaxed)
+    }
+
+    async fn read(&self) -> Result<Rollout> {
+        let (id, seen) = (self.id.clone(), Default::default());
+        let rollout =
+            self.operator.ask("rollout", |api| async move { api.rollout(&id, seen).await }).await?;
+        let down = rollout.hosts.iter().filter(|host| host.cordoned);
+        let down = down.filter(|host| !self.operator.has_tried_to_retire(&host.name)).count();
+        // A ledger that forgets may get back turns that had been given up.
+        if down > self.max_down && !self.ledger_forgot() {
+            self.stage().fail(format_args!("the rollout has cordoned {down} hosts at once"));
+        }
+        Ok(rollout)
+    }
+
+    async fn finish(&self, host: &str, said: Finish) -> Result<RolloutHost> {
+        let (id, host) = (self.id.clone(), host.to_owned());
+        if said.ok {
+            let seen = &mut *self.seen.lock();
+            seen.down.remove(&host);
+            seen.repaired.extend(said.force.then(|| host.clone()));
+            seen.openings += u32::from(seen.failed.remove(&host));
+        }
+        let what = format!("finish {host} {said:?}");
+        self.operator
+            .ask(&what, |api| async move { api.finish_patch(&id, &host, said).await })
+            .await
+    }
+
+    async fn steer(&self, order: RolloutOrder) -> Result<Rollout> {
+        let (what, request) = (format!("{order:?}"), self.operator.name("steer"));
+        let send = || {
+            let (id, order, request) = (self.id.clone(), order.clone(), request.clone());
+            self.operator
+                .ask(&what, |api| async move { api.steer_rollout(&id, order, &request).await })
+        };
+        insist(send).await
+    }
+
+    async fn resume(&self, max_failures: Option<usize>) {
+        {
+            let seen = &mut *self.seen.lock();
+            seen.max_failures = seen.max_failures.max(max_failures.unwrap_or(0));
+            (seen.is_paused, seen.openings) = (false, seen.openings + 1);
+        }
+        let max_failures = max_failures.map(|count| count as u32);
+        let order = ResumeRollout { max_failures, ..ResumeRollout::default() };
+        drop(self.steer(RolloutOrder::Resume(order)).await);
+    }
+
+    /// Acts until the storm is over.
+    async fn interrupt(self: Arc<Self>) {
+        let (stage, is_restless) = (self.stage(), self.stage().dice.percent(40));
+        while is_restless && stage.is_stormy() {
+            sleep(stage.dice.millis(2000)).await;
+            let is_paused = self.steer(RolloutOrder::Pause).await.is_ok();
+            self.seen.lock().is_paused = is_paused;
+            sleep(stage.dice.millis(3000)).await;
+            self.resume(None).await;
+        }
+    }
+
+    /// Acts until the storm is over.
+    async fn watch(self: Arc<Self>) {
+        while self.stage().is_stormy() {
+            drop(self.operator.watch().await);
+            sleep(self.stage().dice.millis(300)).await;
+        }
+    }
+
+    /// Looks first or, as a runner with old news does, just asks for a host.
+    async fn run(self: Arc<Self>) {
+        let dice = &self.stage().dice;
+        loop {
+            sleep(dice.millis(200)).await;
+            if self.stage().strikes(20) {
+                self.take_turn(&self.operator.mortal_host()).await;
+            } else if let Ok(rollout) = self.read().await
+                && let Some(host) = rollout.hosts_in(TurnState::Ready).next()
+            {
+                self.take_turn(&host.name).await;
+            }
+        }
+    }
+
+    async fn take_turn(&self, host: &str) {
+        let (stage, request) = (self.stage(), self.operator.name("begin"));
+        let (stop, openings) = {
+            let seen = self.seen.lock();
+            (seen.stop(), seen.openings)
+        };
+        let what = format!("begin {host}");
+        let begun = insist(|| {
+            let (id, host, request) = (self.id.clone(), host.to_owned(), request.clone());
+            self.operator
+                .ask(&what, |api| async move { api.begin_patch(&id, &host, &request).await })
+        });
+        let is_begun = begun.await.is_ok();
+        if let Some(stop) = stop.filter(|_| self.seen.lock().openings == openings) {
+            stage.mark(format_args!("rollout: a host is asked for while it is {stop}"));
+            if is_begun {
+                let what = format!("{host} is handed out while the rollout is {stop}");
+                stage.charge(Cost::Lapse(what));
+            }
+        }
+        if is_begun {
+            self.note_hand_out(host);
+            self.patch(host).await;
+        }
+    }
+
+    fn note_hand_out(&self, host: &str) {
+        let (stage, seen) = (self.stage(), &mut *self.seen.lock());
+        if !seen.handed_out.insert(host.into()) {
+            stage.fail(format_args!("{host} was handed out twice"));
+        }
+        seen.down.insert(host.into());
+        let down = seen.down.iter().filter(|host| !self.operator.has_tried_to_retire(host));
+        if down.count() > self.max_down {
+            stage.fail(format_args!("the hosts {:?} are all down at once", seen.down));
+        }
+        self.judge_emptiness(&seen.down);
+    }
+
+    async fn patch(&self, host: &str) {
+        let (fleet, stage) = (&self.operator.fleet, self.stage());
+        sleep(stage.dice.millis(1000)).await;
+        if stage.strikes(8) {
+            stage.mark("rollout: a host never returns");
+            fleet.lose_for_good(fleet.host(host));
+        } else {
+            self.operator.reboot(host).await;
+        }
+        match stage.dice.range(0..100) {
+            0..10 => stage.mark("rollout: a runner dies"),
+            10..25 => {
+                let said = Finish::new(Err("the patch failed".into()));
+                let is_known = insist(|| self.finish(host, said.clone())).await.is_ok();
+                let seen = &mut *self.seen.lock();
+                seen.failed.extend((is_known && seen.down.contains(host)).then(|| host.to_owned()));
+            }
+            _ => drop(insist(|| self.finish(host, Finish::new(Ok(())))).await),
+        }
+    }
+
+    /// P7, from a host's hand-out until somebody calls it patched.
+    async fn guard(self: Arc<Self>) {
+        loop {
+            self.judge_emptiness(&self.seen.lock().down);
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    fn judge_emptiness(&self, down: &BTreeSet<String>) {
+        let has_a_guest =
+            |it: &&String| !self.operator.fleet.host(it).computer.processes().is_empty();
+        if let Some(host) = down.iter().find(has_a_guest) {
+            self.stage().fail(format_args!("P7: {host} has a guest while it is patched"));
+        }
+    }
+
+    /// As an operator would: retires the dead, repairs the hosts that have failed, and gives up the
+    /// rules if they block the rollout.
+    async fn see_it_through(&self) {
+        let (fleet, stage) = (&self.operator.fleet, self.stage());
+        let (began, mut progress) = (Instant::now(), Instant::now());
+        while began.elapsed() < LONGEST_NIGHT {
+            sleep(Duration::from_secs(1)).await;
+            drop(self.operator.retire_the_dead().await);
+            drop(self.operator.watch().await);
+            let rollout = match self.read().await {
+                Ok(rollout) => rollout,
+                // It may have ended and been trimmed, or been lost with all who carried it.
+                Err(problem) if problem.code == Code::NotFound && self.ledger_forgot() => return,
+                Err(_) => continue,
+            };
+            stage.mark(format_args!("rollout: it is {:?}", rollout.state));
+            for host in rollout.hosts_in(TurnState::Failed) {
+                drop(self.finish(&host.name, Finish { force: true, ..Finish::new(Ok(())) }).await);
+            }
+            match rollout.state {
+                RolloutState::Done => return self.judge_end(&rollout),
+                RolloutState::Paused | RolloutState::Halted => {
+                    self.resume(Some(fleet.hosts.len())).await;
+                }
+                RolloutState::Blocked if fleet.storm.in_force.load(Relaxed) == 0 => {
+                    if progress.elapsed() > BLOCKED_FOR {
+                        stage.mark("rollout: the operator lifts the rules");
+                        drop(self.lift_rules().await);
+                        self.resume(None).await;
+                        progress = Instant::now();
+                    }
+                }
+                _ => progress = Instant::now(),
+            }
+        }
+        stage.fail(format_args!("the rollout never ended: {:?}", self.read().await));
+    }
+
+    /// A host is `done` only if a runner has had it, or it is gone.
+    fn judge_end(&self, rollout: &Rollout) {
+        let seen = self.seen.lock();
+        for host in rollout.hosts_in(TurnState::Done) {
+            let name = &host.name;
+            if !seen.handed_out.contains(name)
+                && !seen.repaired.contains(name)
+                && !self.operator.has_tried_to_retire(name)
+            {
+                self.stage().fail(format_args!("{name} is done, and was never patched"));
+            }
+        }
+    }
+
+    async fn lift_rules(&self) -> Result<()> {
+        note!(self.stage(), "the rules are lifted");
+        let names = self.operator.fleet.truth.lift_rules();
+        let (requires, spread, pinned) = (Some(None), Some(None), Some(None));
+        let change = GuestChange { requires, spread, pinned, ..GuestChange::default() };
+        let mut outcome = Ok(());
+        for name in names {
+            let (what, change) = (format!("lift the rules of {name}"), change.clone());
+            let lift =
+                |api: Arc<dyn FleetService>| async move { api.change_guest(&name, change).await };
+            match self.operator.ask(&what, lift).await {
+                Err(problem) if problem.retryable || problem.code == Code::AlreadyMigrating => {
+                    outcome = Err(problem);
+                }
+                _ => {}
+            }
+        }
+        outcome
+    }
+}
+
+async fn play(fleet: Arc<Fleet>) {
+    let (stage, dice, operator) = (&fleet.stage, &fleet.stage.dice, Operator::new(fleet.clone()));
+    if !populate(&operator).await {
+        return stage.fail("no guest could be created");
+    }
+    let (_haven, hosts) = fleet.hosts.split_last().expect("a fleet has hosts");
+    let (max_down, max_failures) = (dice.range(1..=3), dice.pick(&[0, 1, hosts.len()]));
+    let order = NewRollout {
+        hosts: hosts.iter().map(|host| host.name.clone()).collect(),
+        max_hosts_down: Some(max_down as u32),
+        max_failures: Some(max_failures as u32),
+        max_in_flight: dice.pick(&[None, Some(1)]),
+        patch_timeout: Some(Span(PATCH_TIMEOUT)),
+        request_id: Some("night".into()),
+        ..NewRollout::default()
+    };
+    let start = insist(|| {
+        let order = order.clone();
+        operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await })
+    });
+    let id = start.await.expect("nothing has failed yet").id;
+    operator.most_in_flight.lock().extend(order.max_in_flight.map(|limit| (id.clone(), limit)));
+    let seen = Mutex::new(Knowledge { max_failures, ..Knowledge::default() });
+    let night = Arc::new(Night { operator: operator.clone(), id, max_down, seen });
+
+    stage.set_stormy(true);
+    operator.clients.lock().iter().for_each(|client| operator.set_going(client));
+    stage.outside.spawn(fleet.clone().rage());
+    let mut tasks = Vec::from([(); 3].map(|()| stage.outside.spawn(night.clone().run())));
+    tasks.push(stage.outside.spawn(night.clone().guard()));
+    let mut jobs = vec![stage.outside.spawn(night.clone().interrupt())];
+    jobs.push(stage.outside.spawn(night.clone().watch()));
+    jobs.extend(dice.percent(50).then(|| stage.outside.spawn(operator.clone().work())));
+    sleep(fleet.profile.storm).await;
+    stage.set_stormy(false);
+    while !jobs.iter().all(JoinHandle::is_finished) {
+        drop(operator.retire_the_dead().await);
+        sleep(RETRY_AFTER).await;
+    }
+    night.see_it_through().await;
+    tasks.iter().for_each(JoinHandle::abort);
+    // The operator's own drains must end too, and saved guests find a place.
+    while fleet.storm.in_force.load(Relaxed) > 0 {
+        sleep(RETRY_AFTER).await;
+    }
+    for _ in 0..100 {
+        drop(operator.retire_the_dead().await);
+        if night.lift_rules().await.is_ok() {
+            break;
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+    operator.see_it_end().await;
+}
