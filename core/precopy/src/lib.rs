@@ -2,6 +2,7 @@
 //!
 //! - [`Backlog`] knows which pages are owed, and in which order they go.
 //! - [`Convergence`] says when to stop copying, when to slow the guest and when to give up.
+//! - [`Passes`] says the same for a machine that chooses its own pages.
 //! - [`Schedule`] shares one direction of a host's link, and [`Roster`] a path that is slower.
 //! - [`Layout`] and [`Packets`] size streams and frames, and say what they cost on the wire.
 //!
@@ -11,6 +12,7 @@ mod backlog;
 mod convergence;
 mod layout;
 mod page_set;
+mod passes;
 mod roster;
 mod schedule;
 mod speed;
@@ -20,6 +22,7 @@ pub use backlog::{Backlog, Batch};
 pub use convergence::{Convergence, Next, ROUND_LIMIT, RoundEnd, Sample};
 pub use layout::{HANDSHAKE_BYTES, Layout, Pace, Packets, burst_bytes};
 pub use page_set::PageSet;
+pub use passes::{AfterPass, Passes};
 pub use roster::Roster;
 pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};
 pub use speed::Stride;

@@ -86,7 +86,11 @@ enum Lab {
 fn main() -> ExitCode {
     // Before anything else is touched: there may be thousands of guests, and each must stay small.
     if std::env::args_os().nth(1).is_some_and(|verb| verb == stillpoint_supervisor::SUBCOMMAND) {
-        return stillpoint_synthetic::main(std::env::args_os().skip(2));
+        let args = || std::env::args_os().skip(2);
+        return match stillpoint_supervisor::Badge::names_machine(args().len()) {
+            true => stillpoint_qemu::main(args()),
+            false => stillpoint_synthetic::main(args()),
+        };
     }
     stillpoint_os::allow_all_open_files();
     let cli = match daemon::settings::complete(Cli::command(), std::env::args_os().collect()) {

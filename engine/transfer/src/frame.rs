@@ -69,6 +69,11 @@ pub(crate) enum Frame {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Cargo {
     Pages(Batch),
+    /// A piece of a machine's own stream.
+    Stream {
+        offset: u64,
+        bytes: u32,
+    },
     /// State saved while the guest runs. An empty one only asks for a confirmation.
     Ahead {
         bytes: u32,
@@ -100,7 +105,9 @@ impl Cargo {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Pages(batch) => batch.filled.len() * PAGE_BYTES,
-            Self::Ahead { bytes } | Self::Saved { bytes, .. } => *bytes as usize,
+            Self::Stream { bytes, .. } | Self::Ahead { bytes } | Self::Saved { bytes, .. } => {
+                *bytes as usize
+            }
         }
     }
 

@@ -100,6 +100,8 @@ pub struct Flow {
     pub pass: u64,
     /// The memory that this pass has yet to send, zero or not.
     pub left_bytes: u64,
+    /// What it had to send when it began.
+    pub pass_bytes: u64,
     pub dirty_bytes_s: u64,
     /// All memory of a stopped guest has been written. It can now run only if the stream ends.
     pub is_drained: bool,

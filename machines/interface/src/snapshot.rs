@@ -7,7 +7,8 @@
 //! ```
 //!
 //! Each digest is the 128-bit XXH3 of every byte before it. The first lets a list trust a header
-//! without reading the pages.
+//! without reading the pages. A machine that moves as a stream has that in place of its pages, cut
+//! to their size and filled up with zeros.
 
 mod verifier;
 mod version_1;
@@ -15,11 +16,11 @@ mod version_1;
 use std::io::{self, Read};
 
 use serde::{Deserialize, Serialize};
-use stillpoint_runstate::{Event, State, Ticket};
+use stillpoint_runstate::{Authority, Event, ReceiptBatch, State, Ticket};
 use twox_hash::XxHash3_128;
 
 pub use self::verifier::Verifier;
-use crate::{PAGE_BYTES, PageNumber, Saved, SavedAhead, Shape, encoding};
+use crate::{MachineError, PAGE_BYTES, PageNumber, Saved, SavedAhead, Shape, encoding};
 
 const MAGIC: &[u8; 8] = b"STLPSNAP";
 const VERSION: u32 = 2;
@@ -95,6 +96,21 @@ fn read_prefix(start: &[u8]) -> io::Result<(u32, usize)> {
 }
 
 impl Header {
+    /// The authority with which the guest in a rescue's file goes on. `receipts` reads what its
+    /// machine saved ahead.
+    pub fn recover(
+        &self,
+        shape: &Shape,
+        generation: u64,
+        receipts: impl FnOnce(&[u8]) -> crate::Result<ReceiptBatch>,
+    ) -> crate::Result<Authority> {
+        let Some(rescue) = self.rescue.clone().filter(|_| self.shape == *shape) else {
+            return Err(MachineError::Invalid("the snapshot is not this guest's last copy".into()));
+        };
+        let receipts = receipts(&rescue.ahead.bytes)?;
+        Ok(Authority::recovered(rescue.state, receipts, rescue.history, generation)?)
+    }
+
     /// How much of a file [`decode`](Self::decode) needs, given its first [`PREFIX_BYTES`].
     pub fn length(start: &[u8]) -> io::Result<usize> {
         read_prefix(start).map(|(_, length)| length)

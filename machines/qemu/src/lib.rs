@@ -1,8 +1,30 @@
-//! Runs a real VM under stock QEMU.
+//! Runs a real VM under stock QEMU, as a backend of the supervisor.
+//!
+//! Each copy of a VM is two processes: its supervisor, and a QEMU that dies with it. The threads:
+//!
+//! | Thread | Job |
+//! | --- | --- |
+//! | control | Serves the daemon and keeps the authority. It never talks to QEMU. |
+//! | runner | Has QEMU's only monitor. It holds one pass of the gate whenever QEMU may run a vCPU. |
+//! | relay | Carries a stream between QEMU and the daemon, and digests it. |
 
+mod backend;
+mod board;
 mod confine;
 pub mod definition;
 mod files;
+mod incoming;
 pub mod launch;
+mod memory;
+mod odometer;
+mod outgoing;
 pub mod probe;
+mod qmp;
+mod runner;
+mod saved;
 mod tap;
+
+/// Runs a VM's supervisor. `args` are those after `guest-process`.
+pub fn main(args: impl IntoIterator<Item = std::ffi::OsString>) -> std::process::ExitCode {
+    stillpoint_supervisor::server::main::<backend::Backend>(args)
+}

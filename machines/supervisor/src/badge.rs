@@ -34,6 +34,11 @@ impl Badge {
         always.into_iter().chain(self.shape.machine.clone()).collect()
     }
 
+    /// Whether a badge of so many arguments describes a real machine.
+    pub fn names_machine(arguments: usize) -> bool {
+        arguments == 8
+    }
+
     pub fn from_args(args: &[impl AsRef<str>]) -> Option<Self> {
         let [cluster, host, name, id, vcpus, memory_bytes, socket, rest @ ..] = args else {
             return None;

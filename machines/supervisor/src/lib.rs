@@ -5,16 +5,20 @@
 //! machine plugs.
 
 mod badge;
+pub mod clock;
 #[cfg(feature = "driver")]
 mod driver;
 pub mod frame;
 mod marks;
+pub mod meter;
 pub mod protocol;
 #[cfg(feature = "driver")]
 mod runtime_folder;
 mod scan;
 pub mod server;
 pub mod v1;
+pub mod witness;
+pub mod words;
 
 pub use badge::{Badge, SUBCOMMAND};
 #[cfg(feature = "driver")]

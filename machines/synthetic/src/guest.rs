@@ -16,12 +16,12 @@ pub use stillpoint_supervisor::server::cannot;
 use stillpoint_supervisor::server::{Doorbell, Expendable, first_authority};
 
 use crate::memory::Memory;
-use crate::meter::Gauges;
 use crate::snapshot;
 use crate::threads;
 use crate::vcpu::{self, AtomicOption, Vcpu};
-use crate::witness::Recorder;
 use crate::workload::{Program, Recipe};
+use stillpoint_supervisor::meter::Gauges;
+use stillpoint_supervisor::witness::Recorder;
 
 pub struct Guest {
     pub shape: Shape,

@@ -9,25 +9,22 @@
 //! | lanes | Move pages between memory and a buffer that the daemon shares. |
 //! | helpers | Fill, fault in or sum all memory, and then end. |
 
-mod clock;
 mod control;
 mod footprint;
 mod guest;
 mod lane;
 mod memory;
-mod meter;
 mod saved;
 mod snapshot;
 mod threads;
 mod vcpu;
-mod witness;
 mod workload;
 
-pub use clock::boot_id;
 pub use footprint::drop_startup_pages;
-pub use meter::{Meter, PROGRESS_WINDOW};
+pub use stillpoint_supervisor::clock::boot_id;
+pub use stillpoint_supervisor::meter::{Meter, PROGRESS_WINDOW};
 pub use stillpoint_supervisor::protocol::monotonic_ns;
-pub use witness::{Stretch, VcpuWitness, Witness};
+pub use stillpoint_supervisor::witness::{Stretch, VcpuWitness, Witness};
 
 /// Runs a guest process. `args` are those after `guest-process`.
 pub fn main(args: impl IntoIterator<Item = std::ffi::OsString>) -> std::process::ExitCode {

@@ -47,11 +47,7 @@ pub fn restore(path: &str, shape: &Shape, memory: &Memory) -> Result<(SavedVcpus
 
 /// The authority with which the guest in a rescue's file goes on.
 pub fn recover(header: Header, shape: &Shape, generation: u64) -> Result<Authority> {
-    let Some(rescue) = header.rescue.filter(|_| header.shape == *shape) else {
-        return Err(MachineError::Invalid("the snapshot is not this guest's last copy".into()));
-    };
-    let Ahead { receipts, .. } = decode(&rescue.ahead.bytes)?;
-    Ok(Authority::recovered(rescue.state, receipts, rescue.history, generation)?)
+    header.recover(shape, generation, |bytes| decode(bytes).map(|Ahead { receipts, .. }| receipts))
 }
 
 /// Threads take turns to read a batch, so the file is read in order, and store their batches together.

@@ -18,9 +18,9 @@ pub struct Blackout {
 
 impl Blackout {
     /// Withholds an earlier pause's figures. This one may be longer, and its end may go unseen.
-    pub fn begin(limit: Duration, progress: &mut Progress) -> Self {
+    pub fn begin(limit: Duration, began: Instant, progress: &mut Progress) -> Self {
         let earlier = (progress.blackout_ms.take(), progress.blackout_parts.take());
-        Self { limit, began: Instant::now(), laps: Vec::new(), earlier }
+        Self { limit, began, laps: Vec::new(), earlier }
     }
 
     pub fn lap(&mut self) {
@@ -57,7 +57,8 @@ mod tests {
     async fn the_longest_pause_is_reported_and_none_while_one_has_not_ended() {
         let mut progress = Progress::default();
         for (length, longest) in [(200, 200.0), (100, 200.0), (600, 600.0)] {
-            let blackout = Blackout::begin(Duration::from_millis(300), &mut progress);
+            let blackout =
+                Blackout::begin(Duration::from_millis(300), Instant::now(), &mut progress);
             assert_eq!(progress.blackout_ms, None);
             tokio::time::advance(Duration::from_millis(length)).await;
             blackout.end(Duration::ZERO, &mut progress);

@@ -139,10 +139,14 @@ impl Host {
             let no_captures = outbound.converge(self.clear_the_way(part, clearance)).await??;
             tries_left -= 1;
             let is_last = tries_left == 0;
-            let limit = plan.max_blackout.mul_f64(if is_last { 1.0 } else { SEAL_WITHIN });
-            let blackout = Blackout::begin(plan.max_blackout, &mut part.trace.progress.lock());
+            // A machine's own stream cannot go on once it has been told to end.
+            let is_final = is_last || part.copy.machine.streaming().is_ok();
+            let limit = plan.max_blackout.mul_f64(if is_final { 1.0 } else { SEAL_WITHIN });
+            let began = Instant::now() - outbound.stalled_for();
+            let blackout =
+                Blackout::begin(plan.max_blackout, began, &mut part.trace.progress.lock());
             *part.blackout.lock() = Some(blackout);
-            let pause = match take_final_pause(part, limit, no_captures).await {
+            let pause = match take_final_pause(part, began, limit, no_captures).await {
                 Err(MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent)
                     if !is_last =>
                 {
@@ -160,7 +164,7 @@ impl Host {
                 return Ok(sent.map(|()| pause)?);
             }
             drop(pause);
-            if is_last {
+            if is_final {
                 return Err(Failure::Overrun(plan.max_blackout));
             }
             lift_final_pause(part).await?;
@@ -234,10 +238,11 @@ impl Host {
 
 async fn take_final_pause(
     part: &Part,
+    began: Instant,
     limit: Duration,
     no_captures: OwnedMutexGuard<()>,
 ) -> Result<FinalPause, MachineError> {
-    let (began, order) = (Instant::now(), Order::HoldForMigration(part.id()));
+    let order = Order::HoldForMigration(part.id());
     let answer = part.copy.machine.order(&order, limit.min(COMMAND_BUDGET)).await?;
     let Answer::Held { epoch: hold, .. } = answer else {
         return Err(MachineError::Failed("the guest took no hold".into()));

@@ -11,7 +11,10 @@ use stillpoint_machine::checksum::Sums;
 use stillpoint_machine::snapshot::{
     Encoder, Header, RECORD_BYTES, Rescue, decode_page, encode_page,
 };
-use stillpoint_machine::{LANE_PAGES, Lane, Machine, MachineError, PAGE_BYTES, PageNumber, Pages};
+use stillpoint_machine::{
+    LANE_PAGES, Lane, Machine, MachineError, Memory, PAGE_BYTES, PageNumber, Pages, Purpose,
+    Streaming,
+};
 use stillpoint_protocol::spawn;
 use stillpoint_runstate::Epoch;
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, SemaphorePermit, mpsc};
@@ -81,6 +84,12 @@ pub struct Draft<'a> {
     writer: Option<JoinHandle<Result<Written, CaptureError>>>,
 }
 
+/// The way to the writer, and how long a capture waits for room on it.
+struct Queue {
+    chunks: mpsc::UnboundedSender<(Vec<u8>, OwnedSemaphorePermit)>,
+    patience: Duration,
+}
+
 /// A whole file, not yet durable.
 struct Written {
     file: Box<dyn NewFile>,
@@ -110,36 +119,84 @@ async fn read_chunk(
 }
 
 impl Draft<'_> {
-    /// Reads a stopped guest. Ends because each read takes the next pages of a fixed number.
+    /// Reads a stopped guest.
     pub async fn capture(
         &mut self,
         machine: &dyn Machine,
         epoch: Epoch,
     ) -> Result<(), CaptureError> {
-        let saved = unless_stalled(machine.save_vcpus()).await?;
+        let mut saved = unless_stalled(machine.save_vcpus()).await?;
+        if machine.streaming().is_ok() {
+            // It keeps no checksum, and checks this one when it has loaded the file.
+            let patience = STALL * (1 + (machine.shape().memory_bytes >> 30) as u32);
+            let sums = timeout(patience, machine.checksums()).await;
+            saved.checksum = sums.or(Err(MachineError::Silent))??.memory;
+        }
         let (request_id, rescue) = (self.request_id.take(), self.rescue.take());
         // A rescued copy is stopped anyway, so it can wait for the disk.
         let patience = if rescue.is_some() { Duration::MAX } else { STALL };
         let header = Header { shape: machine.shape().clone(), epoch, saved, request_id, rescue };
         let pages = header.shape.pages();
-        let chunks = self.start_writing(machine.pages()?, header);
+        let queue = Queue { chunks: self.start_writing(machine.pages().ok(), header), patience };
+        match machine.memory() {
+            Memory::Pages(memory) => self.read_pages(memory, pages, queue).await,
+            Memory::Stream(memory) => self.read_stream(memory, queue).await,
+        }
+    }
+
+    /// Ends because each read takes the next pages of a fixed number.
+    async fn read_pages(
+        &mut self,
+        memory: &dyn Pages,
+        pages: PageNumber,
+        queue: Queue,
+    ) -> Result<(), CaptureError> {
         let mut batches =
             (0..pages).step_by(LANE_PAGES).map(|first| (first..pages).take(LANE_PAGES));
         let lanes = (batches.len() / BATCHES_A_LANE).clamp(1, MOST_LANES);
         let mut reads = FuturesOrdered::new();
         for batch in batches.by_ref().take(lanes) {
-            let lane = unless_stalled(machine.pages()?.open_lane()).await?;
+            let lane = unless_stalled(memory.open_lane()).await?;
             reads.push_back(read_chunk(lane, batch.collect()));
         }
         // Only time spent on the guest counts as its stall, since reads rest while the disk is slow.
         while let Some((lane, chunk)) = unless_stalled(reads.try_next()).await? {
             reads.extend(batches.next().map(|batch| read_chunk(lane, batch.collect())));
-            let room = timeout(patience, self.slot.store.buffer.clone().acquire_owned()).await;
-            let room = room.map_err(|_| io::Error::other("the disk has stalled"))?;
-            if chunks.send((chunk, room.map_err(io::Error::other)?)).is_err() {
-                // The writer stops early only when it fails.
-                self.written().await?;
+            self.enqueue(&queue, chunk).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends because the stream of a stopped guest does.
+    async fn read_stream(
+        &mut self,
+        memory: &dyn Streaming,
+        queue: Queue,
+    ) -> Result<(), CaptureError> {
+        let pipe = unless_stalled(memory.open_outlet(Purpose::Save)).await?;
+        let (mut numbers, mut has_ended) = (0.., false);
+        while !has_ended {
+            let mut bytes = Vec::with_capacity(LANE_PAGES * PAGE_BYTES);
+            while !has_ended && bytes.len() < bytes.capacity() {
+                has_ended = unless_stalled(pipe.read(&mut bytes)).await? == 0;
             }
+            bytes.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
+            let mut chunk = Vec::with_capacity(LANE_PAGES * RECORD_BYTES);
+            for (page, number) in bytes.chunks(PAGE_BYTES).zip(&mut numbers) {
+                encode_page(&mut chunk, number, page);
+            }
+            self.enqueue(&queue, chunk).await?;
+        }
+        // A stream that fails ends too.
+        Ok(unless_stalled(memory.flow()).await.map(drop)?)
+    }
+
+    async fn enqueue(&mut self, queue: &Queue, chunk: Vec<u8>) -> Result<(), CaptureError> {
+        let room = timeout(queue.patience, self.slot.store.buffer.clone().acquire_owned()).await;
+        let room = room.map_err(|_| io::Error::other("the disk has stalled"))?;
+        if queue.chunks.send((chunk, room.map_err(io::Error::other)?)).is_err() {
+            // The writer stops early only when it fails.
+            self.written().await?;
         }
         Ok(())
     }
@@ -147,13 +204,13 @@ impl Draft<'_> {
     /// Sums and digests are left to the writer, so that they do not lengthen the hold.
     fn start_writing(
         &mut self,
-        pages: &dyn Pages,
+        pages: Option<&dyn Pages>,
         header: Header,
     ) -> mpsc::UnboundedSender<(Vec<u8>, OwnedSemaphorePermit)> {
         let (chunks, mut queued) = mpsc::unbounded_channel::<(Vec<u8>, _)>();
         let attempt = header.rescue.as_ref().map(|rescue| rescue.ticket.attempt);
         let name = FileName { id: self.id.clone(), attempt };
-        let (disk, add_page) = (self.slot.store.disk.clone(), pages.page_summer());
+        let (disk, add_page) = (self.slot.store.disk.clone(), pages.map(Pages::page_summer));
         let damage = self.damage;
         self.writer = Some(spawn(async move {
             let mut file = disk.create(&name.text()).await?;
@@ -161,15 +218,17 @@ impl Draft<'_> {
             let (mut sums, mut bytes) = (Sums::default(), start.len());
             file.append(start).await?;
             while let Some((chunk, _room)) = queued.recv().await {
-                for (number, page) in chunk.as_chunks().0.iter().map(decode_page) {
-                    add_page(&mut sums, number, page);
+                if let Some(add_page) = add_page {
+                    for (number, page) in chunk.as_chunks().0.iter().map(decode_page) {
+                        add_page(&mut sums, number, page);
+                    }
                 }
                 encoder.add(&chunk);
                 bytes += chunk.len();
                 file.append(chunk).await?;
             }
             let checksum = header.saved.checksum;
-            if sums.formula_of(checksum).is_none() && damage != Some(sums) {
+            if add_page.is_some() && sums.formula_of(checksum).is_none() && damage != Some(sums) {
                 return Err(CaptureError::Damaged { checksum, found: sums });
             }
             let end = encoder.finish();

@@ -1,5 +1,6 @@
 //! The destination's side of a copy.
 
+mod inlet;
 mod stream;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use stillpoint_runstate::Ticket;
 use tokio::sync::{RwLock, RwLockReadGuard, watch};
 use tokio::time::{Instant, sleep_until};
 
+use self::inlet::Inlet;
 use crate::error::{Result, TransferError, ask};
 use crate::runner::Runner;
 use crate::{Greeting, Link, RETRY_FOR, SILENCE};
@@ -32,6 +34,7 @@ pub struct Inbound {
     /// Every write to the guest is made under its read lock, from the check to the guest's answer.
     /// So whoever changes it knows that no earlier write is still under way.
     fence: RwLock<Fence>,
+    inlet: tokio::sync::Mutex<Inlet>,
     gives_up_at: Mutex<Instant>,
     saved: watch::Sender<Option<Saved>>,
     is_ready: watch::Sender<bool>,
@@ -62,6 +65,7 @@ impl Inbound {
             machine,
             ticket: plan.attempt.ticket.clone(),
             fence: RwLock::default(),
+            inlet: Default::default(),
             gives_up_at: Mutex::new(Instant::now() + TIME_TO_BEGIN + SOURCE_GONE),
             saved: watch::Sender::default(),
             is_ready: watch::Sender::default(),
@@ -143,6 +147,11 @@ impl Inbound {
     async fn store_pages(&self, generation: u32, lane: &mut dyn Lane, batch: &Batch) -> Result<()> {
         let writing = self.begin_write(generation).await?;
         writing.finish(ask(lane.write(&batch.filled, &batch.zeroed)).await)
+    }
+
+    async fn store_piece(&self, generation: u32, offset: u64, piece: &[u8]) -> Result<()> {
+        let writing = self.begin_write(generation).await?;
+        writing.finish(self.inlet.lock().await.feed(&*self.machine, offset, piece).await)
     }
 
     async fn store_ahead(&self, generation: u32, bytes: &[u8]) -> Result<()> {

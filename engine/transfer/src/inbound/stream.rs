@@ -91,7 +91,7 @@ impl Receiver<'_> {
         inbound.admit(&self.greeting).await?;
         // A source that only has to repeat the saved state needs no lane, and could get none.
         let mut lane = None;
-        if inbound.saved.borrow().is_none() {
+        if inbound.saved.borrow().is_none() && inbound.machine.pages().is_ok() {
             let open = async { inbound.machine.pages()?.open_lane().await.map_err(lane_refused) };
             lane = Some(within(ABANDONED, open).await?);
         }
@@ -107,6 +107,10 @@ impl Receiver<'_> {
                     let lane: &mut dyn Lane = lane.as_deref_mut().ok_or_else(late)?;
                     self.fill(&mut lane.buffer()[..cargo.bytes()], &blocks).await?;
                     inbound.store_pages(generation, lane, batch).await?;
+                }
+                &Cargo::Stream { offset, .. } => {
+                    let piece = self.state(cargo.bytes(), &blocks).await?;
+                    inbound.store_piece(generation, offset, &piece).await?;
                 }
                 Cargo::Ahead { .. } => {
                     let bytes = self.state(cargo.bytes(), &blocks).await?;

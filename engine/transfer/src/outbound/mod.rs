@@ -1,6 +1,8 @@
 //! The source's side of a copy.
 
 mod gauge;
+mod outlet;
+mod passes;
 mod rounds;
 mod shared;
 mod stream;
@@ -14,7 +16,7 @@ use rounds::{Clearance, Rounds};
 use shared::{Shared, State};
 use stillpoint_api::Progress;
 use stillpoint_handoff::Word;
-use stillpoint_machine::{Machine, Saved};
+use stillpoint_machine::{Machine, Memory, Saved};
 use stillpoint_precopy::{Convergence, Next};
 use stillpoint_protocol::{Network, Peer, Plan};
 use tokio::sync::{Notify, watch};
@@ -41,6 +43,7 @@ pub struct Outbound {
     /// The last moment at which the final pause may begin.
     pause_by: Instant,
     deadline: Instant,
+    stalled_for: Duration,
 }
 
 impl Outbound {
@@ -55,12 +58,15 @@ impl Outbound {
     ) -> Self {
         let shape = machine.shape();
         let bytes_s = plan.link_bytes_s.into_iter().chain(link.bytes_s()).min();
-        let layout = link.layout(bytes_s, shape.pages());
+        // A machine that chooses its own pages is owed none, and so gets one stream.
+        let pages = if matches!(machine.memory(), Memory::Pages(_)) { shape.pages() } else { 0 };
+        let layout = link.layout(bytes_s, pages);
         let policy = Convergence::new(&layout, bytes_s, shape.vcpus, plan.max_blackout)
             .keeping(plan.min_progress);
         let shared = Shared {
             place: (!plan.shares_link).then(|| link.time_of(deadline)),
-            state: Mutex::new(State::new(shape.pages())),
+            state: Mutex::new(State::new(pages)),
+            outlet: Default::default(),
             attempt: plan.attempt.ticket.attempt,
             link,
             network,
@@ -83,6 +89,7 @@ impl Outbound {
             min_progress,
             pause_by,
             deadline,
+            stalled_for: Duration::ZERO,
         }
     }
 
@@ -102,11 +109,18 @@ impl Outbound {
             clearance.send_replace(Clearance::Given);
             Ok(value)
         };
-        let copy = self.copy_until_ready(&mut rounds, clearance.subscribe());
+        let copy = async {
+            if rounds.shared.is_streaming() {
+                let (limit, share) = (self.max_blackout, self.min_progress);
+                return passes::until_ready(&mut rounds, clearance.subscribe(), limit, share).await;
+            }
+            self.copy_until_ready(&mut rounds, clearance.subscribe()).await.map(|()| Duration::ZERO)
+        };
         let both = async { tokio::try_join!(biased; copy, prepare) };
         match timeout_at(self.pause_by, both).await {
             Ok(Err(cause)) => Err(cause),
-            Ok(Ok(((), value))) if Instant::now() <= self.pause_by => {
+            Ok(Ok((stalled_for, value))) if Instant::now() <= self.pause_by => {
+                self.stalled_for = stalled_for;
                 self.rounds = Some(rounds);
                 Ok(value)
             }
@@ -117,10 +131,21 @@ impl Outbound {
         }
     }
 
+    /// How long the copy had kept the guest from running when [`converge`](Self::converge) returned.
+    pub fn stalled_for(&self) -> Duration {
+        self.stalled_for
+    }
+
     /// Returns once the destination has all of the guest's memory. The caller holds the guest.
     pub async fn send_last_pages(&mut self) -> Result<()> {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
-        let sent = timeout_at(self.deadline, rounds.last()).await;
+        let last = async {
+            match rounds.shared.is_streaming() {
+                true => passes::finish(&mut rounds).await,
+                false => rounds.last().await,
+            }
+        };
+        let sent = timeout_at(self.deadline, last).await;
         sent.map_err(|_| TransferError::Late("the last pages to land"))??;
         self.rounds = Some(rounds);
         Ok(())

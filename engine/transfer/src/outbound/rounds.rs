@@ -88,6 +88,16 @@ impl Rounds {
         Ok((self.shared.state.lock().confirmed_pages - confirmed_before, began.elapsed()))
     }
 
+    /// Sends the state that has been saved so far, and no pages.
+    pub async fn send_ahead(&mut self) -> Result<()> {
+        let ahead = ask(self.shared.machine.save_ahead(self.cursor)).await?;
+        let cargo = Cargo::Ahead { bytes: state_length(&ahead.bytes)? };
+        self.begin_round(|state| state.post(cargo, ahead.bytes.into()));
+        self.finish_round(false).await?;
+        self.cursor = ahead.next;
+        Ok(())
+    }
+
     /// Reads the dirty log, and returns the state that the next round is to carry.
     pub async fn take_stock(&mut self) -> Result<SavedAhead> {
         let (machine, cursor) = (self.shared.machine.clone(), self.cursor);
@@ -183,7 +193,11 @@ impl Rounds {
 
     /// Each pass follows news from a stream, a retry or a harvest. The last two take time, which
     /// the caller's deadline bounds.
-    async fn wait_until(&mut self, is_done: fn(&State) -> bool, harvests: bool) -> Result<()> {
+    pub async fn wait_until(
+        &mut self,
+        is_done: impl Fn(&State) -> bool,
+        harvests: bool,
+    ) -> Result<()> {
         let shared = self.shared.clone();
         loop {
             let (done, failed, rest) = {
@@ -305,10 +319,13 @@ impl Rounds {
     pub fn report(&self) {
         let state = self.shared.state.lock();
         let mut progress = self.shared.progress.lock();
-        self.gauge.show(&mut progress, state.backlog.owed());
         progress.sent_bytes = state.sent_bytes;
-        progress.rounds = state.backlog.round();
         progress.link_retries = self.streams.retries();
+        if self.shared.is_streaming() {
+            return;
+        }
+        self.gauge.show(&mut progress, state.backlog.owed());
+        progress.rounds = state.backlog.round();
         progress.throttle_bytes_s = self.limit.map(|pages| u64::from(pages) * PAGE_BYTES as u64);
     }
 }

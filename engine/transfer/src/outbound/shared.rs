@@ -7,13 +7,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Phase, Progress};
 use stillpoint_handoff::Word;
-use stillpoint_machine::{LANE_PAGES, Machine, PAGE_BYTES};
+use stillpoint_machine::{LANE_PAGES, Machine, Memory, PAGE_BYTES};
 use stillpoint_precopy::{Backlog, Claim, Layout, Page, Urgency};
 use stillpoint_protocol::{Network, Peer};
 use stillpoint_runstate::AttemptId;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::outlet::Outlet;
 use crate::frame::Cargo;
 use crate::link::Copying;
 use crate::{Link, TransferError};
@@ -29,6 +30,8 @@ pub(super) struct Shared {
     pub place: Option<Duration>,
     pub progress: Arc<Mutex<Progress>>,
     pub state: Mutex<State>,
+    /// Unused by a machine that moves as pages.
+    pub outlet: Outlet,
     /// Wakes one stream when there is work, and that one the next if it leaves some. A short round
     /// thus wakes one thread.
     pub work: Notify,
@@ -76,6 +79,10 @@ pub(super) enum Work {
 }
 
 impl Shared {
+    pub fn is_streaming(&self) -> bool {
+        matches!(self.machine.memory(), Memory::Stream(_))
+    }
+
     pub fn claim(&self, bytes: u64) -> Claim {
         let urgency = self.state.lock().urgency;
         Claim { owner: self.attempt.0, urgency, deadline: self.place, bytes, is_paced: false }
@@ -241,7 +248,7 @@ impl State {
         if let Cargo::Pages(batch) = cargo {
             self.backlog.confirm(batch);
             self.confirmed_pages += batch.len() as u64;
-        } else {
+        } else if !matches!(cargo, Cargo::Stream { .. }) {
             self.parcel = None;
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Buf;
 use parking_lot::Mutex;
 use stillpoint_handoff::Word;
-use stillpoint_machine::{Lane, MachineError};
+use stillpoint_machine::{Lane, MachineError, Memory};
 use stillpoint_precopy::{Claim, HANDSHAKE_BYTES, Packets, Urgency};
 use stillpoint_protocol::{Stream, UNPACED_WRITES, Unsent};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
@@ -56,9 +56,14 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<Word> {
     let claim =
         Claim { owner: 0, urgency: claim.urgency.max(Urgency::Tail), deadline: None, ..claim };
     shared.link.outgoing.admit(claim, &alarm).await;
-    let open_lane = async { shared.machine.pages()?.open_lane().await.map_err(lane_refused) };
+    let open_lane = async {
+        match shared.machine.memory() {
+            Memory::Pages(pages) => pages.open_lane().await.map(Some).map_err(lane_refused),
+            Memory::Stream(_) => Ok(None),
+        }
+    };
     let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };
-    let ((mut stream, packets), mut lane) = within(SILENCE * 2, open).await?;
+    let ((mut stream, packets), lane) = within(SILENCE * 2, open).await?;
     let pace = shared.layout.pace(packets, shared.link.bytes_s());
     let unsent = pace.and_then(|pace| stream.pace(pace.bytes_s, pace.piece_bytes));
     let packets = pace.filter(|_| unsent.is_some()).map_or(packets, |pace| pace.packets);
@@ -81,7 +86,7 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<Word> {
     let speak = async {
         welcome.notified().await;
         shared.state.lock().note_round_trip(greeted_at.elapsed());
-        sender.carry_work(&mut *lane).await
+        sender.carry_work(lane).await
     };
     tokio::select! {
         biased;
@@ -142,6 +147,9 @@ async fn listen(
                     state.takes_turns = reply == Reply::LandedInTurn;
                     state.confirm(&cargo, sent_at.elapsed());
                 });
+                if matches!(cargo, Cargo::Stream { .. }) && shared.outlet.confirm() {
+                    shared.news.notify_one();
+                }
                 window.shrank.notify_one();
             }
         }
@@ -162,7 +170,7 @@ impl Sender<'_> {
     }
 
     /// Each pass takes work from the round, which nothing refills while this stream lives.
-    async fn carry_work(&mut self, lane: &mut dyn Lane) -> Result<Infallible> {
+    async fn carry_work(&mut self, mut lane: Option<Box<dyn Lane>>) -> Result<Infallible> {
         let (shared, window, mut packed) = (self.shared, self.window, Vec::new());
         let layout =
             if self.is_paced() { shared.layout.with_long_batches() } else { shared.layout };
@@ -174,10 +182,19 @@ impl Sender<'_> {
         loop {
             let round_trip = shared.state.lock().round_trip.unwrap_or_default();
             self.ping_until(window.room(layout.window_bytes(round_trip))).await?;
-            match self.ping_until(shared.next_work(&layout)).await? {
+            let has_lane = lane.is_some();
+            let work = async {
+                tokio::select! {
+                    biased;
+                    work = shared.next_work(&layout) => Ok(work),
+                    piece = shared.outlet.next_piece(shared), if !has_lane => piece,
+                }
+            };
+            match self.ping_until(work).await?? {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
                 Work::Go(word) => self.send_small(&Frame::Go(word)).await?,
                 Work::Pages(pages) => {
+                    let lane = lane.as_mut().expect("only a machine with lanes owes pages");
                     // If this stream cannot fill the link, a second would only slow the host further.
                     if self.is_paced() {
                         shared.insist(PACED_LEASE);

@@ -67,6 +67,7 @@ impl Streams {
                 self.down_since = None;
             }
             state.link_lost();
+            shared.outlet.link_lost();
             cause
         };
         let down_for = self.down_since.get_or_insert_with(Instant::now).elapsed();

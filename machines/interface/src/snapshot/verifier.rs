@@ -94,7 +94,8 @@ impl Pages {
                 Proof::Digest(digest)
             }
         };
-        Ok(Self { allowed: 0..header.shape.pages(), proof })
+        let end = header.shape.machine.as_ref().map_or(header.shape.pages(), |_| PageNumber::MAX);
+        Ok(Self { allowed: 0..end, proof })
     }
 
     fn add(&mut self, record: &[u8; RECORD_BYTES]) -> io::Result<()> {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stillpoint_runstate::{Authority, Order};
 
-use crate::clock::nanos;
 use crate::workload::Program;
+use stillpoint_supervisor::clock::nanos;
 
 /// Goes by running time, and travels with the guest.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

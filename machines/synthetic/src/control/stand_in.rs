@@ -16,11 +16,11 @@ use super::RebootTimer;
 use crate::footprint::drop_startup_pages;
 use crate::guest::Guest;
 use crate::lane::Lanes;
-use crate::meter::Counts;
 use crate::saved::{Ahead, SavedGuest, SavedVcpus, damaged, decode, encode};
 use crate::vcpu::Vcpu;
 use crate::workload::{Program, Recipe};
 use crate::{Meter, threads};
+use stillpoint_supervisor::meter::Counts;
 
 /// How long after it starts or takes over a copy drops the code for that, well clear of a blackout.
 const SETTLING: Duration = Duration::from_millis(100);
@@ -178,8 +178,7 @@ impl Backend for StandIn {
         let guest = &self.guest;
         Ok(match call {
             Call::Meter { restart, request_id } => {
-                let earlier = request_id.as_ref().and_then(|id| guest.gauges.reading_for(id));
-                let meter = earlier.unwrap_or_else(|| self.meter(restart, request_id));
+                let meter = self.meter(restart, request_id);
                 Reply::Meter(serde_json::to_string(&meter).expect("a meter is plain numbers"))
             }
             Call::TakeDirty => Reply::Dirty(guest.gauges.copying(|| guest.memory.dirty.take())),
@@ -213,14 +212,10 @@ impl StandIn {
         let counts =
             Counts { writes: guest.writes(), reboots_due: self.reboot_timer.asked, reboots };
         let throttled_since = guest.vcpus.iter().filter_map(Vcpu::throttled_since).min();
-        let meter = Meter {
+        guest.gauges.answer(counts, restart, request_id, || Meter {
             asked_writes_per_s: guest.program.get().and_then(Program::writes_per_second),
             ..guest.gauges.read(counts, throttled_since)
-        };
-        if restart {
-            guest.gauges.restart(counts, request_id.map(|id| (id, meter.clone())));
-        }
-        meter
+        })
     }
 
     fn limit_dirtying(&mut self, limit: Option<u32>) -> Result<()> {

@@ -11,9 +11,9 @@ use stillpoint_machine::{MachineError, Result};
 use stillpoint_runstate::{Parcel, ReceiptBatch};
 
 use crate::control::RebootTimer;
-use crate::meter::SavedGauges;
 use crate::vcpu::SavedVcpu;
 use crate::workload::Recipe;
+use stillpoint_supervisor::meter::SavedGauges;
 
 const VERSION: u8 = 2;
 

@@ -10,9 +10,9 @@ use stillpoint_runstate::Pass;
 use super::Vcpu;
 use super::allowance::Allowance;
 use crate::guest::Guest;
-use crate::meter::Instants;
 use crate::workload::Program;
 use crate::{VcpuWitness, monotonic_ns};
+use stillpoint_supervisor::meter::Instants;
 
 /// A burst writes about this much, in at most so many steps: some 20 µs of work.
 const BURST_BYTES: usize = 64 << 10;

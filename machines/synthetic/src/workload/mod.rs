@@ -19,10 +19,10 @@ use stillpoint_handoff::GuestId;
 use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Result};
 
 use self::permutation::Permutation;
-use crate::clock::nanos;
 use crate::memory::{Memory, PAGE_WORDS, SWEEP_THREADS, Writer};
 use crate::threads::for_each_chunk;
 use stillpoint_machine::checksum::mix;
+use stillpoint_supervisor::clock::nanos;
 
 const MOST_RESET_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
 

@@ -21,10 +21,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::Epoch;
-use stillpoint_supervisor::Badge;
 
-use crate::memory::words::Words;
-use crate::{boot_id, monotonic_ns};
+use crate::Badge;
+use crate::clock::boot_id;
+use crate::protocol::monotonic_ns;
+use crate::words::Words;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"STLPWIT1");
 const HEADER_LENGTH: usize = 1;

@@ -11,8 +11,8 @@ use stillpoint_runstate::{Admission, State};
 use super::Meter;
 use super::progress::Progress;
 use super::timeline::Timeline;
-use crate::clock::{process_cpu_ns, thread_cpu_ns};
-use crate::{boot_id, monotonic_ns};
+use crate::clock::{boot_id, process_cpu_ns, thread_cpu_ns};
+use crate::protocol::monotonic_ns;
 
 /// They travel in the final pause, so they are few.
 const REMEMBERED_RESTARTS: usize = 16;
@@ -81,6 +81,7 @@ impl Gauges {
         }
     }
 
+    #[inline]
     pub fn instants_inside_gate(&self) -> Instants {
         // The offset first: one from after a later reopening could put the time before its start.
         let offset_ns = self.running_offset_ns.load(Relaxed);
@@ -141,13 +142,30 @@ impl Gauges {
         }
     }
 
+    /// Answers a call for the meter with what `read` gives, unless it is a repeat.
+    pub fn answer(
+        &self,
+        counts: Counts,
+        restart: bool,
+        request_id: Option<String>,
+        read: impl FnOnce() -> Meter,
+    ) -> Meter {
+        request_id.as_ref().and_then(|id| self.reading_for(id)).unwrap_or_else(|| {
+            let meter = read();
+            if restart {
+                self.restart(counts, request_id.map(|id| (id, meter.clone())));
+            }
+            meter
+        })
+    }
+
     /// The answer to an earlier delivery of a request to restart.
-    pub fn reading_for(&self, request_id: &str) -> Option<Meter> {
+    fn reading_for(&self, request_id: &str) -> Option<Meter> {
         let restarts = self.restarts.lock();
         restarts.iter().find(|(id, _)| id == request_id).map(|(_, meter)| meter.clone())
     }
 
-    pub fn restart(&self, counts: Counts, answered: Option<(String, Meter)>) {
+    fn restart(&self, counts: Counts, answered: Option<(String, Meter)>) {
         let mut restarts = self.restarts.lock();
         restarts.extend(answered);
         if restarts.len() > REMEMBERED_RESTARTS {

@@ -1,0 +1,128 @@
+//! Follows a machine that sends its own memory, and says when to stop it.
+
+use std::time::Duration;
+
+use stillpoint_machine::{Flow, MachineError, Purpose};
+use stillpoint_precopy::{AfterPass, Passes, Urgency};
+use stillpoint_runstate::Refusal;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::PARK_AFTER;
+use super::outlet::Pace;
+use super::rounds::{Clearance, Rounds};
+use crate::error::{Result, TransferError, ask};
+
+/// How often the machine is asked how it stands, far from the end and near it.
+const SELDOM: Duration = Duration::from_millis(20);
+const OFTEN: Duration = Duration::from_millis(2);
+
+/// Returns when the guest should be stopped, with how long the stream has kept it from running
+/// already. Each pass of the loop takes time, which the caller bounds.
+pub(super) async fn until_ready(
+    rounds: &mut Rounds,
+    clearance: watch::Receiver<Clearance>,
+    limit: Duration,
+    share: f64,
+) -> Result<Duration> {
+    open(rounds, limit).await?;
+    let shared = rounds.shared.clone();
+    let machine = shared.machine.streaming()?;
+    let (began, mut policy) = (Instant::now(), Passes::new(limit, share));
+    let (mut pass, mut ready_since, mut has_sent_ahead) = (1, None::<Instant>, false);
+    loop {
+        let flow = ask(machine.flow()).await?;
+        {
+            let mut reel = shared.outlet.reel.lock();
+            policy.observe(began.elapsed(), reel.confirmed_bytes);
+            reel.bytes_s = policy.bytes_s();
+        }
+        report(rounds, &flow, &policy);
+        let is_near = flow.is_drained || flow.pass > 0 && policy.fits(flow.left_bytes);
+        if flow.is_drained {
+            ready_since.get_or_insert_with(Instant::now);
+        } else if flow.pass > pass {
+            pass = flow.pass;
+            let since = ready_since.take();
+            match policy.judge(began.elapsed(), flow.pass_bytes) {
+                AfterPass::GoOn => {}
+                AfterPass::FinalPause => ready_since = since.or(Some(Instant::now())),
+                AfterPass::SlowDown(percent) => {
+                    ask(machine.slow_down(percent)).await?;
+                    shared.progress.lock().throttle_bytes_s =
+                        Some(flow.dirty_bytes_s * u64::from(100 - percent) / 100);
+                }
+                AfterPass::TooFast(blackout) if share > 0.0 => {
+                    return Err(TransferError::MinProgress { limit, share, blackout });
+                }
+                AfterPass::TooFast(blackout) => {
+                    return Err(TransferError::Blackout { limit, rounds: pass as u32, blackout });
+                }
+            }
+        }
+        let is_cleared = *clearance.borrow() == Clearance::Given;
+        if is_near || ready_since.is_some() {
+            rounds.near_the_end.notify_one();
+            if !std::mem::replace(&mut has_sent_ahead, true) {
+                rounds.send_ahead().await?;
+                continue;
+            }
+        }
+        if ready_since.is_some() && is_cleared {
+            return Ok(flow.stalled_for);
+        }
+        let is_parked = ready_since.is_some_and(|since| since.elapsed() >= PARK_AFTER);
+        shared.set_urgency(if pass == 1 { Urgency::Bulk } else { Urgency::Tail });
+        shared.outlet.reel.lock().pace = match pass {
+            _ if is_parked => Pace::Resting,
+            2.. if policy.time_for(flow.pass_bytes) < SELDOM => Pace::Short,
+            _ => Pace::FlatOut,
+        };
+        sleep(if is_near && !is_parked { OFTEN } else { SELDOM }).await;
+        rounds.wait_until(|state| state.failure.is_none(), false).await?;
+    }
+}
+
+/// A machine writes one stream at a time, so a move waits for a snapshot.
+async fn open(rounds: &mut Rounds, limit: Duration) -> Result<()> {
+    let shared = rounds.shared.clone();
+    while shared.outlet.pipe.get().is_none() {
+        let purpose = Purpose::Move { patience: limit };
+        match ask(shared.machine.streaming()?.open_outlet(purpose)).await {
+            Err(TransferError::Machine(MachineError::Refused(Refusal::Capturing))) => {
+                sleep(SELDOM).await;
+            }
+            pipe => {
+                drop(shared.outlet.pipe.set(pipe?));
+                shared.set_urgency(Urgency::Bulk);
+                rounds.streams.open(&shared);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The guest is held, so its stream ends. Returns when the destination has all of it.
+pub(super) async fn finish(rounds: &mut Rounds) -> Result<()> {
+    let shared = rounds.shared.clone();
+    shared.set_urgency(Urgency::FinalPause);
+    shared.outlet.hurry();
+    rounds
+        .wait_until(|state| state.is_round_over() && shared.outlet.reel.lock().is_spent(), false)
+        .await?;
+    shared.state.lock().copying = None;
+    shared.progress.lock().remaining_bytes = 0;
+    // A stream that fails ends too.
+    ask(shared.machine.streaming()?.flow()).await.map(drop)
+}
+
+fn report(rounds: &Rounds, flow: &Flow, policy: &Passes) {
+    rounds.report();
+    let mut progress = rounds.shared.progress.lock();
+    progress.rounds = flow.pass as u32;
+    progress.remaining_bytes = flow.left_bytes;
+    progress.rate_bytes_s = policy.bytes_s();
+    progress.dirty_bytes_s = flow.dirty_bytes_s;
+    progress.time_left_s =
+        (policy.bytes_s() > 0).then(|| policy.time_for(flow.left_bytes).as_secs_f64());
+}

@@ -1,0 +1,5 @@
+//! Drives each machine through the `machine` interface, and moves it with the engine's own copy.
+
+mod every_machine;
+mod qemu;
+mod rig;

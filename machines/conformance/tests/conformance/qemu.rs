@@ -1,0 +1,165 @@
+//! What a real guest can do to itself, and what can go wrong only with QEMU.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use stillpoint_machine::{MachineError, Start};
+use stillpoint_runstate::{Command, HoldKind, Refusal, RunState};
+use stillpoint_supervisor::protocol::monotonic_ns;
+use tokio::time::sleep;
+
+use crate::rig::*;
+
+/// A figure from the status that the test guest keeps on its disk.
+fn says(rig: &Rig, name: &str) -> u64 {
+    let disk = fs::read(rig.path("disk")).unwrap();
+    let status = String::from_utf8_lossy(&disk[..512]).into_owned();
+    let mut fields = status.split(|it: char| it.is_whitespace() || it == '\0');
+    fields.find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(0)
+}
+
+fn tell(rig: &Rig, order: &str) {
+    let disk = File::options().write(true).open(rig.path("disk")).unwrap();
+    let order = format!("{} {order}\n\0", says(rig, "orders") + 1);
+    disk.write_all_at(order.as_bytes(), 4096).unwrap();
+    disk.sync_all().unwrap();
+}
+
+async fn until_it_checks(rig: &Rig, boots: u64) {
+    until("it has booted", async || says(rig, "boots") == boots).await;
+    let before = says(rig, "writes");
+    until("it writes", async || says(rig, "writes") != before).await;
+    assert_eq!(says(rig, "errors"), 0);
+}
+
+async fn until_held(guest: &Guest, kind: HoldKind) {
+    until("it has stopped itself", async || state(guest).await.hold_of(kind).is_some()).await;
+}
+
+fn qemu_of(guest: &Guest) -> u32 {
+    let threads = fs::read_dir(format!("/proc/{}/task", guest.pid())).unwrap();
+    let children = threads.flat_map(|it| fs::read_to_string(it.unwrap().path().join("children")));
+    children.collect::<String>().trim().parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn what_a_guest_does_to_itself_goes_through_the_authority_and_travels() {
+    let Some(rig) = Rig::qemu() else { return };
+    let mut guest = rig.start(Start::Running).await;
+    until_it_checks(&rig, 1).await;
+    tell(&rig, "reboot");
+    until_it_checks(&rig, 2).await;
+    assert_eq!(state(&guest).await.reboots, 1);
+
+    for (order, kind, boots) in [("poweroff", HoldKind::PowerOff, 3), ("panic", HoldKind::Panic, 4)]
+    {
+        tell(&rig, order);
+        until_held(&guest, kind).await;
+        let before = traces(&guest).await;
+        guest = rig.moved(&guest).await;
+        assert_eq!(state(&guest).await.run_state(), RunState::Stopped);
+        assert_eq!(traces(&guest).await, before);
+        submit(&guest, Command::Reboot).await.unwrap();
+        until_it_checks(&rig, boots).await;
+        assert_eq!(state(&guest).await.reboots, boots - 1);
+    }
+
+    // Last, since this Linux cannot power off after it has slept, even under plain QEMU.
+    tell(&rig, "suspend");
+    until("it sleeps", async || state(&guest).await.suspended_at.is_some()).await;
+    let before = traces(&guest).await;
+    let guest = rig.moved(&guest).await;
+    assert_eq!(traces(&guest).await, before);
+    let epoch = state(&guest).await.suspended_at.unwrap();
+    submit(&guest, Command::Wake { epoch }).await.unwrap();
+    until("it has woken", async || says(&rig, "wakes") == 1).await;
+    until_it_checks(&rig, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_late_stop_is_undone_and_a_failed_write_waits_for_its_resume() {
+    let Some(rig) = Rig::qemu() else { return };
+    let guest = rig.start(Start::Running).await;
+    until_it_checks(&rig, 1).await;
+    let qemu = qemu_of(&guest);
+    signal(qemu, Signal::STOP);
+    let stat = || fs::read_to_string(format!("/proc/{qemu}/stat")).unwrap();
+    until("QEMU is frozen", async || stat().contains(") T ")).await;
+    let late = guest.submit(&request(pausing()), Duration::from_secs(1)).await;
+    // On a busy machine the refusal itself may come too late.
+    let is_refused = matches!(late, Err(MachineError::Refused(Refusal::VcpuUnresponsive)));
+    assert!(is_refused || matches!(late, Err(MachineError::Silent)), "{late:?}");
+    assert_eq!(state(&guest).await.holds, []);
+    signal(qemu, Signal::CONT);
+    until("the stop has landed and been undone", async || rig.witnesses()[0].stretches.len() > 1)
+        .await;
+    until_it_checks(&rig, 1).await;
+
+    let nothing = Rlimit { current: Some(0), maximum: None };
+    prlimit(Pid::from_raw(qemu as i32), Resource::Fsize, nothing).unwrap();
+    until_held(&guest, HoldKind::DiskError).await;
+    let guest = rig.moved(&guest).await;
+    let epoch = state(&guest).await.hold_of(HoldKind::DiskError).unwrap().epoch;
+    submit(&guest, Command::Resume { epoch }).await.unwrap();
+    until_it_checks(&rig, 1).await;
+
+    signal(qemu_of(&guest), Signal::KILL);
+    tokio::time::timeout(PATIENCE, guest.gone()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_write_that_the_stream_missed_stops_the_arrival() {
+    let Some(rig) = Rig::qemu() else { return };
+    let guest = rig.start(Start::Paused).await;
+    let mut attempt = rig.begin(&guest).await;
+    let hold = attempt.hold().await.unwrap();
+    let qemu = qemu_of(&guest);
+    let maps = fs::read_to_string(format!("/proc/{qemu}/maps")).unwrap();
+    let mut ranges = maps.lines().map(|line| {
+        let (start, end) = line.split(' ').next().unwrap().split_once('-').unwrap();
+        [start, end].map(|it| u64::from_str_radix(it, 16).unwrap())
+    });
+    let [ram, _] = ranges.find(|[start, end]| end - start == guest.shape().memory_bytes).unwrap();
+    let memory = File::options().write(true).open(format!("/proc/{qemu}/mem")).unwrap();
+    memory.write_all_at(b"behind its back", ram + (1 << 20)).unwrap();
+    let saved = attempt.seal_under(hold).await.unwrap();
+    let arrival = attempt.destination.arrive(&saved).await;
+    assert!(matches!(arrival, Err(MachineError::Mismatch { .. })), "{arrival:?}");
+}
+
+/// A pause lets QEMU drain its stream, and a resume can cross that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn no_stream_runs_a_guest_under_a_hold_however_pauses_cross_it() {
+    let Some(rig) = Rig::qemu() else { return };
+    let mut guest = rig.start(Start::Running).await;
+    until_it_checks(&rig, 1).await;
+    let (mut held, mut moves) = (Vec::new(), 0);
+    while moves < 5 {
+        let mut attempt = rig.begin(&guest).await;
+        let is_over = std::cell::Cell::new(false);
+        let storm = async {
+            while !is_over.get() {
+                let epoch = stamp(submit(&guest, pausing()).await);
+                let from_ns = monotonic_ns();
+                sleep(Duration::from_millis(rand::random_range(0..4))).await;
+                held.push(from_ns..monotonic_ns());
+                submit(&guest, Command::Resume { epoch }).await.unwrap();
+                sleep(Duration::from_millis(rand::random_range(0..4))).await;
+            }
+        };
+        let (hold, ()) = tokio::join!(async { (attempt.hold().await, is_over.set(true)).0 }, storm);
+        match async { attempt.seal_under(hold?).await }.await {
+            Ok(saved) => (guest, moves) = (attempt.commit(&saved).await, moves + 1),
+            Err(cause) => {
+                assert!(cause.to_string().contains("resumed just as"), "{cause}");
+                attempt.abort().await;
+            }
+        }
+    }
+    until_it_checks(&rig, 1).await;
+    for ran in rig.witnesses().iter().flat_map(|copy| &copy.stretches) {
+        assert!(held.iter().all(|hold| ran.last_ns < hold.start || hold.end < ran.first_ns));
+    }
+}

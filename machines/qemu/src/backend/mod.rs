@@ -1,0 +1,275 @@
+//! A VM as a backend of the supervisor.
+
+mod start;
+
+use std::hash::Hasher;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use stillpoint_machine::encoding::encode;
+use stillpoint_machine::{Checksums, MachineError, Origin, Purpose, Result, Saved, Shape};
+use stillpoint_runstate::{
+    Admission, HoldKind, Order, Parcel, ReceiptBatch, Refusal, RunControl, Tenure,
+};
+use stillpoint_supervisor::frame::Inbox;
+use stillpoint_supervisor::meter::Counts;
+use stillpoint_supervisor::protocol::{Call, Reply};
+use stillpoint_supervisor::server::{self, Doorbell, Expendable, Launch, cannot, out_of_place};
+
+use crate::board::{Board, Deed, Shared};
+use crate::incoming::{self, Fed};
+use crate::outgoing::{Errand, Outgoing};
+use crate::saved::{Proof, SavedVm, decode};
+
+/// Commands wait meanwhile, so a QEMU that is slower than this starts after the answer.
+const STARTS_WITHIN: Duration = Duration::from_millis(250);
+/// An incoming copy serves no commands.
+const LOADS_WITHIN: Duration = Duration::from_secs(60);
+
+pub struct Backend {
+    shared: Arc<Shared>,
+    /// Until an incoming copy's stream begins.
+    inlet: Option<UnixStream>,
+    fed: Fed,
+    /// Only until an incoming copy is verified, for it may then be the last.
+    expendable: Option<Expendable>,
+    writes_disks: bool,
+    /// The latest outlet was empty.
+    saves_nothing: bool,
+}
+
+impl server::Backend for Backend {
+    type Session = ();
+
+    fn launches_quickly(_: &Shape, _: &Origin) -> bool {
+        false
+    }
+
+    fn launch(launch: Launch) -> Result<Self> {
+        start::start(launch)
+    }
+
+    fn control(&self) -> &RunControl {
+        &self.shared.control
+    }
+
+    fn doorbell(&self) -> &Doorbell {
+        &self.shared.control_bell
+    }
+
+    fn steps(&self) -> Vec<u64> {
+        vec![self.shared.steps.load(Relaxed)]
+    }
+
+    /// It follows the call that took a hold, so no deed is missing from a seal.
+    fn upkeep(&mut self) -> Option<Duration> {
+        let Board { deeds, outgoing, .. } = &mut *self.shared.board.lock();
+        let has_deeds = !deeds.is_empty();
+        let has_news = self.shared.control.with(|authority| {
+            for deed in deeds.drain(..) {
+                // It is refused only if the guest has been deleted.
+                let _ = match deed {
+                    Deed::Reboot => authority.order(&Order::Reboot).map(drop),
+                    Deed::Sleep => authority.fell_asleep(),
+                    Deed::Halt(kind) => authority.halted(kind),
+                };
+            }
+            outgoing.as_ref().is_some_and(|outgoing| outgoing.obey(authority.state()))
+        });
+        if has_deeds || has_news {
+            self.shared.signals.runner_bell.ring();
+        }
+        None
+    }
+
+    /// After its first pass, a QEMU whose stream is not read may stall its guest too.
+    fn is_slowed(&self) -> bool {
+        self.live_stream().is_some_and(|outgoing| {
+            let course = outgoing.course.lock();
+            outgoing.is_move() && course.proof.is_none() && course.flow.pass > 1
+        })
+    }
+
+    fn engine_gone(&mut self) {
+        if let Some(outgoing) = self.live_stream().filter(|it| it.proof().is_none()) {
+            outgoing.fail("the daemon fell silent during the VM's stream");
+            self.shared.signals.runner_bell.ring();
+        }
+    }
+
+    /// A blackout is said to end with the answer that follows this.
+    fn take_over(&mut self) {
+        self.upkeep();
+        let shared = &*self.shared;
+        let is_starting = |board: &mut Board| {
+            shared.admission() != Admission::Closed
+                && board.deeds.is_empty()
+                && !*shared.signals.is_running.lock()
+        };
+        shared.changed.wait_while_for(&mut shared.board.lock(), is_starting, STARTS_WITHIN);
+    }
+
+    fn discard_memory(&mut self) {
+        self.shared.board.lock().is_discarded = true;
+        self.shared.signals.runner_bell.ring();
+    }
+
+    fn summer(&self) -> impl FnOnce() -> Result<Checksums> + Send + 'static {
+        let shared = self.shared.clone();
+        move || {
+            let memory = shared.ram.sum().map_err(cannot("read the VM's memory"))?;
+            Ok(Checksums { running: memory, memory })
+        }
+    }
+
+    fn encode_ahead(&self, receipts: ReceiptBatch) -> Vec<u8> {
+        encode(&receipts)
+    }
+
+    fn load_ahead(
+        &self,
+        bytes: &[u8],
+        absorb: impl FnOnce(ReceiptBatch) -> Result<()>,
+    ) -> Result<()> {
+        absorb(decode(bytes)?)
+    }
+
+    fn save(&self, authority: Parcel) -> Result<Saved> {
+        let proof = self.live_stream().filter(|it| it.is_move()).and_then(|it| it.proof());
+        let proof = proof.ok_or(MachineError::Failed("the VM's stream is not whole".into()))?;
+        let (vcpus, gauges) = (self.shared.save_vcpus(), self.shared.signals.gauges.save());
+        let bytes = encode(&SavedVm { authority, vcpus, gauges, proof });
+        Ok(Saved { bytes, checksum: proof.checksum() })
+    }
+
+    fn arrive(&mut self, saved: &Saved) -> Result<u64> {
+        let SavedVm { authority, vcpus, gauges, proof: sent } = decode(&saved.bytes)?;
+        let is_repeat = match self.tenure() {
+            Tenure::Incoming(_) => false,
+            Tenure::Arrived(_) => true,
+            _ => return Err(Refusal::WrongAttempt.into()),
+        };
+        let found = self.await_proof()?;
+        if found != sent {
+            let (expected, found) = match found.memory == sent.memory {
+                true => (sent.stream_digest, found.stream_digest),
+                false => (sent.checksum(), found.checksum()),
+            };
+            return Err(MachineError::Mismatch { expected, found });
+        }
+        if !is_repeat {
+            self.shared.control.with(|ours| ours.arrive(authority))?;
+            self.shared.load_vcpus(vcpus);
+            self.shared.signals.gauges.load(gauges);
+            self.expendable = None;
+        }
+        Ok(found.checksum())
+    }
+
+    fn perform(&mut self, call: Call, (): &mut (), inbox: &mut Inbox) -> Result<Reply> {
+        let mut pipe = || {
+            let missing = || MachineError::Failed("a stream's socket did not arrive".into());
+            inbox.take_descriptor().ok_or_else(missing)
+        };
+        match call {
+            Call::OpenOutlet(purpose) => self.open_outlet(purpose, pipe()?)?,
+            Call::OpenInlet => {
+                let (pipe, qemu) = (pipe()?, self.inlet.take().ok_or_else(out_of_place)?);
+                incoming::relay(pipe, qemu, self.fed.clone()).map_err(cannot("start a thread"))?;
+            }
+            Call::Flow => {
+                let board = self.shared.board.lock();
+                return match (&board.outgoing, &board.loaded) {
+                    _ if self.saves_nothing => Ok(Reply::Flow(Default::default())),
+                    (Some(outgoing), _) => outgoing.flow().map(Reply::Flow),
+                    (None, Some(Err(cause))) => Err(MachineError::Failed(cause.clone())),
+                    (None, _) => Ok(Reply::Flow(Default::default())),
+                };
+            }
+            Call::SlowDown(percent) => {
+                self.live_stream().iter().for_each(|it| it.course.lock().slowdown = percent);
+            }
+            Call::SaveVcpus => {
+                if self.writes_disks && self.tenure().has_right() {
+                    return Err(no_snapshot());
+                }
+                let bytes = encode(&self.shared.save_vcpus());
+                return Ok(Reply::Saved(Saved { bytes, checksum: 0 }));
+            }
+            Call::Meter { restart, request_id } => {
+                let gauges = &self.shared.signals.gauges;
+                let reboots = self.shared.control.with(|authority| authority.state().reboots);
+                let counts = Counts { reboots, ..Counts::default() };
+                let meter =
+                    gauges.answer(counts, restart, request_id, || gauges.read(counts, None));
+                return Ok(Reply::Meter(serde_json::json!(meter).to_string()));
+            }
+            _ => return Err(out_of_place()),
+        }
+        self.shared.signals.runner_bell.ring();
+        Ok(Reply::Done)
+    }
+}
+
+fn no_snapshot() -> MachineError {
+    MachineError::Invalid(
+        "a VM that can write to a disk has no snapshots, since its memory would not match the \
+         disk later"
+            .into(),
+    )
+}
+
+impl Backend {
+    fn tenure(&self) -> Tenure {
+        self.shared.control.with(|authority| authority.state().tenure.clone())
+    }
+
+    fn live_stream(&self) -> Option<Arc<Outgoing>> {
+        self.shared.board.lock().outgoing.clone().filter(|outgoing| !outgoing.is_over())
+    }
+
+    fn open_outlet(&mut self, purpose: Purpose, pipe: OwnedFd) -> Result<()> {
+        let state = self.shared.control.with(|authority| authority.state().clone());
+        let snapshots = state.hold_of(HoldKind::Snapshot).map(|hold| hold.epoch);
+        let (live, has_right) = (self.live_stream(), state.tenure.has_right());
+        let errand = match (purpose, &state.tenure) {
+            (Purpose::Move { patience }, Tenure::Leaving(ticket)) if live.is_none() => {
+                Errand::Move { attempt: ticket.attempt, patience }
+            }
+            (Purpose::Move { .. }, Tenure::Leaving(_)) => return Err(Refusal::Capturing.into()),
+            (Purpose::Save, _) if has_right && self.writes_disks => return Err(no_snapshot()),
+            (Purpose::Save, _) if has_right && live.is_some() => {
+                let cause = "a VM cannot be saved while it is being moved; try again afterwards";
+                return Err(MachineError::Failed(cause.into()));
+            }
+            (Purpose::Save, _) if has_right && snapshots.is_some() => Errand::Save(snapshots),
+            // The other copy may have written to the disks, which this memory would then damage.
+            (Purpose::Save, Tenure::Sealed(_) | Tenure::Arrived(_)) if self.writes_disks => {
+                self.saves_nothing = true;
+                return Ok(());
+            }
+            (Purpose::Save, Tenure::Sealed(_) | Tenure::Arrived(_)) => Errand::Save(None),
+            _ => return Err(Refusal::WrongAttempt.into()),
+        };
+        self.saves_nothing = false;
+        live.iter().for_each(|earlier| earlier.fail("the VM is being saved"));
+        let outgoing = Outgoing::start(&self.shared, errand, pipe);
+        self.shared.board.lock().outgoing = Some(outgoing.map_err(cannot("begin a stream"))?);
+        Ok(())
+    }
+
+    /// What QEMU has loaded, once it has.
+    fn await_proof(&self) -> Result<Proof> {
+        let mut board = self.shared.board.lock();
+        let until = Instant::now() + LOADS_WITHIN;
+        let is_loading = |board: &mut Board| board.loaded.is_none() && self.inlet.is_none();
+        self.shared.changed.wait_while_until(&mut board, is_loading, until);
+        let loaded = board.loaded.clone().unwrap_or(Err("QEMU has not loaded the VM".into()));
+        let (stream_bytes, digest) = &*self.fed.lock();
+        let memory = loaded.map_err(MachineError::Failed)?;
+        Ok(Proof { stream_bytes: *stream_bytes, stream_digest: digest.finish(), memory })
+    }
+}

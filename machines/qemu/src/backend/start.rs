@@ -1,0 +1,162 @@
+//! From a launch to a QEMU that follows its authority.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::{io, process};
+
+use stillpoint_api::Vm;
+use stillpoint_machine::{MachineError, Origin, Result, Shape};
+use stillpoint_priority::Role;
+use stillpoint_runstate::{Authority, Order, RunState};
+use stillpoint_supervisor::Badge;
+use stillpoint_supervisor::server::{Expendable, Launch, cannot, first_authority, thread};
+use stillpoint_supervisor::witness::Recorder;
+
+use super::{Backend, no_snapshot};
+use crate::board::Shared;
+use crate::definition::Arrival;
+use crate::incoming::{self, Snapshot};
+use crate::launch::{self, Qemu};
+use crate::memory::Ram;
+use crate::qmp::Qmp;
+use crate::runner::{self, Runner};
+use crate::saved::{Boot, SavedVcpus, decode};
+
+/// What the runner's thread needs.
+struct Plan {
+    badge: Badge,
+    witness_dir: Option<PathBuf>,
+    authority: Authority,
+    vcpus: SavedVcpus,
+    memory: Memory,
+    writes_disks: bool,
+}
+
+enum Memory {
+    Fresh,
+    Incoming,
+    File(Box<Snapshot>),
+}
+
+pub fn start(Launch { badge, origin, witness_dir, settings }: Launch) -> Result<Backend> {
+    let plan = plan(badge, origin, witness_dir)?;
+    let settings = settings.unwrap_or_default().to_owned();
+    let (launched, outcome) = mpsc::channel();
+    // QEMU ends with the thread that has started it.
+    let run = move || {
+        let is_incoming = matches!(plan.memory, Memory::Incoming);
+        let arrival = if is_incoming { Arrival::Incoming } else { Arrival::Alone };
+        let is_loading = !matches!(plan.memory, Memory::Fresh);
+        let mut qemu = match launch::start(&plan.badge.shape, &settings, arrival, is_loading) {
+            Ok(qemu) => qemu,
+            // Another host may have what this one lacks.
+            Err(cause) => return drop(launched.send(Err(MachineError::NoRoom(cause)))),
+        };
+        Role::Control.assume();
+        let mut launched = Some(launched);
+        let ending = supervise(&qemu, plan, |backend| {
+            let _ = launched.take().map(|launched| launched.send(Ok(backend)));
+        });
+        let _ = (qemu.child.kill(), qemu.child.wait());
+        match (ending, launched) {
+            (Ok(()), _) => {}
+            (Err(MachineError::Failed(cause)), Some(launched)) => {
+                let cause = format!("{cause}: {}", qemu.last_words());
+                drop(launched.send(Err(MachineError::Failed(cause))));
+            }
+            (Err(error), Some(launched)) => drop(launched.send(Err(error))),
+            // A copy is gone when its supervisor is.
+            (Err(_), None) => process::exit(1),
+        }
+    };
+    thread("runner").spawn(run).map_err(cannot("start a thread"))?;
+    outcome.recv().unwrap_or(Err(MachineError::Gone))
+}
+
+fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Plan> {
+    let shape = &badge.shape;
+    let vm = Vm::described_by(shape.machine.as_deref().unwrap_or_default());
+    let vm = vm.map_err(|problem| MachineError::Invalid(problem.detail))?;
+    let writes_disks = vm.disks.iter().any(|disk| !disk.read_only);
+    let (authority, vcpus, memory) = match origin {
+        Origin::New { start, first_epoch, .. } => {
+            (first_authority(shape, start, first_epoch)?, SavedVcpus::default(), Memory::Fresh)
+        }
+        Origin::Incoming(ticket) => {
+            (Authority::incoming(ticket), SavedVcpus::default(), Memory::Incoming)
+        }
+        Origin::Snapshot { .. } if writes_disks => return Err(no_snapshot()),
+        Origin::Snapshot { path, start, first_epoch } => {
+            let snapshot = incoming::open(&path)?;
+            let header = snapshot.header();
+            let like = |shape: &Shape| (shape.vcpus, shape.memory_bytes, shape.machine.is_some());
+            if like(&header.shape) != like(shape) {
+                let cause = "the snapshot is not of a VM with as many vCPUs and as much memory";
+                return Err(MachineError::Invalid(cause.into()));
+            }
+            let vcpus = decode(&header.saved.bytes)?;
+            (first_authority(shape, start, first_epoch)?, vcpus, Memory::File(snapshot.into()))
+        }
+        Origin::Rescue { path, generation } => {
+            let snapshot = incoming::open(&path)?;
+            let mut vcpus: SavedVcpus = decode(&snapshot.header().saved.bytes)?;
+            let mut authority = snapshot.header().recover(shape, generation, decode)?;
+            if !writes_disks {
+                (authority, vcpus, Memory::File(snapshot.into()))
+            } else {
+                incoming::replay(snapshot, None)?;
+                vcpus.boot = Boot::default();
+                // Booting afresh counts as a reboot, which would also start a stopped guest.
+                if authority.state().run_state() != RunState::Stopped {
+                    authority.order(&Order::Reboot)?;
+                }
+                (authority, vcpus, Memory::Fresh)
+            }
+        }
+    };
+    let (badge, witness_dir) = (badge.clone(), witness_dir.map(Path::to_owned));
+    Ok(Plan { badge, witness_dir, authority, vcpus, memory, writes_disks })
+}
+
+/// Returns when QEMU is of no further use.
+fn supervise(qemu: &Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<()> {
+    let Plan { badge, witness_dir, authority, vcpus, memory, writes_disks } = plan;
+    let failed = |cause: io::Error| MachineError::Failed(cause.to_string());
+    let pid = qemu.child.id();
+    let expendable = Expendable::new(pid).map_err(cannot("set QEMU's oom_score_adj"))?;
+    let mut qmp = qemu.monitor.try_clone().and_then(Qmp::greet).map_err(failed)?;
+    runner::configure(&mut qmp).map_err(failed)?;
+    let ram = Ram::find(&mut qmp, pid, badge.shape.memory_bytes).map_err(failed)?;
+    let generation = authority.state().generation;
+    let recorder = witness_dir.map(|dir| Recorder::create(&dir, &badge, generation));
+    let recorder = recorder.transpose().map_err(cannot("create its witness file"))?;
+    let shared = Arc::new(Shared::new(authority, ram, qemu.vm.compare_memory).map_err(failed)?);
+    shared.load_vcpus(vcpus);
+    let mut runner = Runner::new(&shared, qmp, recorder);
+    let inlet = match memory {
+        Memory::Fresh => None,
+        Memory::Incoming => Some(runner.listen().map_err(failed)?),
+        Memory::File(snapshot) => {
+            let expected = snapshot.header().saved.checksum;
+            incoming::replay(*snapshot, Some(&runner.listen().map_err(failed)?))?;
+            runner.finish_loading().map_err(failed)?;
+            shared.board.lock().loaded.take().transpose().map_err(MachineError::Invalid)?;
+            let found = shared.ram.sum().map_err(failed)?;
+            if found != expected {
+                return Err(MachineError::Mismatch { expected, found });
+            }
+            None
+        }
+    };
+    let expendable = inlet.is_some().then_some(expendable);
+    let fed = Default::default();
+    launched(Backend {
+        shared: shared.clone(),
+        inlet,
+        fed,
+        expendable,
+        writes_disks,
+        saves_nothing: false,
+    });
+    runner.run().map_err(failed)
+}

@@ -1,0 +1,108 @@
+//! What a supervisor's threads share.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::{Condvar, Mutex};
+use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
+use stillpoint_supervisor::meter::Gauges;
+use stillpoint_supervisor::server::Doorbell;
+
+use crate::memory::Ram;
+use crate::outgoing::Outgoing;
+use crate::saved::{Boot, SavedVcpus};
+
+/// What the guest has done to itself. QEMU has stopped it by now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deed {
+    Reboot,
+    Sleep,
+    Halt(HoldKind),
+}
+
+pub struct Shared {
+    pub control: RunControl,
+    /// Whoever has this lock may take the authority's, and not the other way round.
+    pub board: Mutex<Board>,
+    /// The runner has changed the board.
+    pub changed: Condvar,
+    pub signals: Arc<Signals>,
+    pub control_bell: Doorbell,
+    pub steps: Arc<AtomicU64>,
+    pub ram: Ram,
+    pub compares_memory: bool,
+}
+
+#[derive(Default)]
+pub struct Board {
+    /// The runner enters the gate only once the authority has been told of them.
+    pub deeds: Vec<Deed>,
+    pub boot: Boot,
+    /// The latest stream.
+    pub outgoing: Option<Arc<Outgoing>>,
+    /// How QEMU's loading has ended: with the sum of memory, if that is compared.
+    pub loaded: Option<Result<Option<u64>, String>>,
+    /// QEMU is to end, and its supervisor to stay.
+    pub is_discarded: bool,
+}
+
+/// What changes under the authority's lock, which the runner must not take while it has a pass.
+pub struct Signals {
+    /// What the gate admits, or is about to.
+    pub admission: Mutex<Admission>,
+    /// QEMU has confirmed that the vCPUs run.
+    pub is_running: Mutex<bool>,
+    pub runner_bell: Doorbell,
+    pub gauges: Gauges,
+}
+
+impl Shared {
+    pub fn new(authority: Authority, ram: Ram, compares_memory: bool) -> io::Result<Self> {
+        let signals = Arc::new(Signals {
+            admission: Mutex::new(Admission::Closed),
+            is_running: Mutex::new(false),
+            runner_bell: Doorbell::new()?,
+            gauges: Gauges::default(),
+        });
+        let observer = signals.clone();
+        let control = RunControl::observed(authority, move |state, admission| {
+            if std::mem::replace(&mut *observer.admission.lock(), admission) != admission {
+                observer.runner_bell.ring();
+            }
+            // A stall ends when QEMU runs, and not when it may.
+            if admission != Admission::Open || *observer.is_running.lock() {
+                observer.gauges.observe(state, admission);
+            }
+        });
+        let (board, changed, steps) = Default::default();
+        let control_bell = Doorbell::new()?;
+        Ok(Self { control, board, changed, signals, control_bell, steps, ram, compares_memory })
+    }
+
+    pub fn admission(&self) -> Admission {
+        *self.signals.admission.lock()
+    }
+
+    /// Changes the board, and tells the control thread.
+    pub fn post(&self, change: impl FnOnce(&mut Board)) {
+        change(&mut self.board.lock());
+        self.changed.notify_all();
+        self.control_bell.ring();
+    }
+
+    pub fn sum_if_compared(&self) -> Result<Option<u64>, String> {
+        let sum = self.compares_memory.then(|| self.ram.sum()).transpose();
+        sum.map_err(|cause| format!("cannot read the VM's memory: {cause}"))
+    }
+
+    pub fn save_vcpus(&self) -> SavedVcpus {
+        SavedVcpus { boot: self.board.lock().boot, steps: self.steps.load(Relaxed) }
+    }
+
+    pub fn load_vcpus(&self, saved: SavedVcpus) {
+        self.board.lock().boot = saved.boot;
+        self.steps.store(saved.steps, Relaxed);
+    }
+}

@@ -1,0 +1,62 @@
+//! Sums a VM's RAM by reading QEMU's own memory, which trusts neither its log nor its stream.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde_json::json;
+use stillpoint_priority::Role;
+use stillpoint_supervisor::server::thread;
+use twox_hash::XxHash3_64;
+
+use crate::qmp::Qmp;
+
+const CHUNK_BYTES: u64 = 256 << 10;
+const MOST_THREADS: u64 = 8;
+const BYTES_A_THREAD: u64 = 32 << 20;
+
+pub struct Ram {
+    process: File,
+    /// QEMU keeps all of it in one mapping, even what the guest sees above a hole.
+    start: u64,
+    bytes: u64,
+}
+
+impl Ram {
+    pub fn find(qmp: &mut Qmp, pid: u32, bytes: u64) -> io::Result<Self> {
+        let answer = qmp.call("human-monitor-command", json!({"command-line": "gpa2hva 0"}))?;
+        let answer = answer.as_str().unwrap_or_default().trim();
+        let start = answer.rsplit_once(" is 0x").and_then(|it| u64::from_str_radix(it.1, 16).ok());
+        let start = start.ok_or_else(|| io::Error::other(format!("QEMU says: {answer}")))?;
+        Ok(Self { process: File::open(format!("/proc/{pid}/mem"))?, start, bytes })
+    }
+
+    /// The wrapping sum of each chunk's hash, which is seeded with its place.
+    pub fn sum(&self) -> io::Result<u64> {
+        let next = AtomicU64::new(0);
+        let share = || {
+            let (mut sum, mut buffer) = (0u64, vec![0; CHUNK_BYTES as usize]);
+            while let offset = next.fetch_add(CHUNK_BYTES, Relaxed)
+                && offset < self.bytes
+            {
+                let chunk = &mut buffer[..CHUNK_BYTES.min(self.bytes - offset) as usize];
+                self.process.read_exact_at(chunk, self.start + offset)?;
+                sum = sum.wrapping_add(XxHash3_64::oneshot_with_seed(offset, chunk));
+            }
+            Ok(sum)
+        };
+        std::thread::scope(|scope| {
+            let help = || (Role::Bulk.assume(), share()).1;
+            // With fewer helpers it is only slower.
+            let helpers: Vec<_> = (1..(self.bytes / BYTES_A_THREAD).min(MOST_THREADS))
+                .flat_map(|_| thread("helper").spawn_scoped(scope, help))
+                .collect();
+            helpers.into_iter().try_fold(share()?, |sum, helper| {
+                let part: io::Result<u64> = helper.join().expect("a helper does not panic");
+                Ok(sum.wrapping_add(part?))
+            })
+        })
+    }
+}

@@ -1,0 +1,187 @@
+//! A stream that QEMU writes, and the rules for when it may end.
+//!
+//! QEMU is never told that its stream has arrived. So it waits at the end with its guest stopped and
+//! its disks released, and closing the socket takes it back to where it was, able to send again.
+
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use stillpoint_machine::{Flow, MachineError, Result};
+use stillpoint_priority::Role;
+use stillpoint_runstate::{Admission, AttemptId, Epoch, HoldKind, State, Tenure};
+use stillpoint_supervisor::server::thread;
+use twox_hash::XxHash3_64;
+
+use crate::board::Shared;
+use crate::saved::Proof;
+
+pub const RELAY_BYTES: usize = 256 << 10;
+
+/// The last section of every stream, and the end mark that follows it.
+const LAST_SECTION: &[u8] = b"\x0bglobalstate";
+const TAIL_BYTES: usize = 135;
+
+#[derive(Clone, Copy)]
+pub enum Errand {
+    Move {
+        attempt: AttemptId,
+        patience: Duration,
+    },
+    /// Under this capture's hold, if the copy has the right to run.
+    Save(Option<Epoch>),
+}
+
+pub struct Outgoing {
+    pub errand: Errand,
+    socket: UnixStream,
+    daemons: UnixStream,
+    pub course: Mutex<Course>,
+}
+
+#[derive(Default)]
+pub struct Course {
+    /// Until the runner has handed it over.
+    pub qemus_socket: Option<UnixStream>,
+    pub flow: Flow,
+    /// The guest should have been running since then.
+    pub stalled_since: Option<Instant>,
+    pub slowdown: u8,
+    /// The hold under which the stream may end, or has been told to.
+    pub final_hold: Option<Epoch>,
+    pub is_ending: bool,
+    /// The last bytes look like an end, which QEMU has yet to confirm.
+    pub seems_whole: bool,
+    pub proof: Option<Proof>,
+    /// QEMU is to give the stream up, for this reason.
+    failure: Option<String>,
+}
+
+impl Outgoing {
+    pub fn start(shared: &Arc<Shared>, errand: Errand, pipe: OwnedFd) -> io::Result<Arc<Self>> {
+        let (socket, theirs) = UnixStream::pair()?;
+        let course = Mutex::new(Course { qemus_socket: Some(theirs), ..Course::default() });
+        let outgoing = Arc::new(Self { errand, socket, daemons: pipe.into(), course });
+        let (shared, relayed) = (shared.clone(), outgoing.clone());
+        thread("relay").spawn(move || relayed.finish(&shared, relayed.relay(&shared)))?;
+        Ok(outgoing)
+    }
+
+    pub fn is_move(&self) -> bool {
+        matches!(self.errand, Errand::Move { .. })
+    }
+
+    /// A save that is whole is over too. A move that is whole waits for its outcome.
+    pub fn is_over(&self) -> bool {
+        let course = self.course.lock();
+        course.failure.is_some() || !self.is_move() && course.proof.is_some()
+    }
+
+    pub fn flow(&self) -> Result<Flow> {
+        let course = self.course.lock();
+        match &course.failure {
+            Some(cause) if course.proof.is_none() => Err(MachineError::Failed(cause.clone())),
+            _ => {
+                let stalled_for = course.stalled_since.map(|since| since.elapsed());
+                Ok(Flow { stalled_for: stalled_for.unwrap_or_default(), ..course.flow })
+            }
+        }
+    }
+
+    /// Only for as long as the guest has not run since the stream ended.
+    pub fn proof(&self) -> Option<Proof> {
+        let course = self.course.lock();
+        course.proof.filter(|_| course.failure.is_none())
+    }
+
+    /// It needs no monitor, which QEMU does not serve while it is blocked on its last bytes.
+    pub fn fail(&self, cause: impl Into<String>) {
+        self.course.lock().failure.get_or_insert_with(|| cause.into());
+        let _ = (self.socket.shutdown(Shutdown::Both), self.daemons.shutdown(Shutdown::Both));
+    }
+
+    /// QEMU has written its last byte.
+    pub fn close(&self) {
+        let _ = self.socket.shutdown(Shutdown::Read);
+    }
+
+    /// Follows the authority. Returns whether the runner has something new to do.
+    pub fn obey(&self, state: &State) -> bool {
+        let mut course = self.course.lock();
+        let held = |kind| state.hold_of(kind).map(|hold| hold.epoch);
+        let (is_wanted, final_hold) = match (self.errand, &state.tenure) {
+            (Errand::Move { attempt, .. }, Tenure::Leaving(ticket)) => {
+                (ticket.attempt == attempt, held(HoldKind::Migration))
+            }
+            // Giving up would take the disks back, which the other copy may be using.
+            (Errand::Move { .. }, Tenure::Sealed(_) | Tenure::Ended) => (true, course.final_hold),
+            (Errand::Move { .. }, _) => (false, None),
+            (Errand::Save(hold), _) => {
+                let is_held = hold.is_none() || held(HoldKind::Snapshot) == hold;
+                (is_held && state.admission() == Admission::Closed, Some(0))
+            }
+        };
+        let is_new = std::mem::replace(&mut course.final_hold, final_hold) != final_hold;
+        let fails = course.failure.is_none() && (!is_wanted || is_new && course.is_ending);
+        drop(course);
+        if fails {
+            self.fail("the hold or the attempt that the VM's stream was for has ended");
+        }
+        is_new || fails
+    }
+
+    /// Each pass carries at least a byte. Returns how many there were, and their digest.
+    fn relay(&self, shared: &Shared) -> Result<(u64, u64), String> {
+        Role::Bulk.assume();
+        let (mut buffer, mut tail) = (vec![0; RELAY_BYTES], Vec::new());
+        let (mut digest, mut count) = (XxHash3_64::new(), 0);
+        loop {
+            let piece = match (&self.socket).read(&mut buffer) {
+                Ok(0) if is_end(&tail) => return Ok((count, std::hash::Hasher::finish(&digest))),
+                Ok(length @ 1..) => &buffer[..length],
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                _ => return Err("QEMU broke off its stream".into()),
+            };
+            tail.extend_from_slice(&piece[piece.len().saturating_sub(TAIL_BYTES)..]);
+            tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
+            if is_end(&tail) {
+                let mut course = self.course.lock();
+                course.seems_whole = course.is_ending;
+                shared.signals.runner_bell.ring();
+            }
+            (&self.daemons).write_all(piece).or(Err("the daemon stopped reading the stream"))?;
+            std::hash::Hasher::write(&mut digest, piece);
+            count += piece.len() as u64;
+        }
+    }
+
+    fn finish(&self, shared: &Shared, relayed: Result<(u64, u64), String>) {
+        let proof = relayed.and_then(|(stream_bytes, stream_digest)| {
+            let memory = if self.is_move() { shared.sum_if_compared()? } else { None };
+            Ok(Proof { stream_bytes, stream_digest, memory })
+        });
+        match proof {
+            Ok(proof) => {
+                let mut course = self.course.lock();
+                course.proof = course.failure.is_none().then_some(proof);
+                let _ = self.daemons.shutdown(Shutdown::Both);
+            }
+            Err(cause) => self.fail(cause),
+        }
+        shared.signals.runner_bell.ring();
+    }
+}
+
+/// Whether these are the bytes of the last section, from its header to its footer and the end mark.
+fn is_end(tail: &[u8]) -> bool {
+    match tail {
+        [0x04, a, b, c, d, body @ .., 0x7e, e, f, g, h, 0x00] if tail.len() == TAIL_BYTES => {
+            [a, b, c, d] == [e, f, g, h] && body.starts_with(LAST_SECTION)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,254 @@
+//! Makes QEMU follow the gate.
+//!
+//! The runner is the gate's one vCPU. It takes a pass before anything that lets QEMU run guest code,
+//! and gives it back once QEMU has confirmed that it will not. So a `stop` that overruns is a vCPU
+//! that left too late: its pause has been refused, and the runner finds the gate open again.
+
+mod sending;
+
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use stillpoint_runstate::{Admission, HoldKind, Pass};
+use stillpoint_supervisor::witness::Recorder;
+
+use self::sending::Sending;
+pub use self::sending::configure;
+use crate::board::{Deed, Shared};
+use crate::odometer::Odometer;
+use crate::qmp::Qmp;
+
+/// The gate opens a moment after the bell has rung, and QEMU settles a moment after it has said so.
+const MOMENT: Duration = Duration::from_micros(100);
+/// In steps. The firmware needs a few.
+const FIRMWARE_RESETS_WITHIN: u64 = 2000;
+
+/// A stream has stopped the guest, and QEMU cannot be told to run it.
+const MIGRATING: &str = "finish-migrate";
+
+pub struct Runner<'a> {
+    shared: &'a Shared,
+    qmp: Qmp,
+    odometer: Odometer,
+    pass: Option<Pass<'a>>,
+    sending: Option<Sending>,
+    is_loading: bool,
+    /// What the guest has done under this pass.
+    deeds: Vec<Deed>,
+    /// QEMU has stopped or started the vCPUs by itself, or may have.
+    has_strayed: bool,
+    has_reset: bool,
+}
+
+impl<'a> Runner<'a> {
+    pub fn new(shared: &'a Shared, qmp: Qmp, recorder: Option<Recorder>) -> Self {
+        Self {
+            shared,
+            qmp,
+            odometer: Odometer::new(shared.steps.clone(), recorder),
+            pass: None,
+            sending: None,
+            is_loading: false,
+            deeds: Vec::new(),
+            has_strayed: false,
+            has_reset: false,
+        }
+    }
+
+    /// Returns the socket from which QEMU loads.
+    pub fn listen(&mut self) -> io::Result<UnixStream> {
+        let (ours, theirs) = UnixStream::pair()?;
+        let uri = self.qmp.hand(theirs)?;
+        self.qmp.call("migrate-incoming", json!({"uri": uri, "exit-on-error": false}))?;
+        self.is_loading = true;
+        Ok(ours)
+    }
+
+    pub fn finish_loading(&mut self) -> io::Result<()> {
+        while self.is_loading {
+            self.wait(None)?;
+        }
+        Ok(())
+    }
+
+    /// Returns when QEMU is to be discarded.
+    pub fn run(&mut self) -> io::Result<()> {
+        while !self.shared.board.lock().is_discarded {
+            let timers = [self.follow_gate()?, self.tend_stream()?, self.odometer.tick()];
+            self.wait(timers.into_iter().flatten().min())?;
+        }
+        Ok(())
+    }
+
+    fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        let bell = &self.shared.signals.runner_bell;
+        let has_news = self.has_strayed || self.sending.as_mut().is_some_and(Sending::take_news);
+        self.qmp.wait(bell, if has_news { Some(Duration::ZERO) } else { timeout })?;
+        bell.silence();
+        self.hear()
+    }
+
+    /// Returns how soon to call it again.
+    fn follow_gate(&mut self) -> io::Result<Option<Duration>> {
+        if self.has_strayed || self.pass.is_some() && self.shared.admission() != Admission::Open {
+            self.stop()?;
+        }
+        let is_due = self.pass.is_none()
+            && self.shared.board.lock().deeds.is_empty()
+            && self.shared.admission() != Admission::Closed;
+        if self.sending.as_ref().is_some_and(|sending| sending.keeps_guest(is_due)) || !is_due {
+            return Ok(None);
+        }
+        match self.shared.control.gate().try_enter() {
+            Some(pass) if pass.is_reset() => {
+                self.reset()?;
+                drop(pass);
+                self.shared.control.settle();
+            }
+            Some(pass) => self.start(pass)?,
+            None => {}
+        }
+        Ok(self.pass.is_none().then_some(MOMENT))
+    }
+
+    fn start(&mut self, pass: Pass<'a>) -> io::Result<()> {
+        self.pass = Some(pass);
+        if self.shared.board.lock().boot.owes_reset {
+            self.reset()?;
+        }
+        if self.qmp.ask("cont", json!({}))?.is_err() {
+            match self.status()?.as_str() {
+                MIGRATING => {}
+                "shutdown" | "guest-panicked" | "internal-error" => {
+                    self.shared.board.lock().boot.owes_reset = true;
+                }
+                // It could not take its disks.
+                _ => self.deeds.push(Deed::Halt(HoldKind::DiskError)),
+            }
+            self.leave();
+            return Ok(());
+        }
+        *self.shared.signals.is_running.lock() = true;
+        self.shared.post(|_| {});
+        self.note_resumption()?;
+        // A guest that was asleep before this pass has been woken by the authority.
+        if self.status()? == "suspended" && !self.deeds.contains(&Deed::Sleep) {
+            // It is refused only if a stream has stopped the guest meanwhile.
+            self.has_strayed |= self.qmp.ask("system_wakeup", json!({}))?.is_err();
+        }
+        Ok(())
+    }
+
+    /// Each pass after the first follows one thing that QEMU did by itself.
+    fn stop(&mut self) -> io::Result<()> {
+        loop {
+            self.qmp.call("stop", json!({}))?;
+            // What a vCPU asked for just before is carried out just after, and told before this.
+            match self.status()?.as_str() {
+                "running" | "suspended" => continue,
+                MIGRATING if self.may_resume_by_itself()? => {
+                    self.give_up_stream("the VM was resumed just as its stream was drained")?;
+                    continue;
+                }
+                "io-error" => self.deeds.push(Deed::Halt(HoldKind::DiskError)),
+                "internal-error" => self.deeds.push(Deed::Halt(HoldKind::Panic)),
+                _ => {}
+            }
+            self.leave();
+            return Ok(());
+        }
+    }
+
+    fn leave(&mut self) {
+        self.odometer.stop();
+        self.has_strayed = false;
+        *self.shared.signals.is_running.lock() = false;
+        if !self.deeds.is_empty() {
+            self.shared.post(|board| board.deeds.append(&mut self.deeds));
+        }
+        self.pass = None;
+    }
+
+    /// QEMU has been told to take every reset for a shutdown, even this one.
+    fn reset(&mut self) -> io::Result<()> {
+        self.has_reset = false;
+        self.qmp.call("set-action", json!({"reboot": "reset"}))?;
+        self.qmp.call("system_reset", json!({}))?;
+        let mut status = self.status()?;
+        while !self.has_reset {
+            status = self.status()?;
+        }
+        self.qmp.call("set-action", json!({"reboot": "shutdown"}))?;
+        let boot = &mut self.shared.board.lock().boot;
+        boot.firmwares_until = self.shared.steps.load(Relaxed) + FIRMWARE_RESETS_WITHIN;
+        // A stream has noted the state from before the reset, and will put that back.
+        boot.owes_reset = status == MIGRATING;
+        Ok(())
+    }
+
+    /// Also takes in all that happened before the answer.
+    fn status(&mut self) -> io::Result<String> {
+        let answer = self.qmp.call("query-status", json!({}))?;
+        self.hear()?;
+        Ok(answer["status"].as_str().unwrap_or_default().into())
+    }
+
+    fn hear(&mut self) -> io::Result<()> {
+        while let Some(event) = self.qmp.next_event() {
+            let data = &event["data"];
+            match event["event"].as_str().unwrap_or_default() {
+                "RESUME" => {
+                    self.odometer.start();
+                    self.has_strayed |= self.pass.is_none();
+                }
+                "STOP" => self.stray(None),
+                "SUSPEND" => self.stray(Some(Deed::Sleep)),
+                "WAKEUP" => self.deeds.retain(|deed| *deed != Deed::Sleep),
+                "GUEST_PANICKED" => self.stray(Some(Deed::Halt(HoldKind::Panic))),
+                "SHUTDOWN" if data["reason"] == "guest-reset" => {
+                    let deed = self.reboot_unless_firmwares();
+                    self.stray(deed);
+                }
+                "SHUTDOWN" if data["guest"] == true => {
+                    self.stray(Some(Deed::Halt(HoldKind::PowerOff)));
+                }
+                "RESET" => self.has_reset = true,
+                "MIGRATION" if self.is_loading => self.note_loading(&data["status"])?,
+                _ => self.sending.iter_mut().for_each(|sending| sending.hear(&event)),
+            }
+        }
+        Ok(())
+    }
+
+    fn stray(&mut self, deed: Option<Deed>) {
+        self.has_strayed = true;
+        self.deeds.extend(deed);
+    }
+
+    fn reboot_unless_firmwares(&self) -> Option<Deed> {
+        let boot = &mut self.shared.board.lock().boot;
+        let is_firmwares =
+            self.shared.steps.load(Relaxed) < std::mem::take(&mut boot.firmwares_until);
+        boot.owes_reset |= is_firmwares;
+        (!boot.owes_reset).then_some(Deed::Reboot)
+    }
+
+    fn note_loading(&mut self, status: &Value) -> io::Result<()> {
+        let loaded = match status.as_str() {
+            Some("completed") => self.shared.sum_if_compared(),
+            Some("failed") => Err(format!("QEMU cannot load the VM: {}", self.migration_error()?)),
+            _ => return Ok(()),
+        };
+        self.is_loading = false;
+        self.shared.post(|board| board.loaded = Some(loaded));
+        Ok(())
+    }
+
+    fn migration_error(&mut self) -> io::Result<String> {
+        let migration = self.qmp.call("query-migrate", json!({}))?;
+        Ok(migration["error-desc"].as_str().unwrap_or("it gives no reason").into())
+    }
+}

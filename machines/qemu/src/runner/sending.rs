@@ -1,0 +1,238 @@
+//! The runner's part in an outgoing stream.
+//!
+//! QEMU ends a stream only for a guest that is stopped, since the acknowledgement for which it
+//! otherwise waits never comes. It then waits to be told to write the devices.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use stillpoint_machine::PAGE_BYTES;
+use stillpoint_supervisor::clock::nanos;
+
+use super::{MIGRATING, MOMENT, Runner};
+use crate::board::Deed;
+use crate::outgoing::{Errand, Outgoing};
+use crate::qmp::Qmp;
+
+/// With so little left of a pass QEMU begins the next, or takes a stopped guest for drained.
+const PASS_ENDS_AT_BYTES: u64 = 256 << 10;
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// A quiet guest makes thousands of passes a second.
+const LOOK_AT_MOST_EVERY: Duration = Duration::from_millis(2);
+/// QEMU clears away a stream a moment after it has ended, and until then refuses the next.
+const START_TRIES: u32 = 200;
+const START_AGAIN_AFTER: Duration = Duration::from_millis(5);
+
+pub struct Sending {
+    outgoing: Arc<Outgoing>,
+    status: String,
+    has_news: bool,
+    pass: u64,
+    looked_at: Instant,
+    slowdown: u8,
+    /// What QEMU had written just after the guest was last resumed.
+    written_at_resumption: Option<u64>,
+}
+
+pub fn configure(qmp: &mut Qmp) -> io::Result<()> {
+    let capabilities = [
+        "events",
+        "return-path",
+        "switchover-ack",
+        "pause-before-switchover",
+        "late-block-activate",
+        "auto-converge",
+    ];
+    let capabilities = capabilities.map(|name| json!({"capability": name, "state": true}));
+    qmp.call("migrate-set-capabilities", json!({"capabilities": capabilities}))?;
+    let parameters = json!({
+        // The reader sets the pace.
+        "max-bandwidth": 1u64 << 40,
+        "downtime-limit": 1,
+        "avail-switchover-bandwidth": PASS_ENDS_AT_BYTES * 1000,
+        "cpu-throttle-increment": 99,
+        "throttle-trigger-threshold": 10,
+    });
+    qmp.call("migrate-set-parameters", parameters).map(drop)
+}
+
+/// QEMU's own throttle cannot be switched while a stream goes, but it can be held to one figure.
+fn slow_down(qmp: &mut Qmp, percent: u8) -> io::Result<()> {
+    let percent = percent.clamp(1, 99);
+    let limits = json!({"cpu-throttle-initial": percent, "max-cpu-throttle": percent});
+    qmp.call("migrate-set-parameters", limits).map(drop)
+}
+
+impl Sending {
+    pub fn hear(&mut self, event: &Value) {
+        if event["event"] == "MIGRATION" {
+            self.status = event["data"]["status"].as_str().unwrap_or_default().into();
+            self.has_news = true;
+        } else if event["event"] == "MIGRATION_PASS" {
+            self.pass = event["data"]["pass"].as_u64().unwrap_or_default();
+        }
+    }
+
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Whether the guest cannot run before the stream is over. It stalls if it `is_due` to.
+    pub fn keeps_guest(&self, is_due: bool) -> bool {
+        let keeps = !self.outgoing.is_move() || self.is_drained();
+        let since = &mut self.outgoing.course.lock().stalled_since;
+        *since = (keeps && is_due).then(|| since.unwrap_or_else(Instant::now));
+        keeps
+    }
+
+    fn is_drained(&self) -> bool {
+        matches!(self.status.as_str(), "pre-switchover" | "device")
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(self.status.as_str(), "failed" | "cancelled" | "completed")
+    }
+
+    /// Returns how soon to look again.
+    fn look(&mut self, qmp: &mut Qmp) -> io::Result<Duration> {
+        let is_new_pass = self.outgoing.course.lock().flow.pass != self.pass;
+        let every = if is_new_pass { LOOK_AT_MOST_EVERY } else { LOOK_EVERY };
+        if let Some(wait) = every.checked_sub(self.looked_at.elapsed()) {
+            return Ok(wait);
+        }
+        let ram = qmp.call("query-migrate", json!({}))?["ram"].take();
+        self.looked_at = Instant::now();
+        let figure = |name: &str| ram[name].as_u64().unwrap_or_default();
+        let flow = &mut self.outgoing.course.lock().flow;
+        flow.left_bytes = figure("remaining");
+        flow.dirty_bytes_s = figure("dirty-pages-rate").saturating_mul(PAGE_BYTES as u64);
+        self.pass = figure("dirty-sync-count");
+        if std::mem::replace(&mut flow.pass, self.pass) != self.pass {
+            flow.pass_bytes = flow.left_bytes;
+        }
+        Ok(LOOK_EVERY)
+    }
+}
+
+impl Runner<'_> {
+    /// Returns how soon to call it again.
+    pub(super) fn tend_stream(&mut self) -> io::Result<Option<Duration>> {
+        let Some(sending) = &mut self.sending else { return self.begin_stream() };
+        let outgoing = sending.outgoing.clone();
+        let mut course = outgoing.course.lock();
+        course.flow.is_drained = sending.is_drained();
+        let patience = match (outgoing.errand, course.stalled_since) {
+            (Errand::Move { patience, .. }, Some(at)) => {
+                Some(patience.saturating_sub(at.elapsed()))
+            }
+            _ => None,
+        };
+        let may_end = sending.is_drained() && course.final_hold.is_some() && self.pass.is_none();
+        let ends_now = may_end && !std::mem::replace(&mut course.is_ending, true);
+        let (seems_whole, slowdown) = (std::mem::take(&mut course.seems_whole), course.slowdown);
+        drop(course);
+
+        if outgoing.is_over() || sending.has_ended() {
+            let cause = format!("QEMU gave up its stream: {}", self.migration_error()?);
+            self.give_up_stream(&cause)?;
+        } else if patience == Some(Duration::ZERO) {
+            self.give_up_stream("the VM was resumed with its stream drained, and could not wait")?;
+        } else if ends_now {
+            // It is refused only if the stream has just failed.
+            let _ = self.qmp.ask("migrate-continue", json!({"state": "pre-switchover"}))?;
+        } else if seems_whole {
+            // QEMU answers nothing while it writes the devices. If a page only looked like the end,
+            // the relay finds another one.
+            self.status()?;
+            outgoing.close();
+        } else if sending.is_drained() {
+            return Ok(patience);
+        } else {
+            if std::mem::replace(&mut sending.slowdown, slowdown) != slowdown {
+                slow_down(&mut self.qmp, slowdown)?;
+            }
+            return sending.look(&mut self.qmp).map(Some);
+        }
+        Ok(Some(Duration::ZERO))
+    }
+
+    fn begin_stream(&mut self) -> io::Result<Option<Duration>> {
+        let Some(outgoing) = self.shared.board.lock().outgoing.clone() else { return Ok(None) };
+        let Some(socket) = outgoing.course.lock().qemus_socket.take() else { return Ok(None) };
+        slow_down(&mut self.qmp, 0)?;
+        for tries_left in (0..START_TRIES).rev() {
+            let uri = self.qmp.hand(&socket)?;
+            // The last stream's events are not this one's.
+            self.hear()?;
+            match self.qmp.ask("migrate", json!({"uri": uri}))? {
+                Ok(_) => break,
+                Err(cause) if tries_left == 0 => {
+                    outgoing.fail(format!("QEMU cannot send the VM: {cause}"));
+                    return Ok(Some(Duration::ZERO));
+                }
+                Err(_) => {
+                    self.follow_gate()?;
+                    std::thread::sleep(START_AGAIN_AFTER);
+                }
+            }
+        }
+        self.sending = Some(Sending {
+            outgoing,
+            status: String::new(),
+            has_news: false,
+            pass: 0,
+            looked_at: Instant::now(),
+            slowdown: 0,
+            written_at_resumption: None,
+        });
+        Ok(Some(Duration::ZERO))
+    }
+
+    /// Returns with QEMU as it was before the stream stopped its guest.
+    pub(super) fn give_up_stream(&mut self, cause: &str) -> io::Result<()> {
+        let Some(sending) = &self.sending else { return Ok(()) };
+        let outgoing = sending.outgoing.clone();
+        outgoing.fail(cause);
+        self.qmp.call("migrate_cancel", json!({}))?;
+        // In this order, since a stream that has not ended may yet stop the guest.
+        while !self.sending.as_ref().is_some_and(Sending::has_ended) {
+            std::thread::sleep(MOMENT);
+            self.status()?;
+        }
+        while self.status()? == MIGRATING {
+            std::thread::sleep(MOMENT);
+        }
+        self.sending = None;
+        if let Some(since) = outgoing.course.lock().stalled_since.take() {
+            self.shared.signals.gauges.note_stall(nanos(since.elapsed()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_resumption(&mut self) -> io::Result<()> {
+        if let Some(sending) = &mut self.sending {
+            sending.written_at_resumption = written(&mut self.qmp)?;
+        }
+        Ok(())
+    }
+
+    /// The stream has stopped the guest. If it found it running, it runs it again when it fails.
+    ///
+    /// That takes a decision from before the last `cont`, after which QEMU writes nothing more; or a
+    /// guest that had only gone to sleep.
+    pub(super) fn may_resume_by_itself(&mut self) -> io::Result<bool> {
+        let Some(sending) = &self.sending else { return Ok(false) };
+        Ok(self.deeds.contains(&Deed::Sleep)
+            || match sending.written_at_resumption {
+                Some(then) => written(&mut self.qmp)? <= Some(then),
+                None => false,
+            })
+    }
+}
+
+/// None before the stream has begun, and after it has failed.
+fn written(qmp: &mut Qmp) -> io::Result<Option<u64>> {
+    Ok(qmp.call("query-migrate", json!({}))?["ram"]["transferred"].as_u64())
+}

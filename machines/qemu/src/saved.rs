@@ -1,0 +1,52 @@
+//! What a VM takes along besides QEMU's stream.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stillpoint_machine::{MachineError, Result, encoding};
+use stillpoint_runstate::Parcel;
+use stillpoint_supervisor::meter::SavedGauges;
+
+/// What a migration carries.
+#[derive(Serialize, Deserialize)]
+pub struct SavedVm {
+    pub authority: Parcel,
+    pub vcpus: SavedVcpus,
+    pub gauges: SavedGauges,
+    pub proof: Proof,
+}
+
+/// What a snapshot file keeps too.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SavedVcpus {
+    pub boot: Boot,
+    pub steps: u64,
+}
+
+/// The firmware answers a reset with one of its own, which is part of the same reboot.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Boot {
+    /// Until this step, the guest's next request for a reset is the firmware's.
+    pub firmwares_until: u64,
+    /// QEMU must be reset before it runs, though the authority has no reboot pending.
+    pub owes_reset: bool,
+}
+
+/// What both ends of a move must find alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    pub stream_bytes: u64,
+    pub stream_digest: u64,
+    /// If the VM's definition asks for it.
+    pub memory: Option<u64>,
+}
+
+impl Proof {
+    pub fn checksum(&self) -> u64 {
+        self.memory.unwrap_or(self.stream_digest)
+    }
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    encoding::decode(bytes)
+        .map_err(|cause| MachineError::Invalid(format!("a VM's saved state is damaged: {cause}")))
+}
