@@ -24,6 +24,8 @@ pub struct Attached {
     pub access: ClientConfig,
     /// Where whoever causes faults declares them, one JSON object a line.
     pub faults_file: Option<PathBuf>,
+    /// When the drain begins, for faults that are scheduled beforehand.
+    pub drain_at: Option<SystemTime>,
 }
 
 /// Times are in seconds since 1970 on this machine's clock.
@@ -55,6 +57,16 @@ impl Attached {
                 bail!("the cluster is not ready after {HOSTS_UP_WITHIN:?}: {cause}");
             }
             sleep(LOOK_EVERY).await;
+        }
+        Ok(())
+    }
+
+    /// Fails if the guests were not ready in time, since the faults would then miss their moment.
+    pub(crate) async fn await_drain_time(&self) -> Result<()> {
+        let Some(due) = self.drain_at else { return Ok(()) };
+        match due.duration_since(SystemTime::now()) {
+            Ok(wait) => sleep(wait).await,
+            Err(late) => bail!("the guests were ready {:.1?} after --drain-at", late.duration()),
         }
         Ok(())
     }

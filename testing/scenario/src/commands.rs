@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use stillpoint_api::Problem;
@@ -51,6 +52,9 @@ pub struct RunArgs {
     /// The file in which you declare the faults that you cause in an attached cluster
     #[arg(long, value_name = "FILE", requires = "attach")]
     outside_faults: Option<PathBuf>,
+    /// Begin the drain then, in seconds since 1970, so that you can schedule those faults
+    #[arg(long, value_name = "SECONDS", requires = "attach", value_parser = wall_time)]
+    drain_at: Option<SystemTime>,
     #[command(flatten)]
     stage: StageArgs,
 }
@@ -96,6 +100,11 @@ impl StageArgs {
     }
 }
 
+fn wall_time(seconds: &str) -> Result<SystemTime> {
+    let since_1970 = Duration::try_from_secs_f64(seconds.parse()?)?;
+    SystemTime::UNIX_EPOCH.checked_add(since_1970).context("that is too far ahead")
+}
+
 pub(crate) fn exit_code(good: bool) -> ExitCode {
     if good { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -132,6 +141,7 @@ impl RunArgs {
                 let cluster = Attached {
                     access: ClientConfig::load(config)?,
                     faults_file: self.outside_faults,
+                    drain_at: self.drain_at,
                 };
                 play_attached(&scenario, &cluster, &narrator).await?
             }

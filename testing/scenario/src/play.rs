@@ -108,6 +108,9 @@ impl<'a> Performance<'a> {
         let client = self.recorder.client();
         let callers = self.storm_callers()?;
         let calm = meters::before_drain(client, members).await?;
+        if let Venue::Attached(cluster) = venue {
+            cluster.await_drain_time().await?;
+        }
 
         narrator.say(format!(
             "Draining {} of {} hosts",
