@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use stillpoint_api::Problem;
 use stillpoint_http::{Client, ClientConfig};
 
-use crate::addresses::{Address, Block};
+use crate::addresses::{Address, Block, Port};
 use crate::config::FIRST_HOST_SLOT;
 use crate::cores::Berths;
 use crate::daemon::Daemon;
@@ -127,6 +127,11 @@ impl Cluster {
     pub fn host_client(&self, node: &str) -> Result<Client> {
         let api = vec![self.member(node)?.daemon.node.api.clone()];
         Ok(Client::new(&ClientConfig { api, ..self.access.clone() })?)
+    }
+
+    /// Where hosts reach each controller, those on other machines too.
+    pub fn controller_addresses(&self) -> Vec<String> {
+        self.plan.controllers.iter().map(|seat| seat.address.name(Port::Peer)).collect()
     }
 
     pub fn nodes(&self) -> Vec<Node> {

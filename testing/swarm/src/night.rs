@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,18 +11,25 @@ use stillpoint_api::{DrainState, Filter, Limit, NewDrain, NewRollout, Span};
 use stillpoint_http::{Client, Pause};
 use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Needs, Process, Role, host_name};
 use stillpoint_os::interrupted;
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
+use crate::machines::Machines;
 use crate::outage::Outage;
 use crate::report::{HostLog, Report, now_s, peak_in_flight};
 use crate::rollout;
 use crate::worker::{GUESTS, MAX_HOSTS, ROOMY, TIGHT, guest_name};
-use crate::workers::{Workers, address_of};
+use crate::workers::Workers;
 
-const PATIENCE: Duration = Duration::from_secs(150);
+/// Its machine plays the night.
+const FIRST_CONTROLLER: &str = "controller-0";
+
+const PATIENCE: Duration = Duration::from_secs(240);
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const PAUSE_EVERY: Duration = Duration::from_millis(5);
+/// For the other machines' controllers to be ready too.
+const START_TOGETHER: Duration = Duration::from_secs(3);
 const IDLE_SAMPLE: Duration = Duration::from_secs(4);
 
 /// A host's connections at both ends, and its guests in every controller and etcd member.
@@ -54,29 +62,48 @@ pub struct SwarmArgs {
     /// Keep the lab's logs and data here
     #[arg(long)]
     dir: Option<PathBuf>,
+    #[command(flatten)]
+    machines: Option<Machines>,
 }
 
 impl SwarmArgs {
     pub async fn run(self) -> Result<ExitCode> {
         let scratch = tempfile::tempdir()?;
         let dir = self.dir.clone().unwrap_or_else(|| scratch.path().into());
+        let machines = self.machines.as_ref();
         let config = LabConfig {
             hosts: 0,
             ledger: LedgerKind::Etcd,
             controllers: self.controllers,
             guests: Needs {
-                memory_bytes: HOST_BYTES * u64::from(self.hosts),
+                memory_bytes: machines.map_or(HOST_BYTES * u64::from(self.hosts), |_| 0),
                 threads: 0,
                 open_files: 0,
             },
+            // The drain has a limit of its own, of half as many.
+            env: vec![("STILLPOINT_MAX_IN_FLIGHT", (self.hosts / 4).to_string().into())],
+            share: machines.map(|machines| machines.share(self.hosts)).transpose()?,
             ..LabConfig::new(&dir, std::env::current_exe()?)
         };
         let night = async {
             let cluster = Cluster::start(config).await?;
+            if machines.is_some() {
+                await_controllers(&cluster).await?;
+            }
             let memory = if self.rollout.is_some() { TIGHT } else { ROOMY };
-            let workers = Workers::start(&cluster, &dir, self.hosts, self.copy_time, memory)?;
-            let report =
-                Report { hosts: self.hosts, controllers: self.controllers, ..Report::default() };
+            let keys = machines.map_or(dir.join("identity"), |machines| machines.plan.clone());
+            let workers =
+                Workers::start(&cluster, &keys, machines, self.hosts, self.copy_time, memory)?;
+            let workers = Arc::new(Mutex::new(workers));
+            let _offer = match machines {
+                Some(machines) => Some(machines.offer_logs(workers.clone()).await?),
+                None => None,
+            };
+            if cluster.node(FIRST_CONTROLLER).is_err() {
+                std::future::pending::<()>().await;
+            }
+            let controllers = cluster.controller_addresses().len();
+            let report = Report { hosts: self.hosts, controllers, ..Report::default() };
             Night { args: &self, api: cluster.client(), cluster: &cluster, workers, report }
                 .play()
                 .await
@@ -94,7 +121,7 @@ struct Night<'a> {
     args: &'a SwarmArgs,
     cluster: &'a Cluster,
     api: Client,
-    workers: Workers,
+    workers: Arc<Mutex<Workers>>,
     report: Report,
 }
 
@@ -108,10 +135,17 @@ impl Night<'_> {
         Ok(self.report)
     }
 
+    async fn logs(&self) -> Result<Vec<HostLog>> {
+        match &self.args.machines {
+            Some(machines) => machines.logs(self.args.hosts).await,
+            None => self.workers.lock().await.logs().await,
+        }
+    }
+
     async fn measure(&mut self) -> Result<()> {
         self.join().await?;
         self.suffer_outages().await?;
-        let before = self.workers.logs().await?;
+        let before = self.logs().await?;
         // Spread over the workers, as a night's hosts are over the racks.
         let drained: Vec<u32> = (0..self.args.hosts).filter(|number| number % 40 < 3).collect();
         self.report.max_in_flight = self.args.hosts / 8;
@@ -123,16 +157,16 @@ impl Night<'_> {
         };
         if let Some(patch_time) = self.args.rollout {
             self.roll(order.hosts, patch_time).await?;
-            let after = self.workers.logs().await?;
+            let after = self.logs().await?;
             return self.judge(&before, &after, &drained).await;
         }
         let start = Instant::now();
         self.api.start_drain(NewDrain { dry_run: true, ..order.clone() }).await?;
         self.report.dry_run_s = start.elapsed().as_secs_f64();
         let failed_s = self.drain(order, &drained).await?;
-        let after = self.workers.logs().await?;
+        let after = self.logs().await?;
         if let Some(failed_s) = failed_s {
-            let failed = address_of(self.cluster.node(&self.last_controller())?);
+            let failed = self.cluster.controller_addresses().pop();
             let orphans = before.iter().zip(&after).filter(|(before, _)| before.keeper == failed);
             self.report.takeover_s =
                 orphans.filter_map(|(_, after)| after.takeover_s(failed_s)).collect();
@@ -167,7 +201,7 @@ impl Night<'_> {
             .is_ok_and(|census| census.hosts_up == self.args.hosts as usize)
         {
             ensure!(start.elapsed() < PATIENCE, "the hosts have not all joined");
-            self.workers.check_alive()?;
+            self.workers.lock().await.check_alive()?;
             sleep(POLL_EVERY).await;
         }
         self.report.joining_s = start.elapsed().as_secs_f64();
@@ -185,7 +219,8 @@ impl Night<'_> {
         let (api, hosts, controllers) =
             (&self.api, self.args.hosts, &self.processes(Role::Controller));
         let mut outage = Outage { api, hosts, controllers, length, most_open_files: 0 };
-        self.report.hosts_back_s = Some(outage.of(&self.workers.processes()).await?);
+        let workers = self.workers.lock().await.processes();
+        self.report.hosts_back_s = Some(outage.of(&workers).await?);
         self.report.controllers_back_s = Some(outage.of(controllers).await?);
         self.report.outage_open_files = Some(outage.most_open_files);
         Ok(())
@@ -319,10 +354,10 @@ impl Night<'_> {
 
     async fn start_cold(&mut self) -> Result<()> {
         self.note_memory();
-        let outage = self.cluster.inject(FaultKind::Kill, "controller-0").await?;
+        let outage = self.cluster.inject(FaultKind::Kill, FIRST_CONTROLLER).await?;
         let start = Instant::now();
         self.cluster.undo(outage).await?;
-        let direct = self.cluster.host_client("controller-0")?;
+        let direct = self.cluster.host_client(FIRST_CONTROLLER)?;
         let one = Filter { guest: Some(guest_name(0, 0)), ..Filter::default() };
         while !direct.guests(one.clone()).await.is_ok_and(|page| page.items.len() == 1) {
             ensure!(start.elapsed() < PATIENCE, "the controller has not come back");
@@ -342,6 +377,17 @@ impl Night<'_> {
         let nodes = self.cluster.nodes().into_iter().filter(|node| node.role == role);
         nodes.filter_map(|node| Process::find(node.pid?)).collect()
     }
+}
+
+/// A controller that meets hosts first is not ready until they have all joined.
+async fn await_controllers(cluster: &Cluster) -> Result<()> {
+    let start = Instant::now();
+    while cluster.client().hosts(Filter { limit: Some(1), ..Filter::default() }).await.is_err() {
+        ensure!(start.elapsed() < PATIENCE, "no controller answers");
+        sleep(POLL_EVERY).await;
+    }
+    sleep(START_TOGETHER).await;
+    Ok(())
 }
 
 /// Pauses guests that are being moved, on schedule. Each task gives its time and its success.

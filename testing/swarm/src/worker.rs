@@ -18,9 +18,11 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use crate::host::LightHost;
 use crate::report::HostLog;
 
-/// Each host has an address of its own from here on. Labs never claim these.
+/// On one machine, the hosts take these addresses in turn. Labs never claim them.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 255, 0, 1);
-pub const MAX_HOSTS: u32 = 65_000;
+const ADDRESSES: u32 = 65_000;
+
+pub const MAX_HOSTS: u32 = 200_000;
 pub const HOSTS_A_RACK: u32 = 40;
 
 /// The guests of every host: vCPUs, and GiB of memory.
@@ -70,6 +72,11 @@ pub struct WorkerArgs {
     copy_time: Span,
     #[arg(long)]
     memory: Size,
+    /// This machine's name, if the swarm has several
+    #[arg(long, requires = "first_port")]
+    machine: Option<String>,
+    #[arg(long)]
+    first_port: Option<u16>,
 }
 
 impl WorkerArgs {
@@ -96,8 +103,12 @@ impl WorkerArgs {
 
     async fn start_host(&self, authority: &Authority, number: u32) -> Result<Arc<LightHost>> {
         let credentials = authority.issue(&Identity::Host(host_name(number)), &[])?;
-        let address = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + number);
-        let network = TlsNetwork::bind((address, 0).into(), &credentials).await?;
+        let listen = match self.first_port {
+            Some(port) => (Ipv4Addr::UNSPECIFIED, port + (number - self.first) as u16),
+            None => (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + number % ADDRESSES), 0),
+        };
+        let network = TlsNetwork::bind(listen.into(), &credentials).await?;
+        let machine = self.machine.clone().unwrap_or_else(|| listen.0.to_string());
         let guests = GUESTS.iter().enumerate().map(|(index, &(vcpus, gibibytes))| GuestFacts {
             id: GuestId(rand::random()),
             name: guest_name(number, index),
@@ -108,7 +119,7 @@ impl WorkerArgs {
         let mut controllers = self.controller.clone();
         controllers.rotate_left(number as usize % self.controller.len());
         let facts = HostFacts {
-            address: network.local_addr().to_string(),
+            address: format!("{machine}:{}", network.local_addr().port()),
             api: String::new(),
             memory_bytes: self.memory.0,
             link_bytes_s: Some(LINK_BYTES_S),

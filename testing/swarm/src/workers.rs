@@ -6,40 +6,44 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use stillpoint_api::{Size, Span};
-use stillpoint_lab::{Cluster, Node, Process, Role};
+use stillpoint_lab::{Cluster, Process};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 
+use crate::machines::Machines;
 use crate::report::HostLog;
 
 /// They share one thread, which must keep up with their handshakes when all dial at once.
-const HOSTS_EACH: u32 = 500;
+pub const HOSTS_EACH: u32 = 500;
 
-/// Each new host has three connections for a while, so a whole fleet at once would take more
-/// files than a controller may open.
-const STARTS_A_SECOND: u32 = 700;
+/// For each controller. A new host has three connections for a while, so a whole fleet at once would
+/// take more files than a controller may open.
+const STARTS_A_SECOND: u32 = 140;
 
-pub fn address_of(controller: Node) -> Option<String> {
-    controller.argv.into_iter().skip_while(|word| word != "--advertise").nth(1)
-}
-
+/// Those of this machine.
 pub struct Workers(Vec<Child>);
 
 impl Workers {
     pub fn start(
         cluster: &Cluster,
-        dir: &Path,
+        authority: &Path,
+        machines: Option<&Machines>,
         hosts: u32,
         copy_time: Span,
         memory: Size,
     ) -> Result<Self> {
-        let controllers = cluster.nodes().into_iter().filter(|node| node.role == Role::Controller);
-        let addresses: Vec<String> = controllers.filter_map(address_of).collect();
-        let gap = Duration::from_secs(1) * hosts.div_ceil(HOSTS_EACH) / STARTS_A_SECOND;
-        let start = |first: u32| {
-            Command::new(std::env::current_exe()?)
-                .args(["lab", "swarm-worker", "--authority"])
-                .arg(dir.join("identity"))
+        let (addresses, count) = (cluster.controller_addresses(), hosts.div_ceil(HOSTS_EACH));
+        let gap = Duration::from_secs(1) * count / (STARTS_A_SECOND * addresses.len() as u32);
+        let mut workers = Vec::new();
+        for worker in 0..count {
+            let (first, mut command) =
+                (worker * HOSTS_EACH, Command::new(std::env::current_exe()?));
+            command.args(["lab", "swarm-worker", "--authority"]).arg(authority);
+            if let Some(machines) = machines {
+                let Some(port) = machines.first_port(worker) else { continue };
+                command.args(["--machine", &machines.machine, "--first-port", &port.to_string()]);
+            }
+            command
                 .args(addresses.iter().flat_map(|address| ["--controller", address]))
                 .args([
                     format!("--first={first}"),
@@ -49,10 +53,10 @@ impl Workers {
                 .arg(format!("--memory={memory}"))
                 .stdin(Stdio::piped())
                 .stdout(Stdio::piped())
-                .kill_on_drop(true)
-                .spawn()
-        };
-        Ok(Self((0..hosts).step_by(HOSTS_EACH as usize).map(start).collect::<Result<_, _>>()?))
+                .kill_on_drop(true);
+            workers.push(command.spawn()?);
+        }
+        Ok(Self(workers))
     }
 
     pub fn processes(&self) -> Vec<Process> {
@@ -69,17 +73,18 @@ impl Workers {
     /// Of every host, in the order of their numbers.
     pub async fn logs(&mut self) -> Result<Vec<HostLog>> {
         let mut logs = Vec::new();
-        for worker in &mut self.0 {
-            let (input, output) = worker
-                .stdin
-                .as_mut()
-                .zip(worker.stdout.as_mut())
-                .context("a worker has no pipes")?;
-            input.write_all(b"\n").await?;
-            let line =
-                BufReader::new(output).lines().next_line().await?.context("a worker has exited")?;
-            logs.extend(serde_json::from_str::<Vec<HostLog>>(&line)?);
+        for number in 0..self.0.len() {
+            logs.extend(self.logs_of(number).await?);
         }
         Ok(logs)
+    }
+
+    pub async fn logs_of(&mut self, number: usize) -> Result<Vec<HostLog>> {
+        let worker = self.0.get_mut(number).context("the machines disagree on the swarm's size")?;
+        let (input, output) =
+            worker.stdin.as_mut().zip(worker.stdout.as_mut()).context("a worker has no pipes")?;
+        input.write_all(b"\n").await?;
+        let line = BufReader::new(output).lines().next_line().await?;
+        Ok(serde_json::from_str(&line.context("a worker has exited")?)?)
     }
 }
