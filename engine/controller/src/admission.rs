@@ -3,18 +3,17 @@
 
 use std::time::Duration;
 
+use parking_lot::MappedMutexGuard;
 use stillpoint_api::{Code, Problem, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::Controller;
 use crate::store::Edit;
+use crate::view::View;
 
 const COMMANDS: usize = 32_768;
 const OTHERS: usize = 4096;
-
-/// A list can hold the whole fleet, so few are built at once. The rest wait, as `OTHERS`.
-const LISTS: usize = 4;
 
 /// Clients' transactions at the ledger at once. A handoff's commit queues behind no more than these,
 /// and the planner's and the audits' own few.
@@ -25,7 +24,7 @@ pub struct Admission {
     writes: Semaphore,
     commands: Semaphore,
     others: Semaphore,
-    lists: Semaphore,
+    slices: Semaphore,
 }
 
 fn admit<'a>(limit: &'a Semaphore, what: &str) -> Result<SemaphorePermit<'a>> {
@@ -44,7 +43,7 @@ impl Admission {
             writes: Semaphore::new(WRITES),
             commands: Semaphore::new(COMMANDS),
             others: Semaphore::new(OTHERS),
-            lists: Semaphore::new(LISTS),
+            slices: Semaphore::new(1),
         }
     }
 
@@ -55,13 +54,22 @@ impl Admission {
     pub fn other(&self) -> Result<SemaphorePermit<'_>> {
         admit(&self.others, "calls")
     }
-
-    pub async fn list(&self) -> Option<SemaphorePermit<'_>> {
-        self.lists.acquire().await.ok()
-    }
 }
 
 impl Controller {
+    /// Does one short piece of a long read. Readers take turns, each without a thread while it waits,
+    /// and whoever else wants the view gets it between any two pieces.
+    pub(crate) async fn read_slice<T>(&self, read: impl FnOnce(&View) -> T) -> T {
+        let _turn = self.admission.slices.acquire().await;
+        // The runtime prefers a task that was just woken, so readers that hand on their turns would
+        // keep a thread from all others.
+        tokio::task::yield_now().await;
+        let view = self.store.view();
+        let result = read(&view);
+        MappedMutexGuard::unlock_fair(view);
+        result
+    }
+
     /// A transaction that begins what a client has asked for.
     pub(crate) async fn transact_for_client<T>(
         &self,

@@ -5,15 +5,16 @@ use stillpoint_api::{Filter, Page, Problem, Result};
 use crate::Controller;
 use crate::view::View;
 
-/// How many entries are looked at under one hold of the view.
-const SLICE: usize = 2000;
+/// How many entries are looked at under one hold of the view, which should last about 0.2 ms.
+const SLICE: usize = 512;
+/// One that is listed counts as this many more.
+const LISTING: usize = 3;
 
 const MAX_AWAITED: usize = 100;
 
 pub struct Pager<T> {
     items: Vec<T>,
     limit: usize,
-    looked_at: usize,
     /// Where this slice stopped, unless it reached the end.
     stopped_at: Option<String>,
 }
@@ -26,11 +27,12 @@ impl<T> Pager<T> {
         cursor: impl Fn(&E) -> String,
         item: impl Fn(&E) -> Option<T>,
     ) {
-        let mut entries = entries.peekable();
+        let (mut entries, mut work) = (entries.peekable(), 0);
         while let Some(entry) = entries.next() {
-            self.items.extend(item(&entry));
-            self.looked_at += 1;
-            if self.items.len() == self.limit || self.looked_at.is_multiple_of(SLICE) {
+            let item = item(&entry);
+            work += 1 + if item.is_some() { LISTING } else { 0 };
+            self.items.extend(item);
+            if self.items.len() == self.limit || work >= SLICE {
                 self.stopped_at = entries.peek().map(|_| cursor(&entry));
                 return;
             }
@@ -47,18 +49,16 @@ impl Controller {
     ) -> Result<Page<T>> {
         let limit = limit_of(filter)?;
         self.store.sync().await?;
-        let _turn = self.admission.list().await;
-        let mut pager = Pager { items: Vec::new(), limit, looked_at: 0, stopped_at: None };
+        let mut pager = Pager { items: Vec::new(), limit, stopped_at: None };
         let mut after = filter.after.clone();
         loop {
-            slice(&self.store.view(), after.as_deref(), &mut pager)?;
+            self.read_slice(|view| slice(view, after.as_deref(), &mut pager)).await?;
             after = pager.stopped_at.take();
             if after.is_none() || pager.items.len() == limit {
                 let awaited =
                     self.store.view().awaited().take(MAX_AWAITED).map(Into::into).collect();
                 return Ok(Page { items: pager.items, next: after, awaited });
             }
-            tokio::task::yield_now().await;
         }
     }
 }

@@ -62,7 +62,7 @@ async fn create_guest(State(api): Shared, Body(mut guest): Body<NewGuest>) -> Re
 #[utoipa::path(get, path = "/v1/guests", params(Filter),
     responses((status = OK, body = GuestList)))]
 async fn list_guests(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
-    api.bulk.list::<GuestList, _>(filter.limit, api.fleet()?.guests(filter)).await
+    api.list::<GuestList, _>(filter, |fleet, filter| fleet.guests(filter)).await
 }
 
 /// Start a migration
@@ -77,7 +77,7 @@ async fn migrate(State(api): Shared, Body(mut new): Body<NewMigration>) -> Reply
 #[utoipa::path(get, path = "/v1/migrations", params(Filter),
     responses((status = OK, body = MigrationList)))]
 async fn list_migrations(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
-    api.bulk.list::<MigrationList, _>(filter.limit, api.fleet()?.migrations(filter)).await
+    api.list::<MigrationList, _>(filter, |fleet, filter| fleet.migrations(filter)).await
 }
 
 /// Show a migration
@@ -118,7 +118,7 @@ async fn start_drain(
 #[utoipa::path(get, path = "/v1/drains", params(Filter),
     responses((status = OK, body = DrainList)))]
 async fn list_drains(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
-    api.bulk.list::<DrainList, _>(filter.limit, api.fleet()?.drains(filter)).await
+    api.list::<DrainList, _>(filter, |fleet, filter| fleet.drains(filter)).await
 }
 
 /// Show a drain
@@ -140,7 +140,7 @@ async fn cancel_drain(State(api): Shared, Name(id): Name, Body(once): Body<Once>
 /// List hosts
 #[utoipa::path(get, path = "/v1/hosts", params(Filter), responses((status = OK, body = HostList)))]
 async fn list_hosts(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
-    api.bulk.list::<HostList, _>(filter.limit, api.fleet()?.hosts(filter)).await
+    api.list::<HostList, _>(filter, |fleet, filter| fleet.hosts(filter)).await
 }
 
 /// Keep new guests off a host

@@ -84,7 +84,7 @@ pub struct Api {
     clock: deadline::Clock,
     door: admission::Door,
     lanes: Lanes,
-    bulk: Bulk,
+    bulk: Arc<Bulk>,
     files: files::Files,
     relay: Relay,
 }
@@ -115,7 +115,7 @@ impl Api {
             clock: deadline::Clock::new(),
             door,
             lanes,
-            bulk: Bulk::new(),
+            bulk: Arc::new(Bulk::new()),
             files: Default::default(),
             relay: Relay::new(),
         }

@@ -45,7 +45,7 @@ async fn start_rollout(
 #[utoipa::path(get, path = "/v1/rollouts", params(Filter),
     responses((status = OK, body = RolloutList)))]
 async fn list_rollouts(State(api): Shared, Narrowed(filter): Narrowed) -> Bulky {
-    api.bulk.list::<RolloutList, _>(filter.limit, api.fleet()?.rollouts(filter)).await
+    api.list::<RolloutList, _>(filter, |fleet, filter| fleet.rollouts(filter)).await
 }
 
 /// Show a rollout

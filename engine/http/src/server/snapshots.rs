@@ -68,7 +68,7 @@ async fn fetch_snapshot(State(api): Shared, Name(id): Name) -> Bulky {
         }
         Side::Host(_) => api.files.read(&snapshot).await?.boxed(),
     };
-    api.bulk.send("application/octet-stream", snapshot.file_bytes, BYTES_IN_TRANSIT, chunks)
+    api.bulk.send("application/octet-stream", Some(snapshot.file_bytes), BYTES_IN_TRANSIT, chunks)
 }
 
 /// Start a new guest from a snapshot
