@@ -1,6 +1,6 @@
 //! The fleet in a few figures, from memory alone.
 
-use stillpoint_api::{Census, HostState};
+use stillpoint_api::Census;
 
 use crate::Controller;
 use crate::hosts::heartbeat_interval;
@@ -8,20 +8,19 @@ use crate::hosts::heartbeat_interval;
 impl Controller {
     pub(crate) fn take_census(&self) -> Census {
         let view = self.store.view();
-        let tally = view.tally;
-        let hosts = view.hosts.values();
-        let cordoned =
-            hosts.filter(|host| host.is_cordoned() && host.state() != HostState::Retired);
-        let (presence, lately) = (self.presence.lock(), heartbeat_interval(&view) * 3);
-        let holds = (presence.values())
-            .filter(|host| host.heard.is_some_and(|at| at.elapsed() < lately))
-            .filter_map(|host| host.oldest_hold.as_ref());
+        let (tally, guests, lately) = (view.tally, view.names.len(), heartbeat_interval(&view) * 3);
+        let guests_lost = view.losses.guests().filter(|id| view.is_lost(&view.guests[id])).count();
+        drop(view);
+        let presence = self.presence.lock();
+        let holds = presence.values().filter_map(|host| {
+            host.oldest_hold.as_ref().filter(|_| host.heard.is_some_and(|at| at.elapsed() < lately))
+        });
         Census {
             hosts_up: tally.hosts - tally.silent,
             hosts_silent: tally.silent,
-            hosts_cordoned: cordoned.count(),
-            guests: view.names.len(),
-            guests_lost: view.losses.guests().filter(|id| view.is_lost(&view.guests[id])).count(),
+            hosts_cordoned: tally.cordoned,
+            guests,
+            guests_lost,
             in_flight: tally.undecided,
             oldest_hold: holds.max_by(|a, b| a.age_s.total_cmp(&b.age_s)).cloned(),
         }

@@ -10,30 +10,18 @@ use futures_util::future::join_all;
 use futures_util::stream::BoxStream;
 use stillpoint_handoff::Incarnation;
 use stillpoint_store::*;
-use tokio::sync::Semaphore;
-use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::batch::Batcher;
 use crate::connection::Route;
 use crate::guard::Guard;
 use crate::layout::Layout;
-use crate::proto::{Operation, Range, Txn, TxnReply};
+use crate::scan::Reader;
 use crate::session::Session;
 use crate::trust::Door;
 use crate::{roster, upkeep, watch};
 
-/// Reads that etcd gets at once. More only make it slow to answer anything.
-const MAX_READS: usize = 256;
-
-/// A read is tried this often, which outlasts an election.
-const READ_TRIES: usize = 6;
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
-
-/// For every page, etcd walks its index over all that is left of the range. Small pages would make a
-/// long range quadratic, so they grow until they hold about [`PAGE_BYTES`].
-const FIRST_PAGE_KEYS: u64 = 1024;
-const PAGE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug)]
 pub struct EtcdConfig {
@@ -107,29 +95,14 @@ impl LedgerSource for Etcd {
             _background: self.background.clone(),
         });
         let batcher = Batcher::start(guard.clone());
-        Ok(Arc::new(EtcdLedger { guard, batcher, reads: Semaphore::new(MAX_READS) }))
+        Ok(Arc::new(EtcdLedger { reader: Reader::new(guard.clone()), guard, batcher }))
     }
 }
 
 struct EtcdLedger {
     guard: Arc<Guard>,
     batcher: Batcher,
-    reads: Semaphore,
-}
-
-impl EtcdLedger {
-    async fn read(&self, reads: Vec<Operation>) -> Result<TxnReply> {
-        let _turn = self.reads.acquire().await;
-        let mut tries_left = READ_TRIES;
-        loop {
-            tries_left -= 1;
-            match self.guard.send(&self.guard.session.choose().await?, Txn::of(reads.clone())).await
-            {
-                Err(LedgerError::Unavailable(_)) if tries_left > 0 => sleep(RETRY_AFTER).await,
-                outcome => return outcome,
-            }
-        }
-    }
+    reader: Arc<Reader>,
 }
 
 #[async_trait]
@@ -139,33 +112,17 @@ impl Ledger for EtcdLedger {
     }
 
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
-        let layout = &self.guard.session.layout;
-        let mut rest = Range { limit: FIRST_PAGE_KEYS, ..layout.range(prefix) };
-        let mut entries = Vec::new();
-        // Every page is as of the first one's revision, so what is left only shrinks.
-        loop {
-            let mut reply = self.read(vec![Operation::range(rest.clone())]).await?;
-            let page = reply.responses.pop().unwrap_or_default().range;
-            if rest.revision == 0 {
-                rest.revision = reply.header.revision;
-            }
-            let next =
-                page.kvs.last().filter(|_| page.more).map(|last| [&last.key, &b"\0"[..]].concat());
-            if prost::Message::encoded_len(&page) < PAGE_BYTES {
-                rest.limit *= 2;
-            }
-            entries.extend(page.kvs.into_iter().filter_map(|stored| layout.entry(stored)));
-            match next {
-                Some(key) => rest.key = key,
-                None => return Ok((entries, rest.revision)),
-            }
-        }
+        self.reader.range(self.guard.session.layout.range(prefix)).await
+    }
+
+    async fn scan(&self, splits: Vec<String>) -> Result<(Parts, Revision)> {
+        self.reader.clone().scan(splits).await
     }
 
     async fn revision(&self) -> Result<Revision> {
         match self.batcher.revision().await {
             // The writes that it went with may have been the trouble.
-            Err(_) => Ok(self.read(Vec::new()).await?.header.revision),
+            Err(_) => Ok(self.reader.read(Vec::new()).await?.header.revision),
             revision => revision,
         }
     }

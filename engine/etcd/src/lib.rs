@@ -15,6 +15,7 @@ pub mod member;
 mod program;
 mod proto;
 mod roster;
+mod scan;
 mod session;
 mod shunning;
 mod trust;

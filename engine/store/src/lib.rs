@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use async_trait::async_trait;
 use bytes::Bytes;
 pub use embedded::Embedded;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{self, BoxStream};
 pub use member::{Member, keeps_majority};
 pub use memory::{Backup, Memory};
 use stillpoint_handoff::Incarnation;
@@ -36,6 +36,8 @@ pub struct Entry {
     /// When it was last written.
     pub revision: Revision,
 }
+
+pub type Parts = BoxStream<'static, Result<Vec<Entry>>>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Transaction {
@@ -114,6 +116,13 @@ pub trait Ledger: Send + Sync {
     /// Every entry under `prefix` in key order, as of the revision that is returned. A watch
     /// from an earlier revision reaches that one.
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)>;
+
+    /// Every entry, as [`range`](Self::range) gives them, in parts. `splits` are ascending keys
+    /// that divide them about evenly, so that several parts can be fetched at once.
+    async fn scan(&self, _splits: Vec<String>) -> Result<(Parts, Revision)> {
+        let (entries, revision) = self.range("").await?;
+        Ok((Box::pin(stream::iter([Ok(entries)])), revision))
+    }
 
     /// A revision that has every write which was acknowledged before this call.
     async fn revision(&self) -> Result<Revision> {

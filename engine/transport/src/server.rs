@@ -74,7 +74,8 @@ impl Server {
             };
             match listener.accept().await {
                 Ok((tcp, from)) => {
-                    let task = self.clone().attend(tcp, from, place);
+                    // Boxed, or its task would have room for it twice.
+                    let task = Box::pin(self.clone().attend(tcp, from, place));
                     tokio::spawn(closed.clone().run_until_cancelled_owned(task));
                 }
                 // Out of files or memory, most likely, and that can pass.
@@ -104,6 +105,7 @@ impl Server {
             }
             Ok((pass, Purpose::Calls, greeted, connection)) => {
                 let (reader, writer) = tokio::io::split(connection);
+                // A channel keeps room for 32 even while it is idle.
                 let (replies, outbox) = mpsc::channel(32);
                 tokio::select! {
                     ended = self.read_calls(pass, greeted, reader, replies) => ended,
@@ -150,7 +152,7 @@ impl Server {
         mut pass: Pass,
         greeted: Instant,
         mut reader: impl AsyncRead + Unpin,
-        replies: mpsc::Sender<Frame>,
+        replies: mpsc::Sender<Box<Frame>>,
     ) -> io::Result<Infallible> {
         let from = Arc::new(pass.identity.clone());
         let room = Arc::new(Semaphore::new(SERVED_BYTES));
@@ -175,7 +177,7 @@ impl Server {
                             } else {
                                 Frame::Late { id, now }
                             };
-                            let _ = replies.send(answer).await;
+                            let _ = replies.send(answer.into()).await;
                             drop(room);
                         });
                         continue;
@@ -186,7 +188,7 @@ impl Server {
                 _ => return Err(malformed("it sent a frame that only a server may send")),
             };
             // A caller that does not read is not read from either.
-            let _ = timeout(CALLER_GONE_AFTER, replies.send(answer)).await?;
+            let _ = timeout(CALLER_GONE_AFTER, replies.send(answer.into())).await?;
         }
     }
 
@@ -212,10 +214,10 @@ fn sendable(reply: Bytes) -> Bytes {
 
 async fn write_replies(
     mut writer: impl AsyncWrite + Unpin,
-    mut outbox: mpsc::Receiver<Frame>,
+    mut outbox: mpsc::Receiver<Box<Frame>>,
 ) -> io::Result<Infallible> {
     while let Some(first) = outbox.recv().await {
-        write_frames(&mut writer, first, || outbox.try_recv().ok()).await?;
+        write_frames(&mut writer, *first, || outbox.try_recv().ok().map(|next| *next)).await?;
     }
     Err(io::ErrorKind::BrokenPipe.into())
 }

@@ -1,14 +1,12 @@
 //! The list of guests, by name.
 
-use std::ops::Bound;
-
 use stillpoint_api::{Filter, GuestSummary, MachineKind, Page, Result};
 use stillpoint_handoff::GuestId;
 
 use crate::Controller;
 use crate::paging::{split_cursor, wanted_state};
 use crate::records::{GuestRecord, Life};
-use crate::view::{Stored, View};
+use crate::view::{Names, Stored, View};
 
 /// Run states are the guests' own business, and a list asks no host.
 const STATES: [&str; 2] = ["lost", "migrating"];
@@ -60,16 +58,11 @@ impl Controller {
         };
         let page = self.page(&filter, |view, after, pager| {
             let few = shortlist(view, &filter).map(|ids| {
-                let guests = ids
-                    .iter()
-                    .filter_map(|id| view.guests.get(id))
-                    .filter(|g| g.life != Life::Deleted);
-                guests.map(|guest| (guest.facts.name.clone(), guest.facts.id)).collect()
+                let guests = ids.iter().filter_map(|id| view.guests.get(id));
+                Names::from_iter(guests.filter(|it| it.life != Life::Deleted).map(|it| &it.facts))
             });
-            let start =
-                after.map(split_cursor).transpose()?.map_or(Bound::Unbounded, Bound::Excluded);
             pager.fill(
-                few.as_ref().unwrap_or(&view.names).range((start, Bound::Unbounded)),
+                few.as_ref().unwrap_or(&view.names).after(after.map(split_cursor).transpose()?),
                 |(name, id)| format!("{name}.{id}"),
                 |(_, id)| {
                     let is_selected = has_labels(&view.rules.of(*id).labels);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_store::{Change, Ledger, LedgerSource};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -88,26 +89,42 @@ async fn load(source: &dyn LedgerSource) -> Result<(Arc<dyn Ledger>, View), Stri
     let late = |_| "it did not answer in time".to_owned();
     let ledger =
         timeout(OPEN_BUDGET, source.open()).await.map_err(late)?.map_err(|e| e.to_string())?;
-    let (entries, revision) =
-        timeout(LOAD_BUDGET, ledger.range("")).await.map_err(late)?.map_err(|e| e.to_string())?;
-    if let Some(entry) = entries.iter().find(|entry| Key::parse(&entry.key) == Some(Key::Format)) {
-        let version =
-            serde_json::from_slice::<Format>(&entry.value).map_or(0, |format| format.version);
-        if !(1..=FORMAT).contains(&version) {
-            return Err(format!(
-                "its records have format {version}, and this version reads up to {FORMAT}"
-            ));
-        }
-    }
+    let view = timeout(LOAD_BUDGET, read(&*ledger)).await.map_err(late)??;
+    Ok((ledger, view))
+}
+
+/// Guests and attempts are most of a large ledger, and their ids are random.
+fn splits() -> Vec<String> {
+    let ids = |parts: u128| (0..parts).map(move |part| u128::MAX / parts * part);
+    let attempts = ids(8).map(|id| Key::Attempt(AttemptId(id)));
+    let guests = ids(64).chain([u128::MAX]).map(|id| Key::Guest(GuestId(id)));
+    attempts.chain(guests).map(|key| key.to_string()).collect()
+}
+
+async fn read(ledger: &dyn Ledger) -> Result<View, String> {
+    let (mut parts, revision) = ledger.scan(splits()).await.map_err(|e| e.to_string())?;
     let (mut view, now) = (View::new(ledger.incarnation()), Instant::now());
     view.revision = revision;
-    for entry in entries {
-        if let Some(key) = Key::parse(&entry.key)
-            && let Err(cause) = view.load(&key, &entry.value, entry.revision, now)
-        {
-            tracing::error!(%key, %cause, "ignoring a malformed record");
+    while let Some(entries) = parts.next().await {
+        for entry in entries.map_err(|e| e.to_string())? {
+            let Some(key) = Key::parse(&entry.key) else { continue };
+            if key == Key::Format {
+                check_format(&entry.value)?;
+            }
+            if let Err(cause) = view.load(&key, &entry.value, entry.revision, now) {
+                tracing::error!(%key, %cause, "ignoring a malformed record");
+            }
+            tokio::task::consume_budget().await;
         }
-        tokio::task::consume_budget().await;
     }
-    Ok((ledger, view))
+    Ok(view)
+}
+
+fn check_format(record: &[u8]) -> Result<(), String> {
+    match serde_json::from_slice::<Format>(record).map_or(0, |format| format.version) {
+        1..=FORMAT => Ok(()),
+        other => {
+            Err(format!("its records have format {other}, and this version reads up to {FORMAT}"))
+        }
+    }
 }

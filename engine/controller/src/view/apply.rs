@@ -230,8 +230,9 @@ impl View {
         write: &Write,
         events: &mut Vec<Event>,
     ) -> serde_json::Result<()> {
-        let record = write.decode()?;
+        let record: Option<GuestRecord> = write.decode()?;
         let old = self.guests.remove(&id);
+        self.index_name(old.as_deref(), record.as_ref());
         if let Some(old) = &old {
             self.count_guest(old, false, events);
         }
@@ -245,9 +246,18 @@ impl View {
         Ok(())
     }
 
+    /// A move changes nothing here, and these are the largest indexes.
+    fn index_name(&mut self, old: Option<&GuestRecord>, new: Option<&GuestRecord>) {
+        let [old, new] = [old, new].map(|it| it.map(|it| (&it.facts, it.life != Life::Deleted)));
+        for (guest, add) in [(old, false), (new, true)].into_iter().filter(|_| old != new) {
+            let Some((facts, is_listed)) = guest else { continue };
+            self.record.note_guest(facts, add);
+            self.names.set(facts, add && is_listed);
+        }
+    }
+
     fn count_guest(&mut self, guest: &Stored<GuestRecord>, add: bool, events: &mut Vec<Event>) {
         let (id, bytes) = (guest.facts.id, guest.facts.memory_bytes);
-        self.record.note_guest(&guest.facts, add);
         if let Some(dispute) = &guest.dispute {
             let (name, home) = (&guest.facts.name, &guest.host);
             let alarm = format!("it runs a second copy of {name} ({id}), whose host is {home}");
@@ -261,7 +271,6 @@ impl View {
             self.used_names.insert(&guest.facts.name);
             return self.count_finished(Key::Guest(id), guest, add, events);
         }
-        toggle(&mut self.names, (guest.facts.name.clone(), id), add);
         if guest.life == Life::Lost {
             self.losses.count_guest(id, add);
             for name in &guest.recovering_on {
@@ -429,8 +438,10 @@ impl View {
     ) -> T {
         let host = match self.hosts.get_mut(name) {
             Some(host) => host,
-            None => (self.hosts.entry(name.to_owned()))
-                .or_insert(HostEntry { name: name.to_owned(), ..HostEntry::default() }),
+            None => {
+                let new = HostEntry { name: name.to_owned(), ..HostEntry::default() };
+                self.hosts.get_or_insert(name.to_owned(), new)
+            }
         };
         let before = Filing::of(host);
         let result = change(host);
@@ -448,6 +459,7 @@ impl View {
         }
         let Some(state) = filing.state.filter(|state| *state != HostState::Retired) else { return };
         shift(&mut self.tally.hosts, 1, add);
+        shift(&mut self.tally.cordoned, filing.is_cordoned.into(), add);
         if state == HostState::Silent {
             shift(&mut self.tally.silent, 1, add);
         }
@@ -459,6 +471,7 @@ impl View {
 struct Filing {
     state: Option<HostState>,
     shelf: Option<Shelf>,
+    is_cordoned: bool,
 }
 
 impl Filing {
@@ -467,6 +480,7 @@ impl Filing {
         Self {
             state: (host.record.is_some() || host.mark.retired).then(|| host.state()),
             shelf: host.takes_guests().then_some(shelf),
+            is_cordoned: host.is_cordoned(),
         }
     }
 }

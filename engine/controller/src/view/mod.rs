@@ -3,9 +3,11 @@
 //! Only the ledger's watch changes it, so it is always a state that the ledger really had.
 
 mod apply;
+mod boxed;
 mod evacuations;
 mod host;
 mod losses;
+mod names;
 mod receipts;
 mod rules;
 mod seats;
@@ -16,12 +18,14 @@ use std::ops::Deref;
 
 pub use apply::Event;
 pub use host::HostEntry;
+pub use names::Names;
 pub use receipts::Receipt;
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
 use stillpoint_runstate::{DeliveryId, Request};
 use stillpoint_store::Revision;
 use tokio::time::Instant;
 
+use self::boxed::BoxedMap;
 use crate::key::{Key, hash, hash_with};
 use crate::records::*;
 
@@ -58,6 +62,7 @@ pub struct Tally {
     /// Hosts that have a record and are not retired.
     pub hosts: usize,
     pub silent: usize,
+    pub cordoned: usize,
     pub undecided: usize,
 }
 
@@ -68,11 +73,11 @@ pub struct View {
     pub format: Option<Format>,
     pub tokens: crate::tokens::TokenBook,
     pub members: BTreeMap<String, Stored<Member>>,
-    pub hosts: BTreeMap<String, HostEntry>,
-    pub guests: BTreeMap<GuestId, Stored<GuestRecord>>,
+    pub hosts: BoxedMap<String, HostEntry>,
+    pub guests: BoxedMap<GuestId, Stored<GuestRecord>>,
     pub rules: rules::RuleBook,
     pub uplinks: BTreeMap<String, RackRecord>,
-    pub attempts: BTreeMap<AttemptId, Stored<AttemptRecord>>,
+    pub attempts: BoxedMap<AttemptId, Stored<AttemptRecord>>,
     pub drains: BTreeMap<DrainId, Stored<DrainRecord>>,
     pub turns: BTreeMap<DrainId, Turns>,
     pub obstacles: BTreeMap<DrainId, crate::rollouts::record::Obstacles>,
@@ -84,8 +89,8 @@ pub struct View {
     /// Of every key but those of guests and attempts.
     revisions: BTreeMap<Key, Revision>,
 
-    /// The guests that are not deleted. Two share a name only if a ledger forgot one of them.
-    pub names: BTreeSet<(String, GuestId)>,
+    /// The guests that are not deleted.
+    pub names: Names,
     /// The attempts that are not settled, by guest.
     pub open: BTreeSet<(GuestId, AttemptId)>,
     /// Every drain by its version, those that run before those that have ended.
@@ -140,8 +145,7 @@ impl View {
     }
 
     pub fn guests_named(&self, name: &str) -> impl Iterator<Item = &Stored<GuestRecord>> {
-        let ids = (name.to_owned(), GuestId(0))..=(name.to_owned(), GuestId(u128::MAX));
-        self.names.range(ids).map(|(_, id)| &self.guests[id])
+        self.names.ids_of(name).map(|id| &self.guests[&id])
     }
 
     pub fn open_attempts(&self, guest: GuestId) -> impl Iterator<Item = &Stored<AttemptRecord>> {

@@ -17,7 +17,6 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::{Answer, Line, Outcome};
-use crate::dial::Connection;
 use crate::frame::{Frame, write_frames};
 use crate::hello::malformed;
 
@@ -27,6 +26,8 @@ const RELEASE_AFTER: Duration = Duration::from_millis(750);
 /// Counted from the release.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(30);
+/// A controller that has just called much of its fleet would otherwise run out of files.
+const CLOSE_SURPLUS_AFTER: Duration = Duration::from_secs(2);
 
 /// A long request gets this much more time to arrive in, which allows for 100 KB/s.
 const TIME_PER_BYTE: Duration = Duration::from_micros(10);
@@ -52,11 +53,11 @@ struct State {
 
 /// Sends the line's calls until `lease` is dropped, and returns when their replies are in.
 pub(super) async fn converse(
-    connection: Connection,
+    reader: impl AsyncRead + Unpin,
+    writer: impl AsyncWrite + Unpin,
     line: Arc<Line>,
     lease: oneshot::Sender<Infallible>,
 ) {
-    let (reader, writer) = tokio::io::split(connection);
     let state = State {
         lease: Some(lease),
         last_id: 0,
@@ -139,8 +140,9 @@ impl Conversation {
         loop {
             if !self.expects_word() {
                 let is_released = self.state.lock().lease.is_none();
-                let is_idle =
-                    is_released || timeout(CLOSE_IDLE_AFTER, self.sent.notified()).await.is_err();
+                let rest =
+                    if self.line.is_surplus { CLOSE_SURPLUS_AFTER } else { CLOSE_IDLE_AFTER };
+                let is_idle = is_released || timeout(rest, self.sent.notified()).await.is_err();
                 if is_idle {
                     return;
                 }

@@ -3,6 +3,8 @@
 mod conversation;
 
 use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
+use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,6 +25,9 @@ use crate::network::cannot_reach;
 
 /// Calls that may wait to be sent to one peer. Further ones fail unsent.
 const MAX_QUEUED: usize = 8192;
+
+/// Lines beyond this many close soon after their last call.
+const LASTING_LINES: usize = 2048;
 
 /// Keeps a deadline within what a clock can count.
 const LONGEST_BUDGET: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -52,6 +57,8 @@ struct Line {
     /// Weak, so that dropping a caller's future withdraws its call.
     queue: Mutex<VecDeque<Weak<Slot>>>,
     queued: Notify,
+    /// The pool was full when it was opened.
+    is_surplus: bool,
 }
 
 impl Line {
@@ -131,7 +138,8 @@ impl Pool {
         if let Some(line) = lines.get(to) {
             return line.push(slot);
         }
-        let line = lines.entry(to.clone()).or_default();
+        let line = Arc::new(Line { is_surplus: lines.len() >= LASTING_LINES, ..Line::default() });
+        lines.insert(to.clone(), line.clone());
         let task = self.clone().tend(to.clone(), line.clone());
         self.home.spawn(self.closed.clone().run_until_cancelled_owned(task));
         line.push(slot)
@@ -141,16 +149,26 @@ impl Pool {
     async fn tend(self: Arc<Self>, to: Peer, line: Arc<Line>) {
         while !self.remove_if_unwanted(&to, &line) {
             // Boxed, because a dial is large and brief, and this task is neither.
-            match Box::pin(self.dialer.dial(&to, Purpose::Calls, || line.is_wanted())).await {
-                Ok(connection) => {
-                    let (lease, released) = oneshot::channel();
-                    let task = converse(connection, line.clone(), lease);
-                    tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
-                    let _ = released.await;
-                }
+            match Box::pin(self.connect(&to, &line)).await {
+                Ok(released) => _ = released.await,
                 Err(error) => line.refuse(&error.to_string()),
             }
         }
+    }
+
+    /// The result ends when the connection takes no more of the line's calls.
+    async fn connect(
+        &self,
+        to: &Peer,
+        line: &Arc<Line>,
+    ) -> io::Result<oneshot::Receiver<Infallible>> {
+        let connection = self.dialer.dial(to, Purpose::Calls, || line.is_wanted()).await?;
+        let (lease, released) = oneshot::channel();
+        let (reader, writer) = tokio::io::split(connection);
+        // Boxed, or its task would have room for it twice.
+        let task = Box::pin(converse(reader, writer, line.clone(), lease));
+        tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
+        Ok(released)
     }
 
     /// Calls are queued under the same lock, so none lands on a line without a task.
