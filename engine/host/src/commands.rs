@@ -102,7 +102,7 @@ impl Deliver for Host {
         deadline: Instant,
     ) -> Result<Answer> {
         let may_have_acted = AtomicBool::default();
-        match self.submit_noting(guest, request, deadline, &may_have_acted).await {
+        let outcome = match self.submit_noting(guest, request, deadline, &may_have_acted).await {
             Err(left) if left.moved_to.is_some() && request.command == Command::Withdraw => {
                 self.uplink.call(|to| Box::pin(to.withdraw(guest, request.clone()))).await
             }
@@ -111,7 +111,11 @@ impl Deliver for Host {
                 Err(Problem::unreachable(format!("{left}, before it answered")))
             }
             outcome => outcome,
+        };
+        if outcome.is_ok() && request.command == Command::Withdraw {
+            self.note_withdrawn(guest, request.delivery);
         }
+        outcome
     }
 
     async fn store_withdrawal(&self, guest: GuestId, request: &Request) -> Result<()> {

@@ -4,10 +4,15 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::{fs, mem};
 
 use async_trait::async_trait;
-use tokio::task::{JoinHandle, spawn_blocking};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use stillpoint_os::try_on_thread;
+use tokio::sync::Semaphore;
 
 /// A flat set of files, each of which appears whole or not at all.
 #[async_trait]
@@ -33,6 +38,12 @@ pub trait Disk: Send + Sync {
     /// Returns once the removal is durable.
     async fn remove(&self, name: &str) -> io::Result<()>;
 
+    async fn write(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let mut file = self.create(name).await?;
+        file.append(bytes).await?;
+        file.commit().await
+    }
+
     /// Where an operator finds the file.
     fn path(&self, name: &str) -> String;
 }
@@ -52,73 +63,97 @@ pub(crate) const PARTIAL: &str = ".partial";
 /// One long flush would hold up a ledger on the same disk, and with it other guests' blackouts.
 const FLUSH_EVERY: usize = 4 << 20;
 
+/// A disk that hangs takes no more threads than this.
+const MAX_CALLS: usize = 64;
+
+/// Each call runs on a thread of its own, so a disk that hangs holds up only those who need it.
 pub struct FileDisk {
     folder: PathBuf,
+    calls: Calls,
+    drafts: AtomicU64,
 }
 
-impl FileDisk {
-    /// Makes the folder, and clears the files that an earlier daemon did not finish.
-    pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
-        let folder = std::path::absolute(folder)?;
-        make_private(&folder)?;
-        for entry in fs::read_dir(&folder)? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().ends_with(PARTIAL) {
-                fs::remove_file(entry.path())?;
-            }
-        }
-        Ok(Self { folder })
+#[derive(Clone)]
+struct Calls(Arc<Semaphore>);
+
+type Running<T> = BoxFuture<'static, io::Result<T>>;
+
+impl Calls {
+    async fn start<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<Running<T>> {
+        let permit = self.0.clone().acquire_owned().await.map_err(io::Error::other)?;
+        try_on_thread(move || (work(), permit).0).map(FutureExt::boxed).map_err(|(_, cause)| cause)
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.start(work).await?.await
     }
 }
 
-fn make_private(folder: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
+impl FileDisk {
+    /// Touches nothing, and every call waits until [`open`](Self::open).
+    pub fn new(folder: impl AsRef<Path>) -> io::Result<Self> {
+        let calls = Calls(Arc::new(Semaphore::new(0)));
+        Ok(Self { folder: std::path::absolute(folder)?, calls, drafts: AtomicU64::new(0) })
+    }
+
+    /// Clears the files that an earlier daemon did not finish, as far as it can. It blocks.
+    pub fn open(&self) {
+        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().ends_with(PARTIAL) {
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+        self.calls.0.add_permits(MAX_CALLS);
+    }
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {
     fs::File::open(folder)?.sync_all()
 }
 
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    spawn_blocking(work).await?
-}
-
 #[async_trait]
 impl Disk for FileDisk {
     async fn create(&self, name: &str) -> io::Result<Box<dyn NewFile>> {
-        let (folder, name) = (self.folder.clone(), name.to_owned());
-        blocking(move || {
-            make_private(&folder)?;
-            let partial = folder.join(format!("{name}{PARTIAL}"));
+        let (folder, name, calls) = (self.folder.clone(), name.to_owned(), self.calls.clone());
+        // An earlier draft of this name may still be on its way out.
+        let partial = folder.join(format!("{name}.{}{PARTIAL}", self.drafts.fetch_add(1, Relaxed)));
+        let create = move || {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
             let file = fs::File::options()
                 .write(true)
                 .create(true)
                 .truncate(true)
                 .mode(0o600)
                 .open(&partial)?;
-            let draft = Arc::new(Draft { file, partial, folder, name });
-            Ok(Box::new(Writer { draft, unflushed: 0, flush: None }) as Box<dyn NewFile>)
-        })
-        .await
+            let draft =
+                Draft { file: Some(file), partial, folder, name, calls, is_kept: false.into() };
+            Ok(Box::new(Writer { draft: draft.into(), unflushed: 0, flush: None })
+                as Box<dyn NewFile>)
+        };
+        self.calls.run(create).await
     }
 
     async fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let path = self.folder.join(name);
-        blocking(move || {
+        let read = move || {
             let file = fs::File::open(path)?;
             let left = file.metadata()?.len().saturating_sub(offset);
             let mut bytes = vec![0; left.min(length as u64) as usize];
             file.read_exact_at(&mut bytes, offset)?;
             Ok(bytes)
-        })
-        .await
+        };
+        self.calls.run(read).await
     }
 
     async fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let folder = self.folder.clone();
-        blocking(move || {
+        let list = move || {
             let describe = |entry: io::Result<fs::DirEntry>| {
                 let entry = entry?;
                 Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
@@ -128,28 +163,29 @@ impl Disk for FileDisk {
                 !entry.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
             };
             fs::read_dir(folder)?.map(describe).filter(stays).collect()
-        })
-        .await
+        };
+        self.calls.run(list).await
     }
 
     async fn size(&self, name: &str) -> io::Result<u64> {
-        Ok(tokio::fs::metadata(self.folder.join(name)).await?.len())
+        let path = self.folder.join(name);
+        self.calls.run(move || Ok(path.metadata()?.len())).await
     }
 
     async fn write_through(&self, name: &str) -> io::Result<()> {
         let (folder, path) = (self.folder.clone(), self.folder.join(name));
-        blocking(move || {
+        let write = move || {
             let file = fs::File::open(path)?;
             file.sync_all()?;
             sync_folder(&folder)?;
             Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
-        })
-        .await
+        };
+        self.calls.run(write).await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         let (folder, path) = (self.folder.clone(), self.folder.join(name));
-        blocking(move || fs::remove_file(path).and_then(|()| sync_folder(&folder))).await
+        self.calls.run(move || fs::remove_file(path).and_then(|()| sync_folder(&folder))).await
     }
 
     fn path(&self, name: &str) -> String {
@@ -158,24 +194,33 @@ impl Disk for FileDisk {
 }
 
 struct Draft {
-    file: fs::File,
+    /// Only dropping takes it.
+    file: Option<fs::File>,
     partial: PathBuf,
     folder: PathBuf,
     name: String,
+    calls: Calls,
+    is_kept: AtomicBool,
+}
+
+impl Draft {
+    fn file(&self) -> &fs::File {
+        self.file.as_ref().expect("it has not been dropped")
+    }
 }
 
 /// Writes one stretch of a draft while the one before is flushed.
 struct Writer {
     draft: Arc<Draft>,
     unflushed: usize,
-    flush: Option<JoinHandle<io::Result<()>>>,
+    flush: Option<Running<()>>,
 }
 
 impl Writer {
     /// Linux reports a lost write to one flush alone, so none may go unheard.
     async fn finish_flush(&mut self) -> io::Result<()> {
         match self.flush.take() {
-            Some(flush) => flush.await?,
+            Some(flush) => flush.await,
             None => Ok(()),
         }
     }
@@ -186,11 +231,11 @@ impl NewFile for Writer {
     async fn append(&mut self, bytes: Vec<u8>) -> io::Result<()> {
         let draft = self.draft.clone();
         self.unflushed += bytes.len();
-        blocking(move || (&draft.file).write_all(&bytes)).await?;
+        self.draft.calls.run(move || draft.file().write_all(&bytes)).await?;
         if self.unflushed >= FLUSH_EVERY {
             self.finish_flush().await?;
             let draft = self.draft.clone();
-            self.flush = Some(spawn_blocking(move || draft.file.sync_data()));
+            self.flush = Some(self.draft.calls.start(move || draft.file().sync_data()).await?);
             self.unflushed = 0;
         }
         Ok(())
@@ -198,20 +243,26 @@ impl NewFile for Writer {
 
     async fn commit(mut self: Box<Self>) -> io::Result<()> {
         self.finish_flush().await?;
-        let draft = self.draft;
-        blocking(move || {
-            draft.file.sync_all()?;
+        let (calls, draft) = (self.draft.calls.clone(), self.draft);
+        let commit = move || {
+            draft.file().sync_all()?;
             fs::rename(&draft.partial, draft.folder.join(&draft.name))?;
+            draft.is_kept.store(true, Relaxed);
             sync_folder(&draft.folder)
-        })
-        .await
+        };
+        calls.run(commit).await
     }
 }
 
 impl Drop for Draft {
+    /// Closing and removing may both hang. With no thread for that, the next daemon clears the file.
     fn drop(&mut self) {
-        // After a commit there is nothing under this name.
-        let _ = fs::remove_file(mem::take(&mut self.partial));
+        if !*self.is_kept.get_mut()
+            && let Ok(permit) = self.calls.0.clone().try_acquire_owned()
+        {
+            let (file, partial) = (self.file.take(), mem::take(&mut self.partial));
+            drop(try_on_thread(move || drop((fs::remove_file(partial), file, permit))));
+        }
     }
 }
 
@@ -222,7 +273,8 @@ mod tests {
     #[tokio::test]
     async fn a_file_appears_whole_or_not_at_all() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = FileDisk::open(folder.path()).unwrap();
+        let disk = FileDisk::new(folder.path()).unwrap();
+        disk.open();
         for (text, commit) in [("kept", true), ("dropped", false)] {
             let mut file = disk.create("file").await.unwrap();
             file.append(text.into()).await.unwrap();
@@ -230,6 +282,8 @@ mod tests {
                 file.commit().await.unwrap();
             }
         }
+        // The dropped one is removed in the background, under one of these.
+        drop(disk.calls.0.acquire_many(MAX_CALLS as u32).await);
         assert_eq!(disk.list().await.unwrap(), [("file".to_owned(), 4)]);
         assert_eq!(disk.read("file", 1, 100).await.unwrap(), b"ept");
     }

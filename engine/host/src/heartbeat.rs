@@ -1,13 +1,20 @@
 //! Tells a controller that this host lives, and sums up what is on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillpoint_api::OldestHold;
 use stillpoint_protocol::{Heartbeat, Inventory, Role, digest};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
 
 use crate::Host;
+use crate::record::DISK_PATIENCE;
+
+/// Longer than a controller takes to restart.
+const UNHEARD_AFTER: Duration = Duration::from_secs(5);
+const MAX_FORMER_CONTROLLERS: usize = 4;
 
 impl Host {
     pub(crate) async fn beat(self: Arc<Self>) {
@@ -18,6 +25,13 @@ impl Host {
             let beat = self.heartbeat(boot);
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.entropy.draw()).await;
             self.note_pulse(pulse.as_ref().ok());
+            match &pulse {
+                Ok(pulse) => {
+                    *self.unheard_since.lock() = None;
+                    self.remember_controllers(&pulse.controllers);
+                }
+                Err(_) => _ = self.unheard_since.lock().get_or_insert_with(Instant::now),
+            }
             // A refusal says what to do, so it is logged even after a time without an answer.
             let news = pulse.as_ref().err().map(|it| (!it.retryable).then(|| it.detail.clone()));
             if heard.replace(news.clone()) != Some(news) {
@@ -27,6 +41,25 @@ impl Host {
                 }
             }
             let _ = timeout(rest, self.beat_now.notified()).await;
+        }
+    }
+
+    fn remember_controllers(&self, live: &[String]) {
+        let notes = &mut self.registry.lock().notes;
+        let mut is_news = live.iter().any(|address| !notes.controllers.contains(address));
+        if is_news {
+            // One that is down just now may be the only one that is up at the next start.
+            notes.controllers.retain(|address| !live.contains(address));
+            notes.controllers.truncate(MAX_FORMER_CONTROLLERS);
+            notes.controllers.splice(..0, live.iter().cloned());
+        }
+        let names = notes.controllers.iter().chain(&self.config.controllers);
+        let resolved = names.map(|name| (name.clone(), self.network.resolved(name)));
+        let resolved: BTreeMap<_, _> = resolved.filter(|(_, found)| !found.is_empty()).collect();
+        is_news |= resolved != notes.resolved;
+        notes.resolved = resolved;
+        if is_news {
+            self.notes_changed.notify_one();
         }
     }
 
@@ -55,7 +88,8 @@ impl Host {
     pub(crate) fn take_inventory(&self, with_graves: bool) -> Inventory {
         let (registry, name) = (self.registry.lock(), &self.config.name);
         let stored = &registry.stored_notes.record;
-        let is_current = stored.cordon_stamp(name) == registry.notes.record.cordon_stamp(name);
+        let cordon = registry.notes.record.cordon_stamp(name);
+        let is_stored = stored.cordon_stamp(name) == cordon;
         Inventory {
             machine_boot: self.config.facts.machine.boot,
             boot: self.boot,
@@ -68,7 +102,9 @@ impl Host {
             snapshots: self.snapshots.summary(),
             unfinished_snapshots: self.snapshots.unfinished(),
             record: registry.notes.record.digests(name),
-            stored_cordon: stored.cordon_stamp(name).filter(|_| is_current),
+            stored_cordon: cordon.filter(|_| is_stored),
+            unstored_cordon: cordon.filter(|_| !is_stored && self.disk_lag() >= DISK_PATIENCE),
+            is_unheard: self.unheard_since.lock().is_some_and(|it| it.elapsed() >= UNHEARD_AFTER),
         }
     }
 }

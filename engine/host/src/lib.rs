@@ -10,14 +10,16 @@ mod copy;
 mod deletion;
 mod describe;
 mod disk;
+mod health;
 mod heartbeat;
 mod lifecycle;
 mod notes;
-mod platform;
 mod recent;
 mod record;
 mod registry;
+mod runtime_files;
 mod service;
+mod shutdown;
 mod snapshots;
 mod tokens;
 mod uplink;
@@ -36,8 +38,9 @@ use stillpoint_transfer::Link;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-pub use crate::platform::Platform;
+pub use crate::health::Platform;
 use crate::registry::Registry;
+use crate::runtime_files::RuntimeFiles;
 use crate::snapshots::SnapshotStore;
 pub use crate::uplink::Uplink;
 
@@ -61,6 +64,8 @@ pub struct Host {
     network: Arc<dyn Network>,
     hypervisor: Arc<dyn Hypervisor>,
     disk: Arc<dyn Disk>,
+    runtime_files: RuntimeFiles,
+    ailments: Mutex<health::Ailments>,
     entropy: Arc<Entropy>,
     uplink: Uplink,
     courier: Courier,
@@ -69,8 +74,12 @@ pub struct Host {
     /// Wakes everything that waits for the registry, a copy or a part in an attempt to change.
     changed: Notify,
     oldest_hold: Mutex<Option<stillpoint_api::OldestHold>>,
+    /// Since when heartbeats have failed.
+    unheard_since: Mutex<Option<Instant>>,
     beat_now: Notify,
     notes_changed: Notify,
+    /// Of the notes, while the disk has yet to take them.
+    writing_since: Mutex<Option<Instant>>,
 }
 
 impl Host {
@@ -83,8 +92,11 @@ impl Host {
         entropy: Arc<Entropy>,
     ) -> Result<Arc<Self>> {
         stillpoint_api::check_name("host", &config.name)?;
-        let mut notes = notes::load(&*disk).await?;
-        let snapshots = SnapshotStore::new(disk.clone());
+        let runtime_files = RuntimeFiles(config.platform.as_ref().map(|it| it.runtime_folder()));
+        let (mut notes, stored_notes) = notes::files::load(&*disk, &runtime_files).await?;
+        let snapshots = SnapshotStore::new(disk.clone(), runtime_files.clone());
+        let controllers = [&config.controllers[..], &notes.controllers].concat();
+        notes.resolved.iter().for_each(|(name, resolved)| network.suggest(name, resolved));
         let marks = hypervisor.marks().map_err(problem_of)?;
         let adopted = hypervisor.adopt().await.map_err(problem_of)?;
         notes.lacks_revocations |= notes.is_blank(&config.name) && !adopted.is_empty();
@@ -92,17 +104,21 @@ impl Host {
             this: this.clone(),
             boot: entropy.draw(),
             started: Instant::now(),
-            uplink: Uplink::new(network.clone(), config.controllers.clone()),
+            uplink: Uplink::new(network.clone(), controllers),
             courier: Courier::new(entropy.clone()),
-            registry: Mutex::new(Registry::new(notes)),
+            registry: Mutex::new(Registry::new(notes, stored_notes)),
             changed: Notify::new(),
             oldest_hold: Mutex::default(),
+            unheard_since: Mutex::default(),
             beat_now: Notify::new(),
             notes_changed: Notify::new(),
+            writing_since: Mutex::default(),
+            ailments: Mutex::default(),
             config,
             network,
             hypervisor,
             disk,
+            runtime_files,
             entropy,
             snapshots,
         });
@@ -111,6 +127,7 @@ impl Host {
         spawn(host.clone().keep_notes());
         spawn(host.clone().resume_withdrawals());
         spawn(host.clone().watch_rescues());
+        spawn(host.clone().follow_shutdowns());
         spawn(host.clone().beat());
         Ok(host)
     }

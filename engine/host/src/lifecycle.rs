@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
+use stillpoint_api::{GuestState, NewGuest, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_machine::{Machine, MachineError, Origin, Start, StoredMark};
@@ -67,7 +67,7 @@ impl Host {
     }
 
     pub(crate) fn reserve(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
-        self.check_fit()?;
+        self.check_fit(launch.guest.vcpus)?;
         let capacity = self.config.facts.memory_bytes;
         registry.check_room(&self.config.name, capacity, launch.guest.memory_bytes)?;
         registry.launching.push(launch.clone());
@@ -91,17 +91,18 @@ impl Host {
                 }
             }
         };
-        let started = started.await;
+        let started = match started.await {
+            Ok(copy) => Ok(copy),
+            Err(error @ (MachineError::Invalid(_) | MachineError::NoRoom(_))) => {
+                Err(problem_of(error))
+            }
+            Err(error) => Err(self.explain_failed_start(error).await),
+        };
         self.update(|registry| {
             registry
                 .launching
                 .retain(|other| (&other.guest, &other.role) != (&launch.guest, &launch.role));
-            let copy = started.map_err(|error| match error {
-                MachineError::Invalid(_) | MachineError::NoRoom(_) => problem_of(error),
-                _ => {
-                    Problem::new(Code::Failed, format!("the guest process did not start: {error}"))
-                }
-            })?;
+            let copy = started?;
             registry.add(copy.clone());
             spawn(self.shared().mourn(copy.clone()));
             Ok(enrol(registry, &copy))

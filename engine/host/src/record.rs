@@ -10,7 +10,8 @@ use tokio::time::timeout;
 use crate::Host;
 use crate::notes::Notes;
 
-const DISK_PATIENCE: Duration = Duration::from_millis(900);
+/// How long anybody waits for the disk to take the record.
+pub const DISK_PATIENCE: Duration = Duration::from_millis(900);
 
 /// What 0.2 kept in the record's place. It counts until the host has a signed entry of its own.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -82,7 +83,7 @@ impl Host {
         if durably {
             let stored = self.until(|it| (it.stored_notes.edition >= edition).then_some(()));
             let late = |_| Problem::unreachable(format!("{name} cannot write its notes"));
-            timeout(DISK_PATIENCE, stored).await.map_err(late)?;
+            timeout(DISK_PATIENCE.saturating_sub(self.disk_lag()), stored).await.map_err(late)?;
         }
         Ok(holdings)
     }

@@ -23,7 +23,7 @@ pub struct Registry {
     /// Guests that this daemon was asked to create. One that has died must not start afresh.
     pub created: Recent<GuestId, ()>,
     pub notes: Notes,
-    /// As this daemon last wrote them.
+    /// As the disk is known to have them.
     pub stored_notes: Notes,
     pub comparison: Comparison,
     /// A controller has given or confirmed the guests' names in the notes since this daemon started.
@@ -32,8 +32,8 @@ pub struct Registry {
 }
 
 impl Registry {
-    pub fn new(notes: Notes) -> Self {
-        Self { stored_notes: notes.clone(), notes, ..Self::default() }
+    pub fn new(notes: Notes, stored_notes: Notes) -> Self {
+        Self { notes, stored_notes, ..Self::default() }
     }
 
     pub fn add(&mut self, copy: Arc<GuestCopy>) {

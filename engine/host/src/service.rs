@@ -222,10 +222,12 @@ impl HostService for Host {
     }
 
     async fn prepare(&self, _: Context, plan: Plan, mandate: Mandate, boot: u64) -> Result<()> {
+        self.network.suggest(&mandate.peer.address, &mandate.resolved);
         self.make_room(plan, mandate, boot).await
     }
 
     async fn send(&self, _: Context, plan: Plan, mandate: Mandate) -> Result<()> {
+        self.network.suggest(&mandate.peer.address, &mandate.resolved);
         self.start_sending(plan, mandate)
     }
 

@@ -26,6 +26,7 @@ use self::draft::Slot;
 use self::take::Taking;
 use crate::Disk;
 use crate::recent::Recent;
+use crate::runtime_files::RuntimeFiles;
 
 const MAX_UNFINISHED: usize = 32;
 /// Captured chunks, of a MiB at most, that may wait for the disk. Up to here a slow disk does not
@@ -41,6 +42,7 @@ const BATCH_TIME: Duration = Duration::from_secs(1);
 
 pub struct SnapshotStore {
     disk: Arc<dyn Disk>,
+    runtime_files: RuntimeFiles,
     /// The ids of those that are being written.
     unfinished: Mutex<BTreeSet<String>>,
     finished: Notify,
@@ -56,6 +58,8 @@ pub struct SnapshotStore {
     /// Held while `rescues` is read afresh, so that an older reading never replaces a newer.
     looking: tokio::sync::Mutex<()>,
     rescues: Mutex<Option<Vec<RescueReport>>>,
+    /// The attempts that had a rescue when the folder was last read, by any daemon of this boot.
+    rescued_attempts: Mutex<Option<BTreeSet<AttemptId>>>,
     /// By guest, and the host that may start it.
     lent: Mutex<Recent<(GuestId, String), (Recovery, FileName)>>,
 }
@@ -100,9 +104,11 @@ fn missing(id: &str) -> Problem {
 }
 
 impl SnapshotStore {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, runtime_files: RuntimeFiles) -> Self {
         Self {
+            rescued_attempts: runtime_files.read(rescue::RESCUED_ATTEMPTS).into(),
             disk,
+            runtime_files,
             unfinished: Mutex::default(),
             finished: Notify::new(),
             summary: Default::default(),
@@ -146,6 +152,7 @@ impl SnapshotStore {
         let mut files: Vec<_> =
             files.iter().filter_map(|(name, _)| FileName::parse(name)).collect();
         files.sort();
+        self.note_rescued_attempts(&files);
         Ok(files)
     }
 

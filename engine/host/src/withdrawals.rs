@@ -1,4 +1,7 @@
 //! Keeps the withdrawals that this daemon owes for the next one, each in a file.
+//!
+//! The file is on the disk, since its guest may outlive this machine by moving. A second one is in
+//! memory, in case the disk fails.
 
 use std::io;
 use std::sync::Arc;
@@ -29,9 +32,14 @@ impl Host {
         guest: GuestId,
         request: &Request,
     ) -> io::Result<()> {
-        let mut file = self.disk.create(&file_of(guest, request.delivery)).await?;
-        file.append(serde_json::to_vec(request)?).await?;
-        file.commit().await
+        let file = file_of(guest, request.delivery);
+        let _ = self.runtime_files.write(&file, request);
+        self.disk.write(&file, serde_json::to_vec(request)?).await
+    }
+
+    /// One that the disk never took is not erased later.
+    pub(crate) fn note_withdrawn(&self, guest: GuestId, delivery: DeliveryId) {
+        self.runtime_files.remove(&file_of(guest, delivery));
     }
 
     pub(crate) async fn remove_withdrawal(
@@ -39,6 +47,7 @@ impl Host {
         guest: GuestId,
         delivery: DeliveryId,
     ) -> io::Result<()> {
+        self.note_withdrawn(guest, delivery);
         match self.disk.remove(&file_of(guest, delivery)).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
@@ -47,8 +56,16 @@ impl Host {
 
     /// Takes up what the last daemon still owed.
     pub(crate) async fn resume_withdrawals(self: Arc<Self>) {
-        while let Err(error) = self.read_withdrawals().await {
-            warn!(%error, "could not read the withdrawals of the last daemon");
+        for file in self.runtime_files.names() {
+            if let Some(guest) = guest_in(&file)
+                && let Some(request) = self.runtime_files.read(&file)
+            {
+                self.courier.take_up(&self, guest, request);
+            }
+        }
+        let Err(error) = self.read_withdrawals().await else { return };
+        warn!(%error, "cannot read the withdrawals on the disk, and keeps trying");
+        while self.read_withdrawals().await.is_err() {
             sleep(READ_AGAIN_AFTER).await;
         }
     }

@@ -1,6 +1,7 @@
 //! What the daemons, the client and the lab all ask of the operating system.
 
 mod cgroup;
+mod threads;
 
 use std::path::Path;
 use std::{fs, io};
@@ -9,6 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::cgroup::Cgroups;
+pub use crate::threads::{off_thread, threads_left, try_on_thread};
 
 /// Catches SIGINT and SIGTERM from this call on, and resolves at the first. SIGHUP is left as it
 /// is, for `nohup`.
@@ -30,6 +32,19 @@ pub fn allow_all_open_files() -> u64 {
     // If this is refused, the limit that is read next says so.
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// How many files this process has open, and may have.
+pub fn open_files() -> io::Result<(u64, u64)> {
+    let open = procfs::process::Process::myself().and_then(|own| own.fd_count());
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    Ok((open.map_err(io::Error::other)? as u64, limit))
+}
+
+/// Makes a write beyond the limit on a file's size fail, instead of ending the process.
+pub fn survive_large_files() {
+    // Tokio's handler stays for the life of the process.
+    drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw())));
 }
 
 /// A user as error messages put it.

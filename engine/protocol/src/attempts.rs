@@ -1,5 +1,6 @@
 //! What hosts and controllers say to each other about an attempt.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ pub struct Mandate {
     pub signed: Signed<Attempt>,
     /// The other host.
     pub peer: Peer,
+    /// What the controller has found that host's name to stand for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub resolved: Vec<SocketAddr>,
 }
 
 /// A host's word, for the other host.

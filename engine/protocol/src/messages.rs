@@ -146,6 +146,12 @@ pub struct Inventory {
     pub record: Digests,
     /// The stamp of its own entry, if that cordons it and is on its disk.
     pub stored_cordon: Option<u64>,
+    /// The same stamp, if the host obeys it and its disk is too sick to take it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unstored_cordon: Option<u64>,
+    /// Its heartbeats have long gone unanswered, so it cannot report that itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unheard: bool,
 }
 
 /// One guest process.

@@ -1,5 +1,6 @@
 //! Calls and streams between nodes.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +66,14 @@ pub trait Network: Send + Sync {
     fn packet_bytes(&self, _to: &Peer) -> u32 {
         1500
     }
+
+    /// What this node has found a `HOST:PORT` with a name to stand for.
+    fn resolved(&self, _address: &str) -> Vec<SocketAddr> {
+        Vec::new()
+    }
+
+    /// Takes what another node or an earlier daemon has resolved, in case no name server answers.
+    fn suggest(&self, _address: &str, _resolved: &[SocketAddr]) {}
 
     /// Bytes sent so far on streams, by the kernel's count.
     fn stream_bytes(&self) -> u64;

@@ -162,6 +162,10 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn settled(attempts: Vec<AttemptId>) -> Vec<AttemptId>;
     /// Carries a withdrawal after a guest that has left the caller.
     fn withdraw(guest: GuestId, request: Request) -> Answer;
+    /// Drains the caller, whose machine is shutting down, unless something does already.
+    fn drain_for_shutdown() -> ();
+    /// Ends the cordon of such a drain, if the caller has one.
+    fn end_shutdown() -> ();
 });
 
 service!(PeerService, PeerClient, PeerCall, serve_peer {

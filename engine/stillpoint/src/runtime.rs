@@ -20,9 +20,13 @@ pub fn on_all_cores<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     on_at_most(usize::MAX, task)
 }
 
+/// With no workers, it runs on this thread.
 pub fn on_at_most<T>(workers: usize, task: impl Future<Output = Result<T>>) -> Result<T> {
     prepare_for_workers();
-    run(&mut with_workers(workers)?, task)
+    match workers {
+        0 => on_one_thread(task),
+        _ => run(&mut with_workers(workers)?, task),
+    }
 }
 
 /// Also gives `task` a second runtime, whose work never waits in the same queue as the first one's.
@@ -39,9 +43,9 @@ pub fn on_two_runtimes<T, F: Future<Output = Result<T>>>(
 /// Ends the process if any thread panics while `task` runs. A host daemon that lacks a task or a worker
 /// could hang for ever, while one that ends is replaced, and its guests run on.
 pub async fn exiting_on_panic<T>(task: impl Future<Output = T>) -> T {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!("{panic}");
+        crate::daemon::log::flush();
         std::process::exit(101);
     }));
     let outcome = task.await;

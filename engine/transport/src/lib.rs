@@ -9,6 +9,7 @@ mod dial;
 
 mod frame;
 mod hello;
+mod names;
 mod network;
 pub mod pki;
 mod records;

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::caller::Pool;
 use crate::dial::Dialer;
 use crate::hello::Purpose;
+use crate::names::NAMES;
 use crate::pki::{Credentials, describe};
 use crate::server::Server;
 use crate::tally::Tally;
@@ -112,6 +113,17 @@ impl Network for TlsNetwork {
 
     fn packet_bytes(&self, to: &Peer) -> u32 {
         self.packet_bytes.lock().get(&to.address).copied().unwrap_or(USUAL_PACKET_BYTES)
+    }
+
+    fn resolved(&self, address: &str) -> Vec<SocketAddr> {
+        NAMES.known(address)
+    }
+
+    fn suggest(&self, address: &str, resolved: &[SocketAddr]) {
+        // A machine's own name often stands for a loopback address there.
+        let serves_here =
+            |it: &&SocketAddr| !it.ip().is_loopback() || self.address.ip().is_loopback();
+        NAMES.suggest(address, resolved.iter().filter(serves_here).copied().collect());
     }
 
     fn stream_bytes(&self) -> u64 {

@@ -5,7 +5,9 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::names::NAMES;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 16_384;
@@ -21,7 +23,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Connects to `HOST:PORT`. Each `turn` starts at another of the name's addresses, in case one of
 /// them is silent.
 pub async fn connect_tcp(from: IpAddr, address: &str, turn: usize) -> io::Result<TcpStream> {
-    let addresses: Vec<_> = lookup_host(address).await?.collect();
+    let addresses = NAMES.resolve(address).await?;
     let mut failure = io::Error::other("its name has no address");
     for to in addresses.iter().cycle().skip(turn).take(addresses.len()) {
         match connect_from(from, *to).await {

@@ -222,6 +222,8 @@ impl HostService for LightHost {
             rescues: None,
             record: state.record.digests(&self.name),
             stored_cordon: state.record.cordon_stamp(&self.name),
+            unstored_cordon: None,
+            is_unheard: false,
         })
     }
 

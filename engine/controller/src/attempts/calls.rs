@@ -72,4 +72,12 @@ impl ControllerService for Controller {
         }
         self.deliver(guest, &request, Instant::now() + context.budget.min(COMMAND_BUDGET)).await
     }
+
+    async fn drain_for_shutdown(&self, context: Context) -> Result<()> {
+        self.begin_own_drain(self.caller(&context)?).await
+    }
+
+    async fn end_shutdown(&self, context: Context) -> Result<()> {
+        self.end_own_drain(self.caller(&context)?).await
+    }
 }

@@ -97,7 +97,11 @@ impl Controller {
             (wanted && !time_left.is_zero()).then(|| Plan { time_left, ..plan.clone() })
         };
         let signed = self.config.key.sign(TICKETS, &plan.attempt);
-        let mandate = |peer: &Peer| Mandate { signed: signed.clone(), peer: peer.clone() };
+        let mandate = |peer: &Peer| Mandate {
+            signed: signed.clone(),
+            peer: peer.clone(),
+            resolved: self.network.resolved(&peer.address),
+        };
         let budget = crate::guests::time_to_fill(plan.attempt.guest.memory_bytes);
         let prepare = || async {
             let Some(now) = plan_now() else { return Ok(()) };

@@ -166,6 +166,15 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
         block(guest, reason.clone());
     }
 
+    if host.record.as_ref().is_some_and(|it| !host.audited && stuck::is_overdue(it.written)) {
+        block("", format!("the ledger has not been able to record what is on {name}"));
+        return true;
+    }
+    if let Some(cut_off) = host.problems().find(|problem| problem.code == "no_controller") {
+        block("", format!("{name} can send no guest away, since {}", cut_off.detail));
+        return true;
+    }
+
     let mut stuck = std::collections::BTreeSet::new();
     for record in view.attempts_of(host) {
         let side = if record.ticket().from == *name { Side::Source } else { Side::Destination };
@@ -179,7 +188,7 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
                 &record.attempt.guest.name,
                 format!("a stopped copy waits for word of its move: {}", retire_it(other)),
             );
-        } else if let Some(reason) = stuck::blocker(record, Instant::now())
+        } else if let Some(reason) = stuck::blocker(view, record, Instant::now())
             && stuck.insert(record.attempt.guest.id)
         {
             block(&record.attempt.guest.name, reason);

@@ -51,11 +51,13 @@ impl Controller {
             .host_client(&peer, CALL_BUDGET)
             .inventory(may_have_forgotten, barred.clone())
             .await;
-        let inventory = inventory.map_err(|_| AuditError::Unanswered)?;
+        let mut inventory = inventory.map_err(|_| AuditError::Unanswered)?;
         if machine::is_from_another(&self.store.view(), name, &inventory, unfiled.as_ref()) {
             return Err(AuditError::Unanswered);
         }
-        self.with_presence(name, |presence| presence.heard = Some(Instant::now()));
+        let heard = self.with_presence(name, |presence| presence.heard.replace(Instant::now()));
+        // The host may not have the answer to the very heartbeat that brought this audit on.
+        inventory.is_unheard &= heard.is_none_or(|heard| heard + CALL_BUDGET < asked);
 
         let evidence = Evidence {
             host: name,
@@ -93,6 +95,7 @@ impl Controller {
         }
 
         let members = self.members_for(name, evidence.asked).await;
+        let told = self.lasting_cordon(name, inventory).await;
         let permit = self.audits.acquire().await;
         let was_up = self.store.view().host_is(name, |host| host.is_up());
         let mut is_stale = false;
@@ -118,10 +121,11 @@ impl Controller {
             note_unknown_copies(edit, name, inventory);
             match &unfiled {
                 Some((facts, boot)) => self.file(edit, evidence, facts, *boot),
+                None if super::problems::note_unheard(edit, evidence) => {}
                 None if !view.host_is(name, |host| host.is_one_machine()) => {}
                 None => {
                     let Some(members) = &members else { return };
-                    safety::judge(edit, evidence, inventory.stored_cordon, members, self.wall_ms());
+                    safety::judge(edit, evidence, told, members, self.wall_ms());
                 }
             }
         });

@@ -17,6 +17,7 @@ pub(crate) mod repair;
 pub(crate) mod rescues;
 mod retire;
 pub(crate) mod safety;
+mod shutdown;
 mod tend;
 
 pub use presence::{Presence, heartbeat_interval};

@@ -4,7 +4,30 @@
 
 use stillpoint_api::HostProblem;
 
+use super::repair::Evidence;
+use crate::key::Key;
+use crate::store::Edit;
 use crate::view::HostEntry;
+
+/// Notes that a host answers calls but gets no heartbeat through. The first that does ends it,
+/// since its facts then differ. Returns whether this is news.
+pub fn note_unheard(edit: &mut Edit, evidence: &Evidence) -> bool {
+    let (view, name) = (edit.view, evidence.host);
+    let problem = HostProblem::new(
+        "no_controller",
+        "it reaches no controller; see its log, and `controller` in its settings",
+    );
+    let old = view.hosts.get(name).and_then(|host| host.record.as_ref());
+    let is_news = |problems: &[HostProblem]| !problems.contains(&problem);
+    let Some(old) = old.filter(|old| evidence.inventory.is_unheard && is_news(&old.facts.problems))
+    else {
+        return false;
+    };
+    let mut record = old.record.clone();
+    record.facts.problems.push(problem);
+    edit.put(Key::Host(name.into()), &record);
+    true
+}
 
 impl HostEntry {
     pub fn problems(&self) -> impl Iterator<Item = HostProblem> {

@@ -6,7 +6,9 @@ use stillpoint_store::Member;
 
 use super::repair::Evidence;
 use super::{majority, mark};
+use crate::Controller;
 use crate::key::Key;
+use crate::record::Subject;
 use crate::records::{Emptied, Stamp, Status};
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
@@ -20,6 +22,22 @@ pub fn is_in_question(view: &View, host: &HostEntry) -> bool {
         && host.mark.cordons.iter().all(|cordon| cordon.found_safe)
         && host.mark.ledger_members.is_empty();
     host.is_usable() && host.mark.is_cordoned() && host.is_vacant() && !is_settled
+}
+
+impl Controller {
+    /// The stamp of the cordon that the host obeys, if that will outlive its reboot: on its own disk,
+    /// or else on another host's.
+    pub(super) async fn lasting_cordon(&self, name: &str, inventory: &Inventory) -> Option<Stamp> {
+        let is_needed = |stamp: &Stamp| {
+            let view = self.store.view();
+            view.host_is(name, |host| host.mark.stamp == *stamp && is_in_question(&view, host))
+        };
+        let Some(stamp) = inventory.unstored_cordon.filter(is_needed) else {
+            return inventory.stored_cordon;
+        };
+        let holders = self.spread([Subject::Host(name.into())], true).await;
+        (!holders.is_empty()).then_some(stamp)
+    }
 }
 
 /// `told` is the stamp of the mark by which the host refuses guests. Only the current one will do:
@@ -49,7 +67,9 @@ pub fn judge(
         return;
     }
     let of_host = match members {
-        _ if !is_shut => Some(format!("{name} has not stored its cordon; see its log")),
+        _ if !is_shut => {
+            Some(format!("{name} has not stored its cordon, nor has another host for it"))
+        }
         Ok(members) => majority::obstacle(view, name, &own, members),
         Err(problem) => Some(format!("the ledger's members cannot be listed: {problem}")),
     };

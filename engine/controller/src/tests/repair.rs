@@ -18,6 +18,8 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         unfinished_snapshots: 0,
         record: Default::default(),
         stored_cordon: None,
+        unstored_cordon: None,
+        is_unheard: false,
         snapshots: None,
     }
 }

@@ -158,7 +158,7 @@ impl Host {
             _ = part.until(has_spoken) => {}
         }
         // The copy is whole, so it is given up and not ended.
-        if let Err(problem) = self.check_fit() {
+        if let Err(problem) = self.check_stays_up() {
             part.fail(problem.into());
         }
         Ok(())

@@ -17,6 +17,7 @@ use tracing::{info, warn};
 
 use super::{Part, Step};
 use crate::Host;
+use crate::health::Ailment;
 
 /// A guest may be stopped for as long as its process does not answer, so this is short.
 const ORDER_AGAIN_AFTER: Duration = Duration::from_millis(25);
@@ -35,6 +36,7 @@ impl Host {
             () = self.watch_process(part) => {}
             () = self.report_delays(part) => {}
         }
+        self.diagnose(Ailment::Save(part.id()), Ok(()));
         let trace = &part.trace;
         if let Some(inbound) = &part.inbound {
             inbound.announce(Err(trace.reason().unwrap_or("the attempt was aborted".into())));
@@ -173,7 +175,13 @@ impl Host {
             }
             Ok(_) => {}
             Err(problem) => {
-                warn!(guest, %problem, "could not save a stopped copy, and keeps it");
+                let cause = format!(
+                    "it could not save a stopped copy of {guest} from the migration {}, and \
+                     keeps it: {}",
+                    part.id(),
+                    problem.detail
+                );
+                self.diagnose(Ailment::Save(part.id()), Err(cause));
                 sleep(SAVE_AGAIN_AFTER).await;
             }
         }

@@ -64,11 +64,7 @@ impl SnapshotStore {
         let _alone = self.amending.lock().await;
         let (name, mut record) = (record_name(guest), self.record_of(guest).await?);
         change(&mut record)?;
-        let write = async {
-            let mut file = self.disk.create(&name).await?;
-            file.append(serde_json::to_vec(&record)?).await?;
-            file.commit().await
-        };
+        let write = async { self.disk.write(&name, serde_json::to_vec(&record)?).await };
         write.await.map_err(|error| {
             Problem::new(Code::Failed, format!("cannot write {}: {error}", self.disk.path(&name)))
         })

@@ -1,12 +1,16 @@
 //! Saves the last whole copy of a guest, so that its process can be ended.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, Snapshot, snapshot_id};
 use stillpoint_machine::snapshot::{Rescue, Verifier};
 use stillpoint_machine::{Machine, MachineError};
 use stillpoint_runstate::{AttemptId, Refusal, Tenure, Ticket};
+use tokio::time::timeout;
 use tracing::warn;
 
 use super::draft::{CaptureError, unless_stalled};
@@ -14,6 +18,9 @@ use super::{FileName, SnapshotStore};
 use crate::{Host, problem_of};
 
 const READ_BYTES: usize = 1 << 20;
+pub(super) const RESCUED_ATTEMPTS: &str = "rescued-attempts.json";
+/// Well within the time that anybody waits for this host's word on an attempt.
+const LIST_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Asks only what every build's guest process can answer, sealed or arrived.
 async fn read_state(machine: &dyn Machine, ticket: &Ticket) -> Result<Rescue, MachineError> {
@@ -28,6 +35,17 @@ async fn read_state(machine: &dyn Machine, ticket: &Ticket) -> Result<Rescue, Ma
 impl SnapshotStore {
     async fn rescues_of(&self, attempt: AttemptId) -> Result<impl Iterator<Item = FileName>> {
         Ok(self.files().await?.into_iter().filter(move |file| file.attempt == Some(attempt)))
+    }
+
+    /// It only grows, so a listing that ends late takes nothing away.
+    pub(super) fn note_rescued_attempts(&self, files: &[FileName]) {
+        let mut known = self.rescued_attempts.lock();
+        let before = known.as_ref().map(BTreeSet::len);
+        let known = known.get_or_insert_default();
+        known.extend(files.iter().filter_map(|file| file.attempt));
+        if before != Some(known.len()) {
+            let _ = self.runtime_files.write(RESCUED_ATTEMPTS, known);
+        }
     }
 
     /// Reads the whole file back from the disk itself.
@@ -91,9 +109,19 @@ impl Host {
         Ok(snapshot)
     }
 
-    /// The id of the snapshot that has this attempt's copy. None only if the folder was read.
+    /// The id of the snapshot that has the copy of an attempt without a mark. None only if the
+    /// folder has been read in this boot: a rescue that was made since then has its mark.
     pub async fn rescue_of(&self, attempt: AttemptId) -> Result<Option<String>> {
-        Ok(self.snapshots.rescues_of(attempt).await?.next().map(|file| file.id))
+        let store = &self.snapshots;
+        let had_none =
+            store.rescued_attempts.lock().as_ref().is_some_and(|it| !it.contains(&attempt));
+        let mut listing = pin!(store.rescues_of(attempt));
+        let mut files = match timeout(LIST_PATIENCE, &mut listing).await {
+            Ok(Err(_)) | Err(_) if had_none => return Ok(None),
+            Ok(listed) => listed?,
+            Err(_) => listing.await?,
+        };
+        Ok(files.next().map(|file| file.id))
     }
 
     /// For a copy that goes on by itself after all.

@@ -139,6 +139,7 @@ impl Host {
             taken = take => taken,
         };
         if let Err(problem) = &taken {
+            self.try_disk();
             // The hold ends before the refusal is given, unless the guest is slow to answer.
             let _ = machine.order(&Order::Release(epoch), COMMAND_BUDGET).await;
             if problem.code == Code::TooLate {

@@ -46,13 +46,26 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn run(self) -> Result<()> {
+        if self.node.check {
+            return crate::runtime::on_one_thread(async { self.check() });
+        }
         crate::runtime::on_two_runtimes(|decisions| self.serve(decisions))
+    }
+
+    fn check(&self) -> Result<()> {
+        let credentials = self.node.credentials(&Identity::Controller)?;
+        Signer::load(&self.node.identity).map_err(Problem::invalid)?;
+        self.authority()?;
+        // Nothing is opened or dialled before this thread waits.
+        self.ledger(credentials.cluster_id())?;
+        super::report_sound_settings()
     }
 
     /// The ledger and hosts' calls run on `decisions`, so that no flood of clients' calls can make a
     /// handoff overrun or a host seem silent.
     async fn serve(self, decisions: Handle) -> Result<()> {
         let node = self.node.open(&Identity::Controller).await?;
+        super::user::make_own_folder(&self.node.data_dir)?;
         let signer = Signer::load(&self.node.identity).map_err(Problem::invalid)?;
         let authority = self.authority()?;
         let metrics = Arc::<Metrics>::default();

@@ -3,11 +3,11 @@
 use anyhow::Result;
 use stillpoint_etcd::member;
 
+use super::log;
+
 pub fn run(args: member::Args) -> Result<()> {
-    tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
-        .with_ansi(false)
-        .log_internal_errors(false)
-        .init();
+    let _log = log::start(tracing::Level::INFO, log::Format::Text);
+    // Not once it votes: the first of three to boot would wait for the others.
+    super::report_readiness();
     crate::runtime::on_one_thread(async { member::run(args, stillpoint_os::interrupted()).await })
 }

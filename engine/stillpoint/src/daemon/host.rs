@@ -6,22 +6,27 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use clap::{ArgAction, Args};
 use stillpoint_api::{Limit, Problem, Rate, Size};
-use stillpoint_host::{FileDisk, Host, HostConfig};
+use stillpoint_host::{Host, HostConfig};
 use stillpoint_http::Api;
 use stillpoint_http::access::Checker;
 use stillpoint_protocol::{Entropy, HostFacts, Identity};
 use stillpoint_supervisor::ProcessHypervisor;
 use stillpoint_transfer::{Link, Timer};
 
-use super::NodeFlags;
 use super::local::{Local, survey_holds};
-use super::machine::{RealMachine, claim_folder, most_of_the_memory, own_addresses};
+use super::machine::{
+    OnShutdown, RealMachine, hold_up_shutdown, most_of_the_memory, open_folder, own_addresses,
+    spare_threads,
+};
 use super::user::require_own_guests;
 use super::vms::VmFlags;
+use super::{NodeFlags, log};
 use crate::flags::{address, distinct_labels, label};
 
 /// With the main thread and the log's, an idle daemon stays under 8 threads.
 const MAX_WORKERS: u64 = 5;
+/// For the log and the disk, which a daemon at its limit of threads needs more than workers.
+const OTHER_THREADS: u64 = 2;
 /// Idle workers wake each other to look for work, which is most of what a small host would do.
 const MEMORY_PER_WORKER: u64 = 2 << 30;
 
@@ -49,6 +54,12 @@ pub struct Daemon {
     #[arg(long, value_name = "KEY=VALUE", env = "STILLPOINT_LABEL")]
     #[arg(value_delimiter = ',', value_parser = label)]
     label: Vec<(String, String)>,
+    /// What a host with guests does when systemd shuts its machine down
+    #[arg(long, value_name = "ACTION", env = "STILLPOINT_ON_SHUTDOWN", default_value = "drain")]
+    on_shutdown: OnShutdown,
+    /// Start no daemon, and wait as --on-shutdown says. stillpoint-shutdown.service does this
+    #[arg(long, hide = true)]
+    hold_up_shutdown: bool,
     /// Where guests record when they executed, for a lab's checker
     #[arg(long, value_name = "DIR")]
     witness_dir: Option<PathBuf>,
@@ -63,12 +74,30 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn run(self) -> Result<()> {
+        if self.link.0 == Some(Rate(0)) {
+            Err(Problem::invalid("--link must be more than 0, or \"unlimited\""))?;
+        }
+        if self.hold_up_shutdown {
+            let _log = log::start(self.node.log_level, self.node.log_format);
+            let cluster = self.node.credentials(&Identity::Host(self.name.clone()))?.cluster_id();
+            hold_up_shutdown(&cluster, &self.name, self.on_shutdown);
+            return Ok(());
+        }
         let memory = match self.memory {
             Some(memory) => memory,
             None => most_of_the_memory(self.guest_cgroup.as_deref())
                 .context("cannot find how much memory there is; give --memory")?,
         };
+        if self.node.check {
+            self.node.credentials(&Identity::Host(self.name.clone()))?;
+            Checker::load(&self.node.identity).map_err(Problem::invalid)?;
+            distinct_labels(self.label)?;
+            self.vms.offer(&[&self.node.identity, &self.node.data_dir])?;
+            return super::report_sound_settings();
+        }
         let workers = (memory.0 / MEMORY_PER_WORKER).clamp(1, MAX_WORKERS);
+        let spare = spare_threads(None, workers + OTHER_THREADS).unwrap_or(u64::MAX);
+        let workers = workers.min(spare.saturating_sub(OTHER_THREADS));
         crate::runtime::on_at_most(
             workers as usize,
             crate::runtime::exiting_on_panic(self.serve(memory)),
@@ -77,29 +106,23 @@ impl Daemon {
 
     async fn serve(self, memory: Size) -> Result<()> {
         let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
-        if link_bytes_s == Some(0) {
-            Err(Problem::invalid("--link must be more than 0, or \"unlimited\""))?;
-        }
         let node = self.node.open(&Identity::Host(self.name.clone())).await?;
         let checker = Checker::load(&self.node.identity).map_err(Problem::invalid)?;
         let NodeFlags { identity, data_dir, .. } = &self.node;
-        require_own_guests(&node.credentials.cluster_id(), &self.name, identity, data_dir)?;
+        let (cluster, program) = (node.credentials.cluster_id(), std::env::current_exe()?);
+        require_own_guests(&cluster, &self.name, identity, data_dir)?;
         let (vm_settings, qemu) = self.vms.offer(&[identity, data_dir])?.unzip();
-        let hypervisor = ProcessHypervisor::new(
-            node.credentials.cluster_id(),
-            &self.name,
-            std::env::current_exe()?,
-            self.witness_dir,
-        )?
-        .with_cgroup(self.guest_cgroup)
-        .with_machine_settings(vm_settings);
-        let disk = FileDisk::open(&self.node.data_dir)
-            .with_context(|| format!("cannot use the folder {}", self.node.data_dir.display()))?;
-        let (cluster, entropy) = (node.credentials.cluster_id(), Arc::new(Entropy::from_os()));
-        let folder =
-            claim_folder(&self.node.data_dir, &disk, &cluster, &self.name, &entropy).await?;
-        let platform = RealMachine;
-        let mut machine = (platform.facts(&cluster, &self.name, folder))
+        let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
+            .with_cgroup(self.guest_cgroup.clone())
+            .with_machine_settings(vm_settings);
+        let folder = open_folder(data_dir.clone(), cluster.clone(), self.name.clone()).await?;
+        let platform = RealMachine {
+            program,
+            guest_cgroup: self.guest_cgroup,
+            runtime_folder: hypervisor.runtime_folder().into(),
+            on_shutdown: self.on_shutdown,
+        };
+        let mut machine = (platform.facts(&cluster, &self.name, folder.mark))
             .context("cannot tell which machine this is")?;
         if !self.in_shared_lab {
             machine.addresses = own_addresses(&node.address, self.node.listen.ip())
@@ -122,12 +145,15 @@ impl Daemon {
             steps: self.steps.hook(),
             platform: Some(Arc::new(platform)),
         };
-        let network = node.network.clone();
-        let host =
-            Host::start(config, network, Arc::new(hypervisor), Arc::new(disk), entropy).await?;
+        let (network, entropy) = (node.network.clone(), Arc::new(Entropy::from_os()));
+        let host = Host::start(config, network, Arc::new(hypervisor), folder.disk, entropy).await?;
         tokio::spawn(survey_holds(host.clone()));
         let api = Api::of_host(host.clone(), Arc::new(Local(host.clone())), checker);
         stillpoint_synthetic::drop_startup_pages();
-        node.serve(host, api, &tokio::runtime::Handle::current()).await
+        let runtime = tokio::runtime::Handle::current();
+        tokio::select! {
+            served = node.serve(host, api, &runtime) => served,
+            Err(refusal) = folder.late_claim => Err(refusal),
+        }
     }
 }

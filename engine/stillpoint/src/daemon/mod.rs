@@ -4,31 +4,27 @@ pub mod controller;
 pub mod etcd_member;
 pub mod host;
 mod local;
+pub mod log;
 pub mod machine;
 mod revocations;
 pub mod settings;
 mod user;
 mod vms;
 
-use std::fs::DirBuilder;
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use clap::{Args, ValueEnum};
+use clap::Args;
 use stillpoint_api::{GuestService, Problem};
 use stillpoint_http::Api;
 use stillpoint_protocol::{Endpoint, Identity};
 use stillpoint_transport::TlsNetwork;
 use stillpoint_transport::pki::{Credentials, describe, store_cluster_id};
 use tokio::net::TcpListener;
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::flags::address;
-
-const LOG_LINES_BUFFERED: usize = 4096;
 
 /// What both daemons are told.
 #[derive(Args)]
@@ -53,13 +49,10 @@ struct NodeFlags {
     log_level: tracing::Level,
     /// How to write each event to stderr
     #[arg(long, value_name = "FORMAT", env = "STILLPOINT_LOG_FORMAT", default_value = "text")]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
+    log_format: log::Format,
+    /// Check the settings and the identity folder, and exit without starting
+    #[arg(long)]
+    check: bool,
 }
 
 /// A node that has its identity and its ports, and serves nothing yet.
@@ -71,13 +64,12 @@ struct Node {
     address: String,
     /// Where clients reach it.
     url: String,
-    /// Flushes the log when it is dropped.
-    _log: WorkerGuard,
+    _log: log::Log,
 }
 
 impl NodeFlags {
-    async fn open(&self, identity: &Identity) -> Result<Node> {
-        let log = self.start_logging();
+    /// Also checks what can be checked without changing anything.
+    fn credentials(&self, identity: &Identity) -> Result<Credentials> {
         let credentials = Credentials::load(&self.identity).map_err(Problem::invalid)?;
         if credentials.identity() != identity {
             let (dir, found) = (self.identity.display(), describe(credentials.identity()));
@@ -88,11 +80,15 @@ impl NodeFlags {
             let listen = self.listen;
             Err(Problem::invalid(format!("nobody can dial {listen}, so --advertise is needed")))?;
         }
+        Ok(credentials)
+    }
+
+    async fn open(&self, identity: &Identity) -> Result<Node> {
+        let log = log::start(self.log_level, self.log_format);
+        let credentials = self.credentials(identity)?;
         // Ledgers and snapshots hold guests' secrets.
         rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
-        (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
-            .with_context(|| format!("cannot make the folder {}", self.data_dir.display()))?;
-        user::require_own_folder(&self.data_dir)?;
+        stillpoint_os::survive_large_files();
         if let Err(error) = store_cluster_id(&self.identity, &credentials.cluster_id()) {
             let id = credentials.cluster_id();
             tracing::warn!(%error, id, "could not store the cluster's id; write it to that file");
@@ -110,26 +106,6 @@ impl NodeFlags {
             _ => format!("https://{api}"),
         };
         Ok(Node { credentials, network, api_listener, address, url, _log: log })
-    }
-
-    /// A thread of its own writes the log, and drops lines rather than let a stalled disk or a full
-    /// pipe hold up a pause or a handoff.
-    fn start_logging(&self) -> WorkerGuard {
-        let (writer, guard) = NonBlockingBuilder::default()
-            .lossy(true)
-            .buffered_lines_limit(LOG_LINES_BUFFERED)
-            .finish(std::io::stderr());
-        let logger = tracing_subscriber::fmt()
-            .with_writer(writer)
-            .with_ansi(false)
-            .with_max_level(self.log_level)
-            // A full disk must not turn a log line into a panic.
-            .log_internal_errors(false);
-        match self.log_format {
-            LogFormat::Text => logger.init(),
-            LogFormat::Json => logger.json().flatten_event(true).init(),
-        }
-        guard
     }
 }
 
@@ -156,8 +132,21 @@ impl Node {
             describe(self.credentials.identity()),
         );
         tokio::spawn(api.serve(self.api_listener, self.credentials.api_server_config()));
+        report_readiness();
         interruption.await;
         tracing::info!("stopping; guests go on running");
         Ok(())
     }
+}
+
+/// Tells systemd, if that started the daemon and waits for this.
+fn report_readiness() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "could not tell systemd that the daemon has started");
+    }
+}
+
+fn report_sound_settings() -> Result<()> {
+    crate::terminal::note("the settings are sound");
+    Ok(())
 }

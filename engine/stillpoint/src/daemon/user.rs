@@ -1,7 +1,8 @@
 //! A daemon must run as the user that it ran as before, or it could not reach its guests, and would
 //! take them for lost.
 
-use std::os::unix::fs::MetadataExt;
+use std::fs::DirBuilder;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -27,7 +28,10 @@ fn refusal(what: String, user: u32) -> Problem {
     Problem::invalid(format!("{what} {theirs}, and this is {ours}; run the daemon as that user"))
 }
 
-pub fn require_own_folder(data_dir: &Path) -> Result<()> {
+/// Fails with a [`Problem`] if it is another user's.
+pub fn make_own_folder(data_dir: &Path) -> Result<()> {
+    (DirBuilder::new().recursive(true).mode(0o700).create(data_dir))
+        .with_context(|| format!("cannot make the folder {}", data_dir.display()))?;
     match owner_of(data_dir)? {
         owner if owner == this_user() => Ok(()),
         owner => Err(refusal(format!("{} belongs to", data_dir.display()), owner).into()),
@@ -42,23 +46,29 @@ pub fn require_own_guests(
     identity: &Path,
     data_dir: &Path,
 ) -> Result<()> {
-    let last = read_if_present(&data_dir.join(FILE))
-        .map(|text| text.and_then(|text| text.trim().parse::<u32>().ok()));
     let others = guests_of_other_users(cluster, host).context("cannot look for guest processes")?;
     for guest in others {
         let (name, pid, user) = (guest.badge.shape.name, guest.pid, guest.user);
-        // Only here does it matter, and a host with a failing disk must still come up.
-        let last = last.as_ref().map_err(|cause| anyhow::anyhow!("{cause}"))?;
-        if user == ROOT || user == owner_of(identity)? || *last == Some(user) {
+        // Only here must the disk answer, for a host with a sick one must still come up.
+        make_own_folder(data_dir)?;
+        let last = last_user(data_dir)?;
+        if user == ROOT || user == owner_of(identity)? || last == Some(user) {
             Err(refusal(format!("guest {name:?} (pid {pid}) runs as"), user))?;
         }
         let user = describe_user(user);
         tracing::warn!(pid, user, "ignoring another user's process that claims to be a guest here");
     }
-    if !last.is_ok_and(|last| last == Some(this_user()))
+    Ok(())
+}
+
+fn last_user(data_dir: &Path) -> std::io::Result<Option<u32>> {
+    Ok(read_if_present(&data_dir.join(FILE))?.and_then(|text| text.trim().parse().ok()))
+}
+
+pub fn note_user(data_dir: &Path) {
+    if !last_user(data_dir).is_ok_and(|last| last == Some(this_user()))
         && let Err(error) = write_private(data_dir, FILE, format!("{}\n", this_user()))
     {
         tracing::warn!(%error, "could not note which user the daemon runs as");
     }
-    Ok(())
 }

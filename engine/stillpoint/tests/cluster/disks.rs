@@ -78,10 +78,11 @@ async fn a_snapshot_on_a_stalled_disk_lets_its_guest_run_and_keeps_its_host_from
 async fn hosts_with_full_or_stalled_disks_still_pause_and_move_guests() {
     for how in ["full", "stalled"] {
         let lab = lab_with_a_guest().await;
-        let _spoilt = [A, B].map(|host| spoil(&lab, host, how));
-        for host in [B, A] {
+        let mut spoilt = Vec::new();
+        for (from, to) in [(A, B), (B, C)] {
+            spoilt.push(spoil(&lab, from, how));
             assert_pauses(&lab).await;
-            lab.move_to("g", host).await;
+            lab.move_to("g", to).await;
         }
         lab.assert_tidy().await;
     }
@@ -114,13 +115,15 @@ async fn a_daemon_that_cannot_write_its_log_serves_all_the_same() {
 #[tokio::test]
 async fn hosts_whose_logs_are_on_stalled_disks_still_pause_and_move_guests() {
     let lab = lab_with_a_guest().await;
+    // Not their own disks, since a host whose own has stalled takes no guests.
+    let disk = lab.node(A).unwrap().data_dir.with_file_name("logs");
+    std::fs::create_dir(&disk).unwrap();
     for host in [A, B] {
         std::fs::remove_file(lab.log_of(host)).unwrap();
-        let on_its_disk = lab.node(host).unwrap().data_dir.join("log");
-        std::os::unix::fs::symlink(on_its_disk, lab.log_of(host)).unwrap();
+        std::os::unix::fs::symlink(disk.join(host), lab.log_of(host)).unwrap();
         lab.bounce(FaultKind::Kill, host).await;
     }
-    let _stalled = [A, B].map(|host| spoil(&lab, host, "stalled"));
+    File::create(disk.with_extension("stalled")).unwrap();
     for host in [B, A].repeat(8) {
         lab.move_to("g", host).await;
         assert_pauses(&lab).await;

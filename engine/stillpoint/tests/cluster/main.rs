@@ -34,6 +34,7 @@ mod rollout_faults;
 mod rollouts;
 mod scenarios;
 mod settings;
+mod sick_hosts;
 mod silence;
 mod snapshots;
 mod swarm;

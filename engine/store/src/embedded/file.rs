@@ -5,8 +5,8 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use redb::backends::FileBackend;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::backends::{FileBackend, InMemoryBackend};
+use redb::{Builder, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
 use crate::store::{Batch, Contents, Stored};
 use crate::{FORMAT, LedgerError, Result, Revision, check_format};
@@ -19,7 +19,7 @@ const CACHE_BYTES: usize = 16 << 20;
 
 pub(super) struct LedgerFile {
     path: PathBuf,
-    /// None after a failed write, since redb takes no other until it is opened again.
+    /// None while the disk takes no writes, since after a failed one redb must be opened again.
     database: Option<Database>,
     /// Keeps other controllers out, also while `database` is closed.
     _lock: File,
@@ -32,13 +32,19 @@ impl LedgerFile {
             if !path.try_exists()? {
                 create(&path)?;
             }
-            let database = open_database(&path)?;
-            Ok((counter(&database, "format")?, database))
+            let (database, is_copy) = match open_database(&path) {
+                // Commands need only reads. Each write tries the file again.
+                Err(redb::Error::Io(cause)) if cause.raw_os_error().is_some() => {
+                    (copy_in_memory(&path)?, true)
+                }
+                opened => (opened?, false),
+            };
+            Ok((counter(&database, "format")?, database, is_copy))
         };
-        let (format, database) = open().map_err(|cause| explain(&path, cause))?;
+        let (format, database, is_copy) = open().map_err(|cause| explain(&path, cause))?;
         check_format(path.display(), format)?;
         let contents = load(&database).map_err(|cause| explain(&path, cause))?;
-        Ok((Self { path, database: Some(database), _lock: lock }, contents))
+        Ok((Self { path, database: (!is_copy).then_some(database), _lock: lock }, contents))
     }
 
     /// Returns once the batch is on disk. After a failure it may be there or not, but never in part.
@@ -80,7 +86,8 @@ fn folder_of(path: &Path) -> &Path {
 
 fn lock_beside(path: &Path) -> Result<File, redb::Error> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder_of(path))?;
-    let lock = private_file(&path.with_added_extension("lock"))?;
+    let path = path.with_added_extension("lock");
+    let lock = private_file(&path).or_else(|cause| File::open(&path).map_err(|_| cause))?;
     match lock.try_lock() {
         Ok(()) => Ok(lock),
         Err(TryLockError::WouldBlock) => Err(redb::Error::DatabaseAlreadyOpen),
@@ -102,11 +109,22 @@ fn create(path: &Path) -> Result<(), redb::Error> {
     Ok(File::open(folder_of(path))?.sync_all()?)
 }
 
+fn builder() -> Builder {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    builder
+}
+
 fn open_database(path: &Path) -> Result<Database, redb::Error> {
-    Ok(Database::builder()
-        .set_cache_size(CACHE_BYTES)
-        .set_check_integrity_on_open(true)
-        .open(path)?)
+    Ok(builder().open(path)?)
+}
+
+/// Opening a file that was not closed repairs it, so even reading takes writes.
+fn copy_in_memory(path: &Path) -> Result<Database, redb::Error> {
+    let (bytes, copy) = (fs::read(path)?, InMemoryBackend::new());
+    copy.set_len(bytes.len() as u64)?;
+    copy.write(0, &bytes)?;
+    Ok(builder().create_with_backend(copy)?)
 }
 
 fn counter(database: &Database, name: &str) -> Result<u64, redb::Error> {

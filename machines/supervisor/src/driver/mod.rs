@@ -176,7 +176,7 @@ impl Hypervisor for ProcessHypervisor {
             }
             io::Result::Ok(machines)
         };
-        let found = tokio::task::spawn_blocking(find).await.map_err(io::Error::from).flatten();
-        found.map_err(|cause| failed("look for guest processes", cause))
+        // Nothing else runs yet, and there may be no thread to spare.
+        find().map_err(|cause| failed("look for guest processes", cause))
     }
 }

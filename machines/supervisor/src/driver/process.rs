@@ -53,12 +53,12 @@ impl Process {
     /// Waits for the rest of the group that this process led, as far as it can be found.
     pub async fn group_gone(&self) {
         let leader = self.pid;
-        let members = tokio::task::spawn_blocking(move || {
+        let members = stillpoint_os::off_thread(move || {
             let names = std::fs::read_dir("/proc").into_iter().flatten().flatten();
             let pids = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
             pids.filter(|pid| group_of(*pid) == Some(leader)).collect::<Vec<_>>()
         });
-        for pid in members.await.unwrap_or_default() {
+        for pid in members.await {
             if let Ok(Some(member)) = Self::find(pid) {
                 member.gone().await;
             }

@@ -1,18 +1,30 @@
-//! A data folder belongs to one host of one cluster.
+//! A data folder belongs to one user, and to one host of one cluster.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Problem;
-use stillpoint_host::Disk;
-use stillpoint_os::read_if_present;
+use stillpoint_host::FileDisk;
+use stillpoint_os::{off_thread, read_if_present};
 use stillpoint_protocol::Entropy;
+use stillpoint_supervisor::own_guests;
+use stillpoint_transport::pki::write_private;
+use tokio::time::timeout;
 
 use super::identity::digest;
+use crate::daemon::user::{make_own_folder, note_user};
 
 const FILE: &str = "owner.json";
+
+/// How long a daemon waits for its disk before it starts without, if guests wait for it.
+const PATIENCE_WITH_GUESTS: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 struct Owner {
@@ -21,15 +33,44 @@ struct Owner {
     id: u64,
 }
 
-/// Refuses a folder that another host has used, and marks a new one. Returns what tells this folder
-/// from any other, even from a copy of its files.
-pub async fn claim_folder(
-    folder: &Path,
-    disk: &dyn Disk,
-    cluster: &str,
-    host: &str,
-    entropy: &Entropy,
-) -> Result<u64> {
+pub struct Folder {
+    pub disk: Arc<FileDisk>,
+    /// Tells this folder from any other, even from a copy of its files. 0 if the disk is sick.
+    pub mark: u64,
+    /// Fails if a disk that was too slow for the start turns out to have another's folder.
+    pub late_claim: Pin<Box<dyn Future<Output = Result<u64>>>>,
+}
+
+/// Refuses another's folder. A host with a sick disk must still come up, to be drained.
+pub async fn open_folder(path: PathBuf, cluster: String, host: String) -> Result<Folder> {
+    let has_guests = own_guests(&cluster, Some(&host)).is_ok_and(|guests| !guests.is_empty());
+    let disk = Arc::new(FileDisk::new(&path)?);
+    let closed = disk.clone();
+    let mut claimed = Box::pin(off_thread(move || {
+        let mark = claim(&path, &cluster, &host).or_else(|error| {
+            if error.is::<Problem>() {
+                return Err(error);
+            }
+            tracing::warn!(error = format!("{error:#}"), "could not mark the data folder");
+            Ok(0)
+        })?;
+        closed.open();
+        Ok(mark)
+    }));
+    Ok(
+        match timeout(if has_guests { PATIENCE_WITH_GUESTS } else { PATIENCE }, &mut claimed).await
+        {
+            Ok(mark) => Folder { disk, mark: mark?, late_claim: std::future::pending().boxed() },
+            Err(_) => {
+                tracing::warn!("starting without the data folder, which does not answer");
+                Folder { disk, mark: 0, late_claim: claimed }
+            }
+        },
+    )
+}
+
+fn claim(folder: &Path, cluster: &str, host: &str) -> Result<u64> {
+    make_own_folder(folder)?;
     let path = folder.join(FILE);
     // A damaged mark is like a lost folder: the controllers still know whose guests run here.
     let found = read_if_present(&path)?.and_then(|text| serde_json::from_str::<Owner>(&text).ok());
@@ -44,19 +85,12 @@ pub async fn claim_folder(
             )))?
         }
         None => {
-            let owner = Owner { cluster: cluster.into(), host: host.into(), id: entropy.draw() };
-            let written = async {
-                let mut file = disk.create(FILE).await?;
-                file.append(serde_json::to_vec(&owner)?).await?;
-                file.commit().await
-            };
-            // A host with a full disk must still come up, to be drained.
-            if let Err(error) = written.await {
-                tracing::warn!(%error, "could not mark the data folder as this host's");
-                return Ok(0);
-            }
+            let id = Entropy::from_os().draw();
+            let owner = Owner { cluster: cluster.into(), host: host.into(), id };
+            write_private(folder, FILE, serde_json::to_vec(&owner)?)?;
             owner
         }
     };
+    note_user(folder);
     Ok(digest(&format!("{} {}", owner.id, path.metadata()?.ino())))
 }

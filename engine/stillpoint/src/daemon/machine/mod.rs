@@ -3,22 +3,72 @@
 mod addresses;
 mod folder;
 mod identity;
+mod reserves;
 mod shutdown;
 
-use std::path::Path;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
 
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
 use stillpoint_api::{HostProblem, Size};
 use stillpoint_host::Platform;
 use stillpoint_os::Cgroups;
 
 pub use self::addresses::own_addresses;
-pub use self::folder::claim_folder;
+pub use self::folder::open_folder;
+pub use self::reserves::spare_threads;
+pub use self::shutdown::{OnShutdown, hold_up_shutdown};
 
-pub struct RealMachine;
+const TRIAL_BUDGET: Duration = Duration::from_secs(5);
 
+pub struct RealMachine {
+    /// What guests are started as.
+    pub program: PathBuf,
+    pub guest_cgroup: Option<PathBuf>,
+    pub runtime_folder: PathBuf,
+    pub on_shutdown: OnShutdown,
+}
+
+impl RealMachine {
+    async fn run_program(&self) -> Result<()> {
+        if let Some(members) = self.guest_cgroup.as_ref().map(|it| it.join("cgroup.procs")) {
+            File::options().write(true).open(&members).context(members.display().to_string())?;
+        }
+        let mut trial = tokio::process::Command::new(&self.program);
+        trial.arg("--version").env_clear().stdout(Stdio::null()).kill_on_drop(true);
+        let name = self.program.display().to_string();
+        let ended =
+            tokio::time::timeout(TRIAL_BUDGET, trial.status()).await.context(name.clone())?;
+        let status = ended.context(name.clone())?;
+        ensure!(status.success(), "{name}: {status}");
+        Ok(())
+    }
+}
+
+#[async_trait]
 impl Platform for RealMachine {
     fn problems(&self) -> Vec<HostProblem> {
-        [shutdown::problem()].into_iter().flatten().collect()
+        let lacks = reserves::problems(self.guest_cgroup.as_deref());
+        shutdown::problem().into_iter().chain(lacks).collect()
+    }
+
+    fn shortage(&self, vcpus: u16) -> Option<String> {
+        reserves::lack_of_threads(self.guest_cgroup.as_deref(), vcpus)
+    }
+
+    async fn try_to_start(&self) -> Result<(), String> {
+        self.run_program().await.map_err(|cause| format!("it cannot start a process: {cause:#}"))
+    }
+
+    fn wants_drain(&self) -> bool {
+        self.on_shutdown == OnShutdown::Drain && shutdown::has_begun()
+    }
+
+    fn runtime_folder(&self) -> PathBuf {
+        self.runtime_folder.clone()
     }
 }
 

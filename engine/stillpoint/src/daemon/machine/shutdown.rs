@@ -1,10 +1,14 @@
-//! Whether systemd is about to stop the machine.
+//! Whether systemd is about to stop the machine, and how guests hold that up.
 
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::thread::sleep;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use clap::ValueEnum;
 use stillpoint_api::HostProblem;
 use stillpoint_os::read_if_present;
+use stillpoint_supervisor::own_guests;
+use tracing::{info, warn};
 
 /// systemd-logind keeps it from `shutdown +5` until `shutdown -c`. It is in memory.
 const SCHEDULE: &str = "/run/systemd/shutdown/scheduled";
@@ -12,8 +16,58 @@ const SCHEDULE: &str = "/run/systemd/shutdown/scheduled";
 /// The year 9999, the last that can be printed.
 const LATEST: Duration = Duration::from_secs(253_402_300_799);
 
+/// `stillpoint-shutdown.service` makes it when a shutdown begins, before the daemon is stopped.
+const BEGUN: &str = "/run/stillpoint-shutdown/begun";
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const SAY_EVERY: Duration = Duration::from_secs(30);
+const MAX_NAMED: usize = 10;
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum OnShutdown {
+    /// Have this host drained, and hold up the shutdown until it is empty
+    Drain,
+    /// Hold it up until somebody else has emptied the host
+    Wait,
+    /// Let it end the guests
+    Proceed,
+}
+
+pub fn has_begun() -> bool {
+    Path::new(BEGUN).exists()
+}
+
+/// Returns once no shutdown is under way, or it would end no guest of this host.
+pub fn hold_up_shutdown(cluster: &str, host: &str, policy: OnShutdown) {
+    let next = match policy {
+        OnShutdown::Drain => "They are being moved; `stillpoint drain list` shows how that goes",
+        OnShutdown::Wait => "Move them with `stillpoint drain`",
+        OnShutdown::Proceed => return,
+    };
+    let mut said: Option<Instant> = None;
+    while has_begun() {
+        let guests = match own_guests(cluster, Some(host)) {
+            Ok(guests) if guests.is_empty() => return info!("{host} has no guests"),
+            Ok(guests) => {
+                let names = guests.iter().take(MAX_NAMED).map(|guest| &*guest.badge.shape.name);
+                format!("{} guests ({})", guests.len(), Vec::from_iter(names).join(", "))
+            }
+            Err(error) => format!("any guests, which cannot be counted ({error})"),
+        };
+        if said.is_none_or(|then| then.elapsed() >= SAY_EVERY) {
+            warn!(
+                "the shutdown waits, since it would end {guests} on {host}. {next}. To shut down \
+                 now and lose them: systemctl kill stillpoint-shutdown"
+            );
+            said = Some(Instant::now());
+        }
+        sleep(LOOK_EVERY);
+    }
+}
+
 pub fn problem() -> Option<HostProblem> {
     let detail = match read_if_present(Path::new(SCHEDULE)) {
+        _ if has_begun() => "its machine is shutting down".into(),
         Ok(schedule) => describe(&schedule?)?,
         Err(error) => format!("a shutdown may be due, for the schedule cannot be read: {error}"),
     };

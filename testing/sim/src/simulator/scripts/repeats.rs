@@ -49,7 +49,11 @@ impl Scene {
 }
 
 fn mandate(plan: &Plan, other: &str) -> Mandate {
-    Mandate { signed: SigningKey::insecure(0).sign("ticket", &plan.attempt), peer: peer(other) }
+    Mandate {
+        signed: SigningKey::insecure(0).sign("ticket", &plan.attempt),
+        peer: peer(other),
+        resolved: Vec::new(),
+    }
 }
 
 #[test]

@@ -1,0 +1,134 @@
+//! What keeps this host from taking guests: what its machine shows, and what has failed here.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stillpoint_api::{Code, HostProblem, Problem, Result};
+use stillpoint_handoff::AttemptId;
+use stillpoint_protocol::{HostFacts, spawn};
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use crate::Host;
+
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// The real machine under the daemon.
+#[async_trait]
+pub trait Platform: Send + Sync {
+    /// What keeps the machine from taking guests now. It must not wait for a disk or the network.
+    fn problems(&self) -> Vec<HostProblem>;
+
+    /// Why a guest of this size would leave too little to send guests away with, if it would.
+    fn shortage(&self, vcpus: u16) -> Option<String>;
+
+    /// Starts a process as for a guest, to tell this machine's fault from a guest's own.
+    async fn try_to_start(&self) -> Result<(), String>;
+
+    /// Whether the machine is shutting down, and waits for this host to have itself drained.
+    fn wants_drain(&self) -> bool;
+
+    /// A private folder in memory, which outlives the daemon.
+    fn runtime_folder(&self) -> PathBuf;
+}
+
+/// A problem that shows when something fails, and ends when that works again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ailment {
+    Disk,
+    RuntimeFolder,
+    Start,
+    /// It keeps a stopped copy that it cannot put in a file.
+    Save(AttemptId),
+}
+
+impl Ailment {
+    fn code(self) -> &'static str {
+        match self {
+            Self::Disk => "disk_failing",
+            Self::RuntimeFolder => "runtime_folder_failing",
+            Self::Start => "cannot_start_guests",
+            Self::Save(_) => "cannot_save",
+        }
+    }
+}
+
+/// With the first cause of each, since every change is a write to the ledger.
+pub type Ailments = BTreeMap<Ailment, String>;
+
+impl Host {
+    /// How this host describes itself now.
+    pub(crate) fn facts(&self) -> HostFacts {
+        HostFacts { problems: self.problems(), ..self.config.facts.clone() }
+    }
+
+    /// The controllers hear of a problem only with the next heartbeat.
+    pub(crate) fn check_fit(&self, vcpus: u16) -> Result<()> {
+        let problem = self.problems().into_iter().next().map(|problem| problem.detail);
+        self.refuse_for(problem.or_else(|| self.config.platform.as_ref()?.shortage(vcpus)))
+    }
+
+    /// For a copy that is here already, which no lesser problem is worth giving up.
+    pub(crate) fn check_stays_up(&self) -> Result<()> {
+        let due = self.problems().into_iter().find(|problem| problem.code == "shutdown_due");
+        self.refuse_for(due.map(|problem| problem.detail))
+    }
+
+    fn refuse_for(&self, cause: Option<String>) -> Result<()> {
+        cause.map_or(Ok(()), |cause| {
+            let detail = format!("{} takes no guests: {cause}", self.config.name);
+            Err(Problem::new(Code::NoCapacity, detail))
+        })
+    }
+
+    fn problems(&self) -> Vec<HostProblem> {
+        let mut problems = self.config.platform.as_ref().map_or_else(Vec::new, |it| it.problems());
+        let ailments = self.ailments.lock();
+        problems.extend(ailments.iter().map(|(it, cause)| HostProblem::new(it.code(), cause)));
+        problems
+    }
+
+    pub(crate) fn has(&self, ailment: Ailment) -> bool {
+        self.ailments.lock().contains_key(&ailment)
+    }
+
+    /// Records how a try went. Returns whether that begins or ends the ailment.
+    pub(crate) fn diagnose(&self, ailment: Ailment, outcome: Result<(), String>) -> bool {
+        let (mut ailments, problem) = (self.ailments.lock(), ailment.code());
+        match outcome {
+            Ok(()) if ailments.remove(&ailment).is_some() => info!(problem, "a problem has ended"),
+            Err(cause) if !ailments.contains_key(&ailment) => {
+                warn!(problem, cause, "this host takes no guests");
+                ailments.insert(ailment, cause);
+            }
+            _ => return false,
+        }
+        self.beat_now.notify_one();
+        true
+    }
+
+    /// Why a guest's process did not start. If no other would, the caller may go to another host.
+    pub(crate) async fn explain_failed_start(&self, error: impl std::fmt::Display) -> Problem {
+        let failure =
+            Problem::new(Code::Failed, format!("the guest process did not start: {error}"));
+        let Some(platform) = &self.config.platform else { return failure };
+        let Err(cause) = platform.try_to_start().await else { return failure };
+        if self.diagnose(Ailment::Start, Err(cause.clone())) {
+            spawn(self.shared().try_until_it_starts(platform.clone()));
+        }
+        self.refuse_for(Some(cause)).err().unwrap_or(failure)
+    }
+
+    async fn try_until_it_starts(self: Arc<Self>, platform: Arc<dyn Platform>) {
+        loop {
+            sleep(TRY_AGAIN_AFTER).await;
+            if platform.try_to_start().await.is_ok() {
+                self.diagnose(Ailment::Start, Ok(()));
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Where the notes are kept: on the disk for the next boot, and in memory in case the disk fails.
+//!
+//! Writing them is also how the host finds out whether its disk works.
+
+use std::io::{self, ErrorKind};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::{Code, Problem, Result, Span};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::warn;
+
+use super::Notes;
+use crate::health::Ailment;
+use crate::runtime_files::RuntimeFiles;
+use crate::{Disk, Host};
+
+const FILE: &str = "notes.json";
+const VERSION: u32 = 1;
+const MAX_BYTES: usize = 64 << 20;
+const REST: Duration = Duration::from_millis(100);
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// An idle host writes them all the same, as a trial of its disk.
+const TRY_DISK_EVERY: Duration = Duration::from_secs(30);
+/// A busy disk can take seconds over one flush.
+const HUNG_AFTER: Duration = Duration::from_secs(10);
+/// How long a new daemon waits for the disk's notes, if memory has them too.
+const READ_PATIENCE: Duration = Duration::from_millis(300);
+
+#[derive(Serialize, Deserialize)]
+struct Stored<T> {
+    version: u32,
+    notes: T,
+    /// In memory: the disk was failing, so its own are older.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_ahead: bool,
+}
+
+/// The newest notes, and those that the disk is known to have.
+pub async fn load(disk: &dyn Disk, memory: &RuntimeFiles) -> Result<(Notes, Notes)> {
+    let both = |notes: Notes| (notes.clone(), notes);
+    let Some(kept) = memory.read::<Stored<Notes>>(FILE).filter(|it| it.version == VERSION) else {
+        return read(disk).await.map(both);
+    };
+    if !kept.is_ahead {
+        match timeout(READ_PATIENCE, read(disk)).await {
+            Ok(Err(problem)) if problem.code == Code::Failed => {}
+            Ok(read) => return read.map(both),
+            Err(_) => {}
+        }
+    }
+    Ok((Notes { edition: 1, ..kept.notes }, Notes::default()))
+}
+
+async fn read(disk: &dyn Disk) -> Result<Notes> {
+    let read = async {
+        let stored: Stored<serde_json::Value> =
+            serde_json::from_slice(&disk.read(FILE, 0, MAX_BYTES).await?)?;
+        io::Result::Ok(match stored.version {
+            VERSION => Ok(serde_json::from_value(stored.notes)?),
+            other => Err(other),
+        })
+    };
+    match read.await {
+        Ok(Ok(notes)) => Ok(notes),
+        Ok(Err(version)) => Err(Problem::new(
+            Code::Invalid,
+            format!(
+                "{} has format version {version}, and this build reads {VERSION}",
+                disk.path(FILE)
+            ),
+        )),
+        Err(error) => match error.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => Ok(Notes::default()),
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof => {
+                warn!(%error, "starting without the notes of the last daemon");
+                Ok(Notes::default())
+            }
+            // They may be whole, and have revocations that no other disk has.
+            _ => {
+                Err(Problem::new(Code::Failed, format!("cannot read {}: {error}", disk.path(FILE))))
+            }
+        },
+    }
+}
+
+impl Host {
+    pub(crate) fn note(&self, change: impl FnOnce(&mut Notes)) {
+        self.update(|registry| change(&mut registry.notes));
+        self.notes_changed.notify_one();
+    }
+
+    /// For a caller that has seen the disk fail, or stall.
+    pub(crate) fn try_disk(&self) {
+        self.notes_changed.notify_one();
+    }
+
+    /// How long the disk has kept the notes waiting. A failing one may do so for ever.
+    pub(crate) fn disk_lag(&self) -> Duration {
+        match self.has(Ailment::Disk) {
+            true => Duration::MAX,
+            false => self.writing_since.lock().map_or(Duration::ZERO, |since| since.elapsed()),
+        }
+    }
+
+    pub(crate) async fn keep_notes(self: Arc<Self>) {
+        loop {
+            *self.writing_since.lock() = Some(Instant::now());
+            let written = self.store_notes().await;
+            *self.writing_since.lock() = None;
+            let has_failed = written.is_err();
+            if self.judge_disk(written.map_err(|error| error.to_string())) {
+                self.keep_in_memory();
+            }
+            sleep(if has_failed { REST_AFTER_FAILURE } else { REST }).await;
+            if !has_failed {
+                let _ = timeout(TRY_DISK_EVERY, self.notes_changed.notified()).await;
+            }
+        }
+    }
+
+    /// Memory comes first, so that it is never older than the disk.
+    async fn store_notes(&self) -> io::Result<()> {
+        let notes = self.keep_in_memory();
+        let stored = Stored { version: VERSION, notes: &notes, is_ahead: false };
+        let mut write = pin!(self.disk.write(FILE, serde_json::to_vec(&stored)?));
+        loop {
+            if let Ok(written) = timeout(REST_AFTER_FAILURE, &mut write).await {
+                break written?;
+            }
+            if self.disk_lag() >= HUNG_AFTER {
+                self.judge_disk(Err(format!("no answer for {}", Span(HUNG_AFTER))));
+            }
+            self.keep_in_memory();
+        }
+        self.update(|registry| registry.stored_notes = notes);
+        Ok(())
+    }
+
+    fn keep_in_memory(&self) -> Notes {
+        let notes = self.registry.lock().notes.clone();
+        let stored = Stored { version: VERSION, notes, is_ahead: self.has(Ailment::Disk) };
+        let explain = |cause| format!("it cannot write its folder in /dev/shm: {cause}");
+        let written = self.runtime_files.write(FILE, &stored).map_err(explain);
+        self.diagnose(Ailment::RuntimeFolder, written);
+        stored.notes
+    }
+
+    fn judge_disk(&self, outcome: Result<(), String>) -> bool {
+        let explain = |cause| format!("it cannot write {}: {cause}", self.disk.path(FILE));
+        self.diagnose(Ailment::Disk, outcome.map_err(explain))
+    }
+}

@@ -1,0 +1,37 @@
+//! Small files in the host's runtime folder, which is in memory. They outlive the daemon whatever
+//! its disk does, but not the machine's boot, just as guests do.
+
+use std::path::PathBuf;
+use std::{fs, io};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Without a folder it keeps nothing.
+#[derive(Clone)]
+pub struct RuntimeFiles(pub Option<PathBuf>);
+
+impl RuntimeFiles {
+    /// A failure leaves no file, since the old one would pass for the newest.
+    pub fn write(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let Some(folder) = &self.0 else { return Ok(()) };
+        let (path, draft) = (folder.join(name), folder.join(format!("{name}.draft")));
+        let written = fs::write(&draft, serde_json::to_vec(value)?);
+        written.and_then(|()| fs::rename(&draft, &path)).inspect_err(|_| {
+            let _ = (fs::remove_file(&draft), fs::remove_file(&path));
+        })
+    }
+
+    pub fn read<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        serde_json::from_slice(&fs::read(self.0.as_ref()?.join(name)).ok()?).ok()
+    }
+
+    pub fn remove(&self, name: &str) {
+        let _ = self.0.as_ref().map(|folder| fs::remove_file(folder.join(name)));
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        let entries = self.0.iter().flat_map(fs::read_dir).flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
+    }
+}

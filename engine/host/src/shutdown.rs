@@ -1,0 +1,42 @@
+//! Has this host drained when its machine shuts down, and opened again when it is back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tracing::debug;
+
+use crate::Host;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+impl Host {
+    pub(crate) async fn follow_shutdowns(self: Arc<Self>) {
+        let Some(platform) = &self.config.platform else { return };
+        // A new daemon cannot tell whether the last one had the host drained.
+        let mut may_be_drained = true;
+        loop {
+            let (has_guests, is_cordoned) = {
+                let registry = self.registry.lock();
+                let is_cordoned = registry.notes.record.is_cordoned(&self.config.name);
+                (registry.reports().next().is_some(), is_cordoned == Some(true))
+            };
+            let told = match platform.wants_drain() {
+                true if has_guests => {
+                    may_be_drained = true;
+                    self.uplink.call(|to| Box::pin(to.drain_for_shutdown())).await
+                }
+                false if is_cordoned && may_be_drained => {
+                    let ended = self.uplink.call(|to| Box::pin(to.end_shutdown())).await;
+                    may_be_drained = ended.as_ref().is_err_and(|problem| problem.retryable);
+                    ended
+                }
+                _ => Ok(()),
+            };
+            if let Err(problem) = told {
+                debug!(%problem, "no controller has heard whether this machine shuts down");
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
