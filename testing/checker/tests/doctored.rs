@@ -453,7 +453,7 @@ fn a_move_that_ends(ms: u64, outcome: Option<Outcome>, landed: Option<Landed>) -
         Event::Created(running(0, "a", 0, 1)),
         Event::Looked(running(19_000, "a", 0, 2)),
         Event::Migration(migration(20_000, None)),
-        Event::Migration(MigrationLook { landed, ..migration(ms, outcome) }),
+        Event::Migration(MigrationLook { landed, elapsed: 3000 * MS, ..migration(ms, outcome) }),
     ])
 }
 

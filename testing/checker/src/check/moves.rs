@@ -39,12 +39,12 @@ impl Migration<'_> {
         }))
     }
 
-    /// Its age tells that only while it is open, and only from a controller that saw it begin.
+    /// Its age tells that only while it still grows, and only from a controller that saw it begin.
     pub fn not_begun_before(&self, world: &World) -> Nanos {
         let began = self.first.earliest_start();
-        let is_open = self.undecided_at().next().is_some();
+        let grows = self.looks.iter().any(|look| look.elapsed > self.first.elapsed);
         let was_seen = !world.control_faults().any(|fault| fault.is_felt_in(began..=began));
-        if is_open && was_seen { began } else { 0 }
+        if grows && was_seen { began } else { 0 }
     }
 
     /// It was still undecided at these times.
