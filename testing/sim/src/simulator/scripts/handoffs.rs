@@ -176,6 +176,19 @@ fn a_move_that_never_began_aborts_though_its_guest_is_deleted_and_the_ledger_res
 }
 
 #[test]
+fn a_move_that_never_began_aborts_though_the_ledger_and_both_daemons_restart() {
+    play(|scene| async move {
+        scene.fleet.wires.lose_next("prepare");
+        let id = scene.start(move_to(B)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(1500)).await;
+        for host in [A, B] {
+            scene.fault(Kind::KillHost, host, ms(100)).await;
+        }
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
+    });
+}
+
+#[test]
 fn a_move_from_a_host_that_has_yet_to_see_its_guest_run_leaves_it_movable() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
