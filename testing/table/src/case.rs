@@ -3,7 +3,9 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{GuestState, Limit, NewGuest, Rate, Size, Span, Workload, variant, word};
+use stillpoint_api::{
+    GuestState, Limit, MachineKind, NewGuest, Rate, Size, Span, Workload, variant, word,
+};
 use stillpoint_lab::{FaultKind, Step};
 
 pub const SOURCE: &str = "host-0";
@@ -75,6 +77,8 @@ pub struct Case {
     #[serde(flatten)]
     pub row: Row,
     pub state: RunState,
+    /// Of the guest that moves.
+    pub machine: MachineKind,
 }
 
 impl Target {
@@ -160,8 +164,9 @@ impl Case {
         let with = with.map(|it| format!(" --with {}:{}", word(&it.node), word(&it.kind)));
         let [step, node, fault, state] =
             [word(&self.step), word(&first.node), word(&first.kind), word(&self.state)];
+        let machine = if self.machine == MachineKind::Qemu { " --machine qemu" } else { "" };
         format!(
-            "--step {step} --node {node} --fault {fault}{} --state {state}",
+            "--step {step} --node {node} --fault {fault}{} --state {state}{machine}",
             with.unwrap_or_default()
         )
     }

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::{Itertools, iproduct};
-use stillpoint_api::{Problem, Span};
-use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Needs, Step};
+use stillpoint_api::{MachineKind, Problem, Span};
+use stillpoint_lab::{FaultKind, LabConfig, LedgerKind, Needs, Step, TestGuest};
 use stillpoint_os::interrupted;
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
@@ -19,8 +19,8 @@ use tokio_util::task::TaskTracker;
 use crate::case::{Case, Fault, Kind, Row, RunState, STEPS, Target};
 use crate::finding::Finding;
 use crate::report::Report;
-use crate::rows;
 use crate::trial::{self, Timing};
+use crate::{rows, vm};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct TableArgs {
@@ -42,6 +42,9 @@ pub struct TableArgs {
     /// Only these run states [default: all for single faults, and running for pairs]
     #[arg(long, value_delimiter = ',')]
     state: Vec<RunState>,
+    /// What the guest that moves runs on: synthetic or qemu
+    #[arg(long, default_value = "synthetic", value_parser = stillpoint_api::variant::<MachineKind>)]
+    machine: MachineKind,
     /// How long each fault lasts
     #[arg(long, default_value = "5s")]
     duration: Span,
@@ -54,7 +57,7 @@ pub struct TableArgs {
     /// How many controllers each lab has; more than one needs etcd
     #[arg(long, value_name = "N", default_value_t = 1)]
     controllers: usize,
-    /// How many cases to play at once [default: two a core, or one on etcd]
+    /// How many cases to play at once [default: two a core, one on etcd, or one to two cores for qemu]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
     /// Where to keep the logs and history of failed cases [default: the temporary folder]
@@ -114,6 +117,7 @@ impl TableArgs {
                     step,
                     row,
                     state,
+                    machine: self.machine,
                 }));
             }
         }
@@ -122,9 +126,15 @@ impl TableArgs {
 
     async fn play_all(&self, trials: &TaskTracker) -> Result<Vec<Finding>> {
         let cores = std::thread::available_parallelism()?.get();
-        let jobs = self
-            .jobs
-            .map_or(cores * if self.ledger == LedgerKind::Etcd { 1 } else { 2 }, NonZeroUsize::get);
+        let is_vm = self.machine == MachineKind::Qemu;
+        let usual = match self.ledger {
+            _ if is_vm => cores.div_ceil(2),
+            LedgerKind::Etcd => cores,
+            _ => 2 * cores,
+        };
+        let jobs = self.jobs.map_or(usual, NonZeroUsize::get);
+        let program = std::env::current_exe()?;
+        let guest = is_vm.then(|| TestGuest::find(&program)).transpose()?;
         let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
         std::fs::create_dir_all(&parent)?;
         let cases = self.cases();
@@ -134,14 +144,20 @@ impl TableArgs {
         );
         eprintln!("Playing {} cases, {jobs} at a time", cases.len());
         let played = stream::iter(cases).enumerate().map(async |(index, case)| {
-            self.play(case, &parent, trials).await.map(|finding| (index, finding))
+            self.play(case, guest.clone(), &parent, trials).await.map(|finding| (index, finding))
         });
         let mut findings: Vec<_> = played.buffer_unordered(jobs).try_collect().await?;
         findings.sort_by_key(|(index, _)| *index);
         Ok(findings.into_iter().map(|(_, finding)| finding).collect())
     }
 
-    async fn play(&self, case: Case, parent: &Path, trials: &TaskTracker) -> Result<Finding> {
+    async fn play(
+        &self,
+        case: Case,
+        test_guest: Option<TestGuest>,
+        parent: &Path,
+        trials: &TaskTracker,
+    ) -> Result<Finding> {
         let dir = TempDir::with_prefix_in(format!("stillpoint-{case}-"), parent)?;
         let config = LabConfig {
             ledger: self.ledger,
@@ -150,7 +166,8 @@ impl TableArgs {
             fallible_syncs: case.row.has(Kind::Lab(FaultKind::FailSyncs)),
             steps: true,
             witness: true,
-            guests: Needs::guest(2, 8 << 20) * 4,
+            guests: Needs::guest(2, if test_guest.is_some() { vm::MEMORY.0 } else { 8 << 20 }) * 4,
+            test_guest,
             ..LabConfig::new(dir.path(), std::env::current_exe()?)
         };
         let timing = Timing { duration: self.duration.0, deadline: self.deadline.0 };

@@ -13,6 +13,7 @@ mod report;
 mod rows;
 mod saboteur;
 mod trial;
+mod vm;
 mod watch;
 
 pub use command::TableArgs;

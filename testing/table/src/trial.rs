@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use stillpoint_api::{
-    Code, DEFAULT_MAX_BLACKOUT, Guest, GuestState, Migration, NewMigration, Outcome, Problem, Span,
+    Code, DEFAULT_MAX_BLACKOUT, Guest, GuestState, MachineKind, Migration, NewMigration, Outcome,
+    Problem, Span,
 };
 use stillpoint_checker::Landed;
 use stillpoint_http::new_request_id;
@@ -22,9 +23,9 @@ use crate::callers::Callers;
 use crate::case::{Case, DESTINATION, Kind, MOVER, RunState, SOURCE, Target};
 use crate::expectation::{Cost, Expectation};
 use crate::finding::{Finding, longest_gap_ms};
-use crate::recovery;
 use crate::saboteur::Saboteur;
 use crate::watch::{Sightings, watch};
+use crate::{recovery, vm};
 
 const BYSTANDERS: [(&str, &str, Target); 2] =
     [("on-source", SOURCE, Target::Source), ("on-destination", DESTINATION, Target::Destination)];
@@ -73,6 +74,12 @@ pub async fn play(case: Case, config: LabConfig, timing: Timing) -> Result<Findi
         }
         other => other.map(drop),
     };
+    let ending = match ending {
+        Ok(()) if case.machine == MachineKind::Qemu && finding.cost() < Cost::Lost => {
+            vm::examine(&cluster, case.state, finding.cost()).await
+        }
+        other => other,
+    };
     finding.failures.extend(ending.err().map(|error| format!("{error:#}")));
     finding.switch = cluster.take_switch_stats();
     cluster.shutdown().await?;
@@ -115,7 +122,10 @@ impl Trial<'_> {
         for (name, host, _) in BYSTANDERS {
             create(RunState::Stormed, name, host).await?;
         }
-        let mover = create(case.state, MOVER, SOURCE).await?;
+        let mover = match case.machine {
+            MachineKind::Synthetic => create(case.state, MOVER, SOURCE).await?,
+            MachineKind::Qemu => vm::boot(cluster, recorder, case.state).await?,
+        };
         if !case.state.runs() {
             // Beside its first stop, which never lapses, one with a time to live must travel too.
             recorder.pause(MOVER, &new_request_id(), Some(Duration::from_secs(3600))).await?;

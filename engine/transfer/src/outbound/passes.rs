@@ -61,7 +61,7 @@ pub(super) async fn until_ready(
             }
         }
         let is_cleared = *clearance.borrow() == Clearance::Given;
-        if is_near || ready_since.is_some() {
+        if ready_since.is_some() || pass > 1 && policy.fits(flow.pass_bytes) {
             rounds.near_the_end.notify_one();
             if !std::mem::replace(&mut has_sent_ahead, true) {
                 rounds.send_ahead().await?;

@@ -193,8 +193,8 @@ impl server::Backend for Backend {
                 self.live_stream().iter().for_each(|it| it.course.lock().slowdown = percent);
             }
             Call::SaveVcpus => {
-                if self.writes_disks && self.tenure().has_right() {
-                    return Err(no_snapshot());
+                if self.tenure().has_right() {
+                    self.check_snapshot()?;
                 }
                 let bytes = encode(&self.shared.save_vcpus());
                 return Ok(Reply::Saved(Saved { bytes, checksum: 0 }));
@@ -231,21 +231,31 @@ impl Backend {
         self.shared.board.lock().outgoing.clone().filter(|outgoing| !outgoing.is_over())
     }
 
+    fn check_snapshot(&self) -> Result<()> {
+        if self.writes_disks {
+            return Err(no_snapshot());
+        } else if self.live_stream().is_some_and(|outgoing| outgoing.is_move()) {
+            let cause = "QEMU cannot save a VM while it is being moved; try again afterwards";
+            return Err(MachineError::Failed(cause.into()));
+        }
+        Ok(())
+    }
+
     fn open_outlet(&mut self, purpose: Purpose, pipe: OwnedFd) -> Result<()> {
         let state = self.shared.control.with(|authority| authority.state().clone());
         let snapshots = state.hold_of(HoldKind::Snapshot).map(|hold| hold.epoch);
-        let (live, has_right) = (self.live_stream(), state.tenure.has_right());
+        let live = self.live_stream();
         let errand = match (purpose, &state.tenure) {
-            (Purpose::Move { patience }, Tenure::Leaving(ticket)) if live.is_none() => {
+            (Purpose::Move { patience }, Tenure::Leaving(ticket))
+                if live.is_none() && snapshots.is_none() =>
+            {
                 Errand::Move { attempt: ticket.attempt, patience }
             }
             (Purpose::Move { .. }, Tenure::Leaving(_)) => return Err(Refusal::Capturing.into()),
-            (Purpose::Save, _) if has_right && self.writes_disks => return Err(no_snapshot()),
-            (Purpose::Save, _) if has_right && live.is_some() => {
-                let cause = "a VM cannot be saved while it is being moved; try again afterwards";
-                return Err(MachineError::Failed(cause.into()));
+            (Purpose::Save, _) if snapshots.is_some() => {
+                self.check_snapshot()?;
+                Errand::Save(snapshots)
             }
-            (Purpose::Save, _) if has_right && snapshots.is_some() => Errand::Save(snapshots),
             // The other copy may have written to the disks, which this memory would then damage.
             (Purpose::Save, Tenure::Sealed(_) | Tenure::Arrived(_)) if self.writes_disks => {
                 self.saves_nothing = true;
