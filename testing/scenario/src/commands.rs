@@ -46,6 +46,9 @@ pub struct RunArgs {
     /// Save all that was sent and seen, for `lab check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Save when each move, copy and turn began and ended, as JSON
+    #[arg(long, value_name = "FILE")]
+    timeline: Option<PathBuf>,
     /// Play on the running, unused cluster that this client config names, and start none
     #[arg(long, value_name = "FILE", conflicts_with_all = ["ledger", "controllers", "dir"])]
     attach: Option<PathBuf>,
@@ -127,16 +130,16 @@ impl RunArgs {
         let mut scenario = Scenario::load(&self.scenario)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         // Opened now, so that a bad path does not waste a run, and emptied only afterwards.
-        let open = |path: &PathBuf| {
+        for (what, path) in [("history", &self.history), ("timeline", &self.timeline)] {
+            let Some(path) = path else { continue };
             File::options().create(true).append(true).open(path).map_err(|cause| {
-                Problem::invalid(format!("cannot write the history {}: {cause}", path.display()))
-            })
-        };
-        self.history.as_ref().map(open).transpose()?;
+                Problem::invalid(format!("cannot write the {what} {}: {cause}", path.display()))
+            })?;
+        }
         // Whoever causes outside faults needs to hear when the drain begins.
         let narrator =
             if json && self.attach.is_none() { Narrator::silent() } else { Narrator::aloud() };
-        let Run { report, history } = match &self.attach {
+        let Run { report, history, timeline } = match &self.attach {
             Some(config) => {
                 let cluster = Attached {
                     access: ClientConfig::load(config)?,
@@ -153,6 +156,10 @@ impl RunArgs {
             File::create(path)
                 .and_then(|file| history.write(BufWriter::new(file)))
                 .with_context(|| format!("cannot write the history {}", path.display()))?;
+        }
+        if let Some(path) = &self.timeline {
+            std::fs::write(path, serde_json::to_vec(&timeline)?)
+                .with_context(|| format!("cannot write the timeline {}", path.display()))?;
         }
         Ok(exit_code(report.is_good()))
     }

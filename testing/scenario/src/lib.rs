@@ -23,6 +23,7 @@ mod seed;
 mod silences;
 mod snapshot;
 mod storm;
+mod timeline;
 mod venue;
 mod witness;
 

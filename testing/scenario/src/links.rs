@@ -1,5 +1,6 @@
 //! What the hosts' links carried, over all lives of their daemons.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -15,7 +16,7 @@ const LAST_READ_WITHIN: Duration = Duration::from_millis(100);
 const READ_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub struct Links(Mutex<Vec<HostStats>>);
+pub struct Links(Mutex<Vec<(String, HostStats)>>);
 
 impl Links {
     /// A daemon's counts end with it.
@@ -23,26 +24,34 @@ impl Links {
         let client = cluster.client();
         if let Ok(Ok(stats)) = tokio::time::timeout(LAST_READ_WITHIN, client.host_stats(host)).await
         {
-            self.0.lock().push(stats);
+            self.0.lock().push((host.into(), stats));
         }
     }
 
     pub async fn read_at_end(&self, client: &Client, hosts: Vec<String>) {
         let read = |host: String| async move {
             let stats = persist_for(READ_WITHIN, || client.host_stats(&host)).await;
-            self.0.lock().extend(stats);
+            self.0.lock().extend(stats.map(|stats| (host, stats)));
         };
         stream::iter(hosts).for_each_concurrent(64, read).await;
     }
 
     pub fn wire_bytes(&self) -> u64 {
-        self.0.lock().iter().map(|stats| stats.wire_bytes).sum()
+        self.0.lock().iter().map(|(_, stats)| stats.wire_bytes).sum()
     }
 
     /// The most copies that were sending pages at one instant.
     pub fn peak_in_flight(&self) -> u64 {
-        let stats = self.0.lock();
-        most_at_once(stats.iter().flat_map(|stats| &stats.copies).copied()).unsigned_abs()
+        most_at_once(self.copies().into_values().flatten()).unsigned_abs()
+    }
+
+    /// For each host, when its copies began and stopped sending pages.
+    pub fn copies(&self) -> BTreeMap<String, Vec<(f64, f64)>> {
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for (host, stats) in self.0.lock().iter() {
+            copies.entry(host.clone()).or_default().extend(&stats.copies);
+        }
+        copies
     }
 }
 
@@ -66,7 +75,7 @@ mod tests {
     fn copies_that_only_touch_are_not_in_flight_together() {
         let host = |wire_bytes, copies: &[_]| HostStats { wire_bytes, copies: copies.to_vec() };
         let hosts = vec![host(5, &[(0.0, 1.0), (1.0, 2.0)]), host(7, &[(0.5, 1.5), (2.0, 3.0)])];
-        let links = Links(Mutex::new(hosts));
+        let links = Links(Mutex::new(hosts.into_iter().map(|it| (String::new(), it)).collect()));
         assert_eq!((links.peak_in_flight(), links.wire_bytes()), (2, 12));
     }
 }

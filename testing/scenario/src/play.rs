@@ -26,6 +26,7 @@ use crate::retry::{Grace, persist_for};
 use crate::rolling::Roller;
 use crate::silences::Silences;
 use crate::storm::Storm;
+use crate::timeline::{Timeline, now_s};
 use crate::venue::{Stage, Venue};
 use crate::{Narrator, Recorder, Report, Scenario, meters};
 
@@ -39,6 +40,7 @@ const CONTROLLERS_PER_CALLER: usize = 3;
 pub struct Run {
     pub report: Report,
     pub history: History,
+    pub timeline: Timeline,
 }
 
 /// Starts a lab, plays the scenario and ends the lab. Dropping the future ends it too.
@@ -121,6 +123,7 @@ impl<'a> Performance<'a> {
         switch_stats();
         let cpu_before = venue.daemon_cpu();
         let mut storm = Storm::start(scenario, members, callers, venue.own().is_some());
+        let began_at = now_s();
         let (ending, cpu_after) = self.drain(&mut storm).await?;
         let switch = switch_stats();
         narrator.say("Checking every guest");
@@ -145,6 +148,8 @@ impl<'a> Performance<'a> {
             _ => None,
         });
         let misplaced = self.groups.lock().check(members, &self.migrations.lock(), &last_looks);
+        let migrations = Vec::from_iter(self.migrations.lock().values().cloned());
+        let turns = ending.night.iter().flat_map(|night| night.rollout.hosts.clone()).collect();
         let report = Report::new(Evidence {
             scenario,
             members,
@@ -153,7 +158,7 @@ impl<'a> Performance<'a> {
             calm,
             metered,
             last_looks,
-            migrations: std::mem::take(&mut *self.migrations.lock()).into_values().collect(),
+            migrations: migrations.clone(),
             storm,
             links: &self.links,
             false_silences: self.silences.unexplained_by(faults),
@@ -163,7 +168,9 @@ impl<'a> Performance<'a> {
                 .map(|(after, before)| after.saturating_sub(before)),
             faults_fired: self.damage.lock().fired,
         });
-        Ok(Run { report, history })
+        let (drain_s, floor_s, copies) = (report.drain_s, report.floor_s, self.links.copies());
+        let timeline = Timeline { began_at, drain_s, floor_s, migrations, copies, turns };
+        Ok(Run { report, history, timeline })
     }
 
     /// Makes the guests, and has each sum its memory.
