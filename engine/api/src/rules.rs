@@ -22,7 +22,7 @@ const MAX_VALUE_BYTES: usize = 128;
 
 /// On a slower link a page takes seconds, and the copy would pass for stalled.
 const SLOWEST_LINK: Rate = Rate(64 << 10);
-const MAX_HOST_VCPUS: u32 = 1_000_000;
+pub const MAX_HOST_VCPUS: u32 = 1_000_000;
 
 /// What operators have said of a guest. It stays with the guest wherever that goes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -183,7 +183,7 @@ pub struct HostChange {
     #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, Option<String>>>)]
     pub labels: Option<Option<LabelChange>>,
-    /// The most that it offers. Null is no limit.
+    /// The most that it offers. Null goes back to the daemon's own.
     #[serde(with = "double_option", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u32>, maximum = 1_000_000)]
     pub vcpus: Option<Option<u32>>,

@@ -63,6 +63,8 @@ pub struct HostFacts {
     pub api: String,
     pub memory_bytes: u64,
     pub link_bytes_s: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vcpus: Option<u32>,
     pub labels: BTreeMap<String, String>,
     #[serde(default, skip_serializing_if = "MachineFacts::is_unknown")]
     pub machine: MachineFacts,

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use stillpoint_api::Problem;
+use clap::builder::RangedI64ValueParser;
+use stillpoint_api::{MAX_HOST_VCPUS, Problem};
 
 pub fn label(text: &str) -> Result<(String, String), &'static str> {
     match text.split_once('=') {
@@ -27,4 +28,8 @@ pub fn address(text: &str) -> Result<String, &'static str> {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
         _ => Err("write it as HOST:PORT"),
     }
+}
+
+pub fn host_vcpus() -> RangedI64ValueParser<u32> {
+    clap::value_parser!(u32).range(..=i64::from(MAX_HOST_VCPUS))
 }

@@ -126,7 +126,7 @@ impl HostEntry {
 
     /// The most that it offers, if it has a limit.
     pub fn vcpus(&self) -> Option<u32> {
-        self.mark.settings.vcpus
+        self.mark.settings.vcpus.or_else(|| self.record.as_ref()?.facts.vcpus)
     }
 
     pub fn free_vcpus(&self) -> u32 {

@@ -134,7 +134,7 @@ pub struct SetHost {
     /// Go back to the daemon's own labels
     #[arg(long, conflicts_with_all = ["label", "remove_label"])]
     reset_labels: bool,
-    /// The most vCPUs that it offers, or `none` for no limit
+    /// The most vCPUs that it offers, or `none` for the daemon's own
     #[arg(long, value_name = "N")]
     vcpus: Option<OrNone<u32>>,
     #[command(flatten)]

@@ -21,7 +21,7 @@ use super::machine::{
 use super::user::require_own_guests;
 use super::vms::VmFlags;
 use super::{NodeFlags, log};
-use crate::flags::{address, distinct_labels, label};
+use crate::flags::{address, distinct_labels, host_vcpus, label};
 
 /// With the main thread and the log's, an idle daemon stays under 8 threads.
 const MAX_WORKERS: u64 = 5;
@@ -44,6 +44,9 @@ pub struct Daemon {
     /// The memory that it offers to guests [default: 90% of the machine's, or of the cgroup's limit]
     #[arg(long, value_name = "SIZE", env = "STILLPOINT_MEMORY")]
     memory: Option<Size>,
+    /// The most vCPUs that it offers to guests [default: no limit]
+    #[arg(long, value_name = "N", env = "STILLPOINT_VCPUS", value_parser = host_vcpus())]
+    vcpus: Option<u32>,
     /// The folder of a cgroup to run guests in, apart from the daemon
     #[arg(long, value_name = "DIR", env = "STILLPOINT_GUEST_CGROUP")]
     guest_cgroup: Option<PathBuf>,
@@ -135,6 +138,7 @@ impl Daemon {
                 api: node.url.clone(),
                 memory_bytes: memory.0,
                 link_bytes_s,
+                vcpus: self.vcpus,
                 labels: distinct_labels(self.label)?,
                 machine,
                 qemu: qemu.map(Arc::new),

@@ -97,6 +97,9 @@ pub struct Join {
     /// The memory to offer to guests [default: 90% of what the daemon finds at each start]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
+    /// The most vCPUs to offer to guests [default: no limit]
+    #[arg(long, value_name = "N", value_parser = crate::flags::host_vcpus())]
+    vcpus: Option<u32>,
     /// The most that migrations may send, and receive, such as 10Gbit
     #[arg(long, value_name = "RATE", default_value = "unlimited")]
     link: Limit<Rate>,
@@ -104,7 +107,7 @@ pub struct Join {
     #[arg(long, value_name = "KEY=VALUE", value_delimiter = ',', value_parser = label)]
     label: Vec<(String, String)>,
     /// Give a host that has joined before a new key and certificate. Its settings and guests stay
-    #[arg(long, conflicts_with_all = ["memory", "link", "label"])]
+    #[arg(long, conflicts_with_all = ["memory", "vcpus", "link", "label"])]
     replace: bool,
     /// Where to write the keys and the config file
     #[arg(long, default_value = SYSTEM_DIR)]
@@ -138,6 +141,7 @@ impl Join {
         ]);
         // Only the daemon can choose a default, since its cgroup is not this command's.
         settings.extend(self.memory.map(|size| ("memory".to_owned(), size.to_string().into())));
+        settings.extend(self.vcpus.map(|vcpus| ("vcpus".to_owned(), vcpus.into())));
         let memory = self.memory.map_or("90% of the memory".into(), |size| size.to_string());
         // A list, since a table would capture any key that an operator appends to the file.
         let labels: Vec<_> =

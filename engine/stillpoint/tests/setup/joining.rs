@@ -55,6 +55,23 @@ fn an_invitation_admits_one_host_to_one_cluster_for_a_while() {
     assert!(site.ok(&join(&invitation)).starts_with("Joined as b"));
 }
 
+#[test]
+fn a_host_offers_the_vcpus_that_it_joined_with_unless_they_are_set() {
+    let mut site = Site::new();
+    site.ok("init --address @1 --dir first");
+    site.start("controller --config first/controller.toml");
+    let invitation = site.ok("invite a --address @11");
+    let join = format!("join {invitation} --dir a --memory 1GiB --vcpus");
+    site.refused(&format!("{join} 1000001"), 2, "1000000");
+    site.ok(&format!("{join} 3"));
+    site.start("host --config a/host.toml");
+    site.ok("guest create one");
+    site.refused("guest create two --host a", 3, "vcpus");
+    assert_eq!(site.json("host set a --vcpus 4")["vcpus"], 4);
+    site.ok("guest create two");
+    assert_eq!(site.json("host set a --vcpus none")["vcpus"], 3);
+}
+
 fn start_etcd(site: &mut Site) {
     let etcd = stillpoint_etcd::find_program().unwrap();
     for member in 31..=33 {
