@@ -99,6 +99,7 @@ impl Controller {
     /// The only walk over the fleet, made when a controller comes or goes.
     fn reshare(&self, view: &View) {
         self.vigil.lock().restart();
+        self.setbacks.lock().recall(view, tokio::time::Instant::now(), self.wall_ms());
         self.mover.note_new_orders();
         view.hosts.keys().for_each(|name| self.attend_host(view, name, true));
         view.open.iter().for_each(|(_, id)| self.attend_attempt(view, *id));

@@ -176,6 +176,9 @@ pub struct Terms {
     pub starter: u64,
     pub source_boot: u64,
     pub destination_boot: u64,
+    /// See [`occasion`](crate::drains::setbacks::occasion).
+    #[serde(default)]
+    pub occasion: u64,
 }
 
 /// Of the blackout limit.

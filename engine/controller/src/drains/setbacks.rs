@@ -9,8 +9,8 @@ use tokio::time::Instant;
 
 use super::evacuation::Step;
 use super::pace::Pace;
-use crate::key::Key;
-use crate::records::{AttemptRecord, DrainId};
+use crate::key::hash_with;
+use crate::records::{AttemptRecord, DrainId, GuestRecord};
 use crate::view::{Stored, View};
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
@@ -33,15 +33,14 @@ const VAIN_TRIES: u32 = 3;
 const FIRST_REST: Duration = Duration::from_secs(600);
 const LONGEST_REST: Duration = Duration::from_secs(4 * 3600);
 
-/// Its host's drain, boot and link, and the revision of its rules.
-type Occasion = (Option<DrainId>, Option<u64>, Option<u64>, Revision);
-
 const REMEMBERED_DESTINATIONS: usize = 4;
 
 pub struct Setback {
-    /// A new drain, a source that has restarted, or new limits give the guest a fresh start.
-    occasion: Occasion,
+    /// A change of either gives the guest a fresh start.
+    occasion: (DrainId, u64),
     noted: Revision,
+    /// Of the last attempt that it counts.
+    recorded_ms: u64,
     vain_tries: u32,
     failures: u32,
     since: Instant,
@@ -66,7 +65,7 @@ impl Setback {
     }
 }
 
-/// Every controller keeps its own. One that starts afresh costs a retry and no more.
+/// Every controller keeps its own, and learns the guests' from the ledger's attempts.
 #[derive(Default)]
 pub struct Setbacks {
     guests: BTreeMap<GuestId, Setback>,
@@ -75,15 +74,20 @@ pub struct Setbacks {
     pub pace: Pace,
 }
 
-fn occasion(view: &View, guest: GuestId) -> Occasion {
-    let found = view.guests.get(&guest).and_then(|it| Some((it, view.hosts.get(&it.host)?)));
-    found.map_or_else(Occasion::default, |(guest, host)| {
-        (
-            host.drain(),
-            host.boot(),
-            host.link_bytes_s(),
-            view.revision_of(&Key::Rules(guest.facts.id)),
-        )
+/// A hash of what a guest's failures may be due to: its host's boot and link, and its rules.
+pub fn occasion(view: &View, guest: &GuestRecord) -> u64 {
+    let host = &view.hosts[&guest.host];
+    let rules = view.rules.record(guest.facts.id).map(|rules| rules.stamp);
+    let parts = [host.boot(), host.link_bytes_s(), rules];
+    parts.into_iter().fold(0, |seed, part| hash_with(seed ^ part.unwrap_or(0), ""))
+}
+
+/// A rollout's host keeps its guests' setbacks while it waits for another turn.
+fn goes_on(view: &View, guest: GuestId, (drain, then): (DrainId, u64)) -> bool {
+    view.guests.get(&guest).is_some_and(|guest| {
+        view.drains.get(&drain).is_some_and(|order| order.ended.is_none())
+            && view.host_is(&guest.host, |host| host.drain().is_none_or(|it| it == drain))
+            && occasion(view, guest) == then
     })
 }
 
@@ -100,12 +104,30 @@ impl Setbacks {
             let rest = if side == Side::Source { SOURCE_REST } else { SHUN_FOR };
             self.resting.insert(record.host(side).to_owned(), (now + rest, view.revision));
         }
-        let id = record.attempt.guest.id;
-        let occasion = occasion(view, id);
-        let makes_room = occasion.0.is_none() && view.steps_of(id).next().is_some();
-        if record.drain().is_none() || record.drain() != occasion.0 && !makes_room {
-            return;
+        self.note_failure(view, record, view.revision, now);
+    }
+
+    /// Takes in the aborts that were recorded while this controller did not watch.
+    pub fn recall(&mut self, view: &View, now: Instant, wall_ms: u64) {
+        let unseen = view.attempts.values().filter(|it| it.inherited);
+        let mut aborts: Vec<_> =
+            unseen.filter(|it| it.decision.verdict() == Some(Verdict::Aborted)).collect();
+        aborts.sort_by_key(|it| it.recorded_ms);
+        for record in aborts {
+            let is_newer = |it: &Setback| it.recorded_ms < record.recorded_ms;
+            if self.guests.get(&record.attempt.guest.id).is_none_or(is_newer) {
+                let age = Duration::from_millis(wall_ms.saturating_sub(record.recorded_ms));
+                let age = age.saturating_sub(record.elapsed.unwrap_or_default()).min(LONGEST_REST);
+                let ended = now.checked_sub(age).unwrap_or(now);
+                self.note_failure(view, record, record.revision, ended);
+            }
         }
+    }
+
+    fn note_failure(&mut self, view: &View, record: &AttemptRecord, noted: Revision, now: Instant) {
+        let id = record.attempt.guest.id;
+        let occasion = record.drain().zip(record.terms.as_ref().map(|terms| terms.occasion));
+        let Some(occasion) = occasion.filter(|it| goes_on(view, id, *it)) else { return };
         let old = self.guests.remove(&id).filter(|old| old.occasion == occasion);
         let mut vain_tries = old.as_ref().map_or(0, |old| old.vain_tries);
         let (failures, since, mut tried) =
@@ -125,7 +147,8 @@ impl Setbacks {
         };
         let setback = Setback {
             occasion,
-            noted: view.revision,
+            noted,
+            recorded_ms: record.recorded_ms,
             vain_tries,
             failures,
             since,
@@ -159,7 +182,7 @@ impl Setbacks {
     }
 
     pub fn of(&self, view: &View, guest: GuestId) -> Option<&Setback> {
-        self.guests.get(&guest).filter(|setback| setback.occasion == occasion(view, guest))
+        self.guests.get(&guest).filter(|setback| goes_on(view, guest, setback.occasion))
     }
 
     pub fn goes_alone(&self, view: &View, guest: GuestId) -> bool {
@@ -171,7 +194,7 @@ impl Setbacks {
     }
 
     pub fn forget_the_past(&mut self, view: &View, now: Instant) {
-        self.guests.retain(|id, setback| setback.occasion == occasion(view, *id));
+        self.guests.retain(|id, setback| goes_on(view, *id, setback.occasion));
         self.resting.retain(|_, (until, _)| *until > now);
         self.pace.forget_the_past(now);
     }

@@ -295,6 +295,34 @@ async fn a_guest_that_uses_up_three_deadlines_is_left_alone_and_holds_no_room() 
     assert_eq!(fleet.host("x").free_bytes(), 8 * GIB);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_new_controller_leaves_a_guest_alone_for_the_rest_of_its_time() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    fleet.drain(&["a"], DrainRecord::default());
+    for second in [0, 100, 200] {
+        let attempt = fleet.start(guest, "x");
+        let fail = |it: &mut AttemptRecord| {
+            it.progress = Some(Progress { sent_bytes: 9 * GIB, ..Progress::default() });
+            (it.recorded_ms, it.elapsed) = (second * 1000, Some(Duration::from_secs(80)));
+        };
+        fleet.edit(|edit| amend(edit, &attempt, 0, fail)).unwrap();
+        fleet.hear(&attempt, Side::Source, HostMark::Kept);
+        fleet.hear(&attempt, Side::Destination, HostMark::Dropped);
+        fleet.view.attempts.get_mut(&attempt.ticket.attempt).unwrap().inherited = true;
+    }
+    let is_left_alone = |fleet: &Fleet, second: u64| {
+        let mut setbacks = Setbacks::default();
+        // As when another controller comes, and the view is the same.
+        (0..2).for_each(|_| setbacks.recall(&fleet.view, Instant::now(), second * 1000));
+        setbacks.is_left_alone(&fleet.view, guest, Instant::now())
+    };
+    assert_eq!([300, 879, 881].map(|at| is_left_alone(&fleet, at)), [true, true, false]);
+    let rules = RulesRecord { stamp: 1, rules: Default::default(), served: Default::default() };
+    fleet.edit(|edit| edit.put(Key::Rules(guest), &rules));
+    assert!(!is_left_alone(&fleet, 300));
+}
+
 #[test]
 fn a_preferred_host_is_waited_for_while_it_has_room_and_an_avoided_one_is_never_used() {
     let mut fleet = Fleet::new(&[("a", 16), ("huge", 99), ("large", 64), ("small", 4)]);
