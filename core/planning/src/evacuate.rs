@@ -8,6 +8,7 @@ use crate::choice::{Fit, Terms};
 use crate::fleet::{Fleet, Mobility, Standing};
 use crate::refusal::Refusal;
 use crate::rules::Breach;
+use crate::search::{Goal, TooLarge};
 
 /// How often a guest that is moved aside may need room made for it in turn.
 const LEVELS: u32 = 3;
@@ -35,6 +36,8 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// If every page crosses once, one guest after another.
     pub time: Duration,
+    /// Each link must carry its steps in their order, and those may empty other hosts too.
+    pub is_schedule: bool,
     /// The room that it frees, which no other plan may count on until it is finished.
     freed: Vec<(usize, u64, u32)>,
 }
@@ -154,10 +157,10 @@ impl Fleet {
                 return Ok(self.adopt(host, steps));
             }
         }
-        match self.search(host, terms) {
+        match self.search(&[host], terms, Goal::FewMoves) {
             Ok(Some(steps)) => return Ok(self.adopt(host, steps)),
             Ok(None) => refusals.iter_mut().for_each(Refusal::note_proof),
-            Err(crate::search::TooLarge) => {}
+            Err(TooLarge) => {}
         }
         Err(refusals)
     }
@@ -270,14 +273,13 @@ impl Fleet {
     }
 
     /// Keeps other plans from counting on steps that have not been made.
-    fn adopt(&mut self, host: usize, steps: Vec<Step>) -> Plan {
+    pub(crate) fn adopt(&mut self, host: usize, steps: Vec<Step>) -> Plan {
         // For each host, its change of room so far, and the lowest that this has been.
         let mut changes: BTreeMap<usize, [(i128, i128); 2]> = BTreeMap::new();
-        let mut seconds = 0.0;
         for step in &steps {
             let guest = &mut self.guests[step.guest];
             guest.mobility = Mobility::Moving;
-            let (id, bytes, amounts) = (guest.id, guest.bytes, [guest.bytes, guest.vcpus.into()]);
+            let (id, amounts) = (guest.id, [guest.bytes, guest.vcpus.into()]);
             for (host, sign) in [(step.to, -1), (step.from, 1)] {
                 let changes = changes.entry(host).or_default();
                 for ((change, lowest), amount) in changes.iter_mut().zip(amounts) {
@@ -286,7 +288,6 @@ impl Fleet {
                 }
                 self.set_member(step.guest, (id, host), true);
             }
-            seconds += bytes as f64 / self.path_bytes_s(step.from, step.to) as f64;
         }
         let mut freed = Vec::new();
         for (index, changes) in changes {
@@ -296,7 +297,15 @@ impl Fleet {
                 freed.push((index, bytes as u64, vcpus as u32));
             }
         }
-        Plan { host, steps, time: Duration::from_secs_f64(seconds), freed }
+        let time = Duration::from_micros(steps.iter().map(|step| self.micros(step)).sum());
+        Plan { host, steps, time, is_schedule: false, freed }
+    }
+
+    /// If every page crosses once, with the path to itself. Sums of these do not overflow.
+    pub(crate) fn micros(&self, step: &Step) -> u64 {
+        let bytes = u128::from(self.guests[step.guest].bytes);
+        let micros = bytes * 1_000_000 / u128::from(self.path_bytes_s(step.from, step.to));
+        micros.clamp(1, 1 << 44) as u64
     }
 
     fn release(&mut self, plan: &Plan) {

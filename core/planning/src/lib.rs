@@ -10,6 +10,7 @@ pub mod links;
 mod refusal;
 mod rules;
 mod search;
+mod together;
 mod turns;
 
 pub use choice::Terms;

@@ -1,4 +1,4 @@
-//! Tries every sequence of single moves, in a fleet that is small enough.
+//! Tries every schedule of single moves, in a fleet that is small enough.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -7,53 +7,81 @@ use crate::choice::Terms;
 use crate::evacuate::Step;
 use crate::fleet::Fleet;
 
-const MAX_HOSTS: usize = 8;
+pub(crate) const MAX_HOSTS: usize = 8;
 const MAX_GUESTS: usize = 64;
 const MAX_ARRANGEMENTS: usize = 20_000;
+const MAX_MOMENTS: usize = 100_000;
 
 pub(crate) struct TooLarge;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Goal {
+    FewMoves,
+    /// A schedule that is about the shortest, and under this many microseconds. A link carries one
+    /// copy each way at a time.
+    Within(u64),
+}
+
+/// Guests and hosts are known by their places in these lists.
+struct Scene {
+    /// The `sources` to empty come first.
+    hosts: Vec<usize>,
+    sources: u8,
+    guests: Vec<usize>,
+    /// Guests that are alike can take each other's places.
+    kinds: Vec<u8>,
+}
+
+#[derive(Clone, Default)]
 struct Node {
-    /// For each guest, its host's place in the list of hosts.
+    /// Each guest's host.
     places: Vec<u8>,
-    moves: u32,
-    /// The node before, and the guest that has moved since.
-    origin: Option<(usize, usize)>,
+    /// Those under way: the microseconds left, the guest and its destination.
+    copies: BTreeSet<(u64, usize, u8)>,
+    /// In moves or microseconds.
+    spent: u64,
+    /// What has gone to guests that need not have moved.
+    aside: u64,
+    parent: Option<usize>,
+    /// The guest that has set out since, and where to.
+    start: Option<(usize, u8)>,
+}
+
+impl Node {
+    fn copy_of(&self, guest: usize) -> Option<(u64, u8)> {
+        self.copies.iter().find(|it| it.1 == guest).map(|(left, _, to)| (*left, *to))
+    }
+
+    /// Waits until the next copy has ended.
+    fn land(mut self) -> Option<Self> {
+        let (wait, guest, to) = self.copies.pop_first()?;
+        self.copies = self.copies.iter().map(|it| (it.0 - wait, it.1, it.2)).collect();
+        (self.places[guest], self.spent) = (to, self.spent + wait);
+        Some(self)
+    }
 }
 
 impl Fleet {
-    /// Leaves the steps applied, if there are any that empty the host.
+    /// Leaves the steps applied, if there are any that empty these hosts.
     pub(crate) fn search(
         &mut self,
-        source: usize,
+        sources: &[usize],
         terms: &Terms,
+        goal: Goal,
     ) -> Result<Option<Vec<Step>>, TooLarge> {
         let open = self.by_room.iter().map(|(.., host)| *host);
         let open = open.filter(|host| self.is_allowed(*host, terms)).take(MAX_HOSTS);
-        let hosts: Vec<usize> = [source].into_iter().chain(open).collect();
+        let hosts: Vec<usize> = sources.iter().copied().chain(open).collect();
+        if hosts.len() > MAX_HOSTS {
+            return Err(TooLarge);
+        }
         let residents = hosts.iter().zip(0..).flat_map(|(host, place)| {
             self.leavers(*host).into_iter().map(move |guest| (guest, place))
         });
-        let (guests, start): (Vec<usize>, Vec<u8>) = residents.unzip();
-        if hosts.len() > MAX_HOSTS || guests.len() > MAX_GUESTS {
+        let (guests, places): (Vec<usize>, Vec<u8>) = residents.unzip();
+        if guests.len() > MAX_GUESTS {
             return Err(TooLarge);
         }
-        let found = self.explore(&hosts, &guests, &start);
-        self.arrange(&hosts, &guests, &start);
-        Ok(found?.map(|moves| {
-            let mut steps = Vec::new();
-            moves.into_iter().for_each(|(guest, to)| self.take_step(&mut steps, guest, to));
-            steps
-        }))
-    }
-
-    /// Goes on from the arrangement with the fewest moves made and guests left on `hosts[0]`.
-    fn explore(
-        &mut self,
-        hosts: &[usize],
-        guests: &[usize],
-        start: &[u8],
-    ) -> Result<Option<Vec<(usize, usize)>>, TooLarge> {
         let kind_of = |guest: &usize| {
             let traits = |index: usize| {
                 let it = &self.guests[index];
@@ -61,49 +89,111 @@ impl Fleet {
             };
             guests.iter().position(|other| traits(*other) == traits(*guest)).unwrap_or(0) as u8
         };
-        // Guests that are alike can take each other's places.
-        let kinds: Vec<u8> = guests.iter().map(kind_of).collect();
-        let canonical = |places: &[u8]| {
-            let mut pairs: Vec<_> = kinds.iter().copied().zip(places.iter().copied()).collect();
-            pairs.sort_unstable();
-            pairs
-        };
-        let mut seen = BTreeSet::from([canonical(start)]);
-        let mut nodes = vec![Node { places: start.to_vec(), moves: 0, origin: None }];
-        let mut frontier = BinaryHeap::from([Reverse((0, 0))]);
-        while let Some(Reverse((_, at))) = frontier.pop() {
-            if !nodes[at].places.contains(&0) {
-                let path = std::iter::successors(Some(at), |at| Some(nodes[*at].origin?.0));
-                let moves = path.filter_map(|at| {
-                    let (_, guest) = nodes[at].origin?;
-                    Some((guests[guest], hosts[usize::from(nodes[at].places[guest])]))
-                });
-                return Ok(Some(moves.collect::<Vec<_>>().into_iter().rev().collect()));
+        let kinds = guests.iter().map(kind_of).collect();
+        let scene = Scene { hosts, sources: sources.len() as u8, guests, kinds };
+        let found = self.explore(&scene, Node { places: places.clone(), ..Node::default() }, goal);
+        self.arrange(&scene, &places);
+        Ok(found?.map(|moves| {
+            let mut steps = Vec::new();
+            for (guest, to) in moves.into_iter().rev() {
+                self.take_step(&mut steps, scene.guests[guest], scene.hosts[usize::from(to)]);
             }
-            if nodes.len() > MAX_ARRANGEMENTS {
+            steps
+        }))
+    }
+
+    /// A* search, weighted toward what is left. Returns the last move first.
+    fn explore(
+        &mut self,
+        scene: &Scene,
+        start: Node,
+        goal: Goal,
+    ) -> Result<Option<Vec<(usize, u8)>>, TooLarge> {
+        let (mut seen, mut nodes) = (BTreeSet::new(), vec![start]);
+        let mut frontier = BinaryHeap::from([Reverse((0, Reverse(0), 0))]);
+        while let Some(Reverse((.., at))) = frontier.pop() {
+            let node = &nodes[at];
+            if node.places.iter().all(|place| *place >= scene.sources) {
+                let path = std::iter::successors(Some(node), |it| Some(&nodes[it.parent?]));
+                return Ok(Some(path.filter_map(|it| it.start).collect()));
+            }
+            let describe = |(guest, place): (usize, &u8)| {
+                (scene.kinds[guest], *place, node.copy_of(guest))
+            };
+            let mut canonical: Vec<_> = node.places.iter().enumerate().map(describe).collect();
+            canonical.sort_unstable();
+            if !seen.insert(canonical) {
+                continue;
+            } else if seen.len() > MAX_ARRANGEMENTS || frontier.len() > MAX_MOMENTS {
                 return Err(TooLarge);
             }
-            self.arrange(hosts, guests, &nodes[at].places);
-            for (number, guest) in guests.iter().enumerate() {
-                for (place, host) in (0..).zip(hosts).skip(1) {
-                    if place == nodes[at].places[number] || self.check(*guest, *host).is_err() {
-                        continue;
-                    }
-                    let (mut places, moves) = (nodes[at].places.clone(), nodes[at].moves + 1);
-                    places[number] = place;
-                    if seen.insert(canonical(&places)) {
-                        let left = places.iter().filter(|place| **place == 0).count() as u32;
-                        frontier.push(Reverse((moves + 2 * left, nodes.len())));
-                        nodes.push(Node { places, moves, origin: Some((at, number)) });
-                    }
-                }
+            let node = Node { parent: Some(at), start: None, ..node.clone() };
+            for next in self.successors(scene, node, goal) {
+                let left = self.least_left(scene, &next, goal);
+                let rank = match goal {
+                    Goal::FewMoves => next.spent + 2 * left,
+                    Goal::Within(limit) if next.spent + left >= limit => continue,
+                    Goal::Within(_) => next.spent + left + (left + next.aside) / 16,
+                };
+                frontier.push(Reverse((rank, Reverse(next.copies.len()), nodes.len())));
+                nodes.push(next);
             }
         }
         Ok(None)
     }
 
-    /// By way of `hosts[0]`, since guests that change places may not fit until both have left.
-    fn arrange(&mut self, hosts: &[usize], guests: &[usize], places: &[u8]) {
+    fn successors(&mut self, scene: &Scene, node: Node, goal: Goal) -> Vec<Node> {
+        self.arrange(scene, &node.places);
+        let group = |guest: usize| self.guests[scene.guests[guest]].spread.as_ref().map(|it| &it.0);
+        let (mut all, mut tried) = (Vec::new(), BTreeSet::new());
+        for (guest, from) in node.places.iter().copied().enumerate() {
+            let must_wait = |(_, other, _): &(u64, usize, u8)| {
+                node.places[*other] == from || group(guest).is_some() && group(*other) == group(guest)
+            };
+            if node.copies.iter().any(must_wait) || !tried.insert((scene.kinds[guest], from)) {
+                continue;
+            }
+            for (to, host) in (0..).zip(&scene.hosts).skip(scene.sources.into()) {
+                let is_busy = to == from || node.copies.iter().any(|it| it.2 == to);
+                if is_busy || self.check(scene.guests[guest], *host).is_err() {
+                    continue;
+                }
+                let cost = self.cost(scene, guest, (from, to), goal);
+                let mut next = Node { start: Some((guest, to)), ..node.clone() };
+                next.copies.insert((cost, guest, to));
+                next.aside += if from < scene.sources { 0 } else { cost };
+                all.extend(if goal == Goal::FewMoves { next.land() } else { Some(next) });
+            }
+        }
+        all.extend(node.land());
+        all
+    }
+
+    fn cost(&self, scene: &Scene, guest: usize, (from, to): (u8, u8), goal: Goal) -> u64 {
+        let [from, to] = [from, to].map(|place| scene.hosts[usize::from(place)]);
+        match goal {
+            Goal::FewMoves => 1,
+            Goal::Within(_) => self.micros(&Step { guest: scene.guests[guest], from, to }),
+        }
+    }
+
+    /// No way on from here costs less.
+    fn least_left(&self, scene: &Scene, node: &Node, goal: Goal) -> u64 {
+        let (open, mut each) = (scene.sources..scene.hosts.len() as u8, [0; MAX_HOSTS]);
+        for (guest, from) in node.places.iter().enumerate().filter(|it| *it.1 < scene.sources) {
+            let costs = open.clone().map(|to| self.cost(scene, guest, (*from, to), goal));
+            let left = node.copy_of(guest).map(|(left, _)| left);
+            each[usize::from(*from)] += left.or_else(|| costs.min()).unwrap_or(0);
+        }
+        let sum = each.iter().sum();
+        match goal {
+            Goal::FewMoves => sum,
+            Goal::Within(_) => each.into_iter().fold(sum / open.len().max(1) as u64, u64::max),
+        }
+    }
+
+    /// By way of the first host, since guests that change places may not fit until both have left.
+    fn arrange(&mut self, Scene { hosts, guests, .. }: &Scene, places: &[u8]) {
         let wanted = guests.iter().zip(places).map(|(guest, at)| (*guest, hosts[usize::from(*at)]));
         let moves: Vec<_> = wanted.filter(|(guest, to)| self.guests[*guest].host != *to).collect();
         let sum = |(bytes, vcpus), (guest, _): &(usize, usize)| {

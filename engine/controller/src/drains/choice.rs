@@ -95,14 +95,19 @@ impl<'a> Chooser<'a> {
         let plan = view.evacuations.plans.get(&source.name).filter(|plan| plan.drain == drain);
         let (mut left, mut moved, mut groups) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (mut otherwise, mut is_full) = (Choice::Idle, self.is_full(drain, source));
-        for step in plan.into_iter().flat_map(|plan| &plan.steps).filter(|it| it.is_pending(view)) {
+        let pending = || plan.iter().flat_map(|plan| &plan.steps).filter(|it| it.is_pending(view));
+        for (number, step) in pending().enumerate() {
             let guest = &view.guests[&step.guest].record;
             let is_first_of_guest = moved.insert(step.guest);
             let is_first_of_group =
                 view.spread_of(step.guest).is_none_or(|spread| groups.insert(spread.group));
             left.insert(&step.from);
+            let must_wait = match step.scheduled {
+                Some(_) => pending().take(number).any(|earlier| step.must_follow(earlier, view)),
+                None => left.contains(&step.to),
+            };
             if !is_first_of_guest
-                || left.contains(&step.to)
+                || must_wait
                 || !is_first_of_group && left.len() > 1
                 || is_full && step.from == source.name
                 || !self.is_ready(drain, step, guest)

@@ -32,6 +32,17 @@ pub struct Step {
     pub to: String,
     /// Of the view in which it was planned.
     pub planned: Revision,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scheduled: Option<Purpose>,
+}
+
+/// Of a step in a schedule, which waits for the earlier steps on its links.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// Its source is one of the drain's hosts, though perhaps not the plan's.
+    Empties,
+    MakesRoom,
 }
 
 impl Step {
@@ -39,6 +50,14 @@ impl Step {
         view.guests.get(&self.guest).is_some_and(|guest| {
             matches!(guest.life, Life::Starting | Life::Live) && guest.generation <= self.generation
         })
+    }
+
+    /// Whether it must let an `earlier` step, which is pending, go first.
+    pub fn must_follow(&self, earlier: &Self, view: &View) -> bool {
+        match (earlier.from == self.from, earlier.to == self.to) {
+            (true, _) => !earlier.is_under_way(view),
+            (false, shares_destination) => shares_destination,
+        }
     }
 
     /// Whether an attempt holds its room.

@@ -35,6 +35,7 @@ pub struct Rehearsal {
     model: Model,
     hosts: Vec<usize>,
     terms: Terms,
+    is_together: bool,
 }
 
 impl Rehearsal {
@@ -69,7 +70,8 @@ impl Rehearsal {
             elapsed_s: 0.0,
             time_left_s: time_left(view, order, &sources),
         };
-        Self { drain, terms: model.terms(view, order), model, hosts }
+        let is_together = order.empties_all_at_once();
+        Self { drain, terms: model.terms(view, order), model, hosts, is_together }
     }
 
     /// The guests that would stay.
@@ -83,7 +85,11 @@ impl Rehearsal {
         let mut refusals: Vec<_> =
             pinned.map(|(guest, _)| Refusal { guest, why: Why::Pinned }).collect();
         let asked: Vec<_> = self.hosts.iter().map(|host| (*host, &self.terms)).collect();
-        refusals.extend(fleet.evacuate(&asked).into_iter().filter_map(Result::err).flatten());
+        let outcomes = match self.is_together {
+            true => fleet.evacuate_together(&self.hosts, &self.terms),
+            false => fleet.evacuate(&asked),
+        };
+        refusals.extend(outcomes.into_iter().filter_map(Result::err).flatten());
         refusals
     }
 

@@ -12,7 +12,7 @@ use stillpoint_planning::{Breach, Mobility, Outcome, Terms};
 use stillpoint_store::Revision;
 use tokio::time::{Instant, sleep};
 
-use super::evacuation::{Evacuation, MAX_STEPS, Step};
+use super::evacuation::{Evacuation, MAX_STEPS, Purpose, Step};
 use super::model::{Model, mobility};
 use super::setbacks::Setbacks;
 use crate::Controller;
@@ -65,10 +65,11 @@ impl Controller {
         let (mut sweep_at, mut fruitless) = (Instant::now(), None);
         let (mut refused, mut again) = (BTreeSet::new(), BTreeSet::new());
         loop {
-            let mut names = std::mem::take(&mut *self.planner.hosts.lock());
-            let is_sweep = Instant::now() >= sweep_at;
+            let (mut names, is_sweep) = (BTreeSet::new(), Instant::now() >= sweep_at);
             {
                 let view = self.store.view();
+                // Under the view's lock, so that it has all the hosts of a new drain or none.
+                names.append(&mut self.planner.hosts.lock());
                 let plans = &view.evacuations.plans;
                 if !self.inherits(&view, SUBJECT) {
                     (names, refused, again) = Default::default();
@@ -115,24 +116,29 @@ impl Controller {
         again: &mut BTreeSet<String>,
     ) -> Vec<String> {
         let look = async |name: String| {
-            let mut is_wanted = false;
+            let mut wanted = Vec::new();
             let trim = |edit: &mut Edit| {
                 let need = need(edit.view, &self.setbacks.lock(), &name);
-                is_wanted = !matches!(need, Need::Nothing | Need::Trim(None));
+                let is_wanted = !matches!(need, Need::Nothing | Need::Trim(None));
+                wanted = Vec::from_iter(is_wanted.then(|| name.clone()));
                 if let Need::Trim(kept) = need {
+                    let steps = &edit.view.evacuations.plans[&name].steps;
+                    let steps = steps.iter().filter(|it| it.scheduled == Some(Purpose::Empties));
+                    let steps = steps.filter(|it| it.is_pending(edit.view));
+                    wanted.extend(steps.map(|it| it.from.clone()));
                     write(edit, &name, kept.as_ref());
                 }
                 Ok(())
             };
             let is_done = self.store.transact(trim).await.is_ok();
-            (name, is_done, is_wanted)
+            (name, is_done, wanted)
         };
         let looked: Vec<_> =
             stream::iter(names).map(look).buffer_unordered(MAX_WRITES).collect().await;
         again.extend(
             looked.iter().filter(|(_, is_done, _)| !is_done).map(|(name, ..)| name.clone()),
         );
-        looked.into_iter().filter(|(_, done, wanted)| *done && *wanted).map(|it| it.0).collect()
+        looked.into_iter().filter(|(_, is_done, _)| *is_done).flat_map(|it| it.2).collect()
     }
 
     /// Returns the hosts that got none.
@@ -191,7 +197,7 @@ pub fn need(view: &View, setbacks: &Setbacks, name: &str) -> Need {
         };
         if old.drain != drain || pending().any(is_broken) {
             // Steps that make room depend on each other.
-            let all = old.drain != drain || pending().any(|step| step.from != name);
+            let all = old.drain != drain || pending().any(|step| step.from != name || step.scheduled.is_some());
             let is_kept =
                 |step: &&Step| is_in_transit(view, step.guest) || !all && !is_broken(step);
             let steps = pending().filter(is_kept).cloned().collect();
@@ -243,7 +249,9 @@ pub fn is_sound(
             _ => false,
         }
     };
+    let is_drained = || view.host_is(&step.from, |host| host.drain() == Some(drain));
     is_in_place
+        && (step.scheduled != Some(Purpose::Empties) || is_drained())
         && to.takes_guests()
         && !view.drains[&drain].avoid.matches(to)
         && !view.rules.of(step.guest).pinned
@@ -283,6 +291,8 @@ pub struct Round {
     terms: Vec<Terms>,
     revision: Revision,
     generations: Vec<u64>,
+    /// Its hosts are of one drain, which empties them all at once.
+    is_together: bool,
 }
 
 #[derive(Hash)]
@@ -320,7 +330,7 @@ impl Round {
             (host.guests.iter().any(stays), !has_begun, !has_turn, view.drains[drain].stamp)
         });
         // A rollout's drains are many, and have the same terms.
-        let (mut terms, mut orders, mut hosts) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut terms, mut orders, mut hosts) = (Vec::new(), Vec::new(), Vec::<Entrant>::new());
         for (entry, drain) in entries {
             let order = &view.drains[&drain].record;
             let selectors = (&order.prefer, &order.avoid);
@@ -339,7 +349,11 @@ impl Round {
         }
         let guests = 0..model.fleet.guests().len();
         let generations = guests.map(|guest| view.guests[&model.id(guest)].generation).collect();
-        Self { model, hosts, terms, revision: view.revision, generations }
+        let is_together = hosts.first().is_some_and(|first| {
+            view.drains[&first.drain].empties_all_at_once()
+                && hosts.iter().all(|it| it.drain == first.drain)
+        });
+        Self { model, hosts, terms, revision: view.revision, generations, is_together }
     }
 
     fn names(&self) -> impl Iterator<Item = &String> {
@@ -352,11 +366,16 @@ impl Round {
 
     pub fn plan(mut self) -> Vec<Draft> {
         let asked: Vec<_> = self.hosts.iter().map(|it| (it.host, &self.terms[it.terms])).collect();
-        let outcomes = self.model.fleet.evacuate(&asked);
+        let sources = Vec::from_iter(self.hosts.iter().map(|it| it.host));
+        let outcomes = match self.is_together {
+            true => self.model.fleet.evacuate_together(&sources, &self.terms[0]),
+            false => self.model.fleet.evacuate(&asked),
+        };
         let model = &self.model;
         let draft = |(entrant, outcome): (&Entrant, Outcome)| {
             let avoids = !self.terms[entrant.terms].avoided.is_empty();
             let refusals = outcome.as_ref().err().into_iter().flatten().take(MAX_STEPS);
+            let is_schedule = outcome.as_ref().is_ok_and(|plan| plan.is_schedule);
             let steps =
                 outcome.iter().flat_map(|plan| &plan.steps).take(MAX_STEPS / 2).map(|step| {
                     self.generations[step.guest] += 1;
@@ -366,6 +385,10 @@ impl Round {
                         from: model.name(step.from).clone(),
                         to: model.name(step.to).clone(),
                         planned: self.revision,
+                        scheduled: is_schedule.then(|| match sources.contains(&step.from) {
+                            true => Purpose::Empties,
+                            false => Purpose::MakesRoom,
+                        }),
                     }
                 });
             Draft {

@@ -57,3 +57,9 @@ pub struct Loss {
 
 /// The hosts that a drain with `max_hosts_at_once` may be emptying now.
 pub type Turns = BTreeSet<String>;
+
+impl DrainRecord {
+    pub fn empties_all_at_once(&self) -> bool {
+        self.rollout.is_none() && self.max_hosts_at_once.is_none()
+    }
+}

@@ -16,8 +16,12 @@ use crate::hosts::safety;
 use crate::placement::Selector;
 
 impl Fleet {
-    /// Does what the planner would.
     fn plan(&mut self, setbacks: &Setbacks) {
+        assert!(self.try_plan(setbacks));
+    }
+
+    /// Does what the planner would in one round. False if some host needs another.
+    pub fn try_plan(&mut self, setbacks: &Setbacks) -> bool {
         let mut names = BTreeSet::from_iter(self.view.hosts.keys().cloned());
         for name in &names {
             if let Need::Trim(kept) = need(&self.view, setbacks, name) {
@@ -25,13 +29,12 @@ impl Fleet {
             }
         }
         names.retain(|name| matches!(need(&self.view, setbacks, name), Need::Plan));
-        for draft in Round::new(&self.view, setbacks, &names).plan() {
-            assert!(self.edit(|edit| draft.record(edit)));
-        }
+        let drafts = Round::new(&self.view, setbacks, &names).plan();
+        drafts.iter().filter(|draft| !self.edit(|edit| draft.record(edit))).count() == 0
     }
 
     /// Records what the source would send next, or gives its blockers.
-    fn step(&mut self, source: &str, setbacks: &Setbacks) -> Result<Attempt, Vec<String>> {
+    pub fn step(&mut self, source: &str, setbacks: &Setbacks) -> Result<Attempt, Vec<String>> {
         self.plan(setbacks);
         let (view, now, source) = (&self.view, Instant::now(), self.host(source));
         let (outlook, limits) = (&Outlook::new(view, |_| true, now), Limits::default());

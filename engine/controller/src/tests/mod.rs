@@ -8,6 +8,7 @@ mod placement;
 mod record;
 mod repair;
 mod vms;
+mod small_fleets;
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,66 @@
+//! One schedule for all the hosts of a small drain, where plans for each would block or be slow.
+
+use crate::choice::Terms;
+use crate::evacuate::{Outcome, Plan, Step};
+use crate::fleet::Fleet;
+use crate::search::{Goal, MAX_HOSTS};
+
+/// In a schedule, a move that hangs holds up those behind it. So it must save this much.
+const LEAST_SAVED_MICROS: u64 = 1_000_000;
+const LEAST_SAVED_SHARE: u64 = 12;
+
+impl Fleet {
+    /// As [`evacuate`](Self::evacuate), for hosts that all start now, on the same terms. One plan
+    /// may then have the steps of all.
+    pub fn evacuate_together(&mut self, hosts: &[usize], terms: &Terms) -> Vec<Outcome> {
+        let is_small = hosts.len() + self.by_room.len() <= MAX_HOSTS;
+        let before = is_small.then(|| self.clone());
+        let apart = self.evacuate(&Vec::from_iter(hosts.iter().map(|host| (*host, terms))));
+        let Some(mut fleet) = before else { return apart };
+        let Some(steps) = fleet.schedule(hosts, terms, &apart) else { return apart };
+        *self = fleet;
+        // A plan ends when its host is empty.
+        let last = steps.iter().rev().map(|step| step.from).find(|from| hosts.contains(from));
+        let plan = |host: &usize| {
+            let steps = if last == Some(*host) { steps.clone() } else { Vec::new() };
+            let mut plan = self.adopt(*host, steps);
+            plan.is_schedule = true;
+            Ok(plan)
+        };
+        hosts.iter().map(plan).collect()
+    }
+
+    fn schedule(&mut self, hosts: &[usize], terms: &Terms, apart: &[Outcome]) -> Option<Vec<Step>> {
+        if apart.iter().all(Result::is_ok) {
+            // The search knows nothing of wishes.
+            let shuns = self.guests.iter().any(|guest| !guest.shuns.is_empty());
+            if shuns || !terms.preferred.is_empty() || !terms.shunned.is_empty() {
+                return None;
+            }
+            let time = self.micros_at_worst(&Vec::from_iter(apart.iter().flatten()));
+            let limit = time.checked_sub(LEAST_SAVED_MICROS.max(time / LEAST_SAVED_SHARE))?;
+            return self.search(hosts, terms, Goal::Within(limit)).ok()?;
+        }
+        let leavers = hosts.iter().flat_map(|host| self.leavers(*host));
+        let needed: u64 = leavers.map(|guest| self.guests[guest].bytes).sum();
+        if hosts.len() == 1 || needed > self.by_room.iter().map(|(_, room, _)| room).sum() {
+            return None;
+        }
+        let mut trial = self.clone();
+        let any = trial.search(hosts, terms, Goal::FewMoves).ok()??;
+        self.search(hosts, terms, Goal::Within(u64::MAX)).ok().flatten().or_else(|| {
+            *self = trial;
+            Some(any)
+        })
+    }
+
+    /// Of the slowest plan, if it waits for all that the others send over its links.
+    fn micros_at_worst(&self, plans: &[&Plan]) -> u64 {
+        let time = |plan: &&Plan| {
+            let meets = |it: &&Step| plan.steps.iter().any(|own| own.from == it.from || own.to == it.to);
+            let steps = plans.iter().flat_map(|plan| &plan.steps);
+            steps.filter(meets).map(|step| self.micros(step)).sum()
+        };
+        plans.iter().map(time).max().unwrap_or(0)
+    }
+}
