@@ -181,9 +181,6 @@ pub struct Terms {
     pub occasion: u64,
 }
 
-/// Of the blackout limit.
-const QUICK_SHARE: f64 = 0.05;
-
 impl AttemptRecord {
     pub fn ticket(&self) -> &Ticket {
         &self.attempt.ticket
@@ -191,12 +188,6 @@ impl AttemptRecord {
 
     pub fn host(&self, side: Side) -> &str {
         side.host(self.ticket())
-    }
-
-    /// Whether its blackout, if it had one, left no doubt that its hosts keep up.
-    pub fn was_quick(&self) -> Option<bool> {
-        let limit_ms = self.terms.as_ref()?.max_blackout.as_secs_f64() * 1e3;
-        Some(self.progress.as_ref()?.blackout_ms? <= limit_ms * QUICK_SHARE)
     }
 
     pub fn drain(&self) -> Option<DrainId> {

@@ -25,9 +25,8 @@ use crate::view::{HostEntry, View};
 /// since a small guest crosses faster than the next is prepared.
 pub const DEPTH: u32 = 3;
 
-/// On a link under 1 Gb/s, a copy that takes this long has one other queued behind it, and none
-/// unless the source's last handoff was quick. A source that is short of CPU then asks for more only
-/// as fast as it and the controllers get through their work, which slows the drain and no guest.
+/// On a link under 1 Gb/s, a copy that takes this long has only one other queued behind it. That
+/// fills the link, and more would lengthen the stalls on a host that is short of CPU.
 const SLOW_BYTES_S: u64 = 125_000_000;
 const LONG_COPY: Duration = Duration::from_millis(250);
 
@@ -215,6 +214,6 @@ fn may_queue(source: &HostEntry, copy: &Copy, queued: &[Copy]) -> bool {
         let ahead: u64 = queued.iter().map(|copy| copy.bytes).sum();
         rate < SLOW_BYTES_S && ahead as f64 >= LONG_COPY.as_secs_f64() * rate as f64
     });
-    let has_place = !is_long || source.outbound == 1 && source.hands_over_quickly;
+    let has_place = !is_long || source.outbound == 1;
     queued.is_empty() || has_place && fits_queue(copy, queued)
 }

@@ -121,29 +121,21 @@ fn no_more_is_queued_than_the_deadline_or_the_seats_allow() {
 }
 
 #[test]
-fn a_long_copy_on_a_slow_link_gets_a_queue_only_on_request_or_after_a_quick_handoff() {
-    let queued = |link_bytes_s, per_host, blackouts_ms: &[f64]| {
+fn a_long_copy_on_a_slow_link_has_one_queued_behind_it_unless_more_are_asked_for() {
+    let queued = |link_bytes_s, per_host| {
         let mut fleet = Fleet::new(&[("a", 16), ("x", 64)]);
         let mut record = fleet.host("a").record.as_ref().unwrap().record.clone();
         record.facts.link_bytes_s = Some(link_bytes_s);
         fleet.edit(|edit| edit.put(Key::Host("a".into()), &record));
-        for blackout_ms in blackouts_ms {
-            let guest = fleet.add_guest("a", 1);
-            let attempt = fleet.start(guest, "x");
-            let progress = Progress { blackout_ms: Some(*blackout_ms), ..Progress::default() };
-            fleet.edit(|edit| amend(edit, &attempt, 0, |it| it.progress = Some(progress))).unwrap();
-            fleet.complete(&attempt);
-        }
         fleet.add_guests("a", &[1, 1, 1]);
         let deadline = Some(Duration::from_secs(3600));
         fleet.drain(&["a"], DrainRecord { per_host, deadline, ..DrainRecord::default() });
         fleet.fill_queue("a").len()
     };
-    assert_eq!(queued(125_000_000, None, &[]), 3);
-    assert_eq!(queued(12_500_000, None, &[]), 1);
-    assert_eq!(queued(12_500_000, Some(2), &[]), 2);
-    assert_eq!(queued(12_500_000, None, &[40.0, 5.0]), 2);
-    assert_eq!(queued(12_500_000, None, &[5.0, 40.0]), 1);
+    assert_eq!(queued(125_000_000, None), 3);
+    assert_eq!(queued(12_500_000, None), 2);
+    assert_eq!(queued(12_500_000, Some(1)), 1);
+    assert_eq!(queued(12_500_000, Some(3)), 3);
 }
 
 /// Each destination has exactly the room for some of the guests, and the small ones ask first.

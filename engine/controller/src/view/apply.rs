@@ -347,9 +347,6 @@ impl View {
                 self.moved.remove(&drain);
             }
         }
-        if let Some(was_quick) = record.was_quick().filter(|_| add) {
-            self.change_host(record.host(Side::Source), |host| host.hands_over_quickly = was_quick);
-        }
         if record.decision.is_settled() {
             return self.count_finished(Key::Attempt(id), record, add, events);
         }

@@ -51,8 +51,6 @@ pub struct HostEntry {
     /// Undecided attempts to and from it.
     pub inbound: u32,
     pub outbound: u32,
-    /// Whether the last guest to leave it was stopped for only a small part of what was allowed.
-    pub hands_over_quickly: bool,
     /// The running drains that list it.
     pub drains: BTreeMap<DrainId, Listing>,
 }
