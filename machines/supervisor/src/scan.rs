@@ -3,6 +3,7 @@
 //! A guest that is overlooked would be called lost. So a process is passed over only if it has ended
 //! or its command line says otherwise, and any other failure is an error.
 
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
 
@@ -45,10 +46,24 @@ impl Found {
     }
 }
 
+/// `fs::read` would begin with 32 bytes, and each read must lock the process's memory map.
+fn command_line_of(pid: u32) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(4096);
+    fs::File::open(format!("/proc/{pid}/cmdline"))?.take(u64::MAX).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
 pub(crate) fn inspect(pid: u32) -> io::Result<Option<Found>> {
+    inspect_of(pid, |_| true)
+}
+
+fn inspect_of(pid: u32, is_wanted: impl Fn(u32) -> bool) -> io::Result<Option<Found>> {
     let read = || {
         let user = fs::metadata(format!("/proc/{pid}"))?.uid();
-        match fs::read(format!("/proc/{pid}/cmdline")) {
+        if !is_wanted(user) {
+            return Ok((user, Vec::new()));
+        }
+        match command_line_of(pid) {
             // `hidepid`, or a security module, may hide other users' processes.
             Err(error)
                 if error.kind() == io::ErrorKind::PermissionDenied && user != this_user() =>
@@ -73,14 +88,16 @@ pub(crate) fn inspect(pid: u32) -> io::Result<Option<Found>> {
     Ok(Badge::from_args(args).map(|badge| Found { pid, user, badge }))
 }
 
-fn scan(cluster: &str, host: Option<&str>) -> io::Result<Vec<Found>> {
-    let (mut guests, mut saw_itself) = (Vec::new(), false);
+/// The guests of this user, or else of all others.
+fn scan(cluster: &str, host: Option<&str>, own: bool) -> io::Result<Vec<Found>> {
+    let (mut guests, mut saw_itself, us) = (Vec::new(), false, this_user());
     for entry in fs::read_dir("/proc")? {
         let Some(pid) = entry?.file_name().to_str().and_then(|name| name.parse().ok()) else {
             continue;
         };
         saw_itself |= pid == std::process::id();
-        guests.extend(inspect(pid)?.filter(|guest| guest.badge.belongs_to(cluster, host)));
+        let found = inspect_of(pid, |user| (user == us) == own)?;
+        guests.extend(found.filter(|guest| guest.badge.belongs_to(cluster, host)));
     }
     if !saw_itself {
         return Err(io::Error::other("/proc does not list this process, so it may lack others"));
@@ -90,14 +107,14 @@ fn scan(cluster: &str, host: Option<&str>) -> io::Result<Vec<Found>> {
 
 /// This user's guest processes of a cluster on this machine, or of one host. Frozen ones count.
 pub fn own_guests(cluster: &str, host: Option<&str>) -> io::Result<Vec<Found>> {
-    Ok(scan(cluster, host)?.into_iter().filter(Found::is_own).collect())
+    scan(cluster, host, true)
 }
 
 /// Other users' processes that act as this host's guests. Each user speaks only for its own.
 pub fn guests_of_other_users(cluster: &str, host: &str) -> io::Result<Vec<Found>> {
     let mut guests = Vec::new();
-    for guest in scan(cluster, Some(host))? {
-        if !guest.is_own() && guest.listens()? {
+    for guest in scan(cluster, Some(host), false)? {
+        if guest.listens()? {
             guests.push(guest);
         }
     }
