@@ -22,6 +22,7 @@ pub enum Chore {
     Host(String),
     Drain(DrainId),
     Rollout(DrainId),
+    Welcome(DrainId, String),
     Trim,
 }
 
@@ -72,6 +73,7 @@ impl Controller {
                 Chore::Host(name) => self.tend_host(name, &alarm).boxed(),
                 Chore::Drain(id) => self.tend_drain(*id, &alarm).boxed(),
                 Chore::Rollout(id) => self.tend_rollout(*id, &alarm).boxed(),
+                Chore::Welcome(id, name) => self.welcome(*id, name).boxed(),
                 Chore::Trim => self.trim(&alarm).boxed(),
             };
             work.await;

@@ -69,7 +69,7 @@ impl View {
 }
 
 impl Controller {
-    pub(super) async fn offer(
+    pub(crate) async fn offer(
         &self,
         peer: &Peer,
         put: &[Arc<Item>],

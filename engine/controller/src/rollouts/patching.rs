@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, Finish, Problem, Result, RolloutHost, TurnState, word};
+use stillpoint_protocol::record::Offer;
+use tokio::time::timeout;
 
 use super::record::Stage;
 use super::report::{describe_host, why_stopped};
@@ -169,7 +171,7 @@ impl Controller {
     }
 
     /// Ends the turn of a host whose runner has said ok, if its daemon is up.
-    pub(super) async fn welcome(&self, id: DrainId, name: &str) {
+    pub(crate) async fn welcome(&self, id: DrainId, name: &str) {
         let answered = self.call_daemon(name).await;
         let written = self.store.transact(|edit| {
             let host = edit.view.hosts.get(name).filter(|host| is_back(host, answered));
@@ -180,6 +182,18 @@ impl Controller {
         });
         if written.await.unwrap_or(false) {
             self.publish([Subject::Host(name.into())]).await;
+        }
+    }
+
+    /// A host refuses guests until it has heard that its cordon has ended.
+    pub(super) async fn tell_return(&self, name: &str) {
+        let (peer, own) = {
+            let view = self.store.view();
+            let host = view.hosts.get(name).filter(|host| host.is_usable());
+            (host.and_then(HostEntry::peer), view.record.own(name))
+        };
+        if let Some(peer) = peer {
+            let _ = timeout(CALL_BUDGET, self.offer(&peer, &[own], Offer::default())).await;
         }
     }
 

@@ -14,7 +14,7 @@ use super::report::{CORDON_ENDED, ending};
 use super::standing::{Count, Standing};
 use super::turns;
 use crate::Controller;
-use crate::chores::Alarm;
+use crate::chores::{Alarm, Chore};
 use crate::drains::report::add_blockers;
 use crate::key::Key;
 use crate::record::Subject;
@@ -62,6 +62,8 @@ pub struct Tender {
     fruitless: Option<(Count, Instant)>,
     /// The hosts whose marks this look has changed.
     changed: BTreeSet<String>,
+    /// The hosts that were handed out at the last look.
+    out: BTreeSet<String>,
 }
 
 impl Tender {
@@ -139,6 +141,14 @@ impl Tender {
         true
     }
 
+    /// The hosts that have come back since it was last asked.
+    fn returned(&mut self, rollout: Standing) -> Vec<String> {
+        let is_out = |it: &&HostEntry| it.mark.turn(rollout.id).is_some_and(Turn::is_handed_out);
+        let out = rollout.hosts().filter(is_out).map(|host| host.name.clone()).collect();
+        let before = std::mem::replace(&mut self.out, out);
+        before.difference(&self.out).cloned().collect()
+    }
+
     fn setback(&self, host: &HostEntry) -> Option<&Setback> {
         self.setbacks.get(&host.name).filter(|setback| Instant::now() < setback.until)
     }
@@ -196,7 +206,7 @@ impl Controller {
     pub(crate) async fn tend_rollout(&self, id: DrainId, alarm: &Alarm) {
         let mut tender = Tender::default();
         loop {
-            let (hosts, returning) = {
+            let hosts = {
                 let view = self.store.view();
                 let rollout = Standing::of(&view, id);
                 let Some(rollout) = rollout.filter(|_| self.inherits(&view, &id.to_string()))
@@ -211,11 +221,10 @@ impl Controller {
                 }
                 let returning =
                     stages().filter(|(it, stage)| *stage == Stage::Returning && it.is_up());
-                let returning: Vec<_> = returning.map(|(host, _)| host.name.clone()).collect();
-                (rollout.order.hosts.len() as u32, returning)
+                returning.for_each(|(host, _)| self.wake(Chore::Welcome(id, host.name.clone())));
+                rollout.order.hosts.len() as u32
             };
-            let welcomes = join_all(returning.iter().map(|name| self.welcome(id, name)));
-            if let (Err(problem), _) = tokio::join!(biased; self.look(id, &mut tender), welcomes) {
+            if let Err(problem) = self.look(id, &mut tender).await {
                 tracing::debug!(%id, %problem, "cannot tend the rollout");
             }
             sleep(REST_PER_HOST * hosts).await;
@@ -241,6 +250,8 @@ impl Controller {
             .await?;
         // Before any new turn, so that a host knows that it may take guests again.
         self.publish(std::mem::take(&mut tender.changed).into_iter().map(Subject::Host)).await;
+        let returned = Standing::of(&self.store.view(), id).map(|it| tender.returned(it));
+        join_all(returned.iter().flatten().map(|name| self.tell_return(name))).await;
         self.fill_turns(id, tender).await?;
         let noted = self.amend_rollout(id, |edit, rollout| {
             let obstacles = match rollout.order.ended {
