@@ -117,9 +117,8 @@ impl Fleet {
                 let path = std::iter::successors(Some(node), |it| Some(&nodes[it.parent?]));
                 return Ok(Some(path.filter_map(|it| it.start).collect()));
             }
-            let describe = |(guest, place): (usize, &u8)| {
-                (scene.kinds[guest], *place, node.copy_of(guest))
-            };
+            let describe =
+                |(guest, place): (usize, &u8)| (scene.kinds[guest], *place, node.copy_of(guest));
             let mut canonical: Vec<_> = node.places.iter().enumerate().map(describe).collect();
             canonical.sort_unstable();
             if !seen.insert(canonical) {
@@ -148,7 +147,8 @@ impl Fleet {
         let (mut all, mut tried) = (Vec::new(), BTreeSet::new());
         for (guest, from) in node.places.iter().copied().enumerate() {
             let must_wait = |(_, other, _): &(u64, usize, u8)| {
-                node.places[*other] == from || group(guest).is_some() && group(*other) == group(guest)
+                node.places[*other] == from
+                    || group(guest).is_some() && group(*other) == group(guest)
             };
             if node.copies.iter().any(must_wait) || !tried.insert((scene.kinds[guest], from)) {
                 continue;

@@ -57,7 +57,8 @@ impl Fleet {
     /// Of the slowest plan, if it waits for all that the others send over its links.
     fn micros_at_worst(&self, plans: &[&Plan]) -> u64 {
         let time = |plan: &&Plan| {
-            let meets = |it: &&Step| plan.steps.iter().any(|own| own.from == it.from || own.to == it.to);
+            let meets =
+                |it: &&Step| plan.steps.iter().any(|own| own.from == it.from || own.to == it.to);
             let steps = plans.iter().flat_map(|plan| &plan.steps);
             steps.filter(meets).map(|step| self.micros(step)).sum()
         };

@@ -197,7 +197,8 @@ pub fn need(view: &View, setbacks: &Setbacks, name: &str) -> Need {
         };
         if old.drain != drain || pending().any(is_broken) {
             // Steps that make room depend on each other.
-            let all = old.drain != drain || pending().any(|step| step.from != name || step.scheduled.is_some());
+            let all = old.drain != drain
+                || pending().any(|step| step.from != name || step.scheduled.is_some());
             let is_kept =
                 |step: &&Step| is_in_transit(view, step.guest) || !all && !is_broken(step);
             let steps = pending().filter(is_kept).cloned().collect();

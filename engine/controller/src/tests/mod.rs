@@ -7,8 +7,8 @@ mod machines;
 mod placement;
 mod record;
 mod repair;
-mod vms;
 mod small_fleets;
+mod vms;
 
 use std::collections::BTreeMap;
 

@@ -57,7 +57,8 @@ impl Small {
     fn best_seconds(&self) -> Option<u64> {
         let size = |guest: usize| self.guests[guest].1;
         let at_least = |(places, copies): &Moment| {
-            let time = |guest| copies.iter().find(|it| it.1 == guest).map_or(size(guest), |it| it.0);
+            let time =
+                |guest| copies.iter().find(|it| it.1 == guest).map_or(size(guest), |it| it.0);
             let on = |host| (0..places.len()).filter(move |guest| places[*guest] == host);
             (0..self.drained).map(|host| on(host).map(time).sum::<u64>()).max().unwrap()
         };
@@ -94,7 +95,8 @@ impl Small {
     /// A source sends its oldest copy, and those to one destination share that link evenly.
     async fn drain(&self) -> Result<f64, Vec<String>> {
         let names = &["a", "b", "c", "d", "e"][..self.memories.len()];
-        let mut fleet = Fleet::new(&Vec::from_iter(names.iter().copied().zip(self.memories.clone())));
+        let mut fleet =
+            Fleet::new(&Vec::from_iter(names.iter().copied().zip(self.memories.clone())));
         self.guests.iter().for_each(|(host, size)| _ = fleet.add_guest(names[*host], *size));
         let (sources, deadline) = (&names[..self.drained], Some(self.deadline));
         fleet.drain(sources, DrainRecord { deadline, ..DrainRecord::default() });
@@ -169,6 +171,8 @@ async fn a_drain_is_within_a_quarter_of_the_best_and_refuses_only_what_cannot_be
     }
     let (count, worst) = (ratios.len(), ratios.iter().copied().fold(0.0, f64::max));
     let mean = ratios.iter().sum::<f64>() / count as f64;
-    println!("{count} drained, at {mean:.3} of the best and {worst:.3} at worst; {refused} refused");
+    println!(
+        "{count} drained, at {mean:.3} of the best and {worst:.3} at worst; {refused} refused"
+    );
     assert!(misses.is_empty(), "{} misses:\n{}", misses.len(), misses.join("\n"));
 }
