@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustls::CommonState;
 use rustls::pki_types::ServerName;
 use stillpoint_protocol::Peer;
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
@@ -22,6 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// How long each further try may take. They run beside the first, whose packets a partition may
 /// have swallowed, and find a healed network sooner than TCP's backoff would.
 const RETRY_EVERY: Duration = Duration::from_secs(1);
+
+/// The kernel repeats a lost SYN only after a second, which many calls do not have.
+const SYN_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) type Connection = tokio_rustls::client::TlsStream<Socket>;
 
@@ -44,24 +48,20 @@ impl Dialer {
         purpose: Purpose,
         is_wanted: impl Fn() -> bool,
     ) -> io::Result<Connection> {
-        let further_tries = async {
-            sleep(RETRY_EVERY).await;
-            for turn in 1.. {
-                tokio::select! {
-                    outcome = self.try_once(to, purpose, turn), if is_wanted() => return outcome,
-                    () = sleep(RETRY_EVERY) => {}
-                }
-            }
-            unreachable!("PATIENCE ends the loop")
+        let connect = |turn| connect_tcp(self.from, &to.address, turn);
+        let is_wanted = &is_wanted;
+        let try_once = |turn| async move {
+            let tcp = match turn {
+                0 => hedge(SYN_EVERY, is_wanted, connect).await,
+                _ => connect(turn).await,
+            };
+            self.greet(tcp?, to, purpose).await
         };
-        tokio::select! {
-            outcome = timeout(PATIENCE, self.try_once(to, purpose, 0)) => outcome?,
-            outcome = further_tries => outcome,
-        }
+        timeout(PATIENCE, hedge(RETRY_EVERY, is_wanted, try_once)).await?
     }
 
-    async fn try_once(&self, to: &Peer, purpose: Purpose, turn: usize) -> io::Result<Connection> {
-        let socket = Socket::new(connect_tcp(self.from, &to.address, turn).await?)?;
+    async fn greet(&self, tcp: TcpStream, to: &Peer, purpose: Purpose) -> io::Result<Connection> {
+        let socket = Socket::new(tcp)?;
         let name = ServerName::try_from(pki::NODE_NAME).expect("it is a DNS name");
         let mut connection = self.connector.connect(name, socket).await.map_err(explain)?;
         let pass = pass_of(connection.get_ref().1, &self.revoked)?;
@@ -71,6 +71,28 @@ impl Dialer {
         connection.get_mut().0.pass = Some(pass);
         hello::offer(&mut connection, purpose).await?;
         Ok(connection)
+    }
+}
+
+/// Runs turn 0 to its end. Beside it, while `is_wanted`, each further turn gets the time `each`.
+async fn hedge<F: Future>(
+    each: Duration,
+    is_wanted: impl Fn() -> bool,
+    attempt: impl Fn(usize) -> F,
+) -> F::Output {
+    let further = async {
+        sleep(each).await;
+        for turn in 1.. {
+            tokio::select! {
+                outcome = attempt(turn), if is_wanted() => return outcome,
+                () = sleep(each) => {}
+            }
+        }
+        unreachable!("the turns never end")
+    };
+    tokio::select! {
+        outcome = attempt(0) => outcome,
+        outcome = further => outcome,
     }
 }
 

@@ -299,10 +299,8 @@ impl Controller {
                 Place::Busy => return Err(at_limit("every host with room")),
                 Place::At(_) | Place::NoRoom => {
                     let others = view.hosts.values().filter(|host| host.name != from.name);
-                    let detail = demand.obstacles(others).unwrap_or_else(|| {
-                        format!("no other host has {} free for {name}", Size(bytes))
-                    });
-                    return Err(Problem::new(Code::NoCapacity, detail));
+                    let no_room = format!("no other host has {} free for {name}", Size(bytes));
+                    return Err(demand.fits_none_of(others, no_room));
                 }
             },
         };

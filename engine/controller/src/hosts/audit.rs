@@ -16,7 +16,7 @@ use crate::records::HostRecord;
 use crate::recovery::{note_agreement, note_first_answer, note_unknown_copies};
 use crate::store::Edit;
 
-const CALL_BUDGET: Duration = Duration::from_millis(1500);
+pub(super) const CALL_BUDGET: Duration = Duration::from_millis(1500);
 
 /// An older inventory is not acted on. Deleted guests are remembered for longer than this.
 const SHELF_LIFE: Duration = Duration::from_secs(30);
@@ -27,7 +27,8 @@ pub enum AuditError {
 }
 
 impl Controller {
-    pub(super) async fn audit(&self, name: &str) -> Result<(), AuditError> {
+    /// The host has `patience` to answer.
+    pub(super) async fn audit(&self, name: &str, patience: Duration) -> Result<(), AuditError> {
         let unfiled = self.with_presence(name, |presence| presence.unfiled.take());
         let announced = unfiled.as_ref().map(|(facts, _)| Peer {
             identity: Identity::Host(name.to_owned()),
@@ -48,7 +49,7 @@ impl Controller {
         };
         let asked = Instant::now();
         let inventory = self
-            .host_client(&peer, CALL_BUDGET)
+            .host_client(&peer, patience)
             .inventory(may_have_forgotten, barred.clone())
             .await;
         let mut inventory = inventory.map_err(|_| AuditError::Unanswered)?;

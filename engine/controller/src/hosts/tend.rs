@@ -8,7 +8,7 @@ use stillpoint_protocol::Peer;
 use stillpoint_protocol::record::Digests;
 use tokio::time::Instant;
 
-use super::audit::AuditError;
+use super::audit::{AuditError, CALL_BUDGET};
 use super::{heartbeat_interval, repair, safety};
 use crate::Controller;
 use crate::chores::Alarm;
@@ -18,6 +18,9 @@ use crate::view::{HostEntry, View};
 
 /// A host that misses this many heartbeats is called, and is silent if it does not answer.
 pub const MISSED_HEARTBEATS: u32 = 3;
+
+/// A host may come back while an audit waits on a dead connection. So a call this short decides.
+const LAST_CALL: Duration = Duration::from_millis(500);
 
 /// Between audits of a host that should be empty by now. It doubles, up to a second.
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
@@ -48,8 +51,8 @@ impl Controller {
                     Ok(has) => self.note_digests(name, has),
                     Err(problem) => tracing::debug!(host = name, %problem, "exchange failed"),
                 },
-                Need::Audit => match Box::pin(self.audit(name)).await {
-                    Err(AuditError::Unanswered) => drop(self.mark_silent_if_overdue(name).await),
+                Need::Audit => match Box::pin(self.audit(name, CALL_BUDGET)).await {
+                    Err(AuditError::Unanswered) => drop(Box::pin(self.judge_silence(name)).await),
                     Err(AuditError::Unfinished(problem)) => {
                         tracing::debug!(host = name, %problem, "audit failed")
                     }
@@ -100,23 +103,36 @@ impl Controller {
             + heartbeat_interval(view) * MISSED_HEARTBEATS
     }
 
-    async fn mark_silent_if_overdue(&self, name: &str) -> Result<()> {
-        let marked = self.store.transact(|edit| {
-            let view = edit.view;
-            let host = view.hosts.get(name).filter(|host| {
-                host.is_up()
-                    && self.keeps_host(view, name)
-                    && self.due(view, host) <= Instant::now()
+    fn overdue<'v>(&self, view: &'v View, name: &str) -> Option<&'v HostEntry> {
+        view.hosts.get(name).filter(|host| {
+            host.is_up() && self.keeps_host(view, name) && self.due(view, host) <= Instant::now()
+        })
+    }
+
+    /// After an audit that got no answer.
+    async fn judge_silence(&self, name: &str) -> Result<()> {
+        for is_last in [false, true] {
+            let asked = Instant::now();
+            let is_overdue = self.overdue(&self.store.view(), name).is_some();
+            if !is_overdue
+                || !matches!(self.audit(name, LAST_CALL).await, Err(AuditError::Unanswered))
+            {
+                break;
+            }
+            let marked = self.store.transact(|edit| {
+                let view = edit.view;
+                // Whoever has begun a move meanwhile may have had an answer, and silence aborts it.
+                let is_in_doubt = |host| view.attempts_of(host).any(|it| it.since >= asked);
+                let host = self.overdue(view, name).filter(|host| is_last || !is_in_doubt(host));
+                let Some(old) = host.and_then(|it| it.record.as_ref()) else { return Ok(false) };
+                edit.touch(Key::HostGuard(name.to_owned()));
+                let record = HostRecord { silent: true, ..old.record.clone() };
+                edit.put(Key::Host(name.to_owned()), &record);
+                Ok(true)
             });
-            let Some(record) = host.and_then(|host| host.record.as_ref()) else { return Ok(false) };
-            edit.put(
-                Key::Host(name.to_owned()),
-                &HostRecord { silent: true, ..record.record.clone() },
-            );
-            Ok(true)
-        });
-        if marked.await? {
-            tracing::warn!(host = name, "the host is silent");
+            if marked.await? {
+                tracing::warn!(host = name, "the host is silent");
+            }
         }
         Ok(())
     }

@@ -182,7 +182,7 @@ impl<'a> Demand<'a> {
 
     /// Why none of `hosts` takes the guest, with one host for each cause. None if they lack only
     /// memory.
-    pub fn obstacles<'h>(&self, hosts: impl Iterator<Item = &'h HostEntry>) -> Option<String> {
+    fn obstacles<'h>(&self, hosts: impl Iterator<Item = &'h HostEntry>) -> Option<String> {
         let mut examples: Vec<(&HostEntry, Breach)> = Vec::new();
         for host in hosts.filter(|host| host.takes_guests()) {
             let is_new = |breach: &Breach| {
@@ -198,8 +198,29 @@ impl<'a> Demand<'a> {
 
     /// The refusal for a guest that is on no host yet, and fits none.
     pub fn fits_nowhere(&self, view: &View) -> Problem {
-        let no_room = || format!("no host that takes guests has {} free", Size(self.bytes()));
-        Problem::new(Code::NoCapacity, self.obstacles(view.hosts.values()).unwrap_or_else(no_room))
+        let no_room = format!("no host that takes guests has {} free", Size(self.bytes()));
+        self.fits_none_of(view.hosts.values(), no_room)
+    }
+
+    /// The refusal is final only if no host among them is ruled out by its silence alone.
+    pub fn fits_none_of<'h>(
+        &self,
+        hosts: impl Iterator<Item = &'h HostEntry> + Clone,
+        no_room: String,
+    ) -> Problem {
+        let detail = self.obstacles(hosts.clone()).unwrap_or(no_room);
+        let may_fit = |host: &&HostEntry| {
+            let is_open = !host.mark.retired && !host.is_cordoned();
+            let is_unknown = host.record.is_none();
+            is_open && !host.is_usable() && (is_unknown || self.check(host).is_ok())
+        };
+        let mut silent = hosts.filter(may_fit);
+        let Some(first) = silent.next() else { return Problem::new(Code::NoCapacity, detail) };
+        let name = &first.name;
+        Problem::unsent(match silent.count() {
+            0 => format!("{detail}; {name} may take it, but is silent"),
+            more => format!("{detail}; {name} and {more} more may take it, but are silent"),
+        })
     }
 }
 

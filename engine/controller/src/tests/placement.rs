@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::placement::{Place, Wish};
+use crate::placement::{Demand, Place, Wish};
 
 fn name(place: Place<'_>) -> &str {
     match place {
@@ -42,4 +42,18 @@ fn controllers_that_choose_from_one_view_do_not_herd() {
     let chosen: BTreeSet<_> =
         dice.map(|dice| name(Wish::new(GIB, dice).place(&fleet.view))).collect();
     assert!(chosen.len() >= 75, "100 choices fell on {} hosts", chosen.len());
+}
+
+#[test]
+fn a_refusal_is_final_only_if_no_silent_host_could_take_the_guest() {
+    let mut fleet = Fleet::new(&[("full", 1), ("cordoned", 16), ("silent", 8)]);
+    fleet.drain(&["cordoned"], DrainRecord::default());
+    fleet.silence("cordoned");
+    fleet.silence("silent");
+    let [fits, too_large] = [8, 9].map(|gibibytes| {
+        let guest = fleet.new_guest(gibibytes);
+        Demand::of(&fleet.view, &guest).unwrap().fits_nowhere(&fleet.view)
+    });
+    assert!(fits.retryable && fits.unsent && fits.detail.contains("silent may take it"), "{fits}");
+    assert_eq!(too_large.code, stillpoint_api::Code::NoCapacity);
 }

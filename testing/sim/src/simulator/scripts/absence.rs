@@ -225,3 +225,58 @@ fn a_daemon_on_an_old_disk_asks_a_controller_before_it_takes_a_token() {
         assert_eq!(verdict.await.unwrap(), Err(revoked_token()));
     });
 }
+
+impl Scene {
+    async fn is_silent(&self, host: &str) -> bool {
+        let (_, hosts) = self.operator.watch().await.unwrap();
+        hosts.iter().any(|it| it.name == host && it.state == HostState::Silent)
+    }
+
+    /// Loses all that is sent to host B, and its heartbeats, after one that got through.
+    async fn deafen_b(&self, time: Duration) {
+        self.fleet.wires.lose_all("h1", time);
+        self.record(B, Harm::HostDisturbed, time + ms(2000));
+        self.cut(Some(B), None, time).await;
+    }
+}
+
+#[test]
+fn a_call_that_began_long_before_a_host_heard_again_does_not_make_it_silent() {
+    play(|scene| async move {
+        for deaf_ms in (3000..5500).step_by(100) {
+            scene.deafen_b(ms(deaf_ms)).await;
+            sleep(ms(deaf_ms + 550)).await;
+            let mut was_silent = scene.is_silent(B).await;
+            for _ in 0..40 {
+                sleep(ms(50)).await;
+                let is_silent = scene.is_silent(B).await;
+                assert!(was_silent || !is_silent, "after {deaf_ms} ms");
+                was_silent = is_silent;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_move_to_a_host_that_hears_again_is_neither_refused_for_good_nor_aborted() {
+    play(|scene| async move {
+        let cordon = |api: Arc<dyn FleetService>| async move {
+            api.cordon("h2", Default::default(), OWNER).await
+        };
+        scene.operator.ask("cordon", cordon).await.unwrap();
+        for deaf_ms in (3500..6000).step_by(250) {
+            scene.deafen_b(ms(deaf_ms)).await;
+            sleep(ms(deaf_ms + 10)).await;
+            let id = loop {
+                let order = NewMigration { to: None, ..move_to(B) };
+                match scene.operator.ask("migrate", |api| async move { api.migrate(order).await }).await {
+                    Ok(migration) => break migration.id,
+                    Err(problem) => assert!(problem.retryable, "{problem}"),
+                }
+                sleep(ms(20)).await;
+            };
+            assert_eq!(scene.outcome_of(&id).await, Outcome::Committed, "after {deaf_ms} ms");
+            scene.end_of(&scene.start(move_to(A)).await).await;
+        }
+    });
+}
