@@ -51,6 +51,25 @@ run, but cannot serve together, stands aside for 3 s, and then each other in tur
 since there is none. Turns by rank alone were too slow: 4 of 10 runs still had no majority after 60 s. With the
 leader first, none of 10 failed.
 
+## A disk that is newer than the others'
+
+The noted term missed such a disk once the others had held enough elections, and it then voted until it was found out.
+A member that ran on was compared every 5 s. It skips as many entries as it had applied, so its revision is often equal to
+the others', and only a hash showed the difference. A test waited up to 58 s for that.
+
+| Option | Why not |
+| --- | --- |
+| Hash at every check | Each reads the whole store, and says nothing before etcd has started, or past a compaction. |
+| Distrust a disk if the others have cast a doubt since it served | Every power cut casts one, so the third member would lose a good disk again. |
+| Compare only the last doubt | A second restart hides the first. |
+| **Each doubt leaves a random mark for good, and the note holds a revision and the marks up to it** | Chosen. It costs one key for each start without a majority. |
+
+The others have either passed through that point or not, so the evidence is exact, and one small read gives it. A running member
+checks at once when a connection to another ends or the term changes, as in any restore.
+
+The note is up to 5 s old. A disk that is ahead by less than that, or that the others need for a majority, still starts and is
+found out afterwards. Closing that would take a sync of the note for each write.
+
 ## Good for a disk, wrong for a reader
 
 Controllers at first took the supervisor's burden of proof: a member was used unless it was outvoted. At a load of

@@ -16,6 +16,27 @@ use crate::proto::{KeyValue, Range};
 /// the store may have lost writes, which ends every incarnation, and holds the cause.
 pub(crate) const DOUBT: &[u8] = b"stillpoint-doubt";
 
+/// Each doubt also leaves a key here, which ends in a random number and is never deleted.
+const MARKS: &str = "stillpoint-doubt/";
+
+pub(crate) fn new_mark() -> Vec<u8> {
+    format!("{MARKS}{:x}", rand::random::<u64>()).into_bytes()
+}
+
+pub(crate) fn read_mark(key: &[u8]) -> Option<u64> {
+    u64::from_str_radix(str::from_utf8(key).ok()?.strip_prefix(MARKS)?, 16).ok()
+}
+
+pub(crate) fn marks() -> Range {
+    starting_with(MARKS.into())
+}
+
+fn starting_with(key: Vec<u8>) -> Range {
+    // No UTF-8 text has this byte, so it sorts after every key with the prefix.
+    let range_end = [&key[..], &[0xff]].concat();
+    Range { key, range_end, ..Range::default() }
+}
+
 pub(crate) struct Layout {
     entries: Vec<u8>,
     pub incarnation: Vec<u8>,
@@ -37,10 +58,7 @@ impl Layout {
     }
 
     pub fn range(&self, prefix: &str) -> Range {
-        let key = self.key(prefix);
-        // No UTF-8 text has this byte, so it sorts after every key with the prefix.
-        let range_end = [&key[..], &[0xff]].concat();
-        Range { key, range_end, ..Range::default() }
+        starting_with(self.key(prefix))
     }
 
     /// None for a key that the ledger's users did not write.

@@ -17,7 +17,7 @@ use stillpoint_store::{Result, Revision};
 use tokio::time::sleep;
 
 use crate::connection::Connection;
-use crate::layout::{DOUBT, Layout, read_incarnation, write_incarnation};
+use crate::layout::{DOUBT, Layout, new_mark, read_incarnation, write_incarnation};
 use crate::proto::{Compare, KeyValue, Operation, Txn};
 use crate::session::failure;
 
@@ -90,7 +90,7 @@ pub(crate) async fn cast_doubt(connection: &Connection, doubt: Doubt, term: u64)
     let transaction = Txn {
         compare: vec![Compare::holds(DOUBT.into(), cause.clone())],
         success: Vec::new(),
-        failure: vec![Operation::put(DOUBT.into(), cause)],
+        failure: vec![Operation::put(DOUBT.into(), cause), Operation::put(new_mark(), Vec::new())],
     };
     connection.call(transaction).await.map(drop).map_err(failure)
 }

@@ -3,7 +3,7 @@
 //! | Name | Holds |
 //! | --- | --- |
 //! | `etcd` | all that etcd writes |
-//! | `served-as` | the member's id and the term in which it last served |
+//! | `served-as` | the member's id, and the term and the point at which it last served |
 //! | `set-aside-TIME` | an earlier `etcd`, of a voter that had to rejoin |
 //! | `empty` | for a moment, an etcd that is run without the member's disk |
 
@@ -15,6 +15,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use stillpoint_transport::pki::write_private;
 
+use super::lineage::Point;
+
 const NOTE_FILE: &str = "served-as";
 
 pub(super) struct Disk<'a>(pub &'a Path);
@@ -23,6 +25,7 @@ pub(super) struct Disk<'a>(pub &'a Path);
 pub(super) struct Note {
     pub id: u64,
     pub term: u64,
+    pub point: Point,
 }
 
 impl Disk<'_> {
@@ -49,12 +52,14 @@ impl Disk<'_> {
 
     pub fn note(&self) -> Option<Note> {
         let text = fs::read_to_string(self.0.join(NOTE_FILE)).ok()?;
-        let (id, term) = text.trim().split_once(' ')?;
-        Some(Note { id: u64::from_str_radix(id, 16).ok()?, term: term.parse().ok()? })
+        let numbers = text.split_whitespace().map(|word| word.parse().ok());
+        let [id, term, revision, marks] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+        Some(Note { id, term, point: Point { revision, marks } })
     }
 
-    pub fn write_note(&self, Note { id, term }: Note) -> Result<()> {
-        Ok(write_private(self.0, NOTE_FILE, format!("{id:x} {term}\n"))?)
+    pub fn write_note(&self, Note { id, term, point }: Note) -> Result<()> {
+        let Point { revision, marks } = point;
+        Ok(write_private(self.0, NOTE_FILE, format!("{id} {term} {revision} {marks}\n"))?)
     }
 
     /// Leaves no store. Only a learner's is deleted, since it had nothing but what the voters have.

@@ -11,6 +11,7 @@
 mod disk;
 mod jam;
 mod launch;
+mod lineage;
 mod monitor;
 mod others;
 mod rejoin;

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::disk::Note;
 use super::jam::Jam;
+use super::lineage::Lineage;
 use super::others::{Majority, Others};
 use super::{History, Plan, Reporter};
 use crate::compare::{self, Depth};
@@ -19,8 +20,10 @@ const ANSWER_TIME: Duration = Duration::from_secs(2);
 /// While it does not vote yet.
 const HURRY: Duration = Duration::from_millis(50);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
-/// Once it has served the same store as the others. Each check makes a connection to every member.
-const CHECK_WHEN_WELL: Duration = Duration::from_secs(5);
+/// While it serves the same store as the others, the rest between two checks doubles from the first
+/// to the longest. Each check makes a connection to every member.
+const FIRST_REST: Duration = Duration::from_millis(250);
+const LONGEST_REST: Duration = Duration::from_secs(5);
 /// Stores are hashed at the 1st, 2nd, 4th check and so on, and then once in this many.
 const CHECKS_FOR_A_HASH: u32 = 256;
 /// A member that refuses the leader's entries writes nothing. One that is only slow does.
@@ -36,11 +39,11 @@ pub(super) enum Finding {
 }
 
 /// A connection to this member, if it serves a linearizable read. A learner serves none.
-async fn ask_own(plan: &Plan<'_>) -> Option<(Connection, Header)> {
+async fn ask_own(plan: &Plan<'_>) -> Option<(Connection, Lineage)> {
     let ask = async {
         let connection = plan.own_route()?.connect().await?;
-        let header = connection.call(linearizable_read()).await?.header;
-        anyhow::Ok((connection, header))
+        let lineage = Lineage::read(&connection).await?;
+        anyhow::Ok((connection, lineage))
     };
     timeout(ANSWER_TIME, ask).await.ok()?.ok()
 }
@@ -48,16 +51,15 @@ async fn ask_own(plan: &Plan<'_>) -> Option<(Connection, Header)> {
 /// Returns once the member serves, and has told the controllers of any `doubt`.
 pub(super) async fn first_service(plan: &Plan<'_>, doubt: Option<Doubt>) {
     let serves = async || {
-        let (connection, header) = ask_own(plan).await?;
-        if let Some(doubt) = doubt {
-            let cast = trust::cast_doubt(&connection, doubt, header.raft_term);
-            timeout(ANSWER_TIME, cast).await.ok()?.ok()?;
-        }
-        Some(header)
+        let (connection, lineage) = ask_own(plan).await?;
+        let Some(doubt) = doubt else { return Some(lineage) };
+        let cast = trust::cast_doubt(&connection, doubt, lineage.header.raft_term);
+        timeout(ANSWER_TIME, cast).await.ok()?.ok()?;
+        Lineage::read(&connection).await.ok()
     };
     loop {
-        if let Some(header) = serves().await {
-            let noted = plan.note_history(History::Served).and_then(|()| note(plan, &header));
+        if let Some(lineage) = serves().await {
+            let noted = plan.note_history(History::Served).and_then(|()| note(plan, &lineage));
             noted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
             return tracing::info!("this member votes and serves");
         }
@@ -65,21 +67,22 @@ pub(super) async fn first_service(plan: &Plan<'_>, doubt: Option<Doubt>) {
     }
 }
 
-fn note(plan: &Plan<'_>, header: &Header) -> Result<()> {
-    let note = Note { id: header.member_id, term: header.raft_term };
+fn note(plan: &Plan<'_>, lineage: &Lineage) -> Result<()> {
+    let Header { member_id: id, raft_term: term, .. } = lineage.header;
+    let note = Note { id, term, point: lineage.tip() };
     if plan.disk.note() == Some(note) { Ok(()) } else { plan.disk.write_note(note) }
 }
 
 pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
     let (mut comparisons, mut stillness, mut reporter) = (0u32, None, Reporter::default());
-    let mut pause = HURRY;
+    let (mut pause, mut next_rest) = (HURRY, FIRST_REST);
     loop {
         sleep(std::mem::replace(&mut pause, CHECK_EVERY)).await;
         let (own, others) = tokio::join!(ask_own(plan), Others::ask(plan));
-        if let Some((_, header)) = &own {
-            note(plan, header).unwrap_or_else(|error| reporter.say(format_args!("{error:#}")));
+        if let Some((_, lineage)) = &own {
+            note(plan, lineage).unwrap_or_else(|error| reporter.say(format_args!("{error:#}")));
         }
-        let was_still = stillness.take();
+        let (was_still, rest) = (stillness.take(), std::mem::replace(&mut next_rest, FIRST_REST));
         if let Others::Short { serving, .. } = others
             && !plan.is_majority(serving + usize::from(own.is_some()))
         {
@@ -101,14 +104,18 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
                     reporter.say(format_args!("waiting to be promoted: {error:#}"));
                 }
             }
-            (Some(_), Some((own, _))) => {
+            (Some(_), Some((own, lineage))) => {
                 comparisons = comparisons.wrapping_add(1);
                 let is_due = comparisons.is_power_of_two() || comparisons % CHECKS_FOR_A_HASH == 0;
                 let depth = if is_due { Depth::Hashes } else { Depth::Revisions };
-                if holds_another_store(&own, &others, depth).await {
+                let is_disowned = matches!(others.disown(lineage.tip()).await, Ok(true));
+                if is_disowned || holds_another_store(&own, &others, depth).await {
                     return Finding::AnotherStore;
                 }
-                pause = CHECK_WHEN_WELL;
+                if timeout(rest, others.until_disturbed()).await.is_err() {
+                    next_rest = LONGEST_REST.min(rest * 2);
+                }
+                pause = Duration::ZERO;
             }
             (Some(me), None) => {
                 stillness = Stillness::observe(plan, me, &others, was_still).await;
@@ -123,8 +130,7 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
 async fn holds_another_store(own: &Connection, others: &Majority, depth: Depth) -> bool {
     let theirs = others.voters.iter().map(|voter| &voter.connection);
     let tallies = compare::tally(&[own].into_iter().chain(theirs).collect::<Vec<_>>(), depth).await;
-    let voters = others.members.iter().filter(|member| !member.is_learner).count();
-    tallies[0].is_some_and(|tally| 2 * tally.against > voters)
+    tallies[0].is_some_and(|tally| others.outnumber_the_rest(tally.against))
 }
 
 /// A voter that neither serves nor writes, although it runs and can talk to a majority that serves.

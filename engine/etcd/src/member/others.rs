@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::join_all;
-use tokio::time::timeout;
+use futures_util::future::{join_all, try_join_all};
+use tokio::time::{sleep, timeout};
 
 use super::Plan;
+use super::lineage::{Lineage, Point};
 use crate::connection::Connection;
 use crate::proto::*;
 use crate::session::failure;
@@ -14,6 +15,7 @@ use crate::session::failure;
 /// A member that has started without a majority lets every client wait until it has had one.
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 const CHANGE_TIME: Duration = Duration::from_secs(5);
+const GLANCE_EVERY: Duration = Duration::from_millis(500);
 
 pub(super) enum Others {
     Serving(Majority),
@@ -110,6 +112,32 @@ impl Majority {
 
     pub fn term(&self) -> u64 {
         self.voters.iter().map(|voter| voter.status.raft_term).max().unwrap_or(0)
+    }
+
+    /// Whether so many are more than half of all that vote.
+    pub fn outnumber_the_rest(&self, voters: usize) -> bool {
+        2 * voters > self.members.iter().filter(|member| !member.is_learner).count()
+    }
+
+    /// Whether a majority holds a store that has never been at this earlier `point`.
+    pub async fn disown(&self, point: Point) -> Result<bool> {
+        let stores =
+            try_join_all(self.voters.iter().map(|it| Lineage::read(&it.connection))).await?;
+        Ok(self.outnumber_the_rest(stores.iter().filter(|it| !it.has_passed(point)).count()))
+    }
+
+    /// Returns when one of them has stopped or has seen an election, as in any restore.
+    pub async fn until_disturbed(&self) {
+        let is_calm = async |voter: &Voter| {
+            let status = timeout(ANSWER_TIME, voter.connection.call(Status {})).await;
+            matches!(status, Ok(Ok(status)) if status.raft_term == voter.status.raft_term)
+        };
+        loop {
+            sleep(GLANCE_EVERY).await;
+            if join_all(self.voters.iter().map(is_calm)).await.contains(&false) {
+                return;
+            }
+        }
     }
 
     pub async fn change<C: Call>(&self, request: C) -> Result<C::Reply> {

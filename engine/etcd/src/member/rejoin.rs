@@ -51,9 +51,10 @@ pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>
                 if is_new && seat.is_some_and(|me| me.client_urls.is_empty() && !me.is_learner) {
                     return Ok(Start::Founder);
                 }
-                let admitted = match unfitness(plan, &others, has_log).or(fault) {
-                    None => begin_new_term(&others).await.map(|()| Start::Follower),
-                    Some(reason) => {
+                let admitted = match unfitness(plan, &others, has_log).await.map(|it| it.or(fault)) {
+                    Err(error) => Err(error),
+                    Ok(None) => begin_new_term(&others).await.map(|()| Start::Follower),
+                    Ok(Some(reason)) => {
                         check_may_join(plan, version, &others)?;
                         reporter.say(format_args!("rejoining as a learner: {reason}"));
                         become_learner(plan, &others).await.map(Start::Learner)
@@ -80,17 +81,21 @@ pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>
 }
 
 /// Why the member cannot start from its disk beside these others, as far as that shows beforehand.
-fn unfitness(plan: &Plan<'_>, others: &Majority, has_log: bool) -> Option<&'static str> {
-    match (others.seat_of(plan), plan.disk.note()) {
+async fn unfitness(
+    plan: &Plan<'_>,
+    others: &Majority,
+    has_log: bool,
+) -> Result<Option<&'static str>> {
+    Ok(match (others.seat_of(plan), plan.disk.note()) {
         (None, _) => Some("the others do not list this member"),
         _ if !has_log => Some("its disk is empty"),
         (Some(me), Some(note)) if note.id != me.id => Some("its disk is from another membership"),
-        // With that term it would unseat their leader, and could overwrite their store.
-        (_, Some(note)) if note.term > others.term() => {
+        // It could unseat their leader, or acknowledge entries that it skips.
+        (_, Some(note)) if note.term > others.term() || others.disown(note.point).await? => {
             Some("the others were restored from before its disk")
         }
         _ => None,
-    }
+    })
 }
 
 /// Has the others elect a leader, and commit in its term, while this member is down. Every entry

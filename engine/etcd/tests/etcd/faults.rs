@@ -254,6 +254,44 @@ async fn disks_of_three_ages_that_start_together_end_as_one_store() {
     }
 }
 
+/// Has the first two members overtake the third in terms and revisions, from older copies of their
+/// disks. Returns once they serve without it.
+async fn restore_two_and_overtake(cluster: &mut Cluster) {
+    let disks = cluster.members.clone().map(|member| member.data_dir);
+    let backups = [0, 1].map(|member| cluster.scratch(&format!("backup-{member}")));
+    cluster.kill_all();
+    (0..2).for_each(|member| copy_folder(&disks[member], &backups[member]));
+    cluster.run_all().await;
+    let source = Etcd::connect(&cluster.config()).unwrap();
+    let write = async || source.open().await.ok()?.commit(put("forgotten", "")).await.ok()?;
+    let forgotten = eventually(write).await;
+    let noted = || -> Option<Revision> {
+        fs::read_to_string(disks[2].join("served-as")).ok()?.split(' ').nth(2)?.parse().ok()
+    };
+    eventually(async || noted().filter(|noted| *noted >= forgotten)).await;
+    cluster.kill_all();
+    (0..2).for_each(|member| copy_folder(&backups[member], &disks[member]));
+    for _ in 0..4 {
+        (0..2).for_each(|member| cluster.kill(member));
+        cluster.run(0).await;
+        cluster.run(1).await;
+        write_thirty(cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn a_newer_disk_is_set_aside_before_it_can_vote() {
+    let mut cluster = Cluster::start().await;
+    restore_two_and_overtake(&mut cluster).await;
+    let (mark, started) = (cluster.mark_disk(2), cluster.scratch("started"));
+    cluster.install(2, &format!("[ $1 != --version ] && [ -e {mark:?} ] && touch {started:?}"));
+    cluster.run(2).await;
+    assert_one_store(&cluster).await;
+    assert!(!started.exists() && !mark.exists());
+    let mut kept = cluster.members[2].data_dir.read_dir().unwrap().flatten();
+    assert!(kept.any(|folder| folder.path().join("mark").exists()));
+}
+
 #[tokio::test]
 async fn a_disk_that_is_newer_only_by_elections_is_replaced() {
     let mut cluster = Cluster::start().await;
@@ -265,6 +303,8 @@ async fn a_disk_that_is_newer_only_by_elections_is_replaced() {
     cluster.kill_all();
     (0..2).for_each(|member| copy_folder(&backups[member], &disks[member]));
     let mark = cluster.mark_disk(2);
+    // As for a disk that has gone ahead only since its note was written.
+    _ = fs::remove_file(disks[2].join("served-as"));
     // The others' term and log overtake its own.
     for _ in 0..3 {
         (0..2).for_each(|member| cluster.kill(member));
