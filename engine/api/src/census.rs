@@ -15,6 +15,15 @@ pub struct Census {
     pub in_flight: usize,
     /// On the hosts that report to this controller, as of a few seconds ago.
     pub oldest_hold: Option<OldestHold>,
+    pub controllers: usize,
+    /// Those of them that are slow or cut off, and have left their work to the others.
+    pub controllers_aside: usize,
+    /// The etcd members that this controller was told of. Zero on the embedded ledger.
+    pub ledger_members: usize,
+    /// Those of them that answer this controller, have a leader and hold the majority's store.
+    pub ledger_members_serving: usize,
+    /// Since the ledger last confirmed this controller's view, if it ever has.
+    pub ledger_answer_age_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -33,6 +33,7 @@ mod request;
 mod rollouts;
 mod service;
 mod settings;
+mod standing;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -82,6 +83,7 @@ pub struct Controller {
     /// Wakes the clients that wait for a rollout to change.
     rollout_news: tokio::sync::Notify,
     vigil: Mutex<members::Vigil>,
+    standing: Mutex<standing::Standing>,
 }
 
 impl Controller {
@@ -111,6 +113,7 @@ impl Controller {
             audits: Semaphore::new(MAX_AUDITS),
             rollout_news: Default::default(),
             vigil: Mutex::new(members::Vigil::new()),
+            standing: Mutex::default(),
         });
         spawn(controller.clone().follow_ledger(ledger));
         spawn(controller.store.clone().keep_confirming());
@@ -125,7 +128,7 @@ impl Controller {
 
     /// Whether hosts should look for another controller.
     pub fn is_stale(&self) -> bool {
-        !self.store.is_steady()
+        !self.store.is_steady() || self.is_aside()
     }
 
     /// The addresses of the controllers that are alive.

@@ -1,12 +1,13 @@
-//! Which controllers are alive.
+//! Which controllers are alive, and which of them share the work.
 //!
-//! Each rewrites its own key twice a second, and deletes the key of one that has stopped doing so.
-//! All therefore agree on the members, and one that cannot reach the ledger loses its share. A lone
-//! controller has nobody to convince, and writes nothing.
+//! Each rewrites its own key twice a second. One that has stopped doing so is set aside by the others,
+//! and then deleted. One that is much slower than they are steps aside by itself. A lone controller
+//! has nobody to convince, and writes nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::select_ok;
 use stillpoint_api::Result;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +19,9 @@ use crate::store::Edit;
 use crate::view::View;
 
 const BEAT_EVERY: Duration = Duration::from_millis(500);
+/// It then loses its share, which harms no move.
+const MISSED_AFTER: Duration = Duration::from_millis(1100);
+/// The moves that it has recorded and not begun are then aborted.
 const DEAD_AFTER: Duration = Duration::from_millis(2500);
 
 /// Since when this controller has been running without a break. Only from then on does another
@@ -59,22 +63,29 @@ impl Controller {
         // The others' beats can be missed only while this one's own get through.
         let mut hearing = Vigil::new();
         loop {
-            if self.beat().await.is_ok() {
-                hearing.tick();
-                let _ = self.remove_the_dead(&hearing).await;
-            } else {
-                hearing.restart();
-                sleep(BEAT_EVERY / 5).await;
+            let (began, was_aside) = (Instant::now(), self.is_aside());
+            let to_ledger = async { self.beat().await.map(|()| began.elapsed()) };
+            match tokio::join!(biased; to_ledger, self.time_hosts()) {
+                (Ok(to_ledger), to_hosts) => {
+                    hearing.tick();
+                    self.judge_self(to_ledger, to_hosts);
+                    let _ = self.judge_others(&hearing, to_ledger).await;
+                }
+                (Err(_), _) => {
+                    hearing.restart();
+                    sleep(BEAT_EVERY / 5).await;
+                }
             }
             let key = Key::Member(self.config.address.clone());
-            let must_return = |view: &View| !self.is_member(view) && !self.store.is_recovering();
-            self.store.wait_for(key, Instant::now() + BEAT_EVERY, must_return).await;
+            let has_news = |view: &View| {
+                !view.members.contains_key(&self.config.address) || self.is_aside() != was_aside
+            };
+            self.store.wait_for(key, began + BEAT_EVERY, has_news).await;
         }
     }
 
-    /// Also true of a stranger with this controller's address, which is left to its next beat.
-    fn is_member(&self, view: &View) -> bool {
-        view.members.contains_key(&self.config.address)
+    pub(crate) fn is_aside(&self) -> bool {
+        self.standing.lock().is_aside()
     }
 
     async fn beat(&self) -> Result<()> {
@@ -82,12 +93,8 @@ impl Controller {
             if edit.view.format.as_ref().is_none_or(|format| format.version < FORMAT) {
                 edit.put(Key::Format, &Format { version: FORMAT });
             }
-            // Each return moves a share of the hosts, so one that was removed must first be steady.
-            let is_due = match self.is_listed(edit.view) {
-                true => edit.view.members.len() > 1,
-                false => edit.view.members.is_empty() || !self.store.is_recovering(),
-            };
-            if is_due {
+            let is_at_work = self.listing(edit.view).is_some_and(|me| !me.is_aside);
+            if !is_at_work || edit.view.members.len() > 1 {
                 self.sign_in(edit);
             }
             Ok(())
@@ -95,33 +102,89 @@ impl Controller {
         beat.await
     }
 
+    /// Until one of two hosts has answered. Every controller asks the same two.
+    async fn time_hosts(&self) -> Duration {
+        let (began, peers): (_, Vec<_>) = {
+            let view = self.store.view();
+            if view.members.len() <= 1 {
+                return Duration::ZERO;
+            }
+            let mut up = view.hosts.values().filter(|host| host.is_up()).flat_map(|it| it.peer());
+            (Instant::now(), [up.next(), up.next_back()].into_iter().flatten().collect())
+        };
+        let ask = |peer| Box::pin(async move { self.host_client(peer, BEAT_EVERY).boot().await });
+        if peers.is_empty() || select_ok(peers.iter().map(ask)).await.is_ok() {
+            return began.elapsed();
+        }
+        BEAT_EVERY
+    }
+
+    fn judge_self(&self, to_ledger: Duration, to_hosts: Duration) {
+        let view = self.store.view();
+        let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
+        let mut standing = self.standing.lock();
+        let was_aside = standing.is_aside();
+        standing.judge(to_ledger.max(to_hosts), others.map(|(_, other)| &other.record));
+        match (was_aside, standing.is_aside()) {
+            (false, true) => tracing::warn!(
+                ?to_ledger,
+                ?to_hosts,
+                "this controller is much slower than the others, and leaves its work to them"
+            ),
+            (true, false) => tracing::info!("this controller takes its share of the work again"),
+            _ => {}
+        }
+    }
+
     /// Records an attempt that this controller will launch. The others would take a starter that is
     /// not listed for dead, and abort the attempt before its source had been told.
     pub(crate) fn record_move(&self, edit: &mut Edit, step: Move) {
-        if !self.is_listed(edit.view) {
+        if self.listing(edit.view).is_none() {
             self.sign_in(edit);
         }
         record(edit, step, self.boot, self.wall_ms());
     }
 
-    fn is_listed(&self, view: &View) -> bool {
-        view.members.get(&self.config.address).is_some_and(|me| me.boot == self.boot)
+    fn listing<'v>(&self, view: &'v View) -> Option<&'v Member> {
+        view.members
+            .get(&self.config.address)
+            .map(|me| &me.record)
+            .filter(|me| me.boot == self.boot)
     }
 
     fn sign_in(&self, edit: &mut Edit) {
-        edit.put(Key::Member(self.config.address.clone()), &Member { boot: self.boot });
+        let mut standing = self.standing.lock();
+        // Each return moves a share of the hosts, so one that the others missed must first be steady.
+        let was_missed = match self.listing(edit.view) {
+            Some(me) => me.was_missed,
+            None => !edit.view.members.is_empty() && self.store.is_recovering(),
+        };
+        if was_missed {
+            standing.step_aside();
+        }
+        edit.put(Key::Member(self.config.address.clone()), &standing.member(self.boot));
     }
 
-    async fn remove_the_dead(&self, hearing: &Vigil) -> Result<()> {
-        let removal = self.store.transact_in_batches(|edit| {
+    /// Their beats may take as long as this one's `own` did.
+    async fn judge_others(&self, hearing: &Vigil, own: Duration) -> Result<()> {
+        let judged = self.store.transact_in_batches(|edit| {
             for (address, member) in &edit.view.members {
-                let is_dead = member.written.max(hearing.since()).elapsed() >= DEAD_AFTER;
-                if is_dead && *address != self.config.address && !edit.is_full() {
+                if *address == self.config.address || edit.is_full() {
+                    continue;
+                }
+                let quiet = member.written.max(hearing.since()).elapsed();
+                // Its record was rewritten when it was missed.
+                let before = if member.was_missed { MISSED_AFTER } else { Duration::ZERO };
+                if before + quiet >= DEAD_AFTER {
                     tracing::warn!(controller = address, "taking over from a silent controller");
                     edit.delete(Key::Member(address.clone()));
+                } else if !member.is_aside && quiet >= MISSED_AFTER + own * 2 {
+                    tracing::warn!(controller = address, "taking work from a late controller");
+                    let missed = Member { is_aside: true, was_missed: true, ..member.record };
+                    edit.put(Key::Member(address.clone()), &missed);
                 }
             }
         });
-        removal.await
+        judged.await
     }
 }

@@ -13,6 +13,7 @@ pub use crate::hosts::mark::Mark;
 use crate::hosts::ownership::Dispute;
 use crate::key::Seat;
 use crate::request::Served;
+pub use crate::standing::Member;
 
 /// The version of everything in this file. A controller refuses a ledger with a higher one, and
 /// raises a lower one, whose records it must therefore still read.
@@ -30,12 +31,6 @@ pub type Stamp = u64;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Format {
     pub version: u32,
-}
-
-/// A live controller.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Member {
-    pub boot: u64,
 }
 
 /// What a host has said of itself.

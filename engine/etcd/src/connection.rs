@@ -14,7 +14,7 @@ use http::Uri;
 use http::uri::PathAndQuery;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::client::TlsStream;
@@ -83,12 +83,27 @@ impl Route {
 
     /// Whether a member serves its peers at this URL, and accepts our certificate and address.
     pub async fn answers_peers(&self) -> bool {
+        // That port stays open for seconds after its reply.
         let ask = async {
-            let mut tls = self.secure(HTTP_1).await?;
-            tls.write_all(b"GET /version HTTP/1.0\r\n\r\n").await?;
-            anyhow::Ok(tls.fill_buf().await?.starts_with(b"HTTP/"))
+            anyhow::Ok(self.request("/version").await?.fill_buf().await?.starts_with(b"HTTP/"))
         };
         matches!(timeout(CONNECT_TIME, ask).await, Ok(Ok(true)))
+    }
+
+    /// In Prometheus's text format, after the reply's headers.
+    pub async fn metrics(&self) -> Result<String> {
+        let ask = async {
+            let mut reply = String::new();
+            self.request("/metrics").await?.read_to_string(&mut reply).await?;
+            Ok(reply)
+        };
+        timeout(CONNECT_TIME, ask).await.context("it does not answer")?
+    }
+
+    async fn request(&self, path: &str) -> Result<TlsStream<TcpStream>> {
+        let mut tls = self.secure(HTTP_1).await?;
+        tls.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
+        Ok(tls)
     }
 
     async fn secure(&self, protocol: &[u8]) -> Result<TlsStream<TcpStream>> {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use stillpoint_handoff::Incarnation;
 use stillpoint_store::{LedgerError, Result, Revision};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::layout::write_incarnation;
@@ -34,7 +35,10 @@ impl Guard {
         transaction.failure = vec![Operation::get(key.clone())];
         let newest = self.newest.load(Ordering::Acquire);
         let call = async { seat.connection.call(transaction).await.map_err(failure) };
-        let reply = self.session.while_seated(seat, call).await?;
+        let sent = Instant::now();
+        let reply = self.session.while_seated(seat, call).await;
+        self.session.leadership.note_request(sent.elapsed());
+        let reply = reply?;
         let found = reply.responses.first().and_then(|response| response.range.kvs.first());
         if !reply.succeeded && !found.is_some_and(|stored| self.is_named_by(&stored.value)) {
             return Err(LedgerError::Reincarnated);

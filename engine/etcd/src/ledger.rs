@@ -62,7 +62,8 @@ impl Etcd {
         let background = tokio::spawn(async move {
             let attend = |(member, route)| shared.attend(member, route);
             tokio::join!(
-                join_all(routes.into_iter().enumerate().map(attend)),
+                join_all(routes.iter().cloned().enumerate().map(attend)),
+                shared.leadership.attend(&shared, &routes),
                 shared.attend_witnesses(),
                 upkeep::answer_knocks(&shared),
                 upkeep::compact(&shared, history),
@@ -138,5 +139,9 @@ impl Ledger for EtcdLedger {
 
     async fn members(&self) -> Result<Vec<Member>> {
         roster::members(&self.guard.session).await
+    }
+
+    fn condition(&self) -> Condition {
+        self.guard.session.condition()
     }
 }

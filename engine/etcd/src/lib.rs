@@ -10,6 +10,7 @@ mod connection;
 mod guard;
 mod identity;
 mod layout;
+mod leadership;
 mod ledger;
 pub mod member;
 mod program;

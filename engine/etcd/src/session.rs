@@ -4,13 +4,14 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_store::{LedgerError, Result};
+use stillpoint_store::{Condition, LedgerError, Result};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
 use crate::connection::{Connection, Health, Route};
 use crate::layout::Layout;
+use crate::leadership::Leadership;
 use crate::shunning::{Comparison, Verdict};
 use crate::trust::{self, Doubt};
 use crate::witnesses::Witnesses;
@@ -45,6 +46,7 @@ pub(crate) struct Seat {
 
 pub(crate) struct Session {
     pub layout: Layout,
+    pub leadership: Leadership,
     /// For each member, its seat or why it has none.
     seats: watch::Sender<Vec<Result<Seat>>>,
     comparison: Comparison,
@@ -56,6 +58,14 @@ fn best(seats: &[Result<Seat>]) -> Option<&Seat> {
     seats.iter().flatten().max_by_key(|seat| (seat.health.term, seat.health.is_leader))
 }
 
+fn errors(seats: &[Result<Seat>]) -> impl Iterator<Item = &LedgerError> {
+    seats.iter().filter_map(|seat| seat.as_ref().err())
+}
+
+fn reasons(seats: &[Result<Seat>]) -> String {
+    errors(seats).map(reason).collect::<Vec<_>>().join("; ")
+}
+
 fn is_unvouched(seat: &Result<Seat>) -> bool {
     matches!(seat, Err(LedgerError::Unavailable(reason)) if reason.ends_with(UNVOUCHED))
 }
@@ -65,7 +75,7 @@ impl Session {
         let unseated = |route| Err(at(route, unavailable("not connected yet")));
         let seats = watch::Sender::new(routes.iter().map(unseated).collect());
         let (comparison, witnesses) = (Comparison::new(routes.len()), Witnesses::new(routes));
-        Self { layout, seats, comparison, witnesses }
+        Self { layout, leadership: Leadership::default(), seats, comparison, witnesses }
     }
 
     pub async fn choose(&self) -> Result<Seat> {
@@ -74,11 +84,16 @@ impl Session {
         let _ = timeout(CHOICE_TIME, seats.wait_for(|seats| seats.iter().any(is_final))).await;
         let seats = seats.borrow();
         best(&seats).cloned().ok_or_else(|| {
-            let errors = || seats.iter().filter_map(|seat| seat.as_ref().err());
-            let invalid = errors().find(|error| matches!(error, LedgerError::Invalid(_)));
-            let reasons = errors().map(reason).collect::<Vec<_>>().join("; ");
-            invalid.cloned().unwrap_or(LedgerError::Unavailable(reasons))
+            let invalid = errors(&seats).find(|error| matches!(error, LedgerError::Invalid(_)));
+            invalid.cloned().unwrap_or_else(|| unavailable(reasons(&seats)))
         })
+    }
+
+    pub fn condition(&self) -> Condition {
+        let seats = self.seats.borrow();
+        let unseated = Some(reasons(&seats)).filter(|reasons| !reasons.is_empty());
+        let trouble = best(&seats).and_then(|_| self.leadership.finding()).or(unseated);
+        Condition { members: seats.len(), usable: seats.iter().flatten().count(), trouble }
     }
 
     pub fn seats(&self) -> Vec<Seat> {

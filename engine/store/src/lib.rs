@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use embedded::Embedded;
 use futures_util::stream::{self, BoxStream};
-pub use member::{Member, keeps_majority};
+pub use member::{Condition, Member, keeps_majority};
 pub use memory::{Backup, Memory};
 use stillpoint_handoff::Incarnation;
 
@@ -143,6 +143,10 @@ pub trait Ledger: Send + Sync {
     /// Empty for a ledger that lives in its controller.
     async fn members(&self) -> Result<Vec<Member>> {
         Ok(Vec::new())
+    }
+
+    fn condition(&self) -> Condition {
+        Condition::default()
     }
 }
 

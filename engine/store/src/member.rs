@@ -13,6 +13,16 @@ pub struct Member {
     pub is_serving: bool,
 }
 
+/// How a ledger looks from this controller, without asking it anything.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Condition {
+    /// The replicas that this controller was told of, and those of them that it can use.
+    pub members: usize,
+    pub usable: usize,
+    /// What is known to make it slow or unavailable.
+    pub trouble: Option<String>,
+}
+
 /// Whether a majority of the voters would still serve if each member that `goes_down` did.
 /// True for a ledger without members.
 pub fn keeps_majority(members: &[Member], goes_down: impl Fn(&Member) -> bool) -> bool {

@@ -141,6 +141,11 @@ impl Cluster {
         self.begin(FaultKind::CutPath, aim, ways(&ips(from)?, &ips(to)?)).await
     }
 
+    /// Makes each of the node's syncs take that much longer. The node still counts as healthy.
+    pub fn slow_syncs(&self, node: &str, delay: std::time::Duration) -> Result<()> {
+        self.member(node)?.daemon.syncs().map(|syncs| syncs.set_delay(delay))
+    }
+
     async fn begin(&self, kind: FaultKind, aim: Aim<'_>, ways: Vec<Way>) -> Result<Fault> {
         let member = self.member(aim.node)?;
         let daemon = &member.daemon;

@@ -1,4 +1,4 @@
-//! Makes a daemon's syncs fail while its writes land, as on a dying disk.
+//! Makes a daemon's syncs slow, or fail while its writes land, as on a dying disk.
 //!
 //! A seccomp filter passes each `fsync` and `fdatasync` to the lab. Unlike a preloaded library that
 //! also works for etcd, which is written in Go. It needs no root, and Linux 5.5.
@@ -6,7 +6,8 @@
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -15,12 +16,18 @@ use rustix::event::{PollFd, PollFlags, poll};
 #[derive(Default)]
 pub struct Syncs {
     failing: AtomicBool,
+    delay_ms: AtomicU64,
 }
 
 #[allow(unsafe_code)]
 impl Syncs {
     pub fn set_failing(&self, failing: bool) {
         self.failing.store(failing, Ordering::SeqCst);
+    }
+
+    /// They take that long one after another.
+    pub fn set_delay(&self, delay: Duration) {
+        self.delay_ms.store(delay.as_millis() as u64, Ordering::SeqCst);
     }
 
     /// For this thread and the processes that it starts. It cannot be undone.
@@ -58,6 +65,7 @@ impl Syncs {
             if waiting[0].revents().contains(PollFlags::HUP) {
                 return;
             }
+            std::thread::sleep(Duration::from_millis(self.delay_ms.load(Ordering::SeqCst)));
             let (error, flags) = match self.failing.load(Ordering::SeqCst) {
                 true => (-libc::EIO, 0),
                 false => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),

@@ -5,10 +5,10 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Context, ControllerService, Deliver, Heartbeat, Identity, Pulse,
-    Report, Signed, Statement,
+    Report, Signed, Statement, spawn,
 };
 use stillpoint_runstate::{Answer, Command, Request};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::Controller;
 use crate::key::Key;
@@ -43,7 +43,13 @@ impl ControllerService for Controller {
     }
 
     async fn clear(&self, context: Context, attempt: Attempt) -> Result<()> {
-        self.clear_attempt(self.caller(&context)?, &attempt).await
+        let (controller, host) = (self.shared(), self.caller(&context)?.to_owned());
+        // The write goes on, but the host is told in time what it waits for.
+        let clear = spawn(async move { controller.clear_attempt(&host, &attempt).await });
+        match timeout(context.budget.mul_f64(0.9), clear).await {
+            Ok(Ok(outcome)) => outcome,
+            _ => Err(self.store.lateness()),
+        }
     }
 
     async fn report(

@@ -57,6 +57,11 @@ impl Store {
         self.freshness.lock().is_within(age)
     }
 
+    /// How much the view may lag. None if it has never been confirmed.
+    pub fn age(&self) -> Option<Duration> {
+        self.freshness.lock().confirmed.map(|confirmed| confirmed.elapsed())
+    }
+
     pub fn is_current(&self) -> bool {
         self.was_confirmed_within(CURRENT_FOR)
     }

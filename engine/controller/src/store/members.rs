@@ -5,7 +5,7 @@ use stillpoint_store::Member;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use super::{Store, bounded, problem};
+use super::{Store, problem};
 
 /// The last list, and when it was asked for.
 pub type Roster = Mutex<Option<(Instant, Vec<Member>)>>;
@@ -14,7 +14,7 @@ impl Store {
     /// Asks afresh unless the time of the last list `will_do`.
     pub async fn members(&self, will_do: impl Fn(Instant) -> bool) -> Result<Vec<Member>> {
         let ledger = self.state.lock().ledger()?;
-        bounded(async {
+        self.bounded(async {
             let mut last = self.roster.lock().await;
             if let Some((_, members)) = last.as_ref().filter(|(asked, _)| will_do(*asked)) {
                 return Ok(members.clone());

@@ -15,7 +15,7 @@ use std::time::Duration;
 pub use edit::Edit;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use stillpoint_api::{Problem, Result};
-use stillpoint_store::{Ledger, LedgerError, Revision, Transaction};
+use stillpoint_store::{Condition, Ledger, LedgerError, Revision, Transaction};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -98,10 +98,25 @@ impl Store {
         self.state.lock().ledger().map(drop)
     }
 
+    pub fn condition(&self) -> Condition {
+        let ledger = self.state.lock().ledger.clone();
+        ledger.map(|ledger| ledger.condition()).unwrap_or_default()
+    }
+
+    /// Names the part that is slow, if that is known.
+    pub fn lateness(&self) -> Problem {
+        let trouble = self.condition().trouble.map(|it| format!(": {it}")).unwrap_or_default();
+        Problem::unreachable(format!("the ledger did not answer in time{trouble}"))
+    }
+
+    async fn bounded<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        timeout(LEDGER_BUDGET, work).await.map_err(|_| self.lateness())?
+    }
+
     /// Returns when the view has every write that was acknowledged before this call.
     pub async fn sync(&self) -> Result<()> {
         let (ledger, asked) = (self.state.lock().ledger()?, Instant::now());
-        let outcome = bounded(async {
+        let outcome = self.bounded(async {
             self.reach(&*ledger, ledger.revision().await.map_err(problem)?).await;
             self.freshness.lock().confirm(asked);
             Ok(())
@@ -178,7 +193,7 @@ impl Store {
         self: &Arc<Self>,
         build: impl FnMut(&mut Edit) -> Result<T>,
     ) -> Result<T> {
-        bounded(self.retry(build, true)).await
+        self.bounded(self.retry(build, true)).await
     }
 
     /// Returns as soon as the edit is durable, without waiting for the view.
@@ -186,7 +201,7 @@ impl Store {
         self: &Arc<Self>,
         build: impl FnMut(&mut Edit) -> Result<T>,
     ) -> Result<T> {
-        bounded(self.retry(build, false)).await
+        self.bounded(self.retry(build, false)).await
     }
 
     /// For work that may not fit one transaction: repeats `build` until it leaves room.
@@ -229,16 +244,17 @@ impl Store {
 impl Pending {
     /// False if the view was stale. It has then caught up.
     pub async fn commit(mut self, until_seen: bool) -> Result<bool> {
-        bounded(async {
-            let transaction = std::mem::take(&mut self.transaction);
-            match self.ledger.commit(transaction).await.map_err(problem)? {
-                Some(revision) if until_seen => self.store.reach(&*self.ledger, revision).await,
-                Some(_) => {}
-                None => return self.store.sync().await.map(|()| false),
-            }
-            Ok(true)
-        })
-        .await
+        let transaction = std::mem::take(&mut self.transaction);
+        self.store
+            .bounded(async {
+                match self.ledger.commit(transaction).await.map_err(problem)? {
+                    Some(revision) if until_seen => self.store.reach(&*self.ledger, revision).await,
+                    Some(_) => {}
+                    None => return self.store.sync().await.map(|()| false),
+                }
+                Ok(true)
+            })
+            .await
     }
 }
 
@@ -263,11 +279,6 @@ impl Drop for Tidy<'_> {
             }
         }
     }
-}
-
-async fn bounded<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let late = |_| Problem::unreachable("the ledger did not answer in time");
-    timeout(LEDGER_BUDGET, work).await.map_err(late)?
 }
 
 fn problem(error: LedgerError) -> Problem {

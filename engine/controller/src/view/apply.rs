@@ -143,7 +143,8 @@ impl View {
             }
             Key::Member(address) => {
                 let old = write.replace(&mut self.members, address.clone())?;
-                if old.map(|old| old.boot) != self.members.get(address).map(|new| new.boot) {
+                let place = |member: &Member| (member.boot, member.is_aside);
+                if old.as_deref().map(place) != self.members.get(address).map(|new| place(new)) {
                     events.push(Event::Members);
                 }
             }

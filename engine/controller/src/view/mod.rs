@@ -175,17 +175,21 @@ impl View {
         self.drains_by_end.range((true, 0, DrainId(0))..).map(|(.., id)| (*id, &self.drains[id]))
     }
 
-    /// The live controllers, in the order in which they take on `subject`. When one dies, only its
-    /// own share moves, and spreads over all the others.
+    /// The live controllers, in the order in which they take on `subject`. When one dies or steps
+    /// aside, only its own share moves, and spreads over all the others.
     pub fn succession(&self, subject: &str) -> Vec<String> {
         let mut members: Vec<String> = self.members.keys().cloned().collect();
-        members.sort_by_key(|member| std::cmp::Reverse(affinity(member, subject)));
+        members.sort_by_key(|member| std::cmp::Reverse(self.claim(member, subject)));
         members
     }
 
     /// The first of [`succession`](Self::succession).
     pub fn heir(&self, subject: &str) -> Option<&str> {
-        self.members.keys().max_by_key(|member| affinity(member, subject)).map(String::as_str)
+        self.members.keys().max_by_key(|member| self.claim(member, subject)).map(String::as_str)
+    }
+
+    fn claim(&self, member: &str, subject: &str) -> (bool, u64) {
+        (!self.members[member].is_aside, hash_with(hash(member), subject))
     }
 
     /// The controller that listens for the host and drains it.
@@ -194,8 +198,4 @@ impl View {
         let named = record.and_then(|record| record.keeper.as_deref());
         named.filter(|keeper| self.members.contains_key(*keeper)).or_else(|| self.heir(host))
     }
-}
-
-fn affinity(member: &str, subject: &str) -> u64 {
-    hash_with(hash(member), subject)
 }

@@ -57,10 +57,10 @@ enum Failure {
     Refused(#[from] stillpoint_api::Problem),
     #[error("the deadline passed")]
     Deadline,
-    #[error("the deadline passed while the ledger did not answer")]
-    NoLedger,
-    #[error("the final pause overran the blackout limit of {0:?}")]
-    Overrun(std::time::Duration),
+    #[error("the deadline passed while it waited for clearance: {0}")]
+    NoClearance(String),
+    #[error("the final pause overran the blackout limit of {0:?}, waiting for {1}")]
+    Overrun(std::time::Duration, &'static str),
     #[error("it could not start its verified copy in time, and gave it up")]
     Renounced,
     #[error("the host's daemon was restarted")]

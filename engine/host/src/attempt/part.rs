@@ -151,7 +151,7 @@ impl Part {
         let limit = self.blackout.lock().as_ref().map(|blackout| blackout.limit);
         match (old, new, limit) {
             (Mark::Frozen, Mark::Recalled, Some(limit)) if is_late => {
-                self.trace.explain(Failure::Overrun(limit));
+                self.trace.explain(Failure::Overrun(limit, "the destination to verify its copy"));
             }
             (_, Mark::Renounced, _) if is_late => self.trace.explain(Failure::Renounced),
             _ => {}

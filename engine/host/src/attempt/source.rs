@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
 use stillpoint_handoff::{Mark, Side};
 use stillpoint_machine::MachineError;
 use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, Plan, spawn};
 use stillpoint_runstate::{Answer, Epoch, HoldKind, Order, Refusal, Tenure};
-use stillpoint_transfer::Outbound;
+use stillpoint_transfer::{Outbound, TransferError};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -37,7 +38,8 @@ struct FinalPause {
 #[derive(Default)]
 struct Clearance {
     is_given: AtomicBool,
-    is_awaited: AtomicBool,
+    /// While it is awaited: what holds it up.
+    hindrance: Mutex<Option<String>>,
 }
 
 impl Host {
@@ -110,12 +112,14 @@ impl Host {
             () = machine.gone() => Err(MachineError::Gone.into()),
             () = sleep_until(deadline) => Err(Failure::Deadline),
         };
-        let pause = pause.map_err(|failure| match failure {
-            Failure::Deadline | Failure::Transfer(_) if clearance.is_awaited.load(Relaxed) => {
-                Failure::NoLedger
-            }
-            failure => failure,
-        })?;
+        let pause =
+            pause.map_err(|failure| match (failure, clearance.hindrance.lock().take()) {
+                (
+                    Failure::Deadline | Failure::Transfer(TransferError::Late(_)),
+                    Some(hindrance),
+                ) => Failure::NoClearance(hindrance),
+                (failure, _) => failure,
+            })?;
         let limit = deadline.min(pause.began + plan.max_blackout);
         self.switch_over(part, &mut outbound, pause, limit).await
     }
@@ -165,7 +169,7 @@ impl Host {
             }
             drop(pause);
             if is_final {
-                return Err(Failure::Overrun(plan.max_blackout));
+                return Err(Failure::Overrun(plan.max_blackout, "the last pages to arrive"));
             }
             lift_final_pause(part).await?;
             // They are now just one more round.
@@ -180,14 +184,17 @@ impl Host {
         clearance: &Clearance,
     ) -> Result<OwnedMutexGuard<()>> {
         while !clearance.is_given.load(Relaxed) {
-            clearance.is_awaited.store(true, Relaxed);
+            clearance.hindrance.lock().get_or_insert_with(|| "no controller answered".into());
             match self.uplink.call(|to| Box::pin(to.clear(part.attempt().clone()))).await {
                 Ok(()) => clearance.is_given.store(true, Relaxed),
-                Err(problem) if problem.retryable => sleep(CLEAR_AGAIN_AFTER).await,
+                Err(problem) if problem.retryable => {
+                    *clearance.hindrance.lock() = Some(problem.detail);
+                    sleep(CLEAR_AGAIN_AFTER).await;
+                }
                 Err(problem) => return Err(problem),
             }
         }
-        clearance.is_awaited.store(false, Relaxed);
+        *clearance.hindrance.lock() = None;
         Ok(part.copy.capturing.clone().lock_owned().await)
     }
 
@@ -205,7 +212,7 @@ impl Host {
             self.set_tenure(&part.copy, Tenure::Sealed(part.attempt().ticket.clone()));
             Ok::<_, MachineError>(saved)
         };
-        let overrun = |_| Failure::Overrun(limit - pause.began);
+        let overrun = |_| Failure::Overrun(limit - pause.began, "the guest's process to seal it");
         let saved = timeout_at(limit, seal).await.map_err(overrun)??;
         part.lap();
         part.give_by(limit);

@@ -62,6 +62,19 @@ fn readings_of(census: Census) -> Vec<Reading> {
         Reading::count("guests_lost", "Guests whose process is gone", census.guests_lost),
         Reading::count("migrations_in_flight", "Migrations with no outcome yet", census.in_flight),
         Reading::oldest_hold(census.oldest_hold),
+        Reading::count("controllers", "Controllers that are alive", census.controllers),
+        Reading::count("controllers_aside", "Those that have no work", census.controllers_aside),
+        Reading::count("ledger_members", "The configured etcd members", census.ledger_members),
+        Reading::count(
+            "ledger_members_serving",
+            "Those that this controller can use",
+            census.ledger_members_serving,
+        ),
+        Reading {
+            name: "ledger_last_answer_age_seconds",
+            help: "Since the ledger last confirmed this controller's view",
+            value: census.ledger_answer_age_s.unwrap_or(f64::INFINITY),
+        },
     ]
 }
 

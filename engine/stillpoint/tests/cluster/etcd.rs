@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use stillpoint_lab::LedgerKind;
 
 use crate::harness::*;
@@ -129,4 +130,63 @@ async fn a_drain_outlives_the_death_of_its_controller() {
 #[tokio::test]
 async fn a_frozen_controller_is_replaced_and_does_no_harm_when_it_thaws() {
     drains_outlive_controllers(FaultKind::Freeze).await;
+}
+
+#[tokio::test]
+async fn the_lead_leaves_a_member_with_a_slow_disk_and_goes_to_no_other_that_has_one() {
+    let lab = Lab::with(|config| {
+        (config.ledger, config.controllers, config.fallible_syncs) = (LedgerKind::Etcd, 3, true);
+    })
+    .await;
+    lab.create(small("g")).await;
+    let leader = lab.ledger_node().await.unwrap();
+    let sound = MEMBERS.into_iter().find(|member| *member != leader).unwrap();
+    for member in MEMBERS.into_iter().filter(|member| *member != sound) {
+        // Too quick for etcd to hold an election by itself.
+        lab.slow_syncs(member, Duration::from_millis(120)).unwrap();
+    }
+    eventually("the sound member leads", async || {
+        anyhow::ensure!(lab.ledger_node().await? == sound);
+        Ok(())
+    })
+    .await;
+    move_somehow(&lab, "g", B).await;
+}
+
+#[tokio::test]
+async fn gauges_refusals_and_aborts_name_a_ledger_that_is_away() {
+    let lab = start().await;
+    lab.create(small("g")).await;
+    let client = lab.host_client(CONTROLLER).unwrap();
+    let shows = async |serving: u32| {
+        let gauge = |name, value| format!("\nstillpoint_ledger_members{name} {value}.0\n");
+        let wanted = [gauge("", 3), gauge("_serving", serving)];
+        eventually("the gauges count the members", async || {
+            let pieces: Vec<_> = client.metrics().await?.try_collect().await?;
+            let metrics = String::from_utf8(pieces.concat())?;
+            anyhow::ensure!(wanted.iter().all(|line| metrics.contains(line)), "{metrics}");
+            Ok(())
+        })
+        .await;
+    };
+    shows(3).await;
+    let dead = lab.fault(FaultKind::Kill, MEMBERS[0]).await;
+    shows(2).await;
+    lab.recover(dead).await;
+    shows(3).await;
+
+    let order = NewMigration { deadline: Some(unit("10s")), ..moving("g", B) };
+    let (_, reached) = lab.hold_at(Step::Copying, order).await;
+    let _cut = lab.cut(&CONTROLLERS, &MEMBERS).await.unwrap();
+    drop(reached);
+    shows(0).await;
+    let refusal = refused(client.migrations(Filter::default()).await, Code::Unreachable);
+    let source = lab.host_client(A).unwrap();
+    let abort = eventually("the source gives up", async || {
+        let reason = source.handoffs().await?.handoffs.pop().and_then(|part| part.reason);
+        reason.ok_or_else(|| anyhow::anyhow!("it still waits"))
+    });
+    for words in [refusal.detail, abort.await] {
+        assert!(words.contains("the ledger did not answer in time: https://"), "{words}");
+    }
 }

@@ -1,9 +1,10 @@
 //! The production in-memory ledger, behind delays, lost replies and a disk that can fill up,
 //! fail its syncs or go back in time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures_util::StreamExt;
@@ -27,6 +28,8 @@ pub struct Store {
     pub troubles: Arc<Troubles>,
     /// How many faults that break its connections are in force.
     pub flaky: AtomicU32,
+    /// How much later these controllers' requests arrive.
+    pub delays: Mutex<BTreeMap<String, Duration>>,
     /// The keys of the guests whose deletion it has ever recorded.
     pub deletions: Mutex<BTreeSet<String>>,
     /// What the controllers are told. It stays through a rollback that nobody notices.
@@ -37,9 +40,9 @@ pub struct Store {
 
 impl Store {
     pub fn new(truth: Arc<Truth>) -> Self {
-        let (memory, troubles, flaky, deletions, unseen) = Default::default();
+        let (memory, troubles, flaky, delays, deletions, unseen) = Default::default();
         let incarnation = Incarnation(1).into();
-        Self { truth, memory, troubles, flaky, deletions, incarnation, unseen }
+        Self { truth, memory, troubles, flaky, delays, deletions, incarnation, unseen }
     }
 
     /// With an `old` disk, it comes back on that one.
@@ -109,6 +112,10 @@ impl Access {
             let (from, to) =
                 if is_reply { (LEDGER, &**controller) } else { (&**controller, LEDGER) };
             wires.wait_for_link(from, to).await;
+            let delay = self.store.delays.lock().get(from).copied();
+            if let Some(delay) = delay {
+                tokio::time::sleep(delay).await;
+            }
         }
         self.store.troubles.delay(&self.stage).await;
         match self.store.flaky.load(Relaxed) > 0 && self.stage.dice.percent(30) {

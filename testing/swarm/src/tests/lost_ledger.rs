@@ -41,7 +41,8 @@ async fn lose_the_ledger(hosts: usize) {
     assert_eq!(rig.api().census().await.unwrap().guests, hosts * 3);
     let settled = counts().1;
     sleep(SECOND * 10).await;
-    assert!(counts().1 - settled <= hosts * 10, "more than heartbeats are sent");
+    // Each controller also times two hosts twice a second.
+    assert!(counts().1 - settled <= (hosts + 3 * 2 * 2) * 10, "more than heartbeats are sent");
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use super::rig::*;
 
 /// To the others, a frozen controller is a dead one that does not even refuse connections.
 #[tokio::test(start_paused = true)]
-async fn a_frozen_controllers_drains_go_on_within_5_s_and_its_thaw_does_no_harm() {
+async fn a_frozen_controllers_drains_go_on_within_2_s_and_its_thaw_does_no_harm() {
     let rig = Rig::start(3, Limits::default(), &roomy(30, 20)).await;
     let id = rig.drain(0..30, NewDrain { per_host: Some(1), ..NewDrain::default() }).await;
     sleep(SECOND * 3).await;
@@ -17,7 +17,7 @@ async fn a_frozen_controllers_drains_go_on_within_5_s_and_its_thaw_does_no_harm(
     assert_eq!(rig.api().live_controllers().len(), 3);
     let logs = rig.logs();
     let longest = logs.iter().map(|log| log.longest_idle_s()).fold(0.0, f64::max);
-    assert!((1.0..5.0).contains(&longest), "a source waited for {longest} s");
+    assert!((0.5..2.0).contains(&longest), "a source waited for {longest} s");
     assert_eq!(logs.iter().map(|log| log.copies).sum::<usize>(), 600);
     assert_eq!(rig.sent().iter().filter(|sending| sending.handoff_ms.is_some()).count(), 600);
     assert_eq!(rig.api().census().await.unwrap().hosts_up, 60);

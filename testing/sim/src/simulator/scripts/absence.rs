@@ -269,7 +269,11 @@ fn a_move_to_a_host_that_hears_again_is_neither_refused_for_good_nor_aborted() {
             sleep(ms(deaf_ms + 10)).await;
             let id = loop {
                 let order = NewMigration { to: None, ..move_to(B) };
-                match scene.operator.ask("migrate", |api| async move { api.migrate(order).await }).await {
+                match scene
+                    .operator
+                    .ask("migrate", |api| async move { api.migrate(order).await })
+                    .await
+                {
                     Ok(migration) => break migration.id,
                     Err(problem) => assert!(problem.retryable, "{problem}"),
                 }

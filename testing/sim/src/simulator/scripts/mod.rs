@@ -12,6 +12,7 @@ mod handoffs;
 mod recoveries;
 mod repeats;
 mod revocations;
+mod sickness;
 mod withdrawals;
 
 use std::sync::Arc;
