@@ -29,6 +29,7 @@ static atomic_ulong boots, wakes, orders, writes, disk_writes, errors;
 static atomic_long write_mib_s;
 static long threads, random_words;
 static int disk = -1;
+static pthread_mutex_t disk_lock = PTHREAD_MUTEX_INITIALIZER;
 
 static long setting(const char *name, long otherwise) {
     const char *text = getenv(name);
@@ -107,8 +108,10 @@ static void describe(char *line, size_t size) {
 }
 
 static void transfer(int is_write, Page *page, long block) {
+    pthread_mutex_lock(&disk_lock);
     ssize_t done = is_write ? pwrite(disk, page, PAGE, block * PAGE)
                             : pread(disk, page, PAGE, block * PAGE);
+    pthread_mutex_unlock(&disk_lock);
     if (done != PAGE && errors++ < 20) printf("checker: CORRUPT block %ld: %m\n", block);
 }
 
@@ -124,11 +127,17 @@ static int put(const char *path, const char *text) {
     return done;
 }
 
+// The kernel shuts the disk down while other threads still run, and would fail their requests.
+static void shut_down(int how) {
+    pthread_mutex_lock(&disk_lock);
+    reboot(how);
+}
+
 static void obey(const char *order) {
     long rate;
     if (sscanf(order, "write %ld", &rate) == 1) write_mib_s = rate;
-    if (!strncmp(order, "reboot", 6)) reboot(RB_AUTOBOOT);
-    if (!strncmp(order, "poweroff", 8)) reboot(RB_POWER_OFF);
+    if (!strncmp(order, "reboot", 6)) shut_down(RB_AUTOBOOT);
+    if (!strncmp(order, "poweroff", 8)) shut_down(RB_POWER_OFF);
     if (!strncmp(order, "panic", 5)) put("/proc/sysrq-trigger", "c");
     if (!strncmp(order, "suspend", 7) && put("/sys/power/state", "mem")) wakes++;
 }
