@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from versus import system
-from versus.lab import Api, lab_of_one_host
+from versus.lab import Api, lab_up
 from versus.results import summary
 
 SHAPES = [(2, "4MiB"), (2, "256MiB"), (64, "4GiB")]
@@ -111,7 +111,7 @@ def main() -> None:
     program = parser.parse_args().program
     with (
         tempfile.TemporaryDirectory() as folder,
-        lab_of_one_host(program, Path(folder)) as lab,
+        lab_up(program, Path(folder), 1) as lab,
     ):
         print(f"ms: the median and range of {RUNS}")
         api = Api(lab["api"][0], lab)

@@ -15,9 +15,11 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
-from versus import plot, stillpoint, system
+from versus import plot, races, stillpoint, system, vms
 from versus.cases import MOVES, PAUSED, Figures
-from versus.qemu import migrate, pause, races
+from versus.qemu import migrate, pause
+from versus.qemu import races as qemu_races
+from versus.qemu.vm import require_version
 from versus.results import STILLPOINT, Results
 
 CASES = [*MOVES, "pause"]
@@ -31,9 +33,12 @@ def contenders(
         yield "QEMU", partial(pause.measure, PAUSED)
         yield STILLPOINT, partial(stillpoint.measure_pauses, program, PAUSED)
         return
+    move = MOVES[case]
+    theirs = migrate.measure_linux if move.load.is_linux else migrate.measure
+    ours = vms.measure_move if move.load.is_linux else stillpoint.measure_move
     for tuning in migrate.TUNINGS[case]:
-        yield f"QEMU, {tuning.name}", partial(migrate.measure, MOVES[case], tuning)
-    yield STILLPOINT, partial(stillpoint.measure_move, program, MOVES[case])
+        yield f"QEMU, {tuning.name}", partial(theirs, move, tuning)
+    yield STILLPOINT, partial(ours, program, move)
 
 
 def compare(cases: list[str], runs: int, program: Path) -> Results:
@@ -66,7 +71,7 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--plot", type=Path, metavar="SVG")
     parser.add_argument(
-        "--races", action="store_true", help="give QEMU conflicting commands"
+        "--races", action="store_true", help="give both conflicting commands"
     )
     return parser.parse_args()
 
@@ -76,10 +81,15 @@ def main() -> None:
     if options.load:
         results = Results(json.loads(options.load.read_text()))
     else:
+        require_version()
         system.enter_private_network()
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
         if options.races:
-            print(json.dumps(races.count_outcomes(), indent=1))
+            outcomes = {
+                "QEMU": qemu_races.count_outcomes(),
+                STILLPOINT: races.count_outcomes(options.program.resolve()),
+            }
+            print(json.dumps(outcomes, indent=1))
             return
         results = compare(
             options.case or CASES, options.runs, options.program.resolve()

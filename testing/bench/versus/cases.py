@@ -8,13 +8,15 @@ from dataclasses import dataclass
 MIB = 1 << 20
 GIB = 1 << 30
 PAGE = 4096
+# For one move.
+DEADLINE_S = 30
 
 Figures = dict[str, float]
 
 
 @dataclass(frozen=True)
 class Load:
-    """One guest. Its memory cannot be compressed."""
+    """One guest."""
 
     memory_mib: int
     vcpus: int
@@ -25,6 +27,10 @@ class Load:
     # A write goes to page `working set * u ** skew`, for a uniform u in [0, 1).
     skew: int = 1
     write_bytes: int = PAGE
+    # The guest of testing/guest under both. It fills a share of what its kernel leaves.
+    is_linux: bool = False
+    # The share of each of its pages that cannot be compressed.
+    random_percent: int = 100
 
     @property
     def zipf_exponent(self) -> float:
@@ -63,6 +69,18 @@ class Move:
             figures |= {"stall_ms": stall_ms, "work_lost_s": lost_share * seconds}
         return figures | {"cpu_s_per_gib": cpu_s / (filled_bytes / GIB)}
 
+    def vm_figures(
+        self, seconds: float, blackouts_ms: list[float], sent_bytes: int
+    ) -> Figures:
+        """There is one blackout for each guest that has moved."""
+        return {
+            "seconds": seconds,
+            "moved": len(blackouts_ms),
+            "median_blackout_ms": statistics.median(blackouts_ms or [0]),
+            "blackout_ms": max(blackouts_ms, default=0),
+            "sent_mib": sent_bytes / MIB,
+        }
+
     @property
     def out_writes_link(self) -> bool:
         rate = self.load.dirty_mib_s
@@ -77,6 +95,15 @@ MOVES = {
         Load(1024, 4, working_set=0.7, dirty_mib_s=2500), guests=1, link_gbit=10
     ),
     "unlimited": Move(Load(3072, 2), guests=1, link_gbit=None),
+    "vms": Move(Load(256, 2, dirty_mib_s=5, is_linux=True), guests=15, link_gbit=10),
+    "vms-slow": Move(
+        Load(256, 2, dirty_mib_s=5, is_linux=True, random_percent=50),
+        guests=15,
+        link_gbit=2,
+    ),
+    "vm-hot": Move(
+        Load(512, 4, dirty_mib_s=None, is_linux=True), guests=1, link_gbit=2
+    ),
 }
 PAUSED = Load(64, 64, fill=0.25, dirty_mib_s=None, write_bytes=64)
 

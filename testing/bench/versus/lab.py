@@ -12,6 +12,14 @@ from typing import Any
 from . import system
 
 
+class Refused(RuntimeError):
+    """The API answered with a problem."""
+
+    def __init__(self, path: str, problem: dict[str, Any]) -> None:
+        super().__init__(f"{path} was refused: {problem}")
+        self.code, self.is_retryable = problem["code"], problem.get("retryable")
+
+
 class Api:
     """One kept-alive HTTPS connection."""
 
@@ -33,13 +41,23 @@ class Api:
         response = self._connection.getresponse()
         reply = json.loads(response.read() or "null")
         if response.status >= 300:
-            raise RuntimeError(f"{path} was refused: {reply}")
+            raise Refused(path, reply)
         return reply
 
 
 @contextmanager
-def lab_of_one_host(program: Path, folder: Path) -> Iterator[dict[str, Any]]:
-    command = [str(program), "lab", "up", "--dir", str(folder / "lab"), "--hosts", "1"]
+def lab_up(
+    program: Path, folder: Path, hosts: int, *flags: str
+) -> Iterator[dict[str, Any]]:
+    command = [
+        str(program),
+        "lab",
+        "up",
+        "--dir",
+        str(folder / "lab"),
+        f"--hosts={hosts}",
+        *flags,
+    ]
     with subprocess.Popen(
         command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
     ) as lab:

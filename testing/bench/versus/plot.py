@@ -12,6 +12,11 @@ PANELS = [
     ("hot", "stall_ms"),
     ("unlimited", "gbit_s"),
     ("unlimited", "cpu_s_per_gib"),
+    *(
+        (case, figure)
+        for case in ("vms", "vms-slow", "vm-hot")
+        for figure in ("seconds", "blackout_ms")
+    ),
     ("pause", "p50_ms"),
     ("pause", "p99_ms"),
 ]
@@ -24,7 +29,7 @@ def text(x: float, y: float, words: str, style: str = "") -> str:
 
 def panel(rows: dict[str, list[float]], heading: str, x: int, y: int) -> list[str]:
     """A bar is the median, and the line across it the range."""
-    scale = BAR_WIDTH / max(max(values) for values in rows.values())
+    scale = BAR_WIDTH / (max(max(values) for values in rows.values()) or 1)
     shapes = [text(x, y, heading, 'fill="#555"')]
     for index, (who, values) in enumerate(rows.items(), 1):
         top, median = y + index * ROW_HEIGHT, statistics.median(values)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from . import system
 from .cases import Figures, Load, Move, time_pauses
-from .lab import Api, lab_of_one_host
+from .lab import Api, lab_up
 
 # Just under the shaper's rate, which also has to carry acknowledgements and control messages.
 LINK_SHARE = 0.995
@@ -25,12 +25,15 @@ def guest_keys(load: Load) -> dict[str, object]:
     }
 
 
+def link_of(move: Move) -> str:
+    return f"{move.link_gbit * LINK_SHARE}Gbit" if move.link_gbit else "unlimited"
+
+
 def scenario(move: Move) -> str:
-    link = f"{move.link_gbit * LINK_SHARE}Gbit" if move.link_gbit else "unlimited"
     tables: dict[str, dict[str, object]] = {
         "[fleet]": {
             "hosts": 2,
-            "link": link,
+            "link": link_of(move),
             "host_memory": f"{2 * move.memory_bytes}B",
         },
         "[drain]": {"hosts": 1, "deadline": "30s"},
@@ -60,7 +63,7 @@ def measure_move(program: Path, move: Move, folder: Path) -> Figures:
 
 def measure_pauses(program: Path, load: Load, folder: Path) -> Figures:
     """Asks the guest's own host, as QMP asks the guest's own QEMU."""
-    with lab_of_one_host(program, folder) as lab:
+    with lab_up(program, folder, 1) as lab:
         Api(lab["api"][0], lab).call("POST", "/v1/guests", guest_keys(load))
         host = Api(
             next(node["api"] for node in lab["nodes"] if node["role"] == "host"), lab

@@ -1,5 +1,6 @@
 """The machine on which both engines run: its programs, its link and its memory."""
 
+import json
 import mmap
 import os
 import subprocess
@@ -23,13 +24,16 @@ def run(command: str, *arguments: object) -> str:
 
 
 def wait_until(
-    what: str, condition: Callable[[], object], timeout_s: float = 60
+    what: str,
+    condition: Callable[[], object],
+    timeout_s: float = 60,
+    every_s: float = 0.001,
 ) -> None:
     deadline = time.monotonic() + timeout_s
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"waited {timeout_s} s in vain until {what}")
-        time.sleep(0.001)
+        time.sleep(every_s)
 
 
 def enter_private_network() -> None:
@@ -54,6 +58,12 @@ def shaped_loopback(gbit: float | None) -> Iterator[None]:
     finally:
         if gbit:
             run("tc qdisc del dev lo root")
+
+
+def loopback_bytes() -> int:
+    return int(
+        json.loads(run("ip -json -stats link show lo"))[0]["stats64"]["tx"]["bytes"]
+    )
 
 
 def warm_memory(size: int) -> None:

@@ -7,9 +7,11 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from ..cases import Figures, Move
-from ..system import wait_until, warm_memory
+from ..cases import DEADLINE_S, Figures, Move
+from ..linux import Linux
+from ..system import loopback_bytes, wait_until, warm_memory
 from .pair import ENDED, UNCAPPED, Pair, Settings, make_certificates
+from .vm import linux_arguments
 
 # QEMU's throttle lets a vCPU run this long between its sleeps.
 THROTTLE_SLICE_MS = 10
@@ -28,6 +30,8 @@ class Tuning:
     # Each migration's cap, as a share of the link, so that no queue builds up before it.
     link_share: float | None = None
     tls: bool = True
+    # Of multifd.
+    compression: str = "none"
 
     def settings(self, move: Move) -> Settings:
         parameters = {
@@ -35,6 +39,7 @@ class Tuning:
             "cpu-throttle-initial": self.first_throttle_percent,
             "multifd-channels": max(self.channels, 1),
             "max-bandwidth": UNCAPPED,
+            "multifd-compression": self.compression,
         }
         if self.link_share and move.link_gbit:
             parameters["max-bandwidth"] = int(
@@ -56,6 +61,18 @@ TUNINGS = {
         Tuning("tuned", channels=8, downtime_limit_ms=30, first_throttle_percent=80)
     ],
     "unlimited": [Tuning("tuned", channels=12)],
+    "vms": [
+        Tuning("2 at once", at_once=2, channels=4, downtime_limit_ms=5),
+        Tuning("5 at once", at_once=5, link_share=0.198, downtime_limit_ms=10),
+        Tuning("zstd", at_once=2, channels=6, downtime_limit_ms=5, compression="zstd"),
+    ],
+    "vms-slow": [
+        Tuning("plain", link_share=0.99, downtime_limit_ms=10),
+        Tuning("zstd", channels=4, downtime_limit_ms=10, compression="zstd"),
+    ],
+    "vm-hot": [
+        Tuning("tuned", channels=4, downtime_limit_ms=300, first_throttle_percent=80)
+    ],
 }
 
 
@@ -140,3 +157,36 @@ def measure(move: Move, tuning: Tuning, folder: Path) -> Figures:
         lost_share=max(missed, 0) / (rate * seconds * move.guests) if rate else 0,
         cpu_s=cpu_used,
     )
+
+
+def blackout_ms(pair: Pair) -> float | None:
+    """Migrates. None if that had to be cancelled at the deadline."""
+    source, destination = pair.source.qmp, pair.destination.qmp
+    pair.start()
+    try:
+        wait_until("it arrives", lambda: destination.time_of("RESUME"), DEADLINE_S)
+    except TimeoutError:
+        source.call("migrate_cancel")
+        return None
+    stopped, resumed = source.time_of("STOP"), destination.time_of("RESUME")
+    assert stopped and resumed
+    return (resumed - stopped) * 1e3
+
+
+def measure_linux(move: Move, tuning: Tuning, folder: Path) -> Figures:
+    tls, settings = make_certificates(folder), tuning.settings(move)
+    guests = [Linux(folder, f"linux{n}", move.load) for n in range(move.guests)]
+    with ExitStack() as stack:
+        pairs = [
+            Pair(stack, folder, move.load, settings, *linux_arguments(guest), tls=tls)
+            for guest in guests
+        ]
+        for guest in guests:
+            guest.wait_for("boots", 1)
+        sent, began = loopback_bytes(), time.monotonic()
+        with ThreadPoolExecutor(tuning.at_once) as pool:
+            blackouts = [ms for ms in pool.map(blackout_ms, pairs) if ms is not None]
+        seconds, sent = time.monotonic() - began, loopback_bytes() - sent
+        for guest in guests:
+            guest.check_is_whole()
+    return move.vm_figures(seconds, blackouts, sent)

@@ -1,4 +1,4 @@
-"""One QEMU process, running the load in guest.c."""
+"""One QEMU process, running the load in guest.c or the Linux guest."""
 
 import itertools
 import os
@@ -9,14 +9,23 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from ..cases import MIB, PAGE, Load
+from ..linux import BUILT, Linux
 from ..system import run, wait_until
 from .qmp import Monitor
 
-QEMU = os.environ.get("QEMU", "qemu-system-x86_64")
+QEMU = os.environ.get("STILLPOINT_QEMU", "qemu-system-x86_64")
 SOURCES = Path(__file__).resolve().parent
 STATUS_ADDRESS = 2 * MIB  # as in guest.c
 DATA_ADDRESS = 4 * MIB
 SERIAL_NUMBERS = itertools.count()
+
+
+def require_version() -> None:
+    version = run(QEMU, "--version").split()[3]
+    if int(version.partition(".")[0]) < 10:
+        sys.exit(
+            f"QEMU {version} can lose writes under emulation; run testing/guest/install-qemu"
+        )
 
 
 def pages(load: Load, share: float) -> int:
@@ -50,6 +59,48 @@ def build_kernel(load: Load, folder: Path) -> Path:
     return kernel
 
 
+def bare_arguments(load: Load, folder: Path) -> list[str]:
+    return [
+        "-accel",
+        "tcg,thread=multi",
+        "-machine",
+        "pc",
+        "-kernel",
+        str(build_kernel(load, folder)),
+    ]
+
+
+def linux_arguments(guest: Linux) -> list[str]:
+    """The machine that Stillpoint makes."""
+    disk = f"raw,node-name=disk,cache.direct=on,file.driver=file,file.filename={guest.disk}"
+    return [
+        *(
+            "-accel",
+            "tcg,thread=multi,tb-size=64",
+            "-cpu",
+            "qemu64",
+            "-device",
+            "pvpanic",
+        ),
+        *("-machine", "q35,sata=off,smbus=off,suppress-vmdesc=on"),
+        *("-kernel", str(BUILT / "vmlinuz"), "-initrd", str(BUILT / "initrd")),
+        *(
+            "-append",
+            guest.cmdline,
+            "-blockdev",
+            disk,
+            "-device",
+            "virtio-blk-pci,drive=disk",
+        ),
+        *(
+            "-chardev",
+            f"file,id=serial,append=on,path={guest.console}",
+            "-serial",
+            "chardev:serial",
+        ),
+    ]
+
+
 class Vm:
     """One QEMU process, killed when `stack` closes."""
 
@@ -58,7 +109,7 @@ class Vm:
     ) -> None:
         self.load = load
         self._stem = folder / f"vm{next(SERIAL_NUMBERS)}"
-        command = [QEMU, "-accel", "tcg,thread=multi", "-machine", "pc", "-nodefaults"]
+        command = [QEMU, "-nodefaults"]
         command += [
             "-display",
             "none",
@@ -68,7 +119,8 @@ class Vm:
             str(load.vcpus),
         ]
         # Preallocation keeps first-touch page faults, which vary widely, out of the timings.
-        command += ["-mem-prealloc", "-kernel", str(build_kernel(load, folder)), *extra]
+        command += ["-mem-prealloc", *extra]
+        command += [] if load.is_linux else bare_arguments(load, folder)
         pairs = [socket.socketpair() for _ in range(monitors)]
         for index, (_, theirs) in enumerate(pairs):
             command += ["-chardev", f"socket,id=qmp{index},fd={theirs.fileno()}"]

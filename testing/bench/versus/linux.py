@@ -1,0 +1,90 @@
+"""The Linux guest of testing/guest: its files, and what it says on its disk."""
+
+import mmap
+import os
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from .cases import MIB, PAGE, Load
+from .system import wait_until
+
+BUILT = Path(
+    os.environ.get("STILLPOINT_TEST_GUEST")
+    or Path(__file__).resolve().parents[3] / "target/guest"
+).resolve()
+KERNEL_MIB = 112
+BOOT_WITHIN_S = 300
+
+
+def parse_status(line: bytes) -> dict[str, int]:
+    pairs = (word.partition("=") for word in line.rstrip(b"\0").decode().split())
+    return {key: int(value) for key, _, value in pairs}
+
+
+@dataclass
+class Linux:
+    """One guest, whichever QEMU runs it."""
+
+    folder: Path
+    name: str
+    load: Load
+    address: str = ""
+
+    def __post_init__(self) -> None:
+        if not (BUILT / "vmlinuz").exists():
+            sys.exit(f"the test guest is not in {BUILT}; run testing/guest/build")
+        self.disk = self.folder / f"{self.name}.disk"
+        self.console = self.folder / f"{self.name}.console"
+        self.disk.touch(exist_ok=False)
+        os.truncate(self.disk, MIB)
+
+    @property
+    def cmdline(self) -> str:
+        load = self.load
+        rate = -1 if load.dirty_mib_s is None else round(load.dirty_mib_s)
+        return (
+            "console=ttyS0 quiet mitigations=off no_timer_check tsc=reliable"
+            f" check_mib={int((load.memory_mib - KERNEL_MIB) * load.fill)}"
+            f" write_mib_s={rate} random_percent={load.random_percent}"
+            f" address={self.address}"
+        )
+
+    def _transfer(self, offset: int, text: bytes | None = None) -> bytes:
+        """Past the page cache, as QEMU goes."""
+        disk = os.open(self.disk, os.O_RDWR | os.O_DIRECT)
+        try:
+            with mmap.mmap(-1, PAGE) as block:
+                block.write(text or b"")
+                (os.pwritev if text else os.preadv)(disk, [block], offset)
+                return block[:]
+        finally:
+            os.close(disk)
+
+    def status(self) -> dict[str, int]:
+        """Empty until it has booted once."""
+        return parse_status(self._transfer(0))
+
+    def disk_content(self) -> list[bytes]:
+        return [self._transfer(offset) for offset in range(0, MIB, PAGE)]
+
+    def wait_for(self, count: str, least: int) -> None:
+        wait_until(
+            f"{self.name} has {count}={least}",
+            lambda: self.status().get(count, 0) >= least,
+            BOOT_WITHIN_S,
+            every_s=0.05,
+        )
+
+    def order(self, order: str) -> None:
+        """Returns once the guest has taken it."""
+        number = self.status()["orders"] + 1
+        self._transfer(PAGE, f"{number} {order}".encode())
+        self.wait_for("orders", number)
+
+    def check_is_whole(self) -> None:
+        """Waits until it has gone through its disk's checks again."""
+        self.order("nothing")
+        console = self.console.read_text(errors="replace")
+        if self.status()["errors"] or "CORRUPT" in console or "panic" in console:
+            raise RuntimeError(f"{self.name} is damaged:\n{console[-2000:]}")
