@@ -346,6 +346,9 @@ pub struct Snapshot {
     pub checksum: String,
     pub vcpus: u16,
     pub memory_bytes: u64,
+    /// The definition of the real VM that it is of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vm: Option<Box<Vm>>,
     pub file_bytes: u64,
     /// Where the file is on its host.
     pub path: String,

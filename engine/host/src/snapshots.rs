@@ -252,6 +252,7 @@ impl SnapshotStore {
             checksum: checksum_text(header.saved.checksum),
             vcpus: header.shape.vcpus,
             memory_bytes: header.shape.memory_bytes,
+            vm: stillpoint_api::Vm::shown(&header.shape.machine).map(Box::new),
             file_bytes,
             path: self.disk.path(&file.text()),
         }

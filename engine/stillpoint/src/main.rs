@@ -14,6 +14,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use stillpoint_api::{MachineKind, variant};
 
 use crate::client::{Session, token};
 use crate::host_command::HostCommand;
@@ -38,7 +39,11 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Watch a small drain under a storm of pauses, on this machine
-    Demo,
+    Demo {
+        /// synthetic, the stand-in; or qemu, for small Linux VMs
+        #[arg(long, value_parser = variant::<MachineKind>, default_value = "synthetic")]
+        machine: MachineKind,
+    },
     #[command(flatten)]
     Client(client::Command),
     #[command(flatten)]
@@ -121,7 +126,9 @@ impl Cli {
             Command::Lab(Lab::Witness(witness)) => witness.run()?,
             Command::Lab(Lab::Swarm(swarm)) => return on_all_cores(swarm.run()),
             Command::Lab(Lab::SwarmWorker(worker)) => on_one_thread(worker.run())?,
-            Command::Demo => return on_all_cores(stillpoint_scenario::demo(self.json)),
+            Command::Demo { machine } => {
+                return on_all_cores(stillpoint_scenario::demo(machine, self.json));
+            }
             Command::Soak(args) => return Ok(stillpoint_soak::run(&args, self.json)),
             Command::Openapi => terminal::print(format!("{:#}", stillpoint_http::openapi())),
             Command::Completions { shell } => {

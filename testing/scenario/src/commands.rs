@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
-use stillpoint_api::Problem;
+use stillpoint_api::{MachineKind, Problem};
 use stillpoint_checker::History;
 use stillpoint_http::ClientConfig;
 use stillpoint_lab::LedgerKind;
@@ -207,13 +207,22 @@ impl WitnessArgs {
 }
 
 /// A small drain under a storm.
-pub async fn demo(json: bool) -> Result<ExitCode> {
-    let scenario: Scenario = include_str!("demo.toml").parse()?;
+pub async fn demo(machine: MachineKind, json: bool) -> Result<ExitCode> {
+    let (scenario, story) = match machine {
+        MachineKind::Synthetic => (
+            include_str!("demo.toml"),
+            "Two hosts are about to be emptied by live migration. Meanwhile their guests write memory\n\
+             and reboot, operators pause them 200 times a second, and sleepers must stay asleep.\n",
+        ),
+        MachineKind::Qemu => (
+            include_str!("demo-qemu.toml"),
+            "Two hosts are about to be emptied of Linux VMs. Meanwhile those check their own memory\n\
+             and disks, some reboot, and operators pause them 20 times a second.\n",
+        ),
+    };
+    let scenario: Scenario = scenario.parse()?;
     let narrator = if json { Narrator::silent() } else { Narrator::aloud() };
-    narrator.say(
-        "Two hosts are about to be emptied by live migration. Meanwhile their guests write memory\n\
-         and reboot, operators pause them 200 times a second, and sleepers must stay asleep.\n",
-    );
+    narrator.say(story);
     let stage = StageArgs { ledger: LedgerKind::Embedded, controllers: 1, dir: None };
     let Run { report, .. } = stage.play(&scenario, &narrator).await?;
     narrator.say("");

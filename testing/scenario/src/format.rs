@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use stillpoint_api::{
-    Content, GuestState, Limit, MAX_GROUP, NewGuest, Problem, RackChange, Rate, Size, Span,
-    Workload, check_name,
+    Content, GuestState, Limit, MAX_GROUP, MachineKind, NewGuest, Problem, RackChange, Rate, Size,
+    Span, Workload, check_name,
 };
-use stillpoint_lab::{FaultKind, Network, Step, host_name};
+use stillpoint_lab::{FaultKind, Network, Step, VM_KERNEL_BYTES, host_name};
 use toml::Spanned;
 
 use crate::population::guest_name;
+use crate::venue::vms;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_HOSTS: usize = 100_000;
@@ -81,6 +82,9 @@ pub struct Group {
     pub vcpus: u16,
     pub memory: Size,
     pub replicas: Option<usize>,
+    #[serde(default)]
+    pub machine: MachineKind,
+    compare_memory: Option<bool>,
     state: Option<GuestState>,
     fill: Option<f64>,
     content: Option<Content>,
@@ -174,12 +178,35 @@ impl Group {
         }
     }
 
+    pub fn is_vm(&self) -> bool {
+        self.machine == MachineKind::Qemu
+    }
+
+    fn check_machine(&self) -> Result<(), Problem> {
+        let shapes_writes = self.working_set.or(self.skew).is_some()
+            || self.drift.is_some()
+            || self.write_bytes.is_some();
+        let cause = match self.machine {
+            MachineKind::Synthetic if self.compare_memory.is_some() => "compare_memory is for VMs",
+            MachineKind::Qemu if shapes_writes => {
+                "a VM has no working_set, skew, drift or write_bytes"
+            }
+            MachineKind::Qemu if self.memory.0 <= VM_KERNEL_BYTES => "a VM needs more than 112MiB",
+            _ => return self.workload().check(),
+        };
+        Err(Problem::invalid(cause))
+    }
+
     /// The group's guest number `index` on a host.
     pub fn guest(&self, host: usize, index: usize) -> NewGuest {
+        let (workload, compares) = (self.workload(), self.compare_memory.unwrap_or(true));
+        let vm = self.is_vm().then(|| vms::sketch(self.memory, &workload, compares));
         NewGuest {
             host: Some(host_name(host)),
             state: self.state,
-            workload: self.workload(),
+            machine: self.machine,
+            workload: if self.is_vm() { Workload::default() } else { workload },
+            vm,
             ..NewGuest::new(guest_name(&self.name, host, index), self.vcpus, self.memory)
         }
     }
@@ -297,6 +324,7 @@ impl Scenario {
             let hosts = self.hosts_of(group);
             // The last guest has the longest name.
             check_name("group", &group.name)
+                .and_then(|()| group.check_machine())
                 .and_then(|()| group.guest(hosts[hosts.len() - 1], group.per_host).check())
                 .map_err(|problem| (Some(table.span()), about(&problem)))?;
             let repeated = self.groups().take(index).any(|other| other.name == group.name);
@@ -335,8 +363,12 @@ impl Scenario {
         let nothing_to_repeat = "storm.late_resume repeats used resumes and wakes, so it needs \
                                  storm.pause or storm.suspend";
         rule(table, late_resume == 0.0 || pause + suspend > 0.0, nothing_to_repeat)?;
-        let small = self.groups().any(|it| it.per_host > 0 && it.memory.0 <= MAX_SNAPSHOT_BYTES);
-        let cause = format!("storm.snapshot needs a guest of at most {}", Size(MAX_SNAPSHOT_BYTES));
+        let mut stand_ins = self.groups().filter(|it| !it.is_vm());
+        let small = stand_ins.any(|it| it.per_host > 0 && it.memory.0 <= MAX_SNAPSHOT_BYTES);
+        let cause = format!(
+            "storm.snapshot needs a guest of at most {}, and no VM will do",
+            Size(MAX_SNAPSHOT_BYTES)
+        );
         rule(table, snapshot == 0.0 || small, cause)
     }
 

@@ -153,7 +153,8 @@ impl<'a> Performance<'a> {
         let report = Report::new(Evidence {
             scenario,
             members,
-            promises_broken: [history.check(), left_behind, misplaced].concat(),
+            promises_broken: [history.check(), left_behind, misplaced, venue.corruptions(members)]
+                .concat(),
             ending,
             calm,
             metered,
@@ -181,10 +182,11 @@ impl<'a> Performance<'a> {
         let memory = Size(bytes.next_multiple_of(1 << 20));
         self.narrator.say(format!("Making {} guests with {memory} of memory", self.members.len()));
         let make = async |member: &Member| {
-            let mut spec = member.spec.clone();
+            let mut spec = self.venue.furnish(member.spec.clone())?;
             spec.request_id = Some(new_request_id());
             persist_for(CREATE_WITHIN, || self.recorder.create(spec.clone())).await?;
-            persist_for(CREATE_WITHIN, || self.recorder.sum(member.name())).await
+            self.venue.await_boot(&spec).await?;
+            anyhow::Ok(persist_for(CREATE_WITHIN, || self.recorder.sum(member.name())).await?)
         };
         let at_once = (4 * self.scenario.drained().count()).min(2 * CALLS_AT_ONCE);
         let made = stream::iter(self.members).map(|member| async move {

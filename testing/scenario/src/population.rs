@@ -8,7 +8,11 @@ use stillpoint_lab::{Needs, host_name};
 use stillpoint_machine::PAGE_BYTES;
 
 use crate::Scenario;
+use crate::format::Group;
 use crate::seed::{Purpose, stream};
+use crate::venue::vms;
+
+const QEMU: Needs = Needs { memory_bytes: 128 << 20, threads: 8, open_files: 0 };
 
 pub fn guest_name(group: &str, host: usize, index: usize) -> String {
     format!("{group}-{host}-{index}")
@@ -20,6 +24,7 @@ pub struct Member {
     pub host: usize,
     /// Whether it starts on a drained host.
     pub to_move: bool,
+    nonzero_bytes: u64,
 }
 
 impl Member {
@@ -28,8 +33,18 @@ impl Member {
     }
 
     pub fn nonzero_bytes(&self) -> u64 {
-        let pages = self.spec.memory.0 / PAGE_BYTES as u64;
-        (pages as f64 * self.spec.workload.fill).round() as u64 * PAGE_BYTES as u64
+        self.nonzero_bytes
+    }
+}
+
+impl Group {
+    /// A VM's leaves out its kernel's, so that a floor stays a floor.
+    fn nonzero_bytes(&self) -> u64 {
+        let (pages, workload) = (self.memory.0 / PAGE_BYTES as u64, self.workload());
+        match self.is_vm() {
+            true => vms::checked_mib(self.memory, &workload) << 20,
+            false => (pages as f64 * workload.fill).round() as u64 * PAGE_BYTES as u64,
+        }
     }
 }
 
@@ -43,9 +58,15 @@ impl Scenario {
             for index in 0..group.per_host {
                 for &host in &hosts {
                     let mut spec = group.guest(host, index);
-                    spec.workload.seed = Some(seeds.random());
+                    spec.workload.seed = Some(seeds.random()).filter(|_| !group.is_vm());
                     let to_move = self.is_drained(host);
-                    members.push(Member { spec, group: group.name.clone(), host, to_move });
+                    members.push(Member {
+                        spec,
+                        group: group.name.clone(),
+                        host,
+                        to_move,
+                        nonzero_bytes: group.nonzero_bytes(),
+                    });
                 }
             }
             self.form_spread_groups(group, &mut members[first..]);
@@ -65,7 +86,10 @@ impl Scenario {
     /// Every guest once, and a second copy of those that can be moving at one time.
     pub(crate) fn needs(&self, members: &[Member]) -> Needs {
         // Zero pages are scattered, so huge pages back nearly all of a guest's memory.
-        let of = |member: &Member| Needs::guest(member.spec.vcpus, member.spec.memory.0);
+        let of = |Member { spec, .. }: &Member| {
+            let own = Needs::guest(spec.vcpus, spec.memory.0);
+            if spec.vm.is_some() { own + QEMU } else { own }
+        };
         let mut moving: Vec<Needs> = members.iter().filter(|it| it.to_move).map(of).collect();
         moving.sort_by_key(|needs| std::cmp::Reverse(needs.memory_bytes));
         // One more than is copied, since the next is prepared meanwhile.

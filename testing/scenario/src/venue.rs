@@ -1,12 +1,14 @@
 //! Where a scenario is played: on a lab of its own, or on a cluster that is running already.
 
+pub mod vms;
+
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use stillpoint_checker::{Promise, Violation};
 use stillpoint_http::ClientConfig;
-use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Network};
+use stillpoint_lab::{Cluster, FaultKind, LabConfig, LedgerKind, Network, TestGuest};
 use stillpoint_supervisor::Badge;
 use stillpoint_synthetic::Witness;
 
@@ -38,6 +40,7 @@ impl Stage {
     pub(crate) async fn start(&self, scenario: &Scenario, members: &[Member]) -> Result<Cluster> {
         let fleet = scenario.fleet();
         let drops = scenario.faults().any(|fault| fault.kind.needs_network());
+        let has_vms = scenario.groups().any(|group| group.is_vm());
         let cluster = Cluster::start(LabConfig {
             hosts: fleet.hosts,
             link: fleet.link,
@@ -50,6 +53,7 @@ impl Stage {
             fallible_syncs: scenario.faults().any(|fault| fault.kind == FaultKind::FailSyncs),
             steps: scenario.faults().any(|fault| fault.when.is_some()),
             witness: true,
+            test_guest: has_vms.then(|| TestGuest::find(&self.program)).transpose()?,
             guests: scenario.needs(members),
             ..LabConfig::new(&self.dir, &self.program)
         })

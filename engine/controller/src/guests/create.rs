@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Guest, GuestState, NewGuest, Problem, Result, Rules, Size, Vm};
+use stillpoint_api::{
+    Code, Guest, GuestState, MachineKind, NewGuest, Problem, Result, Rules, Size, Vm,
+};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts};
 use tokio::time::Instant;
@@ -78,6 +80,8 @@ impl Controller {
         let new = NewGuest {
             host: Some(file.host),
             snapshot: Some(file.id),
+            machine: if file.vm.is_some() { MachineKind::Qemu } else { MachineKind::Synthetic },
+            vm: file.vm.map(|vm| *vm),
             state,
             request_id: Some(request_id),
             ..NewGuest::new(name, file.vcpus, Size(file.memory_bytes))

@@ -38,3 +38,4 @@ mod sick_hosts;
 mod silence;
 mod snapshots;
 mod swarm;
+mod vms;

@@ -84,6 +84,7 @@ impl Schedule {
             let mut guests = ranking.clone();
             if kind == Kind::Snapshot {
                 guests.retain(|guest| members[*guest].spec.memory.0 <= MAX_SNAPSHOT_BYTES);
+                guests.retain(|guest| members[*guest].spec.vm.is_none());
             }
             let ranks = Zipf::new(guests.len() as f64, storm.skew).ok()?;
             let mut series =
