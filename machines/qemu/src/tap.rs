@@ -23,9 +23,9 @@ pub fn on_bridge(bridge: &str) -> Result<OwnedFd> {
     let socket = socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
     let index = netdevice::name_to_index(&socket, &name)?;
     // A bridge takes the lowest address of its ports, and must not change it whenever a VM moves.
-    let mut address = libc::sockaddr { sa_family: libc::ARPHRD_ETHER, sa_data: [0; 14] };
-    let bytes = [0xfe, 0xff].into_iter().chain((!index).to_be_bytes());
-    address.sa_data.iter_mut().zip(bytes).for_each(|(place, byte)| *place = byte as _);
+    // So every tap has the highest.
+    let mut address = libc::sockaddr { sa_family: libc::ARPHRD_ETHER, sa_data: [0xff_u8 as _; 14] };
+    address.sa_data[0] = 0xfe_u8 as _;
     request.ifr_ifru.ifru_hwaddr = address;
     call(&socket, libc::SIOCSIFHWADDR, &mut request)?;
 
