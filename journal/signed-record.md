@@ -78,6 +78,11 @@ The hashes never enter the ledger and can only make a create wait, so they need 
 with every answer handed them out. A cluster that was upgraded with one host down then never had any, and after a loss every
 create waited; the test on 0.1.0's data showed that. A host without names now gets them from any ledger that was not lost.
 
+A host that was down at a create then told an empty ledger that the name was free, and the repeat started a second guest.
+Such a host sees just what one sees that has missed nothing. So a daemon vouches for names only once a ledger has confirmed them,
+and after a loss of the ledger with a restart of every carrier, creates wait for absent hosts. Telling a majority of the carriers
+would avoid that wait, but every create would then wait whenever three of six are down.
+
 ## What no design avoids
 
 If every host that was told of something is silent when the ledger is lost, it is unknown until one returns. In a

@@ -124,11 +124,30 @@ fn once_upgraded_a_hosts_notes_refill_an_empty_ledger_and_its_snapshot_runs() {
     let snapshot = &snapshots["snapshots"][0];
     site.ok("host uncordon host-3");
     let restore = format!("snapshot restore {}", snapshot["id"].as_str().unwrap());
+    // Both hosts have been down, so they may have missed a create on those that still are.
+    site.refused(&format!("{restore} --name again"), 3, "has not heard from host-2, host-4");
+    site.ok("host excuse host-2");
+    site.ok("host excuse host-4");
     let guest = site.json(&format!("{restore} --name again --state paused"));
     assert_eq!(site.json("guest checksum again")["memory"], snapshot["checksum"]);
     site.ok(&format!("guest resume again --epoch {}", guest["holds"][0]["epoch"]));
     let sum = snapshot["checksum"].as_str().unwrap();
     site.run("guest checksum again", |sums| !sums.contains(sum));
+}
+
+#[test]
+fn after_an_upgrade_with_hosts_down_a_lost_ledger_makes_new_guests_without_them() {
+    let mut site = restored_site();
+
+    site.join_and_start("b", "@12");
+    let notes = site.path("b/host-data/notes.json");
+    let has_all = |notes: String| notes.contains(r#""sector":{"#) && notes.contains("host/host-2");
+    site.run("host list", |_| fs::read_to_string(&notes).is_ok_and(has_all));
+    site.stop(1);
+    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    site.start("controller --config first/controller.toml");
+    site.ok("guest create new --host b --memory 1MiB");
+    assert!(site.ok("host list --state awaited").contains("host-2"));
 }
 
 #[test]
