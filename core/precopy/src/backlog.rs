@@ -80,6 +80,12 @@ impl Backlog {
         }
     }
 
+    /// Leaves out of the first round, before any is taken, the pages whose bit is clear.
+    pub fn keep_only(&mut self, bitmap: &[u8]) {
+        assert_eq!(self.waiting.at(0).len() as usize, self.heat.len(), "the round has begun");
+        *self.waiting.at(0) = PageSet::from_bitmap(self.heat.len() as u32, bitmap);
+    }
+
     /// Takes in a reading of the dirty log. Returns how many pages it spoiled: those that were
     /// read since they were last owed, and now have to cross again.
     pub fn note_dirty(&mut self, pages: &[Page]) -> u32 {
@@ -215,6 +221,21 @@ mod tests {
         send(&mut backlog, 1, false);
         backlog.link_lost();
         assert_eq!(send(&mut backlog, 2, true), Batch { filled: vec![], zeroed: vec![0] });
+    }
+
+    #[test]
+    fn a_page_that_was_left_out_is_owed_once_it_is_written() {
+        let mut backlog = Backlog::new(70_001);
+        let mut bitmap = vec![0; 8752];
+        (bitmap[0], bitmap[8750]) = (0b100, 0xff);
+        backlog.keep_only(&bitmap);
+        backlog.note_dirty(&[5000]);
+        assert_eq!(send(&mut backlog, 9, true), Batch::default());
+        backlog.begin_round();
+        assert_eq!(backlog.take(9), [5000]);
+        let mut fresh = Backlog::new(70_001);
+        fresh.keep_only(&bitmap);
+        assert_eq!(fresh.take(9), [2, 70_000]);
     }
 
     #[test]

@@ -27,8 +27,10 @@ const SOON_S: f64 = 0.15;
 const SHRINKING: f64 = 0.75;
 /// The share of the copy's rate at which a guest under its first dirty limit may dirty pages.
 const ALLOWANCE: f64 = 0.35;
-/// The share of the blackout limit that is planned for. The rest is for the ledger and bad luck.
-const BLACKOUT_SHARE: f64 = 2.0 / 3.0;
+/// The blackout limit must have room for this many times the last pages' time, in case of bad luck.
+const SENDING_MARGIN: f64 = 1.5;
+/// One each for the last pages, the saved state and the go, and a tenth for jitter.
+const ROUND_TRIPS: f64 = 3.3;
 /// How long rounds may fail to shrink under the strongest dirty limit.
 const PATIENCE_S: f64 = 1.0;
 const SHORTEST_WINDOW: Duration = Duration::from_millis(20);
@@ -61,7 +63,7 @@ pub struct RoundEnd {
 pub enum Next {
     AnotherRound,
     FinalPause,
-    /// No dirty limit makes the rest fit. A blackout would last about this long.
+    /// No dirty limit makes the rest fit. This blackout limit would do.
     GiveUp(Duration),
     /// The same, for the limits that leave the guest its share of speed.
     TooFast(Duration),
@@ -102,6 +104,22 @@ impl Convergence {
             rounds_asked: 0,
             stuck: (0, 0.0),
         }
+    }
+
+    /// The path has been found to carry `bytes_s`, or to need no limit.
+    pub fn follow(&mut self, layout: &Layout, bytes_s: Option<u64>) {
+        self.link = bytes_s.map(|rate| rate as f64 / PAGE_BYTES as f64);
+        self.window_pages = (2 * layout.streams * layout.batch_pages) as u64;
+    }
+
+    pub fn set_max_blackout(&mut self, limit: Duration) {
+        self.max_blackout_s = limit.as_secs_f64();
+    }
+
+    /// The blackout limit that a path needs, if its round trips alone exceed `limit`.
+    pub fn too_far(round_trip: Duration, limit: Duration) -> Option<Duration> {
+        let is_too_far = round_trip.mul_f64(ROUND_TRIPS) > limit;
+        is_too_far.then(|| round_trip * 4 + Duration::from_secs_f64(TOLERABLE_S * SENDING_MARGIN))
     }
 
     /// No dirty limit then leaves the guest less than this share of its speed.
@@ -175,15 +193,16 @@ impl Convergence {
 
     /// Decides what follows a round.
     pub fn judge(&mut self, end: RoundEnd) -> Next {
-        self.note_rate(end.pages, end.took);
+        let carrying = end.took.saturating_sub(end.round_trip).max(end.took / 4);
+        self.note_rate(end.pages, carrying);
         let (took, round_trip) = (end.took.as_secs_f64(), end.round_trip.as_secs_f64());
         let left_over = end.rest as f64 / end.pages.max(1) as f64;
         let on_the_wire = end.rest as f64 / self.capacity;
         // The last round shows delays that the rate does not.
-        let sending = on_the_wire.max(took * left_over.min(1.0));
-        // One round trip each for the last pages, the saved state and the ledger.
-        let blackout = sending + 3.0 * round_trip;
-        let fits = blackout <= self.max_blackout_s * BLACKOUT_SHARE;
+        let sending = on_the_wire.max(carrying.as_secs_f64() * left_over.min(1.0));
+        let blackout = sending + ROUND_TRIPS * round_trip;
+        let needed = SENDING_MARGIN * sending + ROUND_TRIPS * round_trip;
+        let fits = needed <= self.max_blackout_s;
 
         let shrank = left_over <= SHRINKING && end.rest > 0;
         self.stuck = if shrank { (0, 0.0) } else { (self.stuck.0 + 1, self.stuck.1 + took) };
@@ -199,8 +218,9 @@ impl Convergence {
         }
         let stronger = self.stronger();
         let is_slowest = self.is_spared() && self.speed.as_ref().is_some_and(Speed::is_reached);
-        let can_tighten =
-            !is_slowest && !self.throttle.is_some_and(|throttle| throttle.is_strongest());
+        let can_tighten = end.rest > 0
+            && !is_slowest
+            && !self.throttle.is_some_and(|throttle| throttle.is_strongest());
         // A limit that fits already must buy more than it costs: no vCPU may wait for one page
         // nearly as long as the blackout that this would shorten.
         let pays = on_the_wire > TOLERABLE_S.max(2.0 * round_trip)
@@ -214,7 +234,7 @@ impl Convergence {
         let patient_rounds = if is_slowest { 2 } else { 3 };
         if is_last || (self.stuck.0 >= patient_rounds && self.stuck.1 >= PATIENCE_S) {
             let give_up = if self.is_spared() { Next::TooFast } else { Next::GiveUp };
-            return give_up(Duration::from_secs_f64(blackout));
+            return give_up(Duration::from_secs_f64(needed));
         }
         self.rounds_asked += 1;
         Next::AnotherRound
@@ -329,6 +349,14 @@ mod tests {
     fn it_gives_up_on_a_blackout_limit_below_the_round_trip() {
         let (next, _) = play(&mut policy(Duration::from_micros(50)), 0.0, 1000, true);
         assert!(matches!(next, Next::GiveUp(_)), "{next:?}");
+    }
+
+    #[test]
+    fn an_idle_guest_needs_no_limit_on_any_path_whose_round_trips_fit() {
+        let (mut policy, round_trip) =
+            (policy(Duration::from_millis(300)), Duration::from_millis(85));
+        let end = RoundEnd { took: round_trip + ROUND_TRIP, round_trip, ..round(0, 0) };
+        assert_eq!((policy.judge(end), policy.dirty_limit()), (Next::FinalPause, None));
     }
 
     #[test]

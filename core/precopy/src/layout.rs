@@ -10,8 +10,9 @@ pub const HANDSHAKE_BYTES: u64 = 4096;
 const MOST_STREAMS: u64 = 32;
 /// What one stream is trusted to carry while its host is busy.
 const STREAM_BYTES_S: u64 = 210_000_000;
-/// Any slower, and a sign of life would queue for too long behind paced bytes.
-const PACED_BYTES_S: std::ops::RangeInclusive<u64> = 1_000_000..=STREAM_BYTES_S;
+/// What one stream is trusted to have in transit. Linux's send buffer grows to 4 MiB, and must hold
+/// three round trips while a loss is repaired.
+const STREAM_TRANSIT_BYTES: f64 = 1.4e6;
 /// A further stream must have this much to carry, to be worth its handshake.
 const PAGES_PER_STREAM: u64 = 4096;
 /// Past this many streams, it must have eight times as much.
@@ -19,11 +20,13 @@ const FEW_STREAMS: u64 = 8;
 const BATCH_PAGES: std::ops::RangeInclusive<u64> = 32..=256;
 /// Encrypting one slice keeps a worker for about 0.1 ms.
 const LARGEST_SLICE: u64 = 256 << 10;
-/// How long a paced stream may keep the kernel busy with one batch, and so how late it may wake.
-const LONG_BATCH: Duration = Duration::from_millis(40);
-/// On the slowest links, a batch may last this long to reach so many pages.
-const LONGEST_BATCH: Duration = Duration::from_millis(110);
-const WORTH_A_WAKE_UP: usize = 64;
+/// Each batch costs wake-ups on both hosts.
+const BATCH_TIME: Duration = Duration::from_millis(8);
+/// How long the kernel takes to send what it is handed at once, and so how late a stream may wake.
+const TURN: Duration = Duration::from_millis(5);
+/// A turn on a slow link lasts up to this long, to be worth a wake-up.
+const LONGEST_TURN: Duration = Duration::from_millis(40);
+const WORTH_A_WAKE_UP: u64 = 32 << 10;
 const LONG_COPY: Duration = Duration::from_millis(200);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
 
@@ -37,84 +40,53 @@ pub struct Layout {
     pub streams: usize,
     /// The most pages that are read, stored and confirmed together.
     pub batch_pages: usize,
-    /// The most bytes that take one turn at the link.
+    /// The most bytes that go at once. They fit the link's burst.
     pub slice_bytes: usize,
-    /// What a slice may add when its stream woke late, and still fit the burst.
-    pub catch_up_bytes: usize,
-    least_batch_pages: usize,
-    /// Batches shrink when fewer than this many full ones wait.
-    batches_left: usize,
-    harvest_every: Duration,
+    /// The most bytes that go in one turn if the kernel spreads them out.
+    pub turn_bytes: usize,
     bytes_s: Option<u64>,
 }
 
 impl Layout {
-    /// `bytes_s` is the slower of the two hosts' links.
+    /// `bytes_s` is the least of the two hosts' limits and the path's rate, as far as they are known.
     pub fn new(bytes_s: Option<u64>, pages: u32, cores: usize) -> Self {
+        Self::at_distance(bytes_s, Duration::ZERO, pages, cores)
+    }
+
+    pub fn at_distance(
+        bytes_s: Option<u64>,
+        round_trip: Duration,
+        pages: u32,
+        cores: usize,
+    ) -> Self {
         let rate = bytes_s.unwrap_or(u64::MAX).clamp(1, 1 << 40);
+        let bytes_in = |time: Duration| (rate as f64 * time.as_secs_f64()) as u64;
         let shares = u64::from(pages) / PAGES_PER_STREAM;
         // A stream keeps most of a core busy, and the guests need some too.
         let affordable = (cores as u64 * 5 / 8).clamp(2, MOST_STREAMS);
-        let worthwhile = shares.clamp(1, FEW_STREAMS).max(shares / 8).min(affordable);
+        let worthwhile = shares.clamp(1, FEW_STREAMS).max(shares / 8);
+        let for_cores = rate.div_ceil(STREAM_BYTES_S).min(affordable);
+        let for_distance = (bytes_in(round_trip) as f64 / STREAM_TRANSIT_BYTES).ceil() as u64;
+        let batch_pages = bytes_in(BATCH_TIME) / PAGE_BYTES as u64;
         let burst = burst_bytes(rate);
-        let batch_pages =
-            (burst / PAGE_BYTES as u64).clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end()) as usize;
         // What a slice leaves of the burst is how late its sender may wake without losing rate.
         let slice = (burst - rate * 65 / 100_000).min(burst * 3 / 4).min(LARGEST_SLICE);
-        let two_batches = (2 * batch_pages * PAGE_BYTES) as f64 / rate as f64;
-        let streams = rate.div_ceil(STREAM_BYTES_S).min(worthwhile) as usize;
+        let turn = bytes_in(LONGEST_TURN).min(WORTH_A_WAKE_UP).max(bytes_in(TURN));
         Self {
-            streams,
-            batch_pages,
-            least_batch_pages: *BATCH_PAGES.start() as usize,
-            batches_left: streams,
+            streams: for_cores.max(for_distance.min(FEW_STREAMS)).min(worthwhile) as usize,
+            batch_pages: batch_pages.clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end()) as usize,
             slice_bytes: slice as usize,
-            catch_up_bytes: (burst * 13 / 16).min(LARGEST_SLICE).saturating_sub(slice) as usize,
-            harvest_every: Duration::from_secs_f64(two_batches.clamp(0.005, 0.1)),
+            turn_bytes: turn.clamp(slice, LARGEST_SLICE) as usize,
             bytes_s,
         }
     }
 
-    /// How the kernel should send, where one stream can fill the source's own link. It makes up for a late piece
-    /// by sending the next up to half a piece early.
-    pub fn pace(&self, packets: Packets, own_bytes_s: Option<u64>) -> Option<Pace> {
-        let rate = self
-            .bytes_s
-            .filter(|rate| PACED_BYTES_S.contains(rate) && own_bytes_s == Some(*rate))?;
-        let most = (burst_bytes(rate) * 9 / 16).min(60 << 10);
-        let payload_bytes = packets.payload_bytes.min(most);
-        Some(Pace {
-            bytes_s: (rate * payload_bytes / (payload_bytes + Packets::HEADERS)) as u32,
-            piece_bytes: (most - most % payload_bytes) as usize,
-            packets: Packets { payload_bytes },
-        })
-    }
-
-    /// For a paced stream. Each batch costs wake-ups on both hosts. The longest are not for the end of
-    /// a round, where the hot pages would be read early and spoiled.
-    pub fn with_long_batches(self) -> Self {
-        let pages_in = |time| self.bytes_in(time) / PAGE_BYTES;
-        let least = pages_in(LONG_BATCH).clamp(self.batch_pages, *BATCH_PAGES.end() as usize);
-        let batch_pages = pages_in(LONGEST_BATCH).min(WORTH_A_WAKE_UP).max(least);
-        Self { batch_pages, least_batch_pages: least, batches_left: 3, ..self }
-    }
-
-    /// The bytes for a turn that should last about so long.
-    pub fn bytes_in(&self, turn: Duration) -> usize {
-        self.slice_bytes.max((self.bytes_s.unwrap_or(0) as f64 * turn.as_secs_f64()) as usize)
-    }
-
     /// The time between readings of the dirty log during a round. A copy that waits for its turn
-    /// reads no pages, so none can be spoiled, and the log only tells it which are hot. Early
-    /// readings find those; once pages are `confirmed`, one in two long batches is enough.
-    pub fn harvest_after(&self, stands_still: bool, confirmed: u64) -> Duration {
-        if stands_still {
-            return (self.harvest_every * 10).min(RAREST_HARVEST);
-        }
-        let pages = confirmed.min(2 * self.with_long_batches().batch_pages as u64);
-        let is_paced = self.bytes_s.is_some_and(|rate| PACED_BYTES_S.contains(&rate));
-        let slowed = if is_paced { self.time_for(pages) } else { Duration::ZERO };
-        slowed.clamp(self.harvest_every, RAREST_HARVEST)
+    /// reads no pages, so none can be spoiled, and the log only tells it which are hot.
+    pub fn harvest_after(&self, stands_still: bool) -> Duration {
+        let two_batches = self.time_for(2 * self.batch_pages as u64);
+        let usual = two_batches.clamp(Duration::from_millis(5), Duration::from_millis(100));
+        if stands_still { (usual * 10).min(RAREST_HARVEST) } else { usual }
     }
 
     /// The time between rounds that only keep up with the guest, once the copy has `waited` so long
@@ -124,8 +96,7 @@ impl Layout {
         rest.clamp(Duration::from_millis(1), Duration::from_millis(100))
     }
 
-    /// Whether a first round of so many `pages` takes so long that later copies should wait for its
-    /// handoff. They would gain a few milliseconds, and cost it wake-ups while its guest is stopped.
+    /// Whether a first round of so many `pages` lasts long enough to ask for clearance before its end.
     pub fn is_long(&self, pages: u64) -> bool {
         self.time_for(pages) >= LONG_COPY
     }
@@ -135,27 +106,21 @@ impl Layout {
         Duration::from_secs_f64(self.bytes_s.map_or(0.0, seconds))
     }
 
-    /// How many of the `waiting` pages one stream takes. All share the end of a round.
+    /// How many of the `waiting` pages one stream takes. Batches shrink towards a round's end, where
+    /// all streams should finish together, and hot pages that are read early would be spoiled.
     pub fn next_batch(&self, waiting: u32) -> usize {
-        (waiting as usize / self.batches_left).clamp(self.least_batch_pages, self.batch_pages)
+        (waiting as usize / self.streams.max(3))
+            .clamp(*BATCH_PAGES.start() as usize, self.batch_pages)
     }
 
     /// A stream begins no batch while it has this many bytes unconfirmed. That bounds what a lost
-    /// link wastes, and what queues in front of a busy destination.
+    /// link wastes, and what queues in front of a busy destination. A lost packet holds up the
+    /// confirmations for two or three round trips.
     pub fn window_bytes(&self, round_trip: Duration) -> usize {
         let Some(rate) = self.bytes_s else { return 16 << 20 };
-        let in_transit = (2 * round_trip + Duration::from_millis(4)).as_secs_f64() * rate as f64;
+        let in_transit = (4 * round_trip + Duration::from_millis(4)).as_secs_f64() * rate as f64;
         (in_transit as usize / self.streams).clamp(2 * self.batch_pages * PAGE_BYTES, 16 << 20)
     }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Pace {
-    /// Of TCP's payload.
-    pub bytes_s: u32,
-    pub piece_bytes: usize,
-    /// No packet holds parts of two pieces.
-    pub packets: Packets,
 }
 
 /// Counts what TLS, TCP, IP and Ethernet add to the bytes of a stream.
@@ -178,6 +143,16 @@ impl Packets {
     pub fn forward(self, bytes: usize) -> u64 {
         let (encrypted, packets) = self.count(bytes);
         encrypted + packets * Self::HEADERS
+    }
+
+    /// The most that one packet carries.
+    pub fn payload_bytes(self) -> usize {
+        self.payload_bytes as usize
+    }
+
+    /// The share of a full packet that TCP counts.
+    pub fn payload_share(self) -> f64 {
+        self.payload_bytes as f64 / (self.payload_bytes + Self::HEADERS) as f64
     }
 
     /// The bytes that come back as TCP's acknowledgements.
@@ -203,8 +178,6 @@ mod tests {
             let list_of_pages = 5 * layout.batch_pages + 32;
             let cost = Packets::new(576).forward(layout.slice_bytes + list_of_pages);
             assert!(cost <= burst_bytes(rate) * 15 / 16, "{cost} bytes at {rate} B/s");
-            let caught_up = layout.slice_bytes + layout.catch_up_bytes + list_of_pages;
-            assert!(Packets::new(576).forward(caught_up) <= burst_bytes(rate));
             assert!(layout.slice_bytes >= PAGE_BYTES);
         }
     }
@@ -219,25 +192,17 @@ mod tests {
     }
 
     #[test]
-    fn a_paced_copy_reads_the_dirty_log_less_often_once_it_is_under_way() {
-        let ms = |rate, confirmed| {
-            Layout::new(Some(rate), 1024, 32).harvest_after(false, confirmed).as_millis()
+    fn a_long_path_gets_more_streams_than_its_rate_needs() {
+        let streams = |ms| {
+            Layout::at_distance(Some(125_000_000), Duration::from_millis(ms), 1 << 20, 2).streams
         };
-        assert_eq!(
-            [0, 122, 244, 1000].map(|confirmed| ms(12_500_000, confirmed)),
-            [20, 39, 79, 79]
-        );
-        assert_eq!([ms(1_000_000, 1000), ms(1_250_000_000, 1 << 20)], [250, 5]);
+        assert_eq!([1, 10, 30, 300].map(streams), [1, 1, 3, 8]);
     }
 
     #[test]
-    fn the_slowest_links_longest_batches_shrink_towards_a_rounds_end() {
-        let batches = |rate| {
-            let layout = Layout::new(Some(rate), 1024, 32).with_long_batches();
-            [1024, 150, 60].map(|waiting| layout.next_batch(waiting))
-        };
-        assert_eq!(batches(2_500_000), [64, 50, 32]);
-        assert_eq!([batches(1_000_000), batches(12_500_000)], [[32; 3], [122; 3]]);
+    fn batches_shrink_towards_a_rounds_end() {
+        let layout = Layout::new(Some(125_000_000), 1 << 20, 32);
+        assert_eq!([4000, 150, 60].map(|waiting| layout.next_batch(waiting)), [244, 50, 32]);
     }
 
     #[test]

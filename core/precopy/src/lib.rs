@@ -3,6 +3,7 @@
 //! - [`Backlog`] knows which pages are owed, and in which order they go.
 //! - [`Convergence`] says when to stop copying, when to slow the guest and when to give up.
 //! - [`Passes`] says the same for a machine that chooses its own pages.
+//! - [`Governor`] finds the rate that keeps the path's queue short.
 //! - [`Schedule`] shares one direction of a host's link, and [`Roster`] a path that is slower.
 //! - [`Layout`] and [`Packets`] size streams and frames, and say what they cost on the wire.
 //!
@@ -10,6 +11,7 @@
 
 mod backlog;
 mod convergence;
+mod governor;
 mod layout;
 mod page_set;
 mod passes;
@@ -20,7 +22,8 @@ mod throttle;
 
 pub use backlog::{Backlog, Batch};
 pub use convergence::{Convergence, Next, ROUND_LIMIT, RoundEnd, Sample};
-pub use layout::{HANDSHAKE_BYTES, Layout, Pace, Packets, burst_bytes};
+pub use governor::{Governor, Reading};
+pub use layout::{HANDSHAKE_BYTES, Layout, Packets, burst_bytes};
 pub use page_set::PageSet;
 pub use passes::{AfterPass, Passes};
 pub use roster::Roster;

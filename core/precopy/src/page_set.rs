@@ -35,6 +35,22 @@ impl PageSet {
         set
     }
 
+    /// Those whose bit is set, the lowest first. Pages past the `bitmap`'s end are members.
+    pub fn from_bitmap(pages: u32, bitmap: &[u8]) -> Self {
+        let mut set = Self::full(pages);
+        for (word, bytes) in set.levels[0].iter_mut().zip(bitmap.as_chunks().0) {
+            *word &= u64::from_le_bytes(*bytes);
+        }
+        set.len = set.levels[0].iter().map(|word| word.count_ones()).sum();
+        for level in 1..set.levels.len() {
+            let summary = |words: &[u64]| {
+                words.iter().rfold(0, |bits, word| bits << 1 | u64::from(*word != 0))
+            };
+            set.levels[level] = set.levels[level - 1].chunks(64).map(summary).collect();
+        }
+        set
+    }
+
     pub fn len(&self) -> u32 {
         self.len
     }

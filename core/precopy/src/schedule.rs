@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Layout, PAGE_BYTES, burst_bytes};
 
+const LONGEST_DEBT: Duration = Duration::from_millis(100);
+
 /// A more urgent claim always goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
@@ -85,10 +87,11 @@ impl Schedule {
         Self { looks_back: true, ..Self::outgoing(bytes_s) }
     }
 
-    /// Goes on at another rate, with the claims that wait and without the old rate's debt.
+    /// Goes on at another rate, with the claims that wait. A long debt at the old rate is forgiven.
     pub fn set_rate(&mut self, bytes_s: u64, now: Duration) {
         let Self { bytes_s, burst, .. } = Self::outgoing(bytes_s);
-        (self.bytes_s, self.burst, self.busy_until) = (bytes_s, burst, self.busy_until.min(now));
+        let busy_until = self.busy_until.min(now + LONGEST_DEBT);
+        (self.bytes_s, self.burst, self.busy_until) = (bytes_s, burst, busy_until);
     }
 
     pub fn claim(&mut self, claim: Claim) -> ClaimId {
@@ -115,7 +118,7 @@ impl Schedule {
         self.busy_until = self.busy_until.max(began) + took;
     }
 
-    /// Lets a claim that has just gone take more, if the rate allows that at once.
+    /// Counts `bytes` if the rate allows them at once.
     pub fn charge_if_free(&mut self, bytes: u64, now: Duration) -> bool {
         let is_free = self.due(bytes) <= now;
         if is_free {
@@ -147,25 +150,14 @@ impl Schedule {
         })
     }
 
-    /// Whether a claim is due that would take the link from the copy whose paced bytes went last.
-    pub fn is_changing_hands(&self, now: Duration) -> bool {
-        self.best().map(|index| &self.claims[index].1).is_some_and(|claim| {
-            self.paced_last.is_some_and(|last| last != claim.owner) && self.due_for(claim, 0) <= now
-        })
-    }
-
-    /// The kernel still has these paced `bytes` to send, perhaps well after their turn.
-    pub fn note_queued(&mut self, bytes: u64, now: Duration) {
-        self.busy_until = self.busy_until.max(now + time_for(bytes, self.bytes_s));
-    }
-
     /// When `claim` may go, if so many bytes are `ahead` of it.
     fn due_for(&self, claim: &Claim, ahead: u64) -> Duration {
         let free_at = self.busy_until + time_for(ahead, self.bytes_s);
+        let in_a_burst = self.due(ahead + claim.bytes);
         match claim.is_paced {
-            false => self.due(ahead + claim.bytes),
-            true if self.paced_last != Some(claim.owner) => free_at,
-            true => free_at.saturating_sub(time_for(claim.bytes, self.bytes_s)),
+            false => in_a_burst,
+            true if self.paced_last != Some(claim.owner) => in_a_burst.min(free_at),
+            true => in_a_burst.min(free_at.saturating_sub(time_for(claim.bytes, self.bytes_s))),
         }
     }
 
@@ -203,7 +195,7 @@ impl Crowding {
     pub fn new(bytes_s: u64) -> Self {
         let bytes_s = bytes_s.max(1);
         // A sender is heard once for each batch.
-        let batch = Layout::new(Some(bytes_s), 0, 1).with_long_batches().batch_pages * PAGE_BYTES;
+        let batch = Layout::new(Some(bytes_s), 0, 1).batch_pages * PAGE_BYTES;
         let memory = time_for((20 * burst_bytes(bytes_s)).max(4 * batch as u64), bytes_s);
         Self { memory, last: None, crowded_until: Duration::ZERO }
     }

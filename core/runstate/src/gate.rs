@@ -65,7 +65,12 @@ impl Gate {
     /// Enters guest code if the gate admits it now.
     pub fn try_enter(&self) -> Option<Pass<'_>> {
         let before = self.word.fetch_update(AcqRel, Acquire, admit).ok()?;
-        Some(Pass { gate: self, epoch: before >> EPOCH_SHIFT, is_reset: before & OPEN == 0 })
+        Some(Pass {
+            gate: self,
+            epoch: before >> EPOCH_SHIFT,
+            is_reset: before & OPEN == 0,
+            is_put_off: false,
+        })
     }
 
     /// Enters guest code, sleeping for as long as the gate is closed.
@@ -158,6 +163,7 @@ pub struct Pass<'a> {
     gate: &'a Gate,
     epoch: Epoch,
     is_reset: bool,
+    is_put_off: bool,
 }
 
 impl Pass<'_> {
@@ -172,11 +178,17 @@ impl Pass<'_> {
     pub fn is_reset(&self) -> bool {
         self.is_reset
     }
+
+    /// Leaves without having run the reset, which stays wanted.
+    pub fn put_off(mut self) {
+        self.is_put_off = true;
+    }
 }
 
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
         let leave = |word: u64| match self.is_reset {
+            true if self.is_put_off => (word & !RESET_RUNNING) - 1,
             true => (word & !RESET_RUNNING | RESET_DONE) - 1,
             false => word - 1,
         };

@@ -35,6 +35,21 @@ fn a_wedged_vcpu_gets_a_pause_refused_with_no_hold_left() {
 }
 
 #[test]
+fn a_reset_that_is_put_off_stays_wanted_and_keeps_no_pause_waiting() {
+    let control = RunControl::new(Authority::owner());
+    send(&control, "reboot", Command::Reboot).unwrap();
+    for _ in 0..2 {
+        let reset = control.gate().enter();
+        assert!(reset.is_reset());
+        reset.put_off();
+        control.settle();
+    }
+    send(&control, "pause", pause(None)).unwrap();
+    assert!(control.gate().try_enter().is_none());
+    assert_eq!(control.with(|authority| authority.state().reboots), 0);
+}
+
+#[test]
 fn a_pause_waits_for_a_running_reset_which_then_erases_nothing() {
     let control = RunControl::new(Authority::owner());
     send(&control, "reboot", Command::Reboot).unwrap();

@@ -66,6 +66,8 @@ pub struct Progress {
     pub rounds: u32,
     pub link_retries: u32,
     pub rate_bytes_s: u64,
+    /// What the path carried, with headers, while it was this copy's turn. Null until that has lasted 200 ms.
+    pub path_bytes_s: Option<u64>,
     pub dirty_bytes_s: u64,
     /// Each vCPU's dirty limit, while there is one.
     pub throttle_bytes_s: Option<u64>,

@@ -8,7 +8,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_machine::{Machine, MachineError};
 use stillpoint_protocol::{COMMAND_BUDGET, spawn};
 use stillpoint_runstate::{Answer, Epoch, Order, Refusal};
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::copy::GuestCopy;
@@ -20,11 +20,31 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(20);
 /// Far longer than summing a GiB takes. A frozen guest is given up on after it.
 const SUM_TIME_A_GIB: Duration = Duration::from_secs(5);
 
+/// Keeps a guest's snapshots, checksums and final pause apart.
+#[derive(Default)]
+pub struct Captures {
+    /// Captures wait here first, so a final pause waits for one of them at most.
+    queue: Arc<Mutex<()>>,
+    running: Arc<Mutex<()>>,
+}
+
+impl Captures {
+    async fn take_turn(&self) -> [OwnedMutexGuard<()>; 2] {
+        let place = self.queue.clone().lock_owned().await;
+        [self.shut_out().await, place]
+    }
+
+    /// Waits for the running capture, and lets no other begin.
+    pub async fn shut_out(&self) -> OwnedMutexGuard<()> {
+        self.running.clone().lock_owned().await
+    }
+}
+
 /// A capture's hold, and its turn in the guest's queue. Dropping it ends both.
 pub struct Turn {
     pub machine: Arc<dyn Machine>,
     pub hold: Epoch,
-    queue: Option<OwnedMutexGuard<()>>,
+    queue: Option<[OwnedMutexGuard<()>; 2]>,
 }
 
 impl Turn {
@@ -80,7 +100,7 @@ impl Host {
     ) -> Result<Result<Turn, Answer>> {
         let queue_ends = deadline.min(Instant::now() + LONGEST_QUEUE);
         self.at_owner(guest, queue_ends + COMMAND_BUDGET, |copy| async move {
-            let queue = timeout_at(queue_ends, copy.capturing.clone().lock_owned()).await;
+            let queue = timeout_at(queue_ends, copy.capturing.take_turn()).await;
             let queue = Some(queue.map_err(|_| Refusal::Capturing)?);
             let mut turn = Turn { machine: copy.machine.clone(), hold: 0, queue };
             Ok(match hold(copy).await? {
@@ -110,5 +130,26 @@ impl Host {
             memory: checksum_text(sums.memory),
             epoch,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_final_pause_waits_for_the_running_capture_and_not_for_the_queue() {
+        let (captures, began) = (Arc::new(Captures::default()), Instant::now());
+        for captures in std::iter::repeat_n(captures.clone(), 10) {
+            tokio::spawn(async move {
+                let _turn = captures.take_turn().await;
+                sleep(Duration::from_secs(2)).await;
+            });
+        }
+        sleep(Duration::from_secs(3)).await;
+        let _alone = captures.shut_out().await;
+        assert_eq!(began.elapsed().as_secs(), 4);
     }
 }

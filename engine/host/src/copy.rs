@@ -12,6 +12,8 @@ use stillpoint_runstate::{State, Tenure};
 
 use crate::Host;
 
+use crate::capture::Captures;
+
 pub struct GuestCopy {
     pub machine: Arc<dyn Machine>,
     /// None until an adopted process first answers. Only its tenure and generation are kept current.
@@ -20,8 +22,7 @@ pub struct GuestCopy {
     pub sealing: tokio::sync::Mutex<()>,
     /// Its guest is being deleted, so it begins no attempt.
     pub is_doomed: AtomicBool,
-    /// Queues snapshots, checksums and the final pause, which exclude each other.
-    pub capturing: Arc<tokio::sync::Mutex<()>>,
+    pub capturing: Captures,
     /// Set once this copy is known to have been replaced by one on another host.
     pub moved_to: Mutex<Option<String>>,
 }

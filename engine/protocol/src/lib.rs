@@ -22,7 +22,7 @@ pub use delivery::{COMMAND_BUDGET, Courier, Deliver};
 pub use entropy::Entropy;
 pub use machine::MachineFacts;
 pub use messages::*;
-pub use network::{Endpoint, Identity, Network, Peer, Stream, UNPACED_WRITES, Unsent};
+pub use network::{Endpoint, Identity, Network, Path, PathState, Peer, Stream};
 pub use peer_clock::{BEGIN_WITHIN, PeerClock};
 pub use services::*;
 pub use signed::{Signed, SigningKey};

@@ -1,7 +1,6 @@
 //! Calls and streams between nodes.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -25,12 +24,28 @@ pub struct Peer {
     pub address: String,
 }
 
-/// Linux sends the first ten segments of a connection at once, whatever its pace. The handshake and
-/// its greeting are at least three of them.
-pub const UNPACED_WRITES: u32 = 7;
+/// What TCP knows of a stream's path.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PathState {
+    /// Since the stream began, with those that came out of order.
+    pub acknowledged_bytes: u64,
+    pub repeated_bytes: u64,
+    /// Smoothed over about eight acknowledgements.
+    pub round_trip: Duration,
+    pub least_round_trip: Duration,
+}
 
-/// Says how many bytes a paced stream has been given and has not sent yet.
-pub type Unsent = dyn Fn() -> u64 + Send + Sync;
+/// The kernel's side of a stream. It keeps the connection open.
+pub trait Path: Send + Sync {
+    fn state(&self) -> PathState;
+
+    /// Says how the network should treat what is written from now on. A new stream is urgent.
+    fn set_urgent(&self, is_urgent: bool);
+
+    /// What is written leaves at no more than `bytes_s`, and a writer waits once about
+    /// `unsent_bytes` have not left.
+    fn pace(&self, bytes_s: Option<u64>, unsent_bytes: usize);
+}
 
 /// An ordered byte stream of its own, for pages.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
@@ -42,9 +57,8 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// So many more bytes are sure to come, and a reader need not be woken for fewer.
     fn expect(&mut self, _bytes: usize) {}
 
-    /// Asks that what is written leave in pieces of `piece_bytes`, at no more than `bytes_s`, while
-    /// the writer sleeps. If it will, that begins after [`UNPACED_WRITES`] more writes.
-    fn pace(&mut self, _bytes_s: u32, _piece_bytes: usize) -> Option<Arc<Unsent>> {
+    /// `None` where no kernel is beneath it.
+    fn path(&mut self) -> Option<Box<dyn Path>> {
         None
     }
 }

@@ -24,13 +24,27 @@ pub enum TransferError {
     )]
     Deadline { limit: Duration, left_bytes: u64, rate_bytes_s: u64, dirty_bytes_s: u64 },
     #[error(
-        "the copy cannot reach its blackout limit of {limit:?}: after {rounds} rounds the final \
-         pause would still take {blackout:.1?}, and slowing the guest does not shorten it"
+        "the path cannot carry the guest by the deadline: {:.1} MiB are left, and it carries \
+         {:.1} MiB/s; a deadline of {}s would do",
+        mebibytes(*.left_bytes), mebibytes(*.path_bytes_s), .needed.as_secs() + 1
+    )]
+    TooSlow { left_bytes: u64, path_bytes_s: u64, needed: Duration },
+    #[error(
+        "the copy cannot reach its blackout limit of {limit:?}: a final pause takes three round \
+         trips of {round_trip:.1?}; a max_blackout of {}ms would do",
+        .needed.as_millis() + 1
+    )]
+    TooFar { limit: Duration, round_trip: Duration, needed: Duration },
+    #[error(
+        "the copy cannot reach its blackout limit of {limit:?}: after {rounds} rounds, slowing the \
+         guest does not shorten the final pause; a max_blackout of {}ms would do",
+        .blackout.as_millis() + 1
     )]
     Blackout { limit: Duration, rounds: u32, blackout: Duration },
     #[error(
         "the copy cannot reach its blackout limit of {limit:?} within the guest's min_progress of \
-         {share}: the guest writes too fast, and the final pause would take {blackout:.1?}"
+         {share}: the guest writes too fast; a max_blackout of {}ms would do",
+        .blackout.as_millis() + 1
     )]
     MinProgress { limit: Duration, share: f64, blackout: Duration },
     /// The deadline came, and the guest's writes were not the cause.

@@ -50,6 +50,9 @@ pub struct Greeting {
     pub(crate) mtu: u32,
     /// The limit of the source's own link.
     pub(crate) link_bytes_s: Option<u64>,
+    /// About how many pages will come.
+    #[serde(default)]
+    pub(crate) filled_pages: Option<u32>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

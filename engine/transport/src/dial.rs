@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::hello::{self, Purpose, malformed};
+use crate::path::Marks;
 use crate::pki::{self, Credentials, Pass, Revoked};
 use crate::socket::Socket;
 use crate::tcp::connect_tcp;
@@ -33,12 +34,13 @@ pub(crate) struct Dialer {
     connector: TlsConnector,
     revoked: Revoked,
     from: IpAddr,
+    marks: Marks,
 }
 
 impl Dialer {
-    pub fn new(credentials: &Credentials, from: IpAddr) -> Self {
+    pub fn new(credentials: &Credentials, from: IpAddr, marks: Marks) -> Self {
         let connector = Arc::new(credentials.node_client_config()).into();
-        Self { connector, revoked: credentials.revoked().clone(), from }
+        Self { connector, revoked: credentials.revoked().clone(), from, marks }
     }
 
     /// Fails at once if the peer refuses. Further tries are made only while `is_wanted`.
@@ -61,7 +63,7 @@ impl Dialer {
     }
 
     async fn greet(&self, tcp: TcpStream, to: &Peer, purpose: Purpose) -> io::Result<Connection> {
-        let socket = Socket::new(tcp)?;
+        let socket = Socket::new(tcp, self.marks)?;
         let name = ServerName::try_from(pki::NODE_NAME).expect("it is a DNS name");
         let mut connection = self.connector.connect(name, socket).await.map_err(explain)?;
         let pass = pass_of(connection.get_ref().1, &self.revoked)?;

@@ -17,6 +17,7 @@ use crate::caller::Pool;
 use crate::dial::Dialer;
 use crate::hello::Purpose;
 use crate::names::NAMES;
+use crate::path::Marks;
 use crate::pki::{Credentials, describe};
 use crate::server::Server;
 use crate::tally::Tally;
@@ -38,6 +39,7 @@ pub struct TlsNetwork {
     credentials: Credentials,
     pool: Arc<Pool>,
     tally: Arc<Tally>,
+    marks: Marks,
     packet_bytes: Mutex<HashMap<String, u32>>,
     closed: CancellationToken,
 }
@@ -45,14 +47,23 @@ pub struct TlsNetwork {
 impl TlsNetwork {
     /// Each peer takes up to two open files, so raise the limit on them first.
     pub async fn bind(listen: SocketAddr, credentials: &Credentials) -> io::Result<Arc<Self>> {
+        Self::bind_marked(listen, credentials, Marks::default()).await
+    }
+
+    pub async fn bind_marked(
+        listen: SocketAddr,
+        credentials: &Credentials,
+        marks: Marks,
+    ) -> io::Result<Arc<Self>> {
         let listener = tcp::listen(listen)?;
         let closed = CancellationToken::new();
         Ok(Arc::new(Self {
             address: listener.local_addr()?,
             listener: Mutex::new(Some(listener)),
             credentials: credentials.clone(),
-            pool: Pool::new(Dialer::new(credentials, listen.ip()), closed.clone()),
+            pool: Pool::new(Dialer::new(credentials, listen.ip(), marks), closed.clone()),
             tally: Arc::default(),
+            marks,
             packet_bytes: Mutex::default(),
             closed,
         }))
@@ -68,7 +79,7 @@ impl TlsNetwork {
     /// If it is called twice.
     pub fn serve(&self, endpoint: Arc<dyn Endpoint>) {
         let listener = self.listener.lock().take().expect("a network serves one endpoint");
-        let server = Server::new(&self.credentials, endpoint, self.tally.clone());
+        let server = Server::new(&self.credentials, endpoint, self.tally.clone(), self.marks);
         let task = server.accept(listener, self.closed.clone());
         tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
     }

@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::dial::{explain, pass_of};
 use crate::frame::{Frame, check_length, write_frames};
 use crate::hello::{self, Purpose, malformed};
+use crate::path::Marks;
 use crate::pki::{Credentials, Pass, Revoked};
 use crate::socket::Socket;
 use crate::tally::Tally;
@@ -49,6 +50,7 @@ pub(crate) struct Server {
     revoked: Revoked,
     endpoint: Arc<dyn Endpoint>,
     tally: Arc<Tally>,
+    marks: Marks,
     crowded: Notify,
     complained_at: Mutex<Option<Instant>>,
 }
@@ -58,11 +60,12 @@ impl Server {
         credentials: &Credentials,
         endpoint: Arc<dyn Endpoint>,
         tally: Arc<Tally>,
+        marks: Marks,
     ) -> Arc<Self> {
         let (crowded, complained_at) = Default::default();
         let acceptor = Arc::new(credentials.node_server_config()).into();
         let revoked = credentials.revoked().clone();
-        Arc::new(Self { acceptor, revoked, endpoint, tally, crowded, complained_at })
+        Arc::new(Self { acceptor, revoked, endpoint, tally, marks, crowded, complained_at })
     }
 
     pub async fn accept(self: Arc<Self>, listener: TcpListener, closed: CancellationToken) {
@@ -130,7 +133,8 @@ impl Server {
             if has_hung_up(&tcp) {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            let mut connection = self.acceptor.accept(Socket::new(tcp)?).await.map_err(explain)?;
+            let mut connection =
+                self.acceptor.accept(Socket::new(tcp, self.marks)?).await.map_err(explain)?;
             let pass = pass_of(connection.get_ref().1, &self.revoked)?;
             let greeted = Instant::now();
             let purpose = hello::answer(&mut connection).await?;

@@ -4,14 +4,14 @@ use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use rustix::net::sockopt;
 use socket2::SockRef;
-use stillpoint_protocol::Unsent;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::path::{Bbr, Marks, TcpPath, mark, shorten_timeouts};
 use crate::pki::Pass;
 use crate::records::Records;
 use crate::tally::Tally;
@@ -20,11 +20,12 @@ use crate::tcp::set_option;
 /// rustls asks for 4 KiB at a time, which would cost a stream one system call a page.
 const READ_AHEAD_BYTES: usize = 128 << 10;
 
-/// What a stream may leave unsent in the kernel. The last pages of a guest queue behind it.
+/// What a stream may leave unsent in the kernel, until its path is told otherwise.
 const UNSENT_BYTES: u32 = 128 << 10;
 
 pub(crate) struct Socket {
     tcp: TcpStream,
+    marks: Marks,
     /// Only streams pay for a buffer and a place in the count.
     stream: Option<StreamState>,
     /// Reads fail once the peer's certificate is revoked.
@@ -39,14 +40,17 @@ struct StreamState {
     wake_for: usize,
     kernel_wakes_for: usize,
     records: Records,
-    /// The most that one system call sends, if the kernel paces the stream.
-    piece_bytes: Option<usize>,
+    bbr: Bbr,
 }
 
 impl Socket {
-    pub fn new(tcp: TcpStream) -> io::Result<Self> {
+    pub fn new(tcp: TcpStream, marks: Marks) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
-        Ok(Self { tcp, stream: None, pass: None })
+        shorten_timeouts(&tcp);
+        if marks.urgent != 0 {
+            mark(&tcp, marks.urgent)?;
+        }
+        Ok(Self { tcp, marks, stream: None, pass: None })
     }
 
     /// The path's MTU.
@@ -67,7 +71,7 @@ impl Socket {
             wake_for: 1,
             kernel_wakes_for: 1,
             records: Records::default(),
-            piece_bytes: None,
+            bbr: Bbr::start(&self.tcp),
         });
         Ok(())
     }
@@ -79,15 +83,8 @@ impl Socket {
         }
     }
 
-    pub fn pace(&mut self, bytes_s: u32, piece_bytes: usize) -> io::Result<Arc<Unsent>> {
-        let stream = self.stream.as_mut().ok_or(io::ErrorKind::Unsupported)?;
-        let socket = SockRef::from(&self.tcp);
-        // The link's schedule bounds what is queued.
-        socket.set_tcp_notsent_lowat(u32::MAX >> 1)?;
-        set_option(&self.tcp, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, bytes_s as _)?;
-        stream.piece_bytes = Some(piece_bytes);
-        let (tally, socket) = (stream.tally.clone(), self.tcp.as_raw_fd());
-        Ok(Arc::new(move || tally.unsent(socket)))
+    pub fn path(&self) -> io::Result<TcpPath> {
+        TcpPath::of(&self.tcp, self.marks)
     }
 
     /// Registers the socket with the current runtime instead.
@@ -115,7 +112,7 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { tcp, stream, pass } = &mut *self;
+        let Self { tcp, stream, pass, .. } = &mut *self;
         pass.as_mut().map_or(Ok(()), Pass::check).map_err(io::Error::other)?;
         let Some(StreamState { read_ahead, unread, wake_for, kernel_wakes_for, records, .. }) =
             stream
@@ -128,7 +125,7 @@ impl AsyncRead for Socket {
                 // The kernel wakes the reader at once if that many are there already.
                 let missing = wake_for.saturating_sub(records.unfinished_bytes()).max(1);
                 if std::mem::replace(kernel_wakes_for, missing) != missing {
-                    set_option(tcp, libc::SOL_SOCKET, libc::SO_RCVLOWAT, missing as _)?;
+                    set_option(tcp, libc::SOL_SOCKET, libc::SO_RCVLOWAT, missing as libc::c_int)?;
                 }
                 return Poll::Pending;
             }
@@ -156,24 +153,9 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Some(mut room) = self.stream.as_ref().and_then(|stream| stream.piece_bytes) else {
-            return Pin::new(&mut self.tcp).poll_write_vectored(context, slices);
-        };
-        let piece = slices.iter().map_while(|slice| {
-            let length = (room > 0).then_some(slice.len().min(room))?;
-            room -= length;
-            Some(IoSlice::new(&slice[..length]))
-        });
-        let (piece, socket): (Vec<_>, _) = (piece.collect(), SockRef::from(&self.tcp));
-        // Without the mark the kernel would join pieces, and pace them 64 KiB at a time.
-        let send = || socket.send_vectored_with_flags(&piece, libc::MSG_EOR | libc::MSG_NOSIGNAL);
-        loop {
-            ready!(self.tcp.poll_write_ready(context))?;
-            match self.tcp.try_io(Interest::WRITABLE, send) {
-                Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {}
-                sent => return Poll::Ready(sent),
-            }
-        }
+        let Self { tcp, stream, .. } = &mut *self;
+        stream.iter_mut().for_each(|stream| stream.bbr.keep_young(tcp));
+        Pin::new(tcp).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

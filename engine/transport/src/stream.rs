@@ -2,10 +2,9 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use stillpoint_protocol::{Stream, Unsent};
+use stillpoint_protocol::{Path, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::TlsStream;
 
@@ -26,8 +25,8 @@ impl Stream for PageStream {
         self.0.get_mut().0.wake_for(bytes);
     }
 
-    fn pace(&mut self, bytes_s: u32, piece_bytes: usize) -> Option<Arc<Unsent>> {
-        self.0.get_mut().0.pace(bytes_s, piece_bytes).ok()
+    fn path(&mut self) -> Option<Box<dyn Path>> {
+        Some(Box::new(self.0.get_mut().0.path().ok()?))
     }
 }
 

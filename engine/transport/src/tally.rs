@@ -5,6 +5,8 @@ use std::os::fd::RawFd;
 
 use parking_lot::Mutex;
 
+use crate::tcp::tcp_info;
+
 /// Sums the bytes that a node's streams have sent, TLS and retransmissions included.
 #[derive(Default)]
 pub(crate) struct Tally(Mutex<Counts>);
@@ -34,11 +36,6 @@ impl Tally {
         counts.closed_bytes += bytes_sent(socket);
     }
 
-    pub fn unsent(&self, socket: RawFd) -> u64 {
-        let counts = self.0.lock();
-        counts.open.get(&socket).map_or(0, |socket| tcp_info(*socket).tcpi_notsent_bytes.into())
-    }
-
     pub fn total(&self) -> u64 {
         let counts = self.0.lock();
         counts.closed_bytes + counts.open.iter().copied().map(bytes_sent).sum::<u64>()
@@ -49,17 +46,4 @@ impl Tally {
 fn bytes_sent(socket: RawFd) -> u64 {
     let info = tcp_info(socket);
     info.tcpi_bytes_sent + u64::from(info.tcpi_notsent_bytes)
-}
-
-#[allow(unsafe_code)]
-fn tcp_info(socket: RawFd) -> libc::tcp_info {
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: `tcp_info` holds only integers, so zeros are valid, and the kernel writes at most
-    // `length` bytes of it. A failure leaves the zeros.
-    unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let place = (&raw mut info).cast();
-        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
-        info
-    }
 }

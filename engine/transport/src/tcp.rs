@@ -3,7 +3,7 @@
 use std::ffi::c_int;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -54,16 +54,29 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
 
 /// For the options that neither rustix nor socket2 has.
 #[allow(unsafe_code)]
-pub(crate) fn set_option(
+pub(crate) fn set_option<T: Copy>(
     socket: &impl AsRawFd,
     level: c_int,
     option: c_int,
-    value: c_int,
+    value: T,
 ) -> io::Result<()> {
     let (place, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the socket is open, and the kernel reads `length` bytes at `place`, which is `value`.
     match unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, place, length) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
+    }
+}
+
+#[allow(unsafe_code)]
+pub(crate) fn tcp_info(socket: RawFd) -> libc::tcp_info {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` holds only integers, so zeros are valid, and the kernel writes at most
+    // `length` bytes of it. A failure leaves the zeros.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let place = (&raw mut info).cast();
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
+        info
     }
 }

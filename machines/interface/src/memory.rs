@@ -38,6 +38,17 @@ pub trait Pages: Send + Sync {
     /// follows their number and not the size of memory.
     async fn take_dirty(&self) -> Result<Vec<PageNumber>>;
 
+    /// A bit for each page, the lowest first, which is clear only if the page is zero or will turn
+    /// up in a later [`take_dirty`](Self::take_dirty). `None` if the machine keeps no such record.
+    async fn ever_written(&self) -> Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    /// Tells an incoming copy about how many pages will come.
+    async fn expect_pages(&self, _pages: PageNumber) -> Result<()> {
+        Ok(())
+    }
+
     /// Lets each vCPU turn at most so many clean pages dirty in a second. `None` lifts the limit, as
     /// does the end of the attempt.
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()>;

@@ -121,6 +121,8 @@ pub enum Call {
         request_id: Option<String>,
     },
     TakeDirty,
+    EverWritten,
+    ExpectPages(PageNumber),
     LimitDirtying(Option<u32>),
     /// Comes with two descriptors: the lane's socket, and its buffer, sealed against shrinking.
     OpenLane,
@@ -156,6 +158,7 @@ pub enum Reply {
     Checksums(Checksums),
     Meter(String),
     Dirty(Vec<DirtyWord>),
+    Bitmap(ByteBuf),
     SavedAhead(SavedAhead),
     Saved(Saved),
     Arrived(u64),

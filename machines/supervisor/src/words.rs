@@ -36,6 +36,10 @@ impl Words {
         // A kernel without them is only slower.
         let _ = self.0.advise(Advice::HugePage);
     }
+
+    pub fn avoid_huge_pages(&self) {
+        let _ = self.0.advise(Advice::NoHugePage);
+    }
 }
 
 impl Deref for Words {

@@ -32,6 +32,8 @@ pub struct Guest {
     pub program: OnceLock<Program>,
     /// The clean pages that each vCPU may dirty in a second.
     pub dirty_limit: AtomicOption,
+    /// When that limit will have allowed the pages of the last reset.
+    pub resets_paid_at_ns: AtomicOption,
     pub intake: Intake,
     /// Only until an incoming copy is verified, for it may then be the last.
     pub expendable: Mutex<Option<Expendable>>,
@@ -107,6 +109,7 @@ impl Guest {
                 .zip(steps)
                 .map(|(index, steps)| Vcpu::new(index, shape.vcpus, steps))
                 .collect(),
+            resets_paid_at_ns: AtomicOption::default(),
             dirty_limit: AtomicOption::default(),
             expendable: Mutex::new(program.get().is_none().then_some(expendable)),
             intake: Intake { open: program.get().is_none().into(), writers: RwLock::new(()) },

@@ -120,7 +120,7 @@ impl Host {
                 ) => Failure::NoClearance(hindrance),
                 (failure, _) => failure,
             })?;
-        let limit = deadline.min(pause.began + plan.max_blackout);
+        let limit = deadline.min(pause.began + outbound.longest_pause());
         self.switch_over(part, &mut outbound, pause, limit).await
     }
 
@@ -145,7 +145,7 @@ impl Host {
             let is_last = tries_left == 0;
             // A machine's own stream cannot go on once it has been told to end.
             let is_final = is_last || part.copy.machine.streaming().is_ok();
-            let limit = plan.max_blackout.mul_f64(if is_final { 1.0 } else { SEAL_WITHIN });
+            let limit = outbound.longest_pause().mul_f64(if is_final { 1.0 } else { SEAL_WITHIN });
             let began = Instant::now() - outbound.stalled_for();
             let blackout =
                 Blackout::begin(plan.max_blackout, began, &mut part.trace.progress.lock());
@@ -195,7 +195,7 @@ impl Host {
             }
         }
         *clearance.hindrance.lock() = None;
-        Ok(part.copy.capturing.clone().lock_owned().await)
+        Ok(part.copy.capturing.shut_out().await)
     }
 
     /// Goes on if the guest's process dies meanwhile, since the destination can then still have it.

@@ -64,7 +64,7 @@ impl Daemon {
     /// The ledger and hosts' calls run on `decisions`, so that no flood of clients' calls can make a
     /// handoff overrun or a host seem silent.
     async fn serve(self, decisions: Handle) -> Result<()> {
-        let node = self.node.open(&Identity::Controller).await?;
+        let node = self.node.open(&Identity::Controller, 0).await?;
         super::user::make_own_folder(&self.node.data_dir)?;
         let signer = Signer::load(&self.node.identity).map_err(Problem::invalid)?;
         let authority = self.authority()?;

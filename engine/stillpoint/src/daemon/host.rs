@@ -53,6 +53,10 @@ pub struct Daemon {
     /// The most that migrations may send, and receive, such as 10Gbit
     #[arg(long, value_name = "RATE", env = "STILLPOINT_LINK", default_value = "unlimited")]
     link: Limit<Rate>,
+    /// The DSCP value of the pages that are copied while a guest runs, such as 8 for low priority
+    #[arg(long, value_name = "0-63", env = "STILLPOINT_PAGE_DSCP", default_value_t = 0)]
+    #[arg(value_parser = super::dscp())]
+    page_dscp: u8,
     /// A label by which drains can choose it. Repeat it for several
     #[arg(long, value_name = "KEY=VALUE", env = "STILLPOINT_LABEL")]
     #[arg(value_delimiter = ',', value_parser = label)]
@@ -109,7 +113,7 @@ impl Daemon {
 
     async fn serve(self, memory: Size) -> Result<()> {
         let link_bytes_s = self.link.0.map(|Rate(rate)| rate);
-        let node = self.node.open(&Identity::Host(self.name.clone())).await?;
+        let node = self.node.open(&Identity::Host(self.name.clone()), self.page_dscp).await?;
         let checker = Checker::load(&self.node.identity).map_err(Problem::invalid)?;
         let NodeFlags { identity, data_dir, .. } = &self.node;
         let (cluster, program) = (node.credentials.cluster_id(), std::env::current_exe()?);

@@ -20,8 +20,8 @@ use clap::Args;
 use stillpoint_api::{GuestService, Problem};
 use stillpoint_http::Api;
 use stillpoint_protocol::{Endpoint, Identity};
-use stillpoint_transport::TlsNetwork;
 use stillpoint_transport::pki::{Credentials, describe, store_cluster_id};
+use stillpoint_transport::{Marks, TlsNetwork};
 use tokio::net::TcpListener;
 
 use crate::flags::address;
@@ -44,6 +44,10 @@ struct NodeFlags {
     /// Where to serve the HTTPS API
     #[arg(long, value_name = "IP:PORT", env = "STILLPOINT_API_LISTEN")]
     api_listen: SocketAddr,
+    /// The DSCP value of calls between nodes, heartbeats and final pauses
+    #[arg(long, value_name = "0-63", env = "STILLPOINT_DSCP", default_value_t = 0)]
+    #[arg(value_parser = dscp())]
+    dscp: u8,
     /// The least severe events to log: error, warn, info or debug
     #[arg(long, value_name = "LEVEL", env = "STILLPOINT_LOG_LEVEL", default_value = "info")]
     log_level: tracing::Level,
@@ -53,6 +57,10 @@ struct NodeFlags {
     /// Check the settings and the identity folder, and exit without starting
     #[arg(long)]
     check: bool,
+}
+
+fn dscp() -> clap::builder::RangedI64ValueParser<u8> {
+    clap::value_parser!(u8).range(0..64)
 }
 
 /// A node that has its identity and its ports, and serves nothing yet.
@@ -83,7 +91,7 @@ impl NodeFlags {
         Ok(credentials)
     }
 
-    async fn open(&self, identity: &Identity) -> Result<Node> {
+    async fn open(&self, identity: &Identity, page_dscp: u8) -> Result<Node> {
         let log = log::start(self.log_level, self.log_format);
         let credentials = self.credentials(identity)?;
         // Ledgers and snapshots hold guests' secrets.
@@ -93,7 +101,8 @@ impl NodeFlags {
             let id = credentials.cluster_id();
             tracing::warn!(%error, id, "could not store the cluster's id; write it to that file");
         }
-        let network = (TlsNetwork::bind(self.listen, &credentials).await)
+        let marks = Marks { urgent: self.dscp, pages: page_dscp };
+        let network = (TlsNetwork::bind_marked(self.listen, &credentials, marks).await)
             .with_context(|| format!("cannot listen on {}", self.listen))?;
         let api_listener = stillpoint_transport::listen(self.api_listen)
             .with_context(|| format!("cannot listen on {}", self.api_listen))?;

@@ -124,3 +124,14 @@ async fn pages_of_zeros_do_not_cross_the_link() {
     assert!((0.09..0.12).contains(&share), "{share}");
     lab.assert_at("g", B, GuestState::Paused).await;
 }
+
+#[tokio::test]
+async fn a_guest_whose_reboots_outrun_the_link_is_slowed_and_moves() {
+    let lab = Lab::with(|config| config.link = unit("100Mbit")).await;
+    // Its resets alone rewrite 2.6 times what the link carries.
+    let mut guest = full("g", "16MiB");
+    guest.workload.reboot_every = unit("5ms");
+    lab.create(guest).await;
+    lab.move_to("g", B).await;
+    lab.assert_at("g", B, GuestState::Running).await;
+}

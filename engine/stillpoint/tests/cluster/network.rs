@@ -139,3 +139,36 @@ async fn a_ledger_whose_syncs_fail_acknowledges_nothing() {
     lab.recover(failing).await;
     lab.create(small("after")).await;
 }
+
+#[tokio::test]
+async fn lost_packets_do_not_take_the_rate_from_a_copy_on_a_host_whose_default_is_cubic() {
+    let known = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_available_congestion_control");
+    if !known.unwrap().contains("bbr") {
+        return eprintln!("left out: this kernel has not loaded BBR");
+    }
+    // CUBIC carries under 1 MB/s here, and would need over a minute.
+    let lab = lab_on(Network { loss: 0.01, rtt: unit("30ms"), ..Network::default() }).await;
+    lab.create(NewGuest { state: Some(GuestState::Paused), ..full("g", "48MiB") }).await;
+    let migration = NewMigration { deadline: Some(unit("30s")), ..unhurried("g", B) };
+    lab.assert_commits(&lab.api.migrate(migration).await.unwrap().id).await;
+}
+
+#[tokio::test]
+async fn a_far_host_takes_a_stopped_guest_and_names_the_limit_that_a_running_one_needs() {
+    let lab = lab_on(Network { rtt: unit("110ms"), ..Network::default() }).await;
+    lab.create_in(GuestState::Suspended, "asleep").await;
+    lab.create(small("running")).await;
+    let order = |guest, limit| NewMigration { max_blackout: Some(unit(limit)), ..moving(guest, B) };
+    lab.assert_commits(&lab.api.migrate(order("asleep", "100ms")).await.unwrap().id).await;
+    lab.assert_at("asleep", B, GuestState::Suspended).await;
+
+    let aborted =
+        lab.assert_aborts(&lab.api.migrate(order("running", "300ms")).await.unwrap().id).await;
+    let reason = aborted.reason.unwrap();
+    assert!(
+        reason.contains("round trips of 11") && reason.contains("a max_blackout of 4"),
+        "{reason}"
+    );
+    assert!(aborted.progress.rounds <= 1 && aborted.progress.throttle_bytes_s.is_none());
+    lab.assert_at("running", A, GuestState::Running).await;
+}

@@ -21,7 +21,7 @@ use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The source is the first to notice a silent link. This only clears away what it has left.
 const ABANDONED: Duration = SILENCE.saturating_mul(2);
-/// A little under the pings' period, so that each ping is answered.
+/// Within a cargo. It is a little under the pings' period, so that each sign of life is answered.
 const ANSWER_EVERY: Duration = PING_EVERY.saturating_sub(Duration::from_millis(50));
 /// About the length of a ping.
 const FRAME_BYTES: usize = 8;
@@ -79,12 +79,20 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box
     receiver.stream.expect(0);
     // Closing a socket with unread bytes resets it, which could destroy the reply on its way.
     if receiver.reply(&reply).await.is_ok() {
-        let _ =
-            within(SILENCE, tokio::io::copy(&mut receiver.stream, &mut tokio::io::sink())).await;
+        let _ = within(SILENCE, receiver.linger()).await;
     }
 }
 
 impl Receiver<'_> {
+    /// Reads to the stream's end. What it answers pads the last word, in case that was lost.
+    async fn linger(&mut self) -> Result<()> {
+        let mut unread = vec![0; BLOCK_BYTES];
+        while self.stream.read(&mut unread).await? > 0 {
+            self.reply(&Reply::Alive).await?;
+        }
+        Ok(())
+    }
+
     /// Each pass of this loop, and of those below, consumes a frame or fails.
     async fn receive(&mut self) -> Result<Infallible> {
         let (inbound, generation) = (self.inbound, self.greeting.generation);
@@ -222,7 +230,9 @@ impl Receiver<'_> {
             let begun = self.say_ready_unless_spoken_to().await?;
             let mut stream = begun.as_slice().chain(&mut self.stream);
             let frame = within(ABANDONED, frame::read(&mut stream)).await?;
-            self.answer_if_due().await?;
+            if !matches!(frame, Ok(Frame::Ping)) {
+                self.answer_if_due().await?;
+            }
             let frame = match frame {
                 Ok(frame) => frame,
                 Err(name) => {
@@ -231,7 +241,11 @@ impl Receiver<'_> {
                 }
             };
             match frame {
-                Frame::Ping => self.inbound.link.note_small_received(self.packets, FRAME_BYTES),
+                Frame::Ping => {
+                    self.inbound.link.note_small_received(self.packets, FRAME_BYTES);
+                    self.inbound.heard_source();
+                    self.reply(&Reply::Alive).await?;
+                }
                 Frame::Go(word) => drop(self.inbound.go.send_replace(Some(word))),
                 Frame::Cargo { cargo, urgency, blocks } => return Ok((cargo, urgency, blocks)),
             }

@@ -11,16 +11,19 @@ pub(crate) use alarm::Alarm;
 pub use alarm::Timer;
 use pacer::Pacer;
 use parking_lot::Mutex;
-use stillpoint_precopy::{Claim, Crowding, HANDSHAKE_BYTES, Layout, Packets, Roster, Schedule};
+use stillpoint_precopy::{
+    Claim, Crowding, Governor, HANDSHAKE_BYTES, Layout, Packets, Reading, Roster, Schedule, Urgency,
+};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 const COPIES_KEPT: usize = 4096;
 
-/// Keeps the page streams of one host to a rate, each way.
+/// Keeps the page streams of one host to its limit each way, and to what their paths carry.
 pub struct Link {
     /// In bytes a second, with who else is sending under it.
     limit: Mutex<Option<(u64, Crowding)>>,
+    sending: Mutex<Sending>,
     origin: Instant,
     timer: Timer,
     cores: usize,
@@ -30,6 +33,31 @@ pub struct Link {
     /// Wakes the streams that wait for an earlier copy, when one no longer insists.
     pub(crate) relented: Notify,
     copies: Mutex<VecDeque<Arc<Mutex<Period>>>>,
+}
+
+#[derive(Default)]
+struct Sending {
+    limit: Option<u64>,
+    governor: Governor,
+    /// The copy that had the last turn.
+    last: u128,
+}
+
+impl Sending {
+    fn rate(&self, urgency: Urgency) -> Option<u64> {
+        // These are brief, and the longer they take, the longer a guest stands still.
+        let share = match urgency {
+            Urgency::FinalPause => 4.0,
+            Urgency::Tail => 1.5,
+            Urgency::Bulk | Urgency::Parked => 1.0,
+        };
+        self.governor
+            .bytes_s()
+            .map(|rate| (rate as f64 * share) as u64)
+            .into_iter()
+            .chain(self.limit)
+            .min()
+    }
 }
 
 /// In seconds since 1970. One that goes on has no end.
@@ -44,6 +72,7 @@ impl Link {
         let origin = Instant::now();
         let link = Arc::new(Self {
             limit: Mutex::default(),
+            sending: Mutex::default(),
             origin,
             timer,
             cores: match timer {
@@ -66,7 +95,7 @@ impl Link {
         let mut limit = self.limit.lock();
         if limit.as_ref().map(|(old, _)| *old) != bytes_s {
             *limit = bytes_s.map(|rate| (rate, Crowding::new(rate)));
-            self.outgoing.set_limit(bytes_s);
+            self.change_sending(|sending| sending.limit = bytes_s);
             self.incoming.set_limit(bytes_s);
         }
     }
@@ -87,8 +116,27 @@ impl Link {
         self.limit.lock().as_ref().map(|(bytes_s, _)| *bytes_s)
     }
 
-    pub(crate) fn layout(&self, bytes_s: Option<u64>, pages: u32) -> Layout {
-        Layout::new(bytes_s, pages, self.cores)
+    /// At which a copy may send now, if there is any rate to keep.
+    pub(crate) fn rate(&self, urgency: Urgency) -> Option<u64> {
+        self.sending.lock().rate(urgency)
+    }
+
+    pub(crate) fn note_path(&self, reading: Reading) {
+        self.change_sending(|sending| sending.governor.note(reading, self.now()));
+    }
+
+    fn change_sending(&self, change: impl FnOnce(&mut Sending)) {
+        let mut sending = self.sending.lock();
+        let before = sending.rate(Urgency::Bulk);
+        change(&mut sending);
+        if sending.rate(Urgency::Bulk) != before {
+            tracing::trace!(governor = ?sending.governor, "the link's rate changes");
+            self.outgoing.set_limit(sending.rate(Urgency::Bulk));
+        }
+    }
+
+    pub(crate) fn layout(&self, bytes_s: Option<u64>, round_trip: Duration, pages: u32) -> Layout {
+        Layout::at_distance(bytes_s, round_trip, pages, self.cores)
     }
 
     /// Whether streams get threads of their own. A simulation has none.
@@ -97,8 +145,7 @@ impl Link {
     }
 
     pub(crate) fn alarm(&self) -> Alarm {
-        // Without a limit it is seldom set, so it gets no timerfd.
-        Alarm::new(if self.bytes_s().is_some() { self.timer } else { Timer::Runtime })
+        Alarm::new(self.timer)
     }
 
     /// `instant` on the schedule's clock.
@@ -120,11 +167,13 @@ impl Link {
         Copying(period)
     }
 
-    /// Counts what answers an outbound slice: TCP's acknowledgements.
-    pub(crate) fn note_slice_sent(&self, packets: Packets, bytes: usize) {
+    /// Counts what answers a turn of `copy`: TCP's acknowledgements. Returns whether another copy
+    /// had the turn before.
+    pub(crate) fn note_turn(&self, copy: u128, packets: Packets, bytes: usize) -> bool {
         // No host has the empty name. These bytes crowd a sender like any others.
         self.hear_from("");
         self.incoming.charge(packets.backward(bytes));
+        std::mem::replace(&mut self.sending.lock().last, copy) != copy
     }
 
     /// Waits until a cargo from `sender`, whose own link has `sender_bytes_s`, may be confirmed.

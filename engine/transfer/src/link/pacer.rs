@@ -7,21 +7,17 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_precopy::{Claim, ClaimId, Schedule, Turn, Urgency};
-use stillpoint_protocol::Unsent;
 use tokio::time::Instant;
 
 use super::alarm::Alarm;
 
 /// How many claims have their alarms set.
 const ALARMS: usize = 3;
-/// How often a paced stream's turn is lengthened. One whose path has stalled would never finish.
-const EXTENSIONS: u32 = 2;
 
 /// Lets go the claims that were waiting when the limit was lifted.
 const UNLIMITED_BYTES_S: u64 = 1 << 40;
@@ -37,8 +33,6 @@ struct Queue {
     origin: Instant,
     /// A claim has gone when it is no longer here.
     waiting: BTreeMap<ClaimId, (Waker, Alarm)>,
-    /// The last paced stream to write, and how often the link may still wait for it.
-    paced: Option<(Weak<Unsent>, u32)>,
 }
 
 /// Withdraws a claim whose wait is dropped.
@@ -51,7 +45,7 @@ impl Pacer {
     /// It has no limit yet.
     pub(super) fn new(schedule: fn(u64) -> Schedule, origin: Instant) -> Self {
         let schedule = schedule(UNLIMITED_BYTES_S);
-        let queue = Queue { schedule, origin, waiting: BTreeMap::new(), paced: None };
+        let queue = Queue { schedule, origin, waiting: BTreeMap::new() };
         Self { is_limited: AtomicBool::new(false), queue: Mutex::new(queue) }
     }
 
@@ -74,12 +68,7 @@ impl Pacer {
         poll_fn(|context| place.poll(claim, alarm, context)).await;
     }
 
-    /// Counts `bytes` if the rate allows them now, whoever else is waiting.
-    pub fn admit_if_free(&self, bytes: u64) -> bool {
-        self.at_once(|queue, now| queue.schedule.charge_if_free(bytes, now)).unwrap_or(true)
-    }
-
-    /// The same, but only if nobody is waiting.
+    /// Counts `bytes` if the rate allows them now, and nobody is waiting.
     pub fn admit_if_idle(&self, bytes: u64) -> bool {
         self.at_once(|queue, now| {
             queue.waiting.is_empty() && queue.schedule.charge_if_free(bytes, now)
@@ -90,14 +79,6 @@ impl Pacer {
     /// Counts a few bytes that go at once.
     pub fn charge(&self, bytes: u64) {
         self.at_once(|queue, now| queue.schedule.charge(bytes, now));
-    }
-
-    /// A paced stream is about to write the `bytes` of its turn.
-    pub fn note_queued(&self, bytes: u64, unsent: &Arc<Unsent>) {
-        self.at_once(|queue, now| {
-            queue.schedule.note_queued(bytes, now);
-            queue.paced = Some((Arc::downgrade(unsent), EXTENSIONS));
-        });
     }
 
     fn at_once<T>(&self, work: impl FnOnce(&mut Queue, Duration) -> T) -> Option<T> {
@@ -115,22 +96,11 @@ impl Pacer {
 }
 
 impl Queue {
-    /// The kernel can fall behind its pace, and two streams at that pace would exceed the limit.
-    fn wait_for_the_kernel(&mut self, now: Duration) {
-        if let Some((unsent, extensions @ 1..)) = &mut self.paced
-            && self.schedule.is_changing_hands(now)
-        {
-            *extensions -= 1;
-            self.schedule.note_queued(unsent.upgrade().map_or(0, |unsent| unsent()), now);
-        }
-    }
-
     /// Each pass of the loop removes a claim, returns, or finds that the clock has reached the time
     /// for the best one. `awake` is being polled and needs no waking.
     fn advance(&mut self, awake: Option<ClaimId>) {
         loop {
             let now = self.origin.elapsed();
-            self.wait_for_the_kernel(now);
             match self.schedule.turn(now) {
                 Turn::Idle => return,
                 Turn::Go(id) => {

@@ -3,15 +3,18 @@
 mod gauge;
 mod outlet;
 mod passes;
+mod prospects;
 mod rounds;
 mod shared;
 mod stream;
 mod streams;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use prospects::Prospects;
 use rounds::{Clearance, Rounds};
 use shared::{Shared, State};
 use stillpoint_api::Progress;
@@ -60,28 +63,30 @@ impl Outbound {
         let bytes_s = plan.link_bytes_s.into_iter().chain(link.bytes_s()).min();
         // A machine that chooses its own pages is owed none, and so gets one stream.
         let pages = if matches!(machine.memory(), Memory::Pages(_)) { shape.pages() } else { 0 };
-        let layout = link.layout(bytes_s, pages);
+        let layout = link.layout(bytes_s, Duration::ZERO, pages);
         let policy = Convergence::new(&layout, bytes_s, shape.vcpus, plan.max_blackout)
             .keeping(plan.min_progress);
         let shared = Shared {
             place: (!plan.shares_link).then(|| link.time_of(deadline)),
             state: Mutex::new(State::new(pages)),
+            pages,
             outlet: Default::default(),
             attempt: plan.attempt.ticket.attempt,
             link,
             network,
             machine,
             destination,
-            layout,
+            destination_bytes_s: plan.link_bytes_s,
             progress,
             work: Notify::new(),
             news: Notify::new(),
         };
-        let rounds = Rounds::new(Arc::new(shared), policy);
-        rounds.report();
         let time_left = deadline.saturating_duration_since(Instant::now());
         let to_spare = (plan.max_blackout + TIME_TO_DECIDE).min(time_left / 4);
         let pause_by = deadline - to_spare;
+        let rounds =
+            Rounds::new(Arc::new(shared), policy, Prospects::new(pause_by, plan.max_blackout));
+        rounds.report();
         let min_progress = plan.min_progress.unwrap_or_default();
         Self {
             rounds: Some(rounds),
@@ -151,6 +156,12 @@ impl Outbound {
         Ok(())
     }
 
+    /// How long the final pause may take: the blackout limit, or what a far path needs if the guest
+    /// does not run anyway.
+    pub fn longest_pause(&self) -> Duration {
+        self.rounds.as_ref().map_or(self.max_blackout, |rounds| rounds.prospects.longest_pause)
+    }
+
     /// The cursor for [`Machine::seal`].
     pub fn cursor(&self) -> u64 {
         self.rounds.as_ref().map_or(0, |rounds| rounds.cursor)
@@ -205,7 +216,7 @@ impl Outbound {
             let ready_at = Instant::now();
             loop {
                 let waited = ready_at.elapsed();
-                let rest = rounds.shared.layout.rest_after(waited);
+                let rest = rounds.shared.layout().rest_after(waited);
                 let is_cleared = timeout(rest, clearance.wait_for(is_given)).await.is_ok();
                 if waited >= PARK_AFTER {
                     rounds.park(clearance.clone());

@@ -88,6 +88,9 @@ impl Outlet {
                 };
                 (reel.has_ended || reel.pace != Pace::FlatOut && is_full, rest)
             };
+            if must_wait || rest.is_some() {
+                shared.state.lock().carried.note_idle();
+            }
             if must_wait {
                 self.confirmed.notified().await;
                 continue;

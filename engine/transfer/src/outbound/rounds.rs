@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use stillpoint_api::Progress;
 use stillpoint_handoff::Word;
-use stillpoint_machine::{MachineError, PAGE_BYTES, Saved, SavedAhead, Status};
+use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status};
 use stillpoint_precopy::{Convergence, Next, RoundEnd, Sample, Stride, Urgency};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
 use super::gauge::Gauge;
+use super::prospects::Prospects;
 use super::shared::{Shared, State};
 use super::streams::Streams;
 use crate::error::{Result, TransferError, ask};
@@ -33,6 +34,7 @@ pub(super) struct Rounds {
     pub shared: Arc<Shared>,
     pub streams: Streams,
     policy: Convergence,
+    pub prospects: Prospects,
     /// Told whenever the end looks near.
     pub near_the_end: Arc<Notify>,
     /// The dirty limit that the guest has.
@@ -48,11 +50,12 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
-    pub fn new(shared: Arc<Shared>, policy: Convergence) -> Self {
+    pub fn new(shared: Arc<Shared>, policy: Convergence, prospects: Prospects) -> Self {
         Self {
             shared,
             streams: Streams::default(),
             policy,
+            prospects,
             near_the_end: Arc::default(),
             limit: None,
             parked_until: None,
@@ -68,6 +71,11 @@ impl Rounds {
         if self.streams.is_unopened() {
             // Clear, then copy. What was written before says little about what is hot now.
             ask(self.shared.machine.pages()?.take_dirty()).await?;
+            if let Some(bitmap) = ask(self.shared.machine.pages()?.ever_written()).await? {
+                let mut state = self.shared.state.lock();
+                state.backlog.keep_only(&bitmap);
+                state.filled_pages = Some(state.backlog.waiting());
+            }
             self.sampled.0 = Instant::now();
             self.shared.set_urgency(Urgency::Bulk);
             self.streams.open(&self.shared);
@@ -103,6 +111,7 @@ impl Rounds {
         let (machine, cursor) = (self.shared.machine.clone(), self.cursor);
         let ((), ahead) =
             tokio::try_join!(biased; self.harvest(), ask(machine.save_ahead(cursor)))?;
+        self.prospects.check_distance(&self.shared, &mut self.policy).await?;
         Ok(ahead)
     }
 
@@ -201,8 +210,8 @@ impl Rounds {
         let shared = self.shared.clone();
         loop {
             let (done, failed, rest) = {
-                let state = shared.state.lock();
-                let rest = shared.layout.harvest_after(state.stands_still, state.confirmed_pages);
+                let (layout, state) = (shared.layout(), shared.state.lock());
+                let rest = layout.harvest_after(state.stands_still);
                 (is_done(&state), state.failure.is_some(), rest)
             };
             if self.is_about_to_end() && shared.is_long() {
@@ -225,6 +234,7 @@ impl Rounds {
             } else if timeout_at(harvest_at, shared.news.notified()).await.is_err() {
                 self.harvest().await?;
                 self.steer().await?;
+                self.streams.widen(&shared);
             }
         }
     }
@@ -247,8 +257,18 @@ impl Rounds {
         if self.policy.wants_strides() && self.shared.state.lock().urgency != Urgency::FinalPause {
             self.measure_stride(dirty.len() as u64).await?;
         }
+        self.note_dirty(&dirty);
+        if self.shared.state.lock().is_measured_in_first_round() {
+            self.prospects.check_deadline(&self.shared)?;
+            self.prospects.check_distance(&self.shared, &mut self.policy).await?;
+        }
+        Ok(())
+    }
+
+    fn note_dirty(&mut self, dirty: &[PageNumber]) {
+        self.policy.follow(&self.shared.layout(), self.shared.bytes_s());
         let mut state = self.shared.state.lock();
-        let spoiled = state.backlog.note_dirty(&dirty).into();
+        let spoiled = state.backlog.note_dirty(dirty).into();
         let (then, confirmed_then) =
             std::mem::replace(&mut self.sampled, (Instant::now(), state.confirmed_pages));
         let confirmed = state.confirmed_pages - confirmed_then;
@@ -274,7 +294,6 @@ impl Rounds {
                 self.shared.insist(SHORT_OF_TIME_LEASE);
             }
         }
-        Ok(())
     }
 
     async fn measure_stride(&mut self, dirtied: u64) -> Result<()> {
@@ -320,6 +339,7 @@ impl Rounds {
         let state = self.shared.state.lock();
         let mut progress = self.shared.progress.lock();
         progress.sent_bytes = state.sent_bytes;
+        progress.path_bytes_s = state.carried.bytes_s();
         progress.link_retries = self.streams.retries();
         if self.shared.is_streaming() {
             return;

@@ -7,13 +7,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Phase, Progress};
 use stillpoint_handoff::Word;
-use stillpoint_machine::{LANE_PAGES, Machine, Memory, PAGE_BYTES};
+use stillpoint_machine::{Machine, Memory};
 use stillpoint_precopy::{Backlog, Claim, Layout, Page, Urgency};
 use stillpoint_protocol::{Network, Peer};
 use stillpoint_runstate::AttemptId;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::gauge::Carried;
 use super::outlet::Outlet;
 use crate::frame::Cargo;
 use crate::link::Copying;
@@ -25,7 +26,10 @@ pub(super) struct Shared {
     pub machine: Arc<dyn Machine>,
     pub destination: Peer,
     pub attempt: AttemptId,
-    pub layout: Layout,
+    /// How many pages the engine chooses among.
+    pub pages: u32,
+    /// The limit of the destination's link.
+    pub destination_bytes_s: Option<u64>,
     /// The copy's place in the link's queue, unless it shares the link.
     pub place: Option<Duration>,
     pub progress: Arc<Mutex<Progress>>,
@@ -47,9 +51,10 @@ pub(super) struct State {
     pub takes_turns: bool,
     /// Opaque state that is owed. One at a time keeps it in order.
     parcel: Option<Parcel>,
+    /// How many pages the first round had, if the machine could leave out those of zeros.
+    pub filled_pages: Option<u32>,
     pub confirmed_pages: u64,
-    /// Whether the kernel paces its stream.
-    pub is_paced: bool,
+    pub carried: Carried,
     /// Nothing has happened since the reading of the dirty log before the last.
     pub stands_still: bool,
     pub sent_bytes: u64,
@@ -83,6 +88,17 @@ impl Shared {
         matches!(self.machine.memory(), Memory::Stream(_))
     }
 
+    /// The rate that the copy can expect, if anything is known to limit it.
+    pub fn bytes_s(&self) -> Option<u64> {
+        self.link.rate(Urgency::Bulk).into_iter().chain(self.destination_bytes_s).min()
+    }
+
+    /// It follows the link's rate. The state must not be locked.
+    pub fn layout(&self) -> Layout {
+        let round_trip = self.state.lock().round_trip.unwrap_or_default();
+        self.link.layout(self.bytes_s(), round_trip, self.pages)
+    }
+
     pub fn claim(&self, bytes: u64) -> Claim {
         let urgency = self.state.lock().urgency;
         Claim { owner: self.attempt.0, urgency, deadline: self.place, bytes, is_paced: false }
@@ -90,8 +106,7 @@ impl Shared {
 
     pub fn set_urgency(&self, urgency: Urgency) {
         let before = std::mem::replace(&mut self.state.lock().urgency, urgency);
-        let (is_long, now) = (self.is_long(), self.link.now());
-        if self.link.roster.lock().note(self.attempt.0, urgency, self.place, is_long, now) {
+        if self.link.roster.lock().note(self.attempt.0, urgency, self.place) {
             self.link.relented.notify_waiters();
         }
         // Also when it is unchanged, since a claim may have been made up just before the change.
@@ -110,23 +125,15 @@ impl Shared {
         }
     }
 
-    /// Whether it keeps its lease on the link through its handoff, and asks for clearance while its
-    /// last batches cross.
+    /// Whether it asks for clearance while its last batches cross.
     pub fn is_long(&self) -> bool {
-        let state = self.state.lock();
-        state.is_paced && self.layout.is_long(state.confirmed_pages)
+        self.layout().is_long(self.state.lock().confirmed_pages)
     }
 
     fn relent(&self) {
         if self.link.roster.lock().relent(self.attempt.0) {
             self.link.relented.notify_waiters();
         }
-    }
-
-    /// The most that a paced stream may hand to the kernel in one turn.
-    pub fn paced_turn_bytes(&self) -> usize {
-        let turn = self.link.roster.lock().longest_turn(self.attempt.0, self.link.now());
-        turn.map_or(LANE_PAGES * PAGE_BYTES, |turn| self.layout.bytes_in(turn))
     }
 
     /// The copy will send no more.
@@ -136,8 +143,9 @@ impl Shared {
     }
 
     /// Each pass follows new work, or the end of an earlier copy's lease.
-    pub async fn next_work(&self, layout: &Layout) -> Work {
+    pub async fn next_work(&self) -> Work {
         loop {
+            let layout = self.layout();
             let relented = self.link.relented.notified();
             let waits_until = self.link.roster.lock().waits_until(self.attempt.0);
             let wait = waits_until.saturating_sub(self.link.now());
@@ -145,17 +153,16 @@ impl Shared {
                 let mut state = self.state.lock();
                 let work = state
                     .take_parcel()
-                    .or_else(|| wait.is_zero().then(|| state.take_pages(layout))?);
+                    .or_else(|| wait.is_zero().then(|| state.take_pages(&layout))?);
+                if work.is_none() && !self.is_streaming() {
+                    state.carried.note_idle();
+                }
                 (work, state.backlog.waiting() > 0, state.takes_turns, state.backlog.round() == 1)
             };
-            if !has_more {
-                self.link.roster.lock().note_last_batch(self.attempt.0);
-            }
-            let is_ending_slowly = !has_more && self.is_long();
-            if takes_turns || !has_more && !is_ending_slowly {
+            if takes_turns || !has_more {
                 self.relent();
             }
-            if is_ending_slowly && is_first_round && work.is_some() {
+            if !has_more && is_first_round && work.is_some() && self.is_long() {
                 self.news.notify_one();
             }
             match work {
@@ -185,8 +192,11 @@ impl Shared {
         result
     }
 
-    pub fn note_sent(&self, wire_bytes: u64) {
+    /// Its turn has `waited` so long for other copies.
+    pub fn note_sent(&self, wire_bytes: u64, waited: Duration) {
+        let bytes_s = self.bytes_s();
         let mut state = self.state.lock();
+        state.carried.note_turn(wire_bytes, waited, bytes_s);
         if state.sent_bytes == 0 {
             tracing::debug!(
                 guest = self.machine.shape().name,
@@ -220,8 +230,9 @@ impl State {
             urgency: Urgency::Bulk,
             takes_turns: false,
             parcel: None,
+            filled_pages: None,
             confirmed_pages: 0,
-            is_paced: false,
+            carried: Carried::default(),
             stands_still: false,
             sent_bytes: 0,
             round_trip: None,
@@ -236,6 +247,10 @@ impl State {
 
     pub fn is_round_over(&self) -> bool {
         self.backlog.left_in_round() == 0 && self.parcel.is_none()
+    }
+
+    pub fn is_measured_in_first_round(&self) -> bool {
+        self.backlog.round() == 1 && self.carried.bytes_s().is_some()
     }
 
     pub fn post(&mut self, cargo: Cargo, bytes: Bytes) {
@@ -260,6 +275,7 @@ impl State {
     /// Call it only once every stream has ended.
     pub fn link_lost(&mut self) {
         self.backlog.link_lost();
+        self.carried.note_idle();
         if let Some(parcel) = &mut self.parcel {
             parcel.is_in_flight = false;
         }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Buf;
@@ -11,12 +10,13 @@ use parking_lot::Mutex;
 use stillpoint_handoff::Word;
 use stillpoint_machine::{Lane, MachineError, Memory};
 use stillpoint_precopy::{Claim, HANDSHAKE_BYTES, Packets, Urgency};
-use stillpoint_protocol::{Stream, UNPACED_WRITES, Unsent};
+use stillpoint_protocol::Stream;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::shared::{Shared, Work};
+use super::turns::Turns;
 use crate::error::{Result, TransferError, ask, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, Reply};
 use crate::link::Alarm;
@@ -25,10 +25,10 @@ use crate::{Greeting, PING_EVERY, SILENCE};
 
 /// The length of `Landed` or `Alive`.
 const REPLY_BYTES: usize = 9;
-/// Fits the burst beside another stream's paced pieces, so it need not wait for their turn to end.
-const SLIPS_THROUGH_BYTES: usize = 1400;
-/// A paced stream that takes no batch for this long has stalled, and leaves the link to the next.
-const PACED_LEASE: Duration = Duration::from_millis(250);
+/// The first gap between the pings that follow a message: in a final pause, and before it.
+const PAD_AFTER: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(10));
+/// How often a stream that the path does not need looks whether that has changed.
+const SPARE_FOR: Duration = Duration::from_millis(50);
 
 /// The cargoes that were sent whole and are not confirmed yet, oldest first.
 #[derive(Default)]
@@ -45,12 +45,13 @@ struct Sender<'a> {
     wrote_at: Instant,
     packer: Packer,
     alarm: &'a Alarm,
-    /// If the kernel paces the stream.
-    unsent: Option<Arc<Unsent>>,
+    turns: Turns<'a>,
+    /// When the last work was written, and whether it is the handoff's, which no window confirms.
+    worked: (Instant, bool),
 }
 
 /// Carries work until something fails or the destination gives its last word.
-pub(super) async fn run(shared: &Shared, generation: u32) -> Result<Word> {
+pub(super) async fn run(shared: &Shared, generation: u32, index: usize) -> Result<Word> {
     // A handshake that waited behind whole copies would be taken for a dead link.
     let (claim, alarm) = (shared.claim(HANDSHAKE_BYTES), shared.link.alarm());
     let claim =
@@ -64,12 +65,7 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<Word> {
     };
     let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };
     let ((mut stream, packets), lane) = within(SILENCE * 2, open).await?;
-    let pace = shared.layout.pace(packets, shared.link.bytes_s());
-    let unsent = pace.and_then(|pace| stream.pace(pace.bytes_s, pace.piece_bytes));
-    let packets = pace.filter(|_| unsent.is_some()).map_or(packets, |pace| pace.packets);
-
-    shared.state.lock().is_paced = unsent.is_some();
-
+    let turns = Turns::new(shared, packets, stream.path());
     let (reader, writer) = tokio::io::split(stream);
     let (window, greeted_at) = (Window::default(), Instant::now());
     let mut sender = Sender {
@@ -80,13 +76,14 @@ pub(super) async fn run(shared: &Shared, generation: u32) -> Result<Word> {
         wrote_at: greeted_at,
         packer: Packer::default(),
         alarm: &alarm,
-        unsent,
+        turns,
+        worked: (greeted_at, false),
     };
     let welcome = Notify::new();
     let speak = async {
         welcome.notified().await;
         shared.state.lock().note_round_trip(greeted_at.elapsed());
-        sender.carry_work(lane).await
+        sender.carry_work(lane, index).await
     };
     tokio::select! {
         biased;
@@ -104,6 +101,7 @@ async fn dial(shared: &Shared, generation: u32) -> Result<(Box<dyn Stream>, Pack
         pages: shared.machine.shape().pages(),
         mtu: shared.network.packet_bytes(&shared.destination),
         link_bytes_s: shared.link.bytes_s(),
+        filled_pages: shared.state.lock().filled_pages,
     };
     stream.write_all(&greeting.to_bytes()).await?;
     stream.flush().await?;
@@ -165,40 +163,35 @@ impl Window {
 }
 
 impl Sender<'_> {
-    fn is_paced(&self) -> bool {
-        self.unsent.is_some()
-    }
-
     /// Each pass takes work from the round, which nothing refills while this stream lives.
-    async fn carry_work(&mut self, mut lane: Option<Box<dyn Lane>>) -> Result<Infallible> {
+    async fn carry_work(
+        &mut self,
+        mut lane: Option<Box<dyn Lane>>,
+        index: usize,
+    ) -> Result<Infallible> {
         let (shared, window, mut packed) = (self.shared, self.window, Vec::new());
-        let layout =
-            if self.is_paced() { shared.layout.with_long_batches() } else { shared.layout };
-        if self.is_paced() {
-            for _ in 0..UNPACED_WRITES {
-                self.ping().await?;
-            }
-        }
         loop {
+            while index >= shared.layout().streams {
+                self.ping_until(sleep(SPARE_FOR)).await?;
+            }
             let round_trip = shared.state.lock().round_trip.unwrap_or_default();
-            self.ping_until(window.room(layout.window_bytes(round_trip))).await?;
+            self.ping_until(window.room(shared.layout().window_bytes(round_trip))).await?;
             let has_lane = lane.is_some();
             let work = async {
                 tokio::select! {
                     biased;
-                    work = shared.next_work(&layout) => Ok(work),
+                    work = shared.next_work() => Ok(work),
                     piece = shared.outlet.next_piece(shared), if !has_lane => piece,
                 }
             };
             match self.ping_until(work).await?? {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
-                Work::Go(word) => self.send_small(&Frame::Go(word)).await?,
+                Work::Go(word) => {
+                    self.send_small(&Frame::Go(word)).await?;
+                    self.worked = (self.wrote_at, true);
+                }
                 Work::Pages(pages) => {
                     let lane = lane.as_mut().expect("only a machine with lanes owes pages");
-                    // If this stream cannot fill the link, a second would only slow the host further.
-                    if self.is_paced() {
-                        shared.insist(PACED_LEASE);
-                    }
                     let is_zero = self.ping_until(ask(lane.read(&pages))).await??;
                     if is_zero.len() != pages.len() {
                         let cause = "the guest answered for other pages than were read";
@@ -221,28 +214,21 @@ impl Sender<'_> {
         let urgency = shared.state.lock().urgency;
         packed.clear();
         // A fast link carries a few pages sooner than a core packs them.
-        let packs = urgency != Urgency::FinalPause || shared.layout.streams == 1;
+        let packs = urgency != Urgency::FinalPause || shared.layout().streams == 1;
         let (blocks, plain) =
             if packs { self.packer.pack(plain, packed) } else { (Vec::new(), plain) };
         frame::append(&mut head, &Frame::Cargo { cargo: cargo.clone(), urgency, blocks });
         let mut rest = Buf::chain(&head[..], &packed[..]).chain(plain);
-        let (whole, mut cargo) = (rest.remaining(), Some(cargo));
-        if self.is_paced() && urgency > Urgency::Bulk && whole <= SLIPS_THROUGH_BYTES {
-            shared.link.note_small_sent(self.packets, whole);
-            shared.note_sent(self.packets.forward(whole));
-            return self.write_part(&mut rest, whole, &mut cargo).await;
-        }
+        let is_handoffs = matches!(cargo, Cargo::Saved { .. });
+        let mut cargo = Some(cargo);
         while rest.has_remaining() {
             let head_left = rest.first_ref().first_ref().len();
-            let is_paced = self.is_paced();
-            let most = if is_paced { shared.paced_turn_bytes() } else { shared.layout.slice_bytes };
-            let slice = rest.remaining().min(head_left + most);
-            let claim = Claim { is_paced, ..shared.claim(self.packets.forward(slice)) };
-            let mut turn = pin!(shared.link.outgoing.admit(claim, alarm));
+            let turn = self.turns.next(head_left, rest.remaining());
+            let mut admitted = pin!(shared.link.outgoing.admit(turn.claim, alarm));
             if head_left > 0 {
-                self.ping_until(turn).await?;
+                self.ping_until(admitted).await?;
             } else {
-                while timeout_at(self.wrote_at + PING_EVERY, &mut turn).await.is_err() {
+                while timeout_at(self.wrote_at + PING_EVERY, &mut admitted).await.is_err() {
                     shared.link.note_small_sent(self.packets, 1);
                     self.write_part(&mut rest, 1, &mut cargo).await?;
                     if cargo.is_none() {
@@ -250,27 +236,12 @@ impl Sender<'_> {
                     }
                 }
             }
-            let mut slice = slice.min(rest.remaining());
-            if let Some(unsent) = &self.unsent {
-                shared.link.outgoing.note_queued(claim.bytes, unsent);
-            } else {
-                slice += self.make_up_for_lateness(slice, rest.remaining() - slice);
-            }
-            shared.link.note_slice_sent(self.packets, slice);
-            shared.note_sent(self.packets.forward(slice));
-            self.write_part(&mut rest, slice, &mut cargo).await?;
+            self.turns.take(&turn);
+            let bytes = turn.bytes.min(rest.remaining());
+            self.write_part(&mut rest, bytes, &mut cargo).await?;
         }
+        self.worked = (self.wrote_at, is_handoffs);
         Ok(())
-    }
-
-    /// Waking costs more than sending a small slice. So a stream that woke late adds to its slice
-    /// as many bytes as the link has had time for, out of those that are `left`.
-    fn make_up_for_lateness(&self, slice: usize, left: usize) -> usize {
-        let Shared { link, layout, .. } = self.shared;
-        let cost = |bytes| self.packets.forward(slice + bytes) - self.packets.forward(slice);
-        let most = layout.catch_up_bytes.min(left);
-        let mut sizes = [most, most / 2].into_iter().filter(|bytes| *bytes > 0);
-        sizes.find(|bytes| link.outgoing.admit_if_free(cost(*bytes))).unwrap_or(0)
     }
 
     /// Writes some of a cargo, which joins the window if they are its last `bytes`.
@@ -294,10 +265,28 @@ impl Sender<'_> {
             if self.wrote_at.elapsed() >= PING_EVERY {
                 self.ping().await?;
             }
-            if let Ok(value) = timeout_at(self.wrote_at + PING_EVERY, &mut wait).await {
-                return Ok(value);
+            match timeout_at(self.wrote_at + self.time_to_ping(), &mut wait).await {
+                Ok(value) => return Ok(value),
+                // The answer may have come meanwhile.
+                Err(_) if self.wrote_at.elapsed() < self.time_to_ping() => {}
+                Err(_) => self.ping().await?,
             }
         }
+    }
+
+    /// TCP notices a lost packet within a round trip only if another follows it, and otherwise waits
+    /// for a timer. So pings follow a message until it is answered, and their answers follow that.
+    fn time_to_ping(&self) -> Duration {
+        let (worked_at, is_handoffs) = self.worked;
+        if !is_handoffs && self.window.cargoes.lock().is_empty() {
+            return PING_EVERY;
+        }
+        let waited = self.wrote_at - worked_at;
+        let gap = match self.shared.state.lock().urgency {
+            Urgency::FinalPause => PAD_AFTER.0.max(waited / 8),
+            _ => PAD_AFTER.1.max(waited / 2),
+        };
+        gap.min(PING_EVERY)
     }
 
     async fn ping(&mut self) -> Result<()> {

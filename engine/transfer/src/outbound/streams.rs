@@ -34,11 +34,16 @@ impl Streams {
 
     pub fn open(&mut self, shared: &Arc<Shared>) {
         self.generation += 1;
+        self.widen(shared);
+    }
+
+    /// Opens as many more as the path now needs.
+    pub fn widen(&mut self, shared: &Arc<Shared>) {
         let generation = self.generation;
-        self.tasks.extend((0..shared.layout.streams).map(|_| {
+        self.tasks.extend((self.tasks.len()..shared.layout().streams).map(|index| {
             let shared = shared.clone();
             Runner::start(shared.link.has_threads(), async move {
-                match stream::run(&shared, generation).await {
+                match stream::run(&shared, generation, index).await {
                     Ok(word) => {
                         shared.state.lock().last_word = Some(word);
                         let early = "it has given up its copy";
@@ -52,6 +57,7 @@ impl Streams {
 
     /// Replaces the streams, after one of them lost its link. What they had in flight is owed again.
     pub async fn retry(&mut self, shared: &Arc<Shared>) -> Result<()> {
+        let opened = self.tasks.len();
         self.tasks.iter_mut().for_each(Runner::stop);
         for task in self.tasks.drain(..) {
             // Until it has ended, it could still take or confirm pages.
@@ -63,7 +69,7 @@ impl Streams {
                 Some(TransferError::LinkLost(cause)) => cause,
                 other => return Err(other.unwrap_or(TransferError::Stopped)),
             };
-            if state.welcomed == shared.layout.streams {
+            if state.welcomed == opened {
                 self.down_since = None;
             }
             state.link_lost();

@@ -22,6 +22,8 @@ pub struct MemoryMachine {
 struct Inner {
     memory: Vec<u8>,
     dirty: BTreeSet<PageNumber>,
+    /// Only if it is to tell them.
+    ever_written: Option<Vec<u8>>,
     dirty_limit: Option<u32>,
     log: Vec<u8>,
     pages_stored: u64,
@@ -45,6 +47,15 @@ impl MemoryMachine {
         let mut inner = self.inner.lock();
         fill(inner.page(page));
         inner.dirty.insert(page);
+        if let Some(bitmap) = &mut inner.ever_written {
+            bitmap[page as usize / 8] |= 1 << (page % 8);
+        }
+    }
+
+    /// Makes it keep a record of the pages that are written from now on, as a new machine can.
+    pub fn record_writes(&self) {
+        self.inner.lock().ever_written =
+            Some(vec![0; self.shape.pages().div_ceil(64) as usize * 8]);
     }
 
     /// Adds to the state that can be saved ahead.
@@ -212,6 +223,10 @@ impl Lane for MemoryLane {
 impl Pages for MemoryMachine {
     async fn take_dirty(&self) -> Result<Vec<PageNumber>> {
         Ok(std::mem::take(&mut self.inner.lock().dirty).into_iter().collect())
+    }
+
+    async fn ever_written(&self) -> Result<Option<Vec<u8>>> {
+        Ok(self.inner.lock().ever_written.clone())
     }
 
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::Problem;
-use stillpoint_protocol::{Network, Peer, Stream, Unsent, spawn};
+use stillpoint_protocol::{Network, Path, PathState, Peer, Stream, spawn};
 use tokio::io::{
     AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf, copy, duplex, split,
 };
@@ -100,9 +100,21 @@ impl Network for MemoryNetwork {
 struct Paced(DuplexStream);
 
 impl Stream for Paced {
-    fn pace(&mut self, _: u32, _: usize) -> Option<Arc<Unsent>> {
-        Some(Arc::new(|| 0))
+    fn path(&mut self) -> Option<Box<dyn Path>> {
+        Some(Box::new(Unseen))
     }
+}
+
+struct Unseen;
+
+impl Path for Unseen {
+    fn state(&self) -> PathState {
+        PathState::default()
+    }
+
+    fn set_urgent(&self, _: bool) {}
+
+    fn pace(&self, _: Option<u64>, _: usize) {}
 }
 
 impl AsyncRead for Paced {

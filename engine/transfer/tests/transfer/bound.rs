@@ -24,12 +24,13 @@ proptest! {
         writes_s in prop_oneof![0u32..1000, 0u32..10_000],
         obeys_limit in any::<bool>(),
         faults in faults(),
+        records_writes in any::<bool>(),
         forever in any::<bool>(),
     ) {
         on_a_simulated_clock(async {
             let deadline = ms(if forever { 2000 } else { 60_000 });
             let setup = Setup::new(pages, Some(RATE));
-            let rig = Setup { filled, working_set, writes_s, obeys_limit, deadline, ..setup }.rig();
+            let rig = Setup { filled, working_set, writes_s, obeys_limit, records_writes, deadline, ..setup }.rig();
             let silences = faults.iter().filter(|(_, fate)| *fate == Fate::Silenced).count();
             let script = faults.into_iter().flat_map(|(good, fate)| {
                 std::iter::repeat_n(Fate::Delivered, good as usize).chain([fate])

@@ -87,6 +87,54 @@ async fn an_impossible_deadline_aborts_in_time_with_the_figures() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_link_too_slow_for_the_deadline_is_named_at_once_with_one_that_does() {
+    let setup = Setup { records_writes: true, writes_s: 100, ..Setup::new(8192, Some(SLOW)) };
+    let (rig, began) = (Setup { deadline: ms(6000), ..setup.clone() }.rig(), Instant::now());
+    let cause = rig.migrate().await.unwrap_err();
+    assert!(began.elapsed() < ms(400) && rig.source.dirty_limit().is_none());
+    let TransferError::TooSlow { needed, .. } = cause else { panic!("{cause}") };
+    assert!(Setup { deadline: needed, ..setup }.rig().migrate().await.unwrap().took > needed / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sparse_guest_owes_only_the_pages_that_it_has_written() {
+    let setup = Setup { filled: 100, records_writes: true, ..Setup::new(16_384, Some(SLOW)) };
+    let rig = Setup { writes_s: 100, ..setup }.rig();
+    let owed = async {
+        sleep(ms(110)).await;
+        rig.progress.lock().remaining_bytes
+    };
+    let (moved, owed) = tokio::join!(rig.migrate(), owed);
+    moved.unwrap();
+    assert!(owed <= 120 * 4096, "{owed}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_paths_rate_is_reported_and_not_the_limit() {
+    let rig = Setup::new(1024, Some(SLOW)).rig();
+    rig.network.decide_fates(|_, _| Fate::Trickled(724_000));
+    rig.migrate().await.unwrap();
+    let measured = rig.progress.lock().path_bytes_s.unwrap();
+    assert!((650_000..850_000).contains(&measured), "{measured}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pings_follow_a_final_pauses_pages_until_they_are_confirmed() {
+    let rig = Setup::new(16, None).rig();
+    let mut outbound = rig.outbound();
+    outbound.converge(async {}).await.unwrap();
+    rig.source.write(0, noise(99));
+    rig.destination.delay_stores(ms(40));
+    let paused = Instant::now();
+    outbound.send_last_pages().await.unwrap();
+    sleep(ms(200)).await;
+    let log = rig.network.log().into_iter().filter(|(at, _)| *at >= paused);
+    let times: Vec<_> = log.map(|(at, _)| at - paused).collect();
+    assert!(times.windows(2).all(|pair| pair[1] - pair[0] <= ms(6)), "{times:?}");
+    assert!((ms(34)..=ms(40)).contains(times.last().unwrap()), "{times:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_wait_for_the_ledger_lifts_the_limit_and_still_ends_well() {
     let rig = Setup { writes_s: 9000, ..Setup::new(1000, Some(RATE)) }.rig();
     let ledger = async {

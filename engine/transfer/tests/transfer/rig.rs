@@ -54,6 +54,8 @@ pub struct Setup {
     pub writes_s: u32,
     pub working_set: u32,
     pub obeys_limit: bool,
+    /// Whether the source can tell which pages were ever written.
+    pub records_writes: bool,
 }
 
 impl Setup {
@@ -70,6 +72,7 @@ impl Setup {
             writes_s: 0,
             working_set: pages,
             obeys_limit: true,
+            records_writes: false,
         }
     }
 
@@ -79,6 +82,9 @@ impl Setup {
             (GuestId(1), "g".to_string(), u64::from(self.pages) * PAGE_BYTES as u64);
         let shape = Shape { id, name: name.clone(), vcpus: VCPUS, memory_bytes, machine: None };
         let (source, destination) = (MemoryMachine::new(shape.clone()), MemoryMachine::new(shape));
+        if self.records_writes {
+            source.record_writes();
+        }
         (0..self.filled).for_each(|page| source.write(page, noise(page.into())));
         let attempt = AttemptId(ATTEMPTS.fetch_add(1, Relaxed).into());
         let ticket =

@@ -28,6 +28,8 @@ async fn one_copies_at_the_full_rate_and_the_next_follows_without_a_gap() {
     let (first, second) = pair(Setup::new(512, Some(SLOW)));
     let (a, b) = tokio::try_join!(first.migrate(), second.migrate()).unwrap();
     assert!(is_about(a.took, 1.0) && is_about(b.took, 2.0), "{a:?} {b:?}");
+    let measured = second.progress.lock().path_bytes_s.unwrap();
+    assert!(measured.abs_diff(SLOW) < SLOW / 20, "its wait is not the path's: {measured}");
     assert!(largest_burst([first.network.log(), second.network.log()].concat(), SLOW) <= 16 << 10);
 }
 
@@ -48,17 +50,12 @@ async fn paced_turns(pages: u32, wait: Duration) -> (Duration, Duration) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_paced_copy_keeps_the_link_through_its_handoff_but_not_for_a_slow_ledger() {
-    let (ended, next_began) = paced_turns(512, ms(170)).await;
-    assert!((ended..ended + ms(10)).contains(&next_began), "{ended:?} {next_began:?}");
-    let (ended, next_began) = paced_turns(512, ms(2000)).await;
-    assert!(ended > ms(2000) && next_began < ALONE + ms(250), "{ended:?} {next_began:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_short_paced_copy_leaves_the_link_before_its_handoff() {
-    let (ended, next_began) = paced_turns(100, ms(170)).await;
-    assert!(next_began + ms(100) < ended, "{ended:?} {next_began:?}");
+async fn a_paced_copy_leaves_the_link_before_its_handoff() {
+    for (pages, wait) in [(100, ms(170)), (512, ms(170)), (512, ms(2000))] {
+        let (ended, next_began) = paced_turns(pages, wait).await;
+        assert!(next_began + ms(50) < ended, "{ended:?} {next_began:?}");
+        assert!(next_began < ALONE * pages / 512 + ms(15), "{next_began:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,35 +2,36 @@
 
 use std::time::{Duration, Instant};
 
-use stillpoint_protocol::{Network, UNPACED_WRITES};
+use stillpoint_protocol::Network;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::fixture::pair;
 
 #[tokio::test]
-async fn a_paced_stream_is_never_further_ahead_of_its_rate_than_a_burst() {
+async fn a_paced_stream_is_never_further_ahead_of_its_rate_than_two_packets() {
     const BYTES_S: u32 = 1 << 20;
+    /// Loopback's largest packet.
+    const PACKET_BYTES: f64 = 65_536.0;
     let (controller, host, _) = pair().await;
     let mut stream = controller.network.open_stream(&host.peer).await.unwrap();
-    let unsent = stream.pace(BYTES_S, 9 << 10).unwrap();
-    // The first stands for a greeting.
-    for _ in 0..=UNPACED_WRITES {
+    let path = stream.path().unwrap();
+    path.pace(Some(BYTES_S.into()), 1 << 20);
+    // Linux sends a connection's first ten packets at once.
+    for _ in 0..10 {
         stream.write_u8(0).await.unwrap();
         stream.read_u8().await.unwrap();
     }
-    let (began, sent) = (Instant::now(), vec![7; 256 << 10]);
+    let (began, sent) = (Instant::now(), vec![7; 512 << 10]);
     stream.write_all(&sent).await.unwrap();
     stream.flush().await.unwrap();
-    let gone = sent.len() as f64 - unsent() as f64;
-    assert!(gone <= began.elapsed().as_secs_f64() * f64::from(BYTES_S) + f64::from(16 << 10));
     let mut echoed = Vec::new();
     while echoed.len() < sent.len() {
         assert!(stream.read_buf(&mut echoed).await.unwrap() > 0);
         let ahead = echoed.len() as f64 - began.elapsed().as_secs_f64() * f64::from(BYTES_S);
-        assert!(ahead <= f64::from(16 << 10), "{ahead} bytes ahead");
+        assert!(ahead <= 2.0 * PACKET_BYTES, "{ahead} bytes ahead");
     }
-    assert!(echoed == sent && unsent() == 0);
+    assert!(echoed == sent && path.state().acknowledged_bytes > sent.len() as u64 / 2);
 }
 
 #[tokio::test]

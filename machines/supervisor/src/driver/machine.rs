@@ -222,6 +222,17 @@ impl Pages for ProcessMachine {
         Ok(words.into_iter().flat_map(DirtyWord::pages).collect())
     }
 
+    async fn ever_written(&self) -> Result<Option<Vec<u8>>> {
+        if matches!(self.version().await?, Version::One) {
+            return Ok(None);
+        }
+        Ok(Some(ask!(self, Call::EverWritten, Reply::Bitmap)?.into_vec()))
+    }
+
+    async fn expect_pages(&self, pages: PageNumber) -> Result<()> {
+        self.perform(Call::ExpectPages(pages)).await
+    }
+
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()> {
         self.perform(Call::LimitDirtying(pages_per_second)).await
     }

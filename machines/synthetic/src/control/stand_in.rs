@@ -164,6 +164,7 @@ impl Backend for StandIn {
                 };
                 authority.arrive(state.authority)?;
                 guest.expendable.lock().take();
+                guest.memory.expect_no_more();
                 guest.program.get_or_init(|| program);
                 guest.vcpus.iter().zip(&state.vcpus).for_each(|(vcpu, saved)| vcpu.load(saved));
                 guest.gauges.load(state.gauges);
@@ -182,6 +183,11 @@ impl Backend for StandIn {
                 Reply::Meter(serde_json::to_string(&meter).expect("a meter is plain numbers"))
             }
             Call::TakeDirty => Reply::Dirty(guest.gauges.copying(|| guest.memory.dirty.take())),
+            Call::EverWritten => Reply::Bitmap(guest.memory.ever_written().into()),
+            Call::ExpectPages(pages) => {
+                guest.intake.while_open(|| guest.memory.expect(pages));
+                Reply::Done
+            }
             Call::LimitDirtying(limit) => self.limit_dirtying(limit).map(|()| Reply::Done)?,
             Call::OpenLane => {
                 let missing = || MachineError::Failed("a lane's descriptors did not arrive".into());

@@ -5,8 +5,8 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use parking_lot::Mutex;
 use stillpoint_machine::PageNumber;
@@ -19,17 +19,24 @@ const TURNS: usize = 64;
 const PAGES_PER_THREAD: PageNumber = 1 << 18;
 /// How far the threads that run ahead jump when the lanes have caught up with them.
 const HEAD_START: PageNumber = 32 * CHUNK_PAGES;
+/// With less than one page in so many filled, small pages cost less to get than huge ones to clear.
+const SPARSE: PageNumber = 16;
 
 pub struct Backing {
     /// A bit for each huge page.
     touched: Bitmap,
     turns: [Mutex<()>; TURNS],
+    is_sparse: AtomicBool,
 }
 
 impl Backing {
     pub fn new(pages: PageNumber) -> io::Result<Self> {
         let touched = Bitmap::new(pages.div_ceil(CHUNK_PAGES))?;
-        Ok(Self { touched, turns: std::array::from_fn(|_| Mutex::new(())) })
+        Ok(Self {
+            touched,
+            is_sparse: false.into(),
+            turns: std::array::from_fn(|_| Mutex::new(())),
+        })
     }
 
     fn turn(&self, chunk: u32) -> &Mutex<()> {
@@ -38,6 +45,20 @@ impl Backing {
 }
 
 impl Memory {
+    /// About so many pages will be placed.
+    pub fn expect(&self, pages: PageNumber) {
+        if pages < self.pages / SPARSE {
+            self.backing.is_sparse.store(true, Relaxed);
+            self.words.avoid_huge_pages();
+        }
+    }
+
+    pub fn expect_no_more(&self) {
+        if self.backing.is_sparse.load(Relaxed) {
+            self.words.prefer_huge_pages();
+        }
+    }
+
     /// For a lane that is about to write `page`.
     pub fn fault_in(&self, page: PageNumber) {
         let (backing, chunk) = (&self.backing, page / CHUNK_PAGES);
@@ -55,7 +76,8 @@ impl Memory {
         let threads = SWEEP_THREADS.min(2 + (self.pages / PAGES_PER_THREAD) as usize);
         for_each_chunk(self.pages, threads, |pages| {
             let chunk = pages.start / CHUNK_PAGES;
-            if pages.start < resume_at.load(Relaxed) || !wanted() {
+            if pages.start < resume_at.load(Relaxed) || backing.is_sparse.load(Relaxed) || !wanted()
+            {
                 return;
             }
             if backing.touched.get(chunk) || backing.turn(chunk).is_locked() {

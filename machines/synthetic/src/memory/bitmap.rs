@@ -36,6 +36,14 @@ impl Bitmap {
         word.fetch_and(!mask, Release);
     }
 
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.0
+            .iter()
+            .map(|word| word.load(Acquire).to_le_bytes())
+            .collect::<Vec<_>>()
+            .into_flattened()
+    }
+
     fn take_word(&self, index: u32) -> u64 {
         let word = &self.0[index as usize];
         if word.load(Acquire) == 0 { 0 } else { word.swap(0, AcqRel) }

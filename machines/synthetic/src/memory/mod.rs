@@ -63,6 +63,11 @@ impl Memory {
         self.ever_written.get(page)
     }
 
+    /// A bit for each page that may not be zero. A write sets it before the dirty log shows it.
+    pub fn ever_written(&self) -> Vec<u8> {
+        self.ever_written.to_bytes()
+    }
+
     pub fn writer(&self) -> Writer<'_> {
         Writer { memory: self, change: Change::default(), scratch: [0; PAGE_WORDS] }
     }
@@ -115,6 +120,10 @@ pub struct Writer<'a> {
 }
 
 impl Writer<'_> {
+    pub fn is_clean(&self, page: PageNumber) -> bool {
+        !self.memory.dirty.is_dirty(page)
+    }
+
     /// A guest's write: lets `edit` change some `words` of a page, then marks it. Does nothing and
     /// returns false if another writer has the page.
     pub fn try_write(
@@ -171,6 +180,15 @@ impl Drop for Writer<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn it_tells_which_pages_were_ever_written() {
+        let memory = Memory::new(70).unwrap();
+        memory.writer().place(1, |words| words[0] = 7);
+        memory.writer().try_write(64, 0..1, |words| words[0] = 7);
+        memory.dirty.take();
+        assert_eq!(memory.ever_written(), [2, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
+    }
 
     #[test]
     fn a_write_that_a_copy_overtakes_is_still_marked() {

@@ -36,17 +36,30 @@ struct Thread<'a> {
     vcpu: &'a Vcpu,
     /// The clean pages that it may dirty under a limit.
     throttle: Allowance,
+    /// How long it has waited to run a reset under a limit.
+    reset_waited: Duration,
 }
 
 /// Never returns. The process ends with it.
 pub fn run(guest: &Guest, index: usize) {
     Role::Vcpu.assume();
-    let mut thread =
-        Thread { guest, index, vcpu: &guest.vcpus[index], throttle: Allowance::default() };
+    let mut thread = Thread {
+        guest,
+        index,
+        vcpu: &guest.vcpus[index],
+        throttle: Allowance::default(),
+        reset_waited: Duration::ZERO,
+    };
     let (gate, mut turn_began) = (guest.control.gate(), Instant::now());
     loop {
         let pass = gate.enter();
         let program = guest.program.get().expect("the gate opens only for a complete guest");
+        if pass.is_reset() && thread.owes_for_a_reset() {
+            pass.put_off();
+            thread.wait_to_reset();
+            continue;
+        }
+        thread.reset_waited = Duration::ZERO;
         if pass.is_reset() {
             thread.reset(program, &pass);
             drop(pass);
@@ -67,10 +80,27 @@ pub fn run(guest: &Guest, index: usize) {
 }
 
 impl Thread<'_> {
+    /// A reset cannot wait between two pages. So under a dirty limit, the next waits for them all.
+    fn owes_for_a_reset(&self) -> bool {
+        self.guest.dirty_limit.get().is_some()
+            && self.guest.resets_paid_at_ns.get() > Some(monotonic_ns())
+    }
+
+    fn wait_to_reset(&mut self) {
+        let began = Instant::now();
+        std::thread::sleep(SHORTEST_NAP * 2);
+        self.reset_waited += began.elapsed();
+        self.guest.gauges.note_stall(self.reset_waited.as_nanos() as u64);
+    }
+
     fn reset(&self, program: &Program, pass: &Pass) {
         let began_ns = monotonic_ns();
         let mut dice = program.dice(self.index, self.vcpu.steps());
-        program.reset(&mut dice, &mut self.guest.memory.writer());
+        let dirtied = program.reset(&mut dice, &mut self.guest.memory.writer());
+        let allowed =
+            self.guest.dirty_limit.get().map(|limit| limit * self.guest.vcpus.len() as u64);
+        let owed_ns = allowed.map(|allowed| dirtied * 1_000_000_000 / allowed.max(1));
+        self.guest.resets_paid_at_ns.set(owed_ns.map(|owed_ns| began_ns + owed_ns));
         self.count_steps(1, began_ns, pass);
     }
 

@@ -163,14 +163,18 @@ impl Program {
         })
     }
 
-    /// Rewrites 1% of the filled pages, 4 MiB at most. The vCPU is alone in the gate.
-    pub fn reset(&self, Dice(dice): &mut Dice, writer: &mut Writer) {
+    /// Rewrites 1% of the filled pages, 4 MiB at most. The vCPU is alone in the gate. Returns how
+    /// many of them were clean.
+    pub fn reset(&self, Dice(dice): &mut Dice, writer: &mut Writer) -> u64 {
         const WHOLE: Range<usize> = 0..PAGE_WORDS;
         let count = self.filled.div_ceil(100).min(MOST_RESET_PAGES);
         let first = dice.random_range(0..=self.filled - count);
+        let mut dirtied = 0;
         for page in (first..first + count).map(|index| self.order.forward(index)) {
+            dirtied += u64::from(writer.is_clean(page));
             writer.try_write(page, WHOLE, |words| self.generate(page, dice.next_u64(), 0, words));
         }
+        dirtied
     }
 
     fn generate(&self, page: PageNumber, stream: u64, offset: usize, words: &mut [u64]) {

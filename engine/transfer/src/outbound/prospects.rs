@@ -1,0 +1,83 @@
+//! Ends a copy as soon as its path is seen to rule it out, before the guest is slowed in vain.
+
+use std::time::Duration;
+
+use stillpoint_machine::PAGE_BYTES;
+use stillpoint_precopy::Convergence;
+use stillpoint_runstate::HoldKind;
+use tokio::time::Instant;
+
+use super::shared::Shared;
+use crate::error::{Result, TransferError, ask};
+
+/// How many times too slow a copy must be under a link's limit. Later pages may pack better.
+const BEYOND_THE_LIMIT: f64 = 1.5;
+/// The same for a measured path, which others may yet leave, and how long it must have been measured.
+const BEYOND_THE_PATH: (f64, Duration) = (4.0, Duration::from_secs(2));
+/// For the later rounds, in the deadline that is advised.
+const DEADLINE_MARGIN: f64 = 1.5;
+
+pub(super) struct Prospects {
+    began: Instant,
+    /// The last moment at which the final pause may begin.
+    pause_by: Instant,
+    max_blackout: Duration,
+    /// How long the final pause may take. It is more only for a guest that does not run anyway.
+    pub longest_pause: Duration,
+}
+
+impl Prospects {
+    pub fn new(pause_by: Instant, max_blackout: Duration) -> Self {
+        let began = Instant::now();
+        Self { began, pause_by, max_blackout, longest_pause: max_blackout }
+    }
+
+    pub async fn check_distance(
+        &mut self,
+        shared: &Shared,
+        policy: &mut Convergence,
+    ) -> Result<()> {
+        let (round_trip, limit) =
+            (shared.state.lock().round_trip.unwrap_or_default(), self.max_blackout);
+        self.longest_pause = limit;
+        if let Some(needed) = Convergence::too_far(round_trip, limit) {
+            let state = ask(shared.machine.status()).await?.state;
+            let lasts = |kind: HoldKind| kind == HoldKind::Pause || kind.is_halt();
+            if state.suspended_at.is_none() && !state.holds.iter().any(|hold| lasts(hold.kind)) {
+                return Err(TransferError::TooFar { limit, round_trip, needed });
+            }
+            self.longest_pause = 2 * needed;
+        }
+        policy.set_max_blackout(self.longest_pause);
+        Ok(())
+    }
+
+    /// Whether the time allowed is enough for the first round alone.
+    pub fn check_deadline(&self, shared: &Shared) -> Result<()> {
+        let limit = shared.link.bytes_s().into_iter().chain(shared.destination_bytes_s).min();
+        let state = shared.state.lock();
+        // Without a count, the rest may be zeros.
+        let Some((pages, path_bytes_s)) = state.filled_pages.zip(state.carried.bytes_s()) else {
+            return Ok(());
+        };
+        let (pages, waiting) = (f64::from(pages), f64::from(state.backlog.waiting()));
+        // Pages in flight count as sent, and none as sent twice, so this errs towards going on.
+        let page_bytes =
+            (state.sent_bytes as f64 / (pages - waiting).max(1.0)).min(PAGE_BYTES as f64);
+        let allowed = (self.pause_by - self.began).as_secs_f64();
+        let is_beyond =
+            |bytes_s: u64, margin| pages * page_bytes > margin * allowed * bytes_s as f64;
+        let (margin, measured_for) = BEYOND_THE_PATH;
+        if limit.is_some_and(|limit| is_beyond(limit, BEYOND_THE_LIMIT))
+            || state.carried.time() >= measured_for && is_beyond(path_bytes_s, margin)
+        {
+            let rest = Duration::from_secs_f64(
+                DEADLINE_MARGIN * waiting * page_bytes / path_bytes_s.max(1) as f64,
+            );
+            let (left_bytes, needed) =
+                (waiting as u64 * PAGE_BYTES as u64, self.began.elapsed() + rest);
+            return Err(TransferError::TooSlow { left_bytes, path_bytes_s, needed });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! How one stream takes its turns at the link, and tells the link what it sees of the path.
+
+use std::time::Duration;
+
+use stillpoint_precopy::{Claim, Packets, Reading, Urgency};
+use stillpoint_protocol::Path;
+use tokio::time::Instant;
+
+use super::shared::Shared;
+
+/// The kernel must not fall behind the schedule, although it also sends lost packets again.
+const PACE_MARGIN: f64 = 1.02;
+/// A pace this close to the rate is left as it is.
+const CLOSE_ENOUGH: f64 = 0.01;
+/// How many times a first round's bytes count beside another copy's later rounds and final pause.
+const MAKING_WAY: (f64, f64) = (1.3, 3.0);
+/// TCP's round trip is news once more than pings has been acknowledged.
+const FRESH_AFTER_BYTES: u64 = 1024;
+/// The most that may wait in the kernel where there is no rate to keep.
+const UNPACED_UNSENT_BYTES: usize = 128 << 10;
+
+pub(super) struct Turns<'a> {
+    shared: &'a Shared,
+    packets: Packets,
+    /// Without one, nothing spreads a turn's bytes out.
+    path: Option<Box<dyn Path>>,
+    pace: Option<u64>,
+    is_urgent: bool,
+    acknowledged_bytes: u64,
+    repeated_bytes: u64,
+}
+
+/// Some of a cargo, and its claim on the link.
+pub(super) struct Turn {
+    pub bytes: usize,
+    pub claim: Claim,
+    claimed_at: Instant,
+    pace: Option<u64>,
+}
+
+impl<'a> Turns<'a> {
+    pub fn new(shared: &'a Shared, packets: Packets, path: Option<Box<dyn Path>>) -> Self {
+        Self {
+            shared,
+            packets,
+            path,
+            pace: None,
+            is_urgent: true,
+            acknowledged_bytes: 0,
+            repeated_bytes: 0,
+        }
+    }
+
+    /// For the next of the bytes that are `left`, of which the first are a `head`.
+    pub fn next(&self, head: usize, left: usize) -> Turn {
+        let (shared, layout) = (self.shared, self.shared.layout());
+        let beside = shared.link.roster.lock().beside(shared.attempt.0);
+        let is_paced = self.path.is_some() && beside <= Some(Urgency::Bulk);
+        let bytes = left.min(head + if is_paced { layout.turn_bytes } else { layout.slice_bytes });
+        let claim = shared.claim(self.packets.forward(bytes));
+        let (usual, own) = (shared.link.rate(Urgency::Bulk), shared.link.rate(claim.urgency));
+        let is_governed = usual != shared.link.bytes_s();
+        let weight = match beside {
+            // The path's queue is then gone by the time of that copy's final pause.
+            Some(Urgency::Tail) if is_governed && claim.urgency <= Urgency::Bulk => MAKING_WAY.0,
+            Some(Urgency::FinalPause) if is_governed && claim.urgency <= Urgency::Bulk => {
+                MAKING_WAY.1
+            }
+            _ => usual.zip(own).map_or(1.0, |(usual, own)| usual as f64 / own as f64),
+        };
+        let claim = Claim { is_paced, bytes: (claim.bytes as f64 * weight) as u64, ..claim };
+        let pace = own.into_iter().chain(shared.destination_bytes_s).min();
+        Turn { bytes, claim, claimed_at: Instant::now(), pace }
+    }
+
+    /// The link has admitted the turn, and its bytes are about to be written.
+    pub fn take(&mut self, turn: &Turn) {
+        let Self { shared, packets, .. } = *self;
+        let was_behind_another = shared.link.note_turn(shared.attempt.0, packets, turn.bytes);
+        let waited = if was_behind_another { turn.claimed_at.elapsed() } else { Duration::ZERO };
+        shared.note_sent(packets.forward(turn.bytes), waited);
+        let is_urgent = turn.claim.urgency == Urgency::FinalPause;
+        if std::mem::replace(&mut self.is_urgent, is_urgent) != is_urgent {
+            self.path.iter().for_each(|path| path.set_urgent(is_urgent));
+        }
+        let turn_bytes = shared.layout().turn_bytes;
+        self.read_path(turn_bytes);
+        self.set_pace(turn.pace, turn_bytes);
+    }
+
+    fn read_path(&mut self, turn_bytes: usize) {
+        let Some(state) = self.path.as_ref().map(|path| path.state()) else { return };
+        if !state.least_round_trip.is_zero() {
+            self.shared.state.lock().note_round_trip(state.least_round_trip);
+        }
+        // A count that includes what came out of order can fall.
+        let news = state.acknowledged_bytes.saturating_sub(self.acknowledged_bytes);
+        self.acknowledged_bytes += news;
+        let repeated_before = std::mem::replace(&mut self.repeated_bytes, state.repeated_bytes);
+        self.shared.link.note_path(Reading {
+            delivered_bytes: (news as f64 / self.packets.payload_share()) as u64,
+            repeated_bytes: state.repeated_bytes.saturating_sub(repeated_before),
+            round_trip: (news >= FRESH_AFTER_BYTES).then_some(state.round_trip),
+            least_round_trip: state.least_round_trip,
+            packet_bytes: self.packets.payload_bytes().min(turn_bytes),
+        });
+    }
+
+    fn set_pace(&mut self, pace: Option<u64>, turn_bytes: usize) {
+        let is_close =
+            |(old, new): (u64, u64)| old.abs_diff(new) as f64 <= new as f64 * CLOSE_ENOUGH;
+        if let Some(path) = &self.path
+            && self.pace != pace
+            && !self.pace.zip(pace).is_some_and(is_close)
+        {
+            self.pace = pace;
+            let payload =
+                pace.map(|rate| (rate as f64 * self.packets.payload_share() * PACE_MARGIN) as u64);
+            path.pace(payload, payload.map_or(UNPACED_UNSENT_BYTES, |_| 2 * turn_bytes));
+        }
+    }
+}
