@@ -40,6 +40,9 @@ const LONGEST_REASON: usize = 1024;
 /// The most opaque state in one cargo.
 pub(crate) const LARGEST_STATE: usize = 64 << 20;
 
+/// The most of a machine's own stream in one cargo.
+pub(crate) const LARGEST_PIECE: usize = 256 << 10;
+
 /// How a source opens each stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {
@@ -76,6 +79,8 @@ pub(crate) enum Cargo {
     Stream {
         offset: u64,
         bytes: u32,
+        /// Its own length, if it comes packed with Zstandard.
+        unpacked: Option<u32>,
     },
     /// State saved while the guest runs. An empty one only asks for a confirmation.
     Ahead {
@@ -124,6 +129,14 @@ impl Cargo {
                 Some(page) => format!("page {page} is outside a guest of {pages} pages"),
                 None => return Ok(()),
             },
+            &Self::Stream { bytes, unpacked, .. } => {
+                match bytes.max(unpacked.unwrap_or(0)) as usize {
+                    ..=LARGEST_PIECE => return Ok(()),
+                    length => {
+                        format!("a piece has {length} bytes, and the most is {LARGEST_PIECE}")
+                    }
+                }
+            }
             _ if self.bytes() > LARGEST_STATE => {
                 format!("{} bytes of saved state, and the most is {LARGEST_STATE}", self.bytes())
             }

@@ -8,16 +8,24 @@ use crate::error::{Result, TransferError, ask};
 pub(super) struct Inlet {
     pipe: Option<Box<dyn Pipe>>,
     fed_bytes: u64,
+    zstd: Option<zstd::bulk::Decompressor<'static>>,
 }
 
 impl Inlet {
     /// `piece` lies at `offset` in the stream. Each pass feeds at least one of its bytes.
-    pub async fn feed(&mut self, machine: &dyn Machine, offset: u64, piece: &[u8]) -> Result<()> {
+    pub async fn feed(
+        &mut self,
+        machine: &dyn Machine,
+        offset: u64,
+        piece: &[u8],
+        unpacked: Option<u32>,
+    ) -> Result<()> {
         if offset > self.fed_bytes {
             let gap = format!("it skips from byte {} to {offset}", self.fed_bytes);
             return Err(TransferError::Malformed(gap));
         }
-        let machine = machine.streaming()?;
+        let plain = unpacked.map(|length| self.unpack(piece, length as usize)).transpose()?;
+        let (machine, piece) = (machine.streaming()?, plain.as_deref().unwrap_or(piece));
         let pipe = match &mut self.pipe {
             Some(pipe) => pipe,
             none => none.insert(ask(machine.open_inlet()).await?),
@@ -30,5 +38,12 @@ impl Inlet {
             }
         }
         Ok(())
+    }
+
+    fn unpack(&mut self, packed: &[u8], length: usize) -> Result<Vec<u8>> {
+        let plain = self.zstd.get_or_insert_default().decompress(packed, length);
+        plain.ok().filter(|plain| plain.len() == length).ok_or_else(|| {
+            TransferError::Malformed(format!("a piece does not unpack to {length} bytes"))
+        })
     }
 }

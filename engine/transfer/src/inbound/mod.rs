@@ -152,9 +152,16 @@ impl Inbound {
         writing.finish(ask(lane.write(&batch.filled, &batch.zeroed)).await)
     }
 
-    async fn store_piece(&self, generation: u32, offset: u64, piece: &[u8]) -> Result<()> {
+    async fn store_piece(
+        &self,
+        generation: u32,
+        offset: u64,
+        piece: &[u8],
+        unpacked: Option<u32>,
+    ) -> Result<()> {
         let writing = self.begin_write(generation).await?;
-        writing.finish(self.inlet.lock().await.feed(&*self.machine, offset, piece).await)
+        let mut inlet = self.inlet.lock().await;
+        writing.finish(inlet.feed(&*self.machine, offset, piece, unpacked).await)
     }
 
     async fn store_ahead(&self, generation: u32, bytes: &[u8]) -> Result<()> {

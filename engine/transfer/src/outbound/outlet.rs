@@ -1,7 +1,7 @@
-//! Cuts a machine's own stream into cargoes, and keeps each until it is confirmed.
+//! Cuts a machine's own stream into cargoes, packs them, and keeps each until it is confirmed.
 
 use std::collections::VecDeque;
-use std::sync::OnceLock;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,9 +12,9 @@ use tokio::time::timeout;
 
 use super::shared::{Shared, Work};
 use crate::error::Result;
-use crate::frame::Cargo;
+use crate::frame::{Cargo, LARGEST_PIECE};
+use crate::runner::Runner;
 
-const PIECE_BYTES: usize = 256 << 10;
 /// What is under way when the guest stops is stale, and delays the rest.
 const TAIL_BYTES: u64 = 256 << 10;
 /// A machine with nothing to send still writes a few bytes, as fast as they are read.
@@ -22,11 +22,19 @@ const IDLE_BYTES: usize = 4096;
 const IDLE_REST: Duration = Duration::from_millis(1);
 const LONG_REST: Duration = Duration::from_millis(20);
 
+/// Zstandard saves a fifth of what LZ4 leaves, for 2.5 times the CPU. A thread that packs with it
+/// fills so much of a link; a link that would need more threads is better served by LZ4.
+const PACKER_BYTES_S: u64 = 110_000_000;
+const MOST_PACKERS: u64 = 4;
+const ZSTD_LEVEL: i32 = 1;
+
 #[derive(Default)]
 pub(super) struct Outlet {
-    pub pipe: OnceLock<Box<dyn Pipe>>,
     pub reel: Mutex<Reel>,
-    confirmed: Notify,
+    /// Wakes the stream.
+    packed: Notify,
+    /// These wake the packer whose turn it is to read.
+    room: Notify,
     hurried: Notify,
 }
 
@@ -42,8 +50,7 @@ pub(super) enum Pace {
 
 #[derive(Default)]
 pub(super) struct Reel {
-    /// Each with its place in the stream.
-    unconfirmed: VecDeque<(u64, Bytes)>,
+    unconfirmed: VecDeque<Piece>,
     /// How many of them this generation's stream has taken.
     taken: usize,
     read_bytes: u64,
@@ -55,6 +62,13 @@ pub(super) struct Reel {
     has_ended: bool,
 }
 
+struct Piece {
+    offset: u64,
+    length: usize,
+    /// None while it is being packed. It is plain if it has its full length.
+    bytes: Option<Bytes>,
+}
+
 impl Reel {
     /// The machine's stream has ended or failed, and the destination has all that there was.
     pub fn is_spent(&self) -> bool {
@@ -62,64 +76,124 @@ impl Reel {
     }
 
     fn take(&mut self) -> Option<Work> {
-        let (offset, piece) = self.unconfirmed.get(self.taken)?.clone();
+        let Piece { offset, length, bytes } = self.unconfirmed.get(self.taken)?;
+        let bytes = bytes.clone()?;
+        let unpacked = (bytes.len() < *length).then_some(*length as u32);
+        let cargo = Cargo::Stream { offset: *offset, bytes: bytes.len() as u32, unpacked };
         self.taken += 1;
-        Some(Work::Parcel(Cargo::Stream { offset, bytes: piece.len() as u32 }, piece))
+        Some(Work::Parcel(cargo, bytes))
     }
 }
 
+/// Starts the work that reads `pipe`, until it is dropped.
+pub(super) fn start(shared: &Arc<Shared>, pipe: Box<dyn Pipe>) -> Vec<Runner> {
+    let pipe = Arc::new(tokio::sync::Mutex::new(pipe));
+    let start = |index| {
+        let (shared, pipe) = (shared.clone(), pipe.clone());
+        Runner::start(shared.link.has_threads(), async move {
+            if let Err(cause) = shared.outlet.pack(&shared, &pipe, index).await {
+                shared.note_failure(cause);
+            }
+        })
+    };
+    (0..MOST_PACKERS).map(start).collect()
+}
+
+/// How many threads should pack with Zstandard. It follows the link's rate.
+fn packers(shared: &Shared) -> Option<u64> {
+    Some(shared.bytes_s()?.div_ceil(PACKER_BYTES_S)).filter(|count| *count <= MOST_PACKERS)
+}
+
 impl Outlet {
-    /// Each pass reads from the machine, or follows a confirmation or the final pause.
-    pub async fn next_piece(&self, shared: &Shared) -> Result<Work> {
-        let pipe = self.pipe.get().expect("streams are opened after the machine's");
+    /// Each pass reads a piece, until the stream ends.
+    async fn pack(
+        &self,
+        shared: &Shared,
+        pipe: &tokio::sync::Mutex<Box<dyn Pipe>>,
+        index: u64,
+    ) -> Result<()> {
+        let mut zstd = None;
         loop {
+            let packers = packers(shared);
+            if index >= packers.unwrap_or(1).max(1) {
+                tokio::time::sleep(10 * LONG_REST).await;
+                continue;
+            }
+            let read = self.read(shared, &**pipe.lock().await, packers.unwrap_or(1)).await?;
+            let Some((offset, plain)) = read else { return Ok(()) };
+            if packers.is_some() && zstd.is_none() {
+                zstd = zstd::bulk::Compressor::new(ZSTD_LEVEL).ok();
+            }
+            let packed = packers.and(zstd.as_mut()).and_then(|zstd| zstd.compress(&plain).ok());
+            let bytes = packed.filter(|packed| packed.len() < plain.len()).unwrap_or(plain);
+            let mut reel = self.reel.lock();
+            let piece = reel.unconfirmed.iter_mut().rfind(|piece| piece.offset == offset);
+            piece.expect("only a packed piece is confirmed").bytes = Some(bytes.into());
+            self.packed.notify_one();
+        }
+    }
+
+    /// The next piece and its place. Each pass follows a piece that was taken or confirmed.
+    async fn read(
+        &self,
+        shared: &Shared,
+        pipe: &dyn Pipe,
+        packers: u64,
+    ) -> Result<Option<(u64, Vec<u8>)>> {
+        let rest = loop {
             let round_trip = shared.state.lock().round_trip.unwrap_or_default();
-            let (must_wait, rest) = {
-                let mut reel = self.reel.lock();
-                if let Some(work) = reel.take() {
-                    return Ok(work);
-                }
+            {
+                let reel = self.reel.lock();
                 let in_transit = (2.0 * round_trip.as_secs_f64() * reel.bytes_s as f64) as u64;
                 let is_full = reel.read_bytes - reel.confirmed_bytes >= TAIL_BYTES + in_transit;
-                let rest = match reel.pace {
-                    Pace::Resting => Some(LONG_REST),
-                    Pace::Short if reel.is_idle => Some(IDLE_REST),
-                    _ => None,
-                };
-                (reel.has_ended || reel.pace != Pace::FlatOut && is_full, rest)
-            };
-            if must_wait || rest.is_some() {
-                shared.state.lock().carried.note_idle();
+                match reel.pace {
+                    _ if (reel.unconfirmed.len() - reel.taken) as u64 > packers + 1 => {}
+                    Pace::Short | Pace::Resting if is_full => {}
+                    Pace::Resting => break Some(LONG_REST),
+                    Pace::Short if reel.is_idle => break Some(IDLE_REST),
+                    _ => break None,
+                }
             }
-            if must_wait {
-                self.confirmed.notified().await;
-                continue;
-            } else if let Some(rest) = rest {
-                let _ = timeout(rest, self.hurried.notified()).await;
+            self.room.notified().await;
+        };
+        if let Some(rest) = rest {
+            let _ = timeout(rest, self.hurried.notified()).await;
+        }
+        let mut plain = Vec::with_capacity(LARGEST_PIECE);
+        let length = pipe.read(&mut plain).await?;
+        let mut reel = self.reel.lock();
+        let offset = reel.read_bytes;
+        (reel.is_idle, reel.has_ended) = (length < IDLE_BYTES, length == 0);
+        if length == 0 {
+            shared.news.notify_one();
+            return Ok(None);
+        }
+        reel.read_bytes += length as u64;
+        reel.unconfirmed.push_back(Piece { offset, length, bytes: None });
+        plain.shrink_to_fit();
+        Ok(Some((offset, plain)))
+    }
+
+    /// Each pass follows a piece that was packed.
+    pub async fn next_piece(&self, shared: &Shared) -> Work {
+        loop {
+            if let Some(work) = self.reel.lock().take() {
+                self.room.notify_one();
+                return work;
             }
-            let mut piece = Vec::with_capacity(PIECE_BYTES);
-            let length = pipe.read(&mut piece).await?;
-            let mut reel = self.reel.lock();
-            let offset = reel.read_bytes;
-            (reel.is_idle, reel.has_ended) = (length < IDLE_BYTES, length == 0);
-            reel.read_bytes += length as u64;
-            if length == 0 {
-                shared.news.notify_one();
-            } else {
-                piece.shrink_to_fit();
-                reel.unconfirmed.push_back((offset, piece.into()));
-            }
+            shared.state.lock().carried.note_idle();
+            self.packed.notified().await;
         }
     }
 
     /// The oldest piece has landed. Returns whether it was the last.
     pub fn confirm(&self) -> bool {
         let mut reel = self.reel.lock();
-        if let Some((_, piece)) = reel.unconfirmed.pop_front() {
+        if let Some(piece) = reel.unconfirmed.pop_front() {
             reel.taken -= 1;
-            reel.confirmed_bytes += piece.len() as u64;
+            reel.confirmed_bytes += piece.length as u64;
         }
-        self.confirmed.notify_one();
+        self.room.notify_one();
         reel.is_spent()
     }
 
@@ -127,7 +201,7 @@ impl Outlet {
     pub fn hurry(&self) {
         self.reel.lock().pace = Pace::FlatOut;
         self.hurried.notify_one();
-        self.confirmed.notify_one();
+        self.room.notify_one();
     }
 
     /// Call it only once the stream has ended.

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::PARK_AFTER;
-use super::outlet::Pace;
+use super::outlet::{self, Pace};
 use super::rounds::{Clearance, Rounds};
 use crate::error::{Result, TransferError, ask};
 
@@ -86,14 +86,14 @@ pub(super) async fn until_ready(
 /// A machine writes one stream at a time, so a move waits for a snapshot.
 async fn open(rounds: &mut Rounds, limit: Duration) -> Result<()> {
     let shared = rounds.shared.clone();
-    while shared.outlet.pipe.get().is_none() {
+    while rounds.streams.is_unopened() {
         let purpose = Purpose::Move { patience: limit };
         match ask(shared.machine.streaming()?.open_outlet(purpose)).await {
             Err(TransferError::Machine(MachineError::Refused(Refusal::Capturing))) => {
                 sleep(SELDOM).await;
             }
             pipe => {
-                drop(shared.outlet.pipe.set(pipe?));
+                rounds.packers = outlet::start(&shared, pipe?);
                 shared.set_urgency(Urgency::Bulk);
                 rounds.streams.open(&shared);
             }

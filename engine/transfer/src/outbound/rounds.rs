@@ -17,6 +17,7 @@ use super::shared::{Shared, State};
 use super::streams::Streams;
 use crate::error::{Result, TransferError, ask};
 use crate::frame::{Cargo, LARGEST_STATE};
+use crate::runner::Runner;
 
 /// A copy that stops making progress holds up the others for no longer than this.
 const SHORT_OF_TIME_LEASE: Duration = Duration::from_secs(1);
@@ -33,6 +34,8 @@ pub(super) enum Clearance {
 pub(super) struct Rounds {
     pub shared: Arc<Shared>,
     pub streams: Streams,
+    /// They read a machine's own stream.
+    pub packers: Vec<Runner>,
     policy: Convergence,
     pub prospects: Prospects,
     /// Told whenever the end looks near.
@@ -54,6 +57,7 @@ impl Rounds {
         Self {
             shared,
             streams: Streams::default(),
+            packers: Vec::new(),
             policy,
             prospects,
             near_the_end: Arc::default(),

@@ -180,11 +180,11 @@ impl Sender<'_> {
             let work = async {
                 tokio::select! {
                     biased;
-                    work = shared.next_work() => Ok(work),
+                    work = shared.next_work() => work,
                     piece = shared.outlet.next_piece(shared), if !has_lane => piece,
                 }
             };
-            match self.ping_until(work).await?? {
+            match self.ping_until(work).await? {
                 Work::Parcel(cargo, bytes) => self.send(cargo, &bytes, &mut packed).await?,
                 Work::Go(word) => {
                     self.send_small(&Frame::Go(word)).await?;

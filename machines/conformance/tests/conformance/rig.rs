@@ -132,7 +132,8 @@ impl Rig {
             time_left: PATIENCE * 2,
             max_blackout: PATIENCE,
             min_progress: None,
-            link_bytes_s: None,
+            // Such a link gets every other move, since its rate decides how a stream is packed.
+            link_bytes_s: generation.is_multiple_of(2).then_some(300_000_000),
             shares_link: false,
         };
         let link = || Link::new(None, Timer::Runtime);
