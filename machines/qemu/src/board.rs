@@ -12,7 +12,7 @@ use stillpoint_supervisor::server::Doorbell;
 
 use crate::memory::Ram;
 use crate::outgoing::Outgoing;
-use crate::saved::{Boot, SavedVcpus};
+use crate::saved::SavedVcpus;
 
 /// What the guest has done to itself. QEMU has stopped it by now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +39,6 @@ pub struct Shared {
 pub struct Board {
     /// The runner enters the gate only once the authority has been told of them.
     pub deeds: Vec<Deed>,
-    pub boot: Boot,
     /// The latest stream.
     pub outgoing: Option<Arc<Outgoing>>,
     /// How QEMU's loading has ended: with the sum of memory, if that is compared.
@@ -98,11 +97,10 @@ impl Shared {
     }
 
     pub fn save_vcpus(&self) -> SavedVcpus {
-        SavedVcpus { boot: self.board.lock().boot, steps: self.steps.load(Relaxed) }
+        SavedVcpus { steps: self.steps.load(Relaxed) }
     }
 
     pub fn load_vcpus(&self, saved: SavedVcpus) {
-        self.board.lock().boot = saved.boot;
         self.steps.store(saved.steps, Relaxed);
     }
 }

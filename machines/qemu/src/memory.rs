@@ -18,7 +18,8 @@ const MOST_THREADS: u64 = 8;
 const BYTES_A_THREAD: u64 = 32 << 20;
 
 pub struct Ram {
-    process: File,
+    /// Some kernels let nobody read another process, and the VM can run all the same.
+    process: io::Result<File>,
     /// QEMU keeps all of it in one mapping, even what the guest sees above a hole.
     start: u64,
     bytes: u64,
@@ -30,11 +31,12 @@ impl Ram {
         let answer = answer.as_str().unwrap_or_default().trim();
         let start = answer.rsplit_once(" is 0x").and_then(|it| u64::from_str_radix(it.1, 16).ok());
         let start = start.ok_or_else(|| io::Error::other(format!("QEMU says: {answer}")))?;
-        Ok(Self { process: File::open(format!("/proc/{pid}/mem"))?, start, bytes })
+        Ok(Self { process: File::open(format!("/proc/{pid}/mem")), start, bytes })
     }
 
     /// The wrapping sum of each chunk's hash, which is seeded with its place.
     pub fn sum(&self) -> io::Result<u64> {
+        let process = self.process.as_ref().map_err(|cause| io::Error::from(cause.kind()))?;
         let next = AtomicU64::new(0);
         let share = || {
             let (mut sum, mut buffer) = (0u64, vec![0; CHUNK_BYTES as usize]);
@@ -42,7 +44,7 @@ impl Ram {
                 && offset < self.bytes
             {
                 let chunk = &mut buffer[..CHUNK_BYTES.min(self.bytes - offset) as usize];
-                self.process.read_exact_at(chunk, self.start + offset)?;
+                process.read_exact_at(chunk, self.start + offset)?;
                 sum = sum.wrapping_add(XxHash3_64::oneshot_with_seed(offset, chunk));
             }
             Ok(sum)

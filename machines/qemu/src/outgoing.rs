@@ -38,7 +38,7 @@ pub enum Errand {
 
 pub struct Outgoing {
     pub errand: Errand,
-    socket: UnixStream,
+    pub socket: UnixStream,
     daemons: UnixStream,
     pub course: Mutex<Course>,
 }

@@ -41,8 +41,13 @@ impl Qmp {
 
     /// Returns the address by which a migration names the socket.
     pub fn hand(&mut self, socket: impl AsFd) -> io::Result<&'static str> {
-        let handed = self.exchange("getfd", json!({"fdname": "stream"}), &[socket.as_fd()])?;
-        handed.map(|_| "fd:stream").map_err(|cause| refused("getfd", &cause))
+        self.store("stream", socket).map(|()| "fd:stream")
+    }
+
+    /// QEMU keeps the socket open until it ends, or is given another of this name.
+    pub fn store(&mut self, name: &str, socket: impl AsFd) -> io::Result<()> {
+        let stored = self.exchange("getfd", json!({"fdname": name}), &[socket.as_fd()])?;
+        stored.map(drop).map_err(|cause| refused("getfd", &cause))
     }
 
     pub fn next_event(&mut self) -> Option<Value> {

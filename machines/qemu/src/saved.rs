@@ -18,17 +18,7 @@ pub struct SavedVm {
 /// What a snapshot file keeps too.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct SavedVcpus {
-    pub boot: Boot,
     pub steps: u64,
-}
-
-/// The firmware answers a reset with one of its own, which is part of the same reboot.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Boot {
-    /// Until this step, the guest's next request for a reset is the firmware's.
-    pub firmwares_until: u64,
-    /// QEMU must be reset before it runs, though the authority has no reboot pending.
-    pub owes_reset: bool,
 }
 
 /// What both ends of a move must find alike.

@@ -117,13 +117,15 @@ async fn a_write_that_the_stream_missed_stops_the_arrival() {
     let hold = attempt.hold().await.unwrap();
     let qemu = qemu_of(&guest);
     let maps = fs::read_to_string(format!("/proc/{qemu}/maps")).unwrap();
-    let mut ranges = maps.lines().map(|line| {
+    let mut ranges = maps.lines().filter(|line| line.contains(" rw")).map(|line| {
         let (start, end) = line.split(' ').next().unwrap().split_once('-').unwrap();
         [start, end].map(|it| u64::from_str_radix(it, 16).unwrap())
     });
     let [ram, _] = ranges.find(|[start, end]| end - start == guest.shape().memory_bytes).unwrap();
     let memory = File::options().write(true).open(format!("/proc/{qemu}/mem")).unwrap();
+    let before = traces(&guest).await;
     memory.write_all_at(b"behind its back", ram + (1 << 20)).unwrap();
+    assert_ne!(traces(&guest).await, before);
     let saved = attempt.seal_under(hold).await.unwrap();
     let arrival = attempt.destination.arrive(&saved).await;
     assert!(matches!(arrival, Err(MachineError::Mismatch { .. })), "{arrival:?}");

@@ -20,7 +20,7 @@ use crate::launch::{self, Qemu};
 use crate::memory::Ram;
 use crate::qmp::Qmp;
 use crate::runner::{self, Runner};
-use crate::saved::{Boot, SavedVcpus, decode};
+use crate::saved::{SavedVcpus, decode};
 
 /// What the runner's thread needs.
 struct Plan {
@@ -99,13 +99,12 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         }
         Origin::Rescue { path, generation } => {
             let snapshot = incoming::open(&path)?;
-            let mut vcpus: SavedVcpus = decode(&snapshot.header().saved.bytes)?;
+            let vcpus = decode(&snapshot.header().saved.bytes)?;
             let mut authority = snapshot.header().recover(shape, generation, decode)?;
             if !writes_disks {
                 (authority, vcpus, Memory::File(snapshot.into()))
             } else {
                 incoming::replay(snapshot, None)?;
-                vcpus.boot = Boot::default();
                 // Booting afresh counts as a reboot, which would also start a stopped guest.
                 if authority.state().run_state() != RunState::Stopped {
                     authority.order(&Order::Reboot)?;

@@ -8,8 +8,7 @@ mod sending;
 
 use std::io;
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use stillpoint_runstate::{Admission, HoldKind, Pass};
@@ -23,8 +22,12 @@ use crate::qmp::Qmp;
 
 /// The gate opens a moment after the bell has rung, and QEMU settles a moment after it has said so.
 const MOMENT: Duration = Duration::from_micros(100);
-/// In steps. The firmware needs a few.
-const FIRMWARE_RESETS_WITHIN: u64 = 2000;
+/// How long, and how often, QEMU may try to take its disks. Another's locks may be slow to go.
+const DISKS_WITHIN: Duration = Duration::from_secs(2);
+const DISKS_AGAIN_AFTER: Duration = Duration::from_millis(5);
+
+/// Writes to the ports that clear q35's PAM registers, which maps the firmware's ROM back in.
+const UNSHADOW_FIRMWARE: [&str; 4] = ["0xcf8 0x80000090", "0xcfc 0", "0xcf8 0x80000094", "0xcfc 0"];
 
 /// A stream has stopped the guest, and QEMU cannot be told to run it.
 const MIGRATING: &str = "finish-migrate";
@@ -41,6 +44,7 @@ pub struct Runner<'a> {
     /// QEMU has stopped or started the vCPUs by itself, or may have.
     has_strayed: bool,
     has_reset: bool,
+    refused_since: Option<Instant>,
 }
 
 impl<'a> Runner<'a> {
@@ -55,6 +59,7 @@ impl<'a> Runner<'a> {
             deeds: Vec::new(),
             has_strayed: false,
             has_reset: false,
+            refused_since: None,
         }
     }
 
@@ -111,35 +116,35 @@ impl<'a> Runner<'a> {
             Some(pass) => self.start(pass)?,
             None => {}
         }
-        Ok(self.pass.is_none().then_some(MOMENT))
+        Ok(self.pass.is_none().then(|| self.refused_since.map_or(MOMENT, |_| DISKS_AGAIN_AFTER)))
     }
 
     fn start(&mut self, pass: Pass<'a>) -> io::Result<()> {
         self.pass = Some(pass);
-        if self.shared.board.lock().boot.owes_reset {
-            self.reset()?;
-        }
         if self.qmp.ask("cont", json!({}))?.is_err() {
             match self.status()?.as_str() {
                 MIGRATING => {}
-                "shutdown" | "guest-panicked" | "internal-error" => {
-                    self.shared.board.lock().boot.owes_reset = true;
+                // A stream that crossed the reset has put back the state from before it.
+                "shutdown" | "guest-panicked" | "internal-error" => self.reset()?,
+                _ if self.refused_since.get_or_insert_with(Instant::now).elapsed()
+                    < DISKS_WITHIN => {}
+                _ => {
+                    self.refused_since = None;
+                    self.deeds.push(Deed::Halt(HoldKind::DiskError));
                 }
-                // It could not take its disks.
-                _ => self.deeds.push(Deed::Halt(HoldKind::DiskError)),
             }
             self.leave();
             return Ok(());
         }
+        self.refused_since = None;
         *self.shared.signals.is_running.lock() = true;
         self.shared.post(|_| {});
-        self.note_resumption()?;
         // A guest that was asleep before this pass has been woken by the authority.
         if self.status()? == "suspended" && !self.deeds.contains(&Deed::Sleep) {
             // It is refused only if a stream has stopped the guest meanwhile.
             self.has_strayed |= self.qmp.ask("system_wakeup", json!({}))?.is_err();
         }
-        Ok(())
+        self.note_resumption()
     }
 
     /// Each pass after the first follows one thing that QEMU did by itself.
@@ -172,20 +177,21 @@ impl<'a> Runner<'a> {
         self.pass = None;
     }
 
-    /// QEMU has been told to take every reset for a shutdown, even this one.
     fn reset(&mut self) -> io::Result<()> {
+        // Hardware does this, and QEMU does not. The firmware then asks for a second reset; or, if it
+        // had only begun to copy itself to RAM, never starts again.
+        for write in UNSHADOW_FIRMWARE {
+            self.qmp
+                .call("human-monitor-command", json!({"command-line": format!("o /w {write}")}))?;
+        }
+        // Otherwise QEMU takes every reset for a shutdown, even this one.
         self.has_reset = false;
         self.qmp.call("set-action", json!({"reboot": "reset"}))?;
         self.qmp.call("system_reset", json!({}))?;
-        let mut status = self.status()?;
         while !self.has_reset {
-            status = self.status()?;
+            self.status()?;
         }
         self.qmp.call("set-action", json!({"reboot": "shutdown"}))?;
-        let boot = &mut self.shared.board.lock().boot;
-        boot.firmwares_until = self.shared.steps.load(Relaxed) + FIRMWARE_RESETS_WITHIN;
-        // A stream has noted the state from before the reset, and will put that back.
-        boot.owes_reset = status == MIGRATING;
         Ok(())
     }
 
@@ -205,13 +211,13 @@ impl<'a> Runner<'a> {
                     self.has_strayed |= self.pass.is_none();
                 }
                 "STOP" => self.stray(None),
-                "SUSPEND" => self.stray(Some(Deed::Sleep)),
+                "SUSPEND" => {
+                    self.sending.iter_mut().for_each(Sending::doubt);
+                    self.stray(Some(Deed::Sleep));
+                }
                 "WAKEUP" => self.deeds.retain(|deed| *deed != Deed::Sleep),
                 "GUEST_PANICKED" => self.stray(Some(Deed::Halt(HoldKind::Panic))),
-                "SHUTDOWN" if data["reason"] == "guest-reset" => {
-                    let deed = self.reboot_unless_firmwares();
-                    self.stray(deed);
-                }
+                "SHUTDOWN" if data["reason"] == "guest-reset" => self.stray(Some(Deed::Reboot)),
                 "SHUTDOWN" if data["guest"] == true => {
                     self.stray(Some(Deed::Halt(HoldKind::PowerOff)));
                 }
@@ -226,14 +232,6 @@ impl<'a> Runner<'a> {
     fn stray(&mut self, deed: Option<Deed>) {
         self.has_strayed = true;
         self.deeds.extend(deed);
-    }
-
-    fn reboot_unless_firmwares(&self) -> Option<Deed> {
-        let boot = &mut self.shared.board.lock().boot;
-        let is_firmwares =
-            self.shared.steps.load(Relaxed) < std::mem::take(&mut boot.firmwares_until);
-        boot.owes_reset |= is_firmwares;
-        (!boot.owes_reset).then_some(Deed::Reboot)
     }
 
     fn note_loading(&mut self, status: &Value) -> io::Result<()> {

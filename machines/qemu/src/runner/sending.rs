@@ -12,7 +12,6 @@ use stillpoint_machine::PAGE_BYTES;
 use stillpoint_supervisor::clock::nanos;
 
 use super::{MIGRATING, MOMENT, Runner};
-use crate::board::Deed;
 use crate::outgoing::{Errand, Outgoing};
 use crate::qmp::Qmp;
 
@@ -73,6 +72,11 @@ impl Sending {
         } else if event["event"] == "MIGRATION_PASS" {
             self.pass = event["data"]["pass"].as_u64().unwrap_or_default();
         }
+    }
+
+    /// QEMU takes a sleeping guest for stopped when it ends a stream, and for running afterwards.
+    pub fn doubt(&mut self) {
+        self.written_at_resumption = Some(u64::MAX);
     }
 
     pub fn take_news(&mut self) -> bool {
@@ -161,6 +165,9 @@ impl Runner<'_> {
     fn begin_stream(&mut self) -> io::Result<Option<Duration>> {
         let Some(outgoing) = self.shared.board.lock().outgoing.clone() else { return Ok(None) };
         let Some(socket) = outgoing.course.lock().qemus_socket.take() else { return Ok(None) };
+        // If this process dies, QEMU must not see its stream fail and take its disks back, even for
+        // the moment that it has left.
+        self.qmp.store("far-end", &outgoing.socket)?;
         slow_down(&mut self.qmp, 0)?;
         for tries_left in (0..START_TRIES).rev() {
             let uri = self.qmp.hand(&socket)?;
@@ -220,15 +227,12 @@ impl Runner<'_> {
 
     /// The stream has stopped the guest. If it found it running, it runs it again when it fails.
     ///
-    /// That takes a decision from before the last `cont`, after which QEMU writes nothing more; or a
-    /// guest that had only gone to sleep.
+    /// That takes a decision from before the last `cont`, after which QEMU writes nothing more.
     pub(super) fn may_resume_by_itself(&mut self) -> io::Result<bool> {
-        let Some(sending) = &self.sending else { return Ok(false) };
-        Ok(self.deeds.contains(&Deed::Sleep)
-            || match sending.written_at_resumption {
-                Some(then) => written(&mut self.qmp)? <= Some(then),
-                None => false,
-            })
+        match self.sending.as_ref().and_then(|sending| sending.written_at_resumption) {
+            Some(then) => Ok(written(&mut self.qmp)? <= Some(then)),
+            None => Ok(false),
+        }
     }
 }
 
