@@ -38,4 +38,5 @@ mod sick_hosts;
 mod silence;
 mod snapshots;
 mod swarm;
+mod vm_copies;
 mod vms;

@@ -9,7 +9,7 @@ use stillpoint_qemu::probe::leave_out;
 use crate::harness::*;
 
 /// An emulated guest on a busy machine is slow.
-async fn status_once(lab: &Lab, guest: &str, wanted: impl Fn(VmStatus) -> bool) -> VmStatus {
+pub async fn status_once(lab: &Lab, guest: &str, wanted: impl Fn(VmStatus) -> bool) -> VmStatus {
     let wait = async {
         loop {
             match lab.vm_status(guest) {

@@ -114,7 +114,7 @@ async fn a_write_that_the_stream_missed_stops_the_arrival() {
     let Some(rig) = Rig::qemu() else { return };
     let guest = rig.start(Start::Paused).await;
     let mut attempt = rig.begin(&guest).await;
-    let hold = attempt.hold().await.unwrap();
+    attempt.outbound.converge(async {}).await.unwrap();
     let qemu = qemu_of(&guest);
     let maps = fs::read_to_string(format!("/proc/{qemu}/maps")).unwrap();
     let mut ranges = maps.lines().filter(|line| line.contains(" rw")).map(|line| {
@@ -126,7 +126,7 @@ async fn a_write_that_the_stream_missed_stops_the_arrival() {
     let before = traces(&guest).await;
     memory.write_all_at(b"behind its back", ram + (1 << 20)).unwrap();
     assert_ne!(traces(&guest).await, before);
-    let saved = attempt.seal_under(hold).await.unwrap();
+    let saved = attempt.seal().await.unwrap();
     let arrival = attempt.destination.arrive(&saved).await;
     assert!(matches!(arrival, Err(MachineError::Mismatch { .. })), "{arrival:?}");
 }
