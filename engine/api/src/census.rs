@@ -13,6 +13,13 @@ pub struct Census {
     pub guests_lost: usize,
     /// Migrations that have no outcome yet.
     pub in_flight: usize,
+    pub drains_blocked: usize,
+    /// Blocked or halted.
+    pub rollouts_stuck: usize,
+    /// The memory that is left for guests on hosts that are up and not cordoned.
+    pub free_bytes: u64,
+    /// The most guest memory on one host.
+    pub fullest_host_bytes: u64,
     /// On the hosts that report to this controller, as of a few seconds ago.
     pub oldest_hold: Option<OldestHold>,
     pub controllers: usize,

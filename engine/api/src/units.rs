@@ -27,7 +27,17 @@ const LONGEST: Duration = Duration::from_secs(10 * 365 * 86_400);
 
 fn scaled(text: &str, units: &[(&str, u64)]) -> Option<u64> {
     let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.')?);
-    let (_, scale) = units.iter().find(|(name, _)| *name == unit.trim_start())?;
+    let unit = match unit.trim_start() {
+        "Gbps" => "Gbit",
+        "Mbps" => "Mbit",
+        "kbps" => "kbit",
+        "Ti" => "TiB",
+        "Gi" => "GiB",
+        "Mi" => "MiB",
+        "Ki" => "KiB",
+        unit => unit,
+    };
+    let (_, scale) = units.iter().find(|(name, _)| *name == unit)?;
     let value = number.parse::<f64>().ok()? * *scale as f64;
     (value < 2f64.powi(53)).then(|| value.round() as u64)
 }
@@ -177,5 +187,18 @@ impl<T: Liftable> fmt::Display for Limit<T> {
             Some(value) => value.fmt(f),
             None => f.write_str(T::WORDS[0]),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_units_of_kubernetes_and_of_network_cards_are_read() {
+        assert_eq!("200Gi".parse(), Ok(Size(200 << 30)));
+        assert_eq!("10Gbps".parse(), Ok(Rate(1_250_000_000)));
+        // Each could mean two things.
+        assert!("200G".parse::<Size>().is_err() && "10GBps".parse::<Rate>().is_err());
     }
 }

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Checks a running cluster with other people's tools: promtool on the metrics, curl for a backup, a
-# real browser on the live page, and schemathesis on the OpenAPI document.
+# Checks a running cluster with other people's tools: promtool on the metrics, Prometheus on the alerts,
+# curl for a backup, a real browser on the live page, and schemathesis on the OpenAPI document.
 #
-#     engine/http/checks/run.sh PROGRAM [metrics] [backup] [page] [openapi]
+#     engine/http/checks/run.sh PROGRAM [metrics] [alerts] [backup] [page] [openapi]
 #
-# Needs curl, jq, promtool (Debian: prometheus), chromium, node and python3. It installs
-# playwright-core and schemathesis under target/checks, where it also leaves pictures of the page.
+# Needs curl, jq, prometheus with promtool, chromium, node and python3. It installs
+# playwright-core and the OpenAPI tools under target/checks, where it also leaves pictures of the page.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 export STILLPOINT=$(realpath "$1")
@@ -42,6 +42,54 @@ metrics() {
     [ "$(grep -c forged "$lab/all")" = 0 ]
 }
 
+# The shipped rules fire without their waiting times, and for a hold of one second.
+alerts() {
+    local rules=$here/../../../packaging/prometheus
+    promtool test rules "$rules/alerts.test.yml"
+    start_lab --hosts 2 --ledger etcd
+    sed '/^ *for:/d; s/> 3600/> 1/' "$rules/alerts.yml" >"$lab/alerts.yml"
+    jq --arg lab "$lab" '{
+        global: {scrape_interval: "1s", evaluation_interval: "1s"},
+        rule_files: ["\($lab)/alerts.yml"],
+        scrape_configs: [{
+            job_name: "stillpoint", scheme: "https", tls_config: {ca_file: "\($lab)/ca.pem"},
+            authorization: {credentials: .token},
+            static_configs: [{targets: [.api[] | ltrimstr("https://")]}]
+        }]
+    }' "$STILLPOINT_CONFIG" >"$lab/prometheus.yml"
+    # Nobody else listens on the lab's addresses.
+    local address=${url#https://}
+    address=${address%:*}:9090
+    prometheus --config.file "$lab/prometheus.yml" --storage.tsdb.path "$lab/series" \
+        --web.listen-address "$address" --log.level warn &
+    trap "kill $(jobs -p | xargs); wait; rm -r '$lab'" EXIT
+    firing() {
+        curl -fsS --noproxy "*" "http://$address/api/v1/alerts" |
+            jq -e --arg name "Stillpoint$1" 'any(.data.alerts[]; .labels.alertname == $name)' >/dev/null
+    }
+    fires() {
+        local until=$((SECONDS + 90))
+        until firing "$1" 2>/dev/null; do
+            ((SECONDS < until)) || { echo "$1 did not fire" >&2 && return 1; }
+            sleep 0.3
+        done
+    }
+
+    "$STILLPOINT" guest create held --memory 8MiB --host host-0 --pinned
+    "$STILLPOINT" guest create doomed --memory 8MiB --host host-1
+    "$STILLPOINT" guest pause held
+    fires HoldForgotten
+    for alert in LedgerDown GuestLost DrainBlocked; do
+        ! firing $alert || { echo "$alert fired for nothing" >&2 && return 1; }
+    done
+    "$STILLPOINT" drain host-0 --detach
+    fires DrainBlocked
+    kill -KILL "$("$STILLPOINT" guest show doomed --json | jq -e .pid)"
+    fires GuestLost
+    kill $(jq '[.nodes[] | select(.role == "ledger").pid][:2][]' "$STILLPOINT_CONFIG")
+    fires LedgerDown
+}
+
 page() {
     [ -d node_modules/playwright-core ] || npm install --silent --prefix . playwright-core@1
     start_lab --hosts 10 --link 40Mbit --host-memory 256MiB
@@ -49,7 +97,9 @@ page() {
 }
 
 openapi() {
-    [ -x venv/bin/schemathesis ] || { python3 -m venv venv && venv/bin/pip -q install 'schemathesis<5'; }
+    python3 -m venv venv
+    venv/bin/pip -q install 'schemathesis<5' openapi-spec-validator
+    "$STILLPOINT" openapi | venv/bin/openapi-spec-validator -
     start_lab --hosts 3 --host-memory 128MiB
     # Things for the routes to find, named in schemathesis.toml.
     "$STILLPOINT" guest create vm --memory 1MiB --host host-0
@@ -83,7 +133,7 @@ backup() {
     [ "$(head -c 8 "$lab/vm.snapshot")" = STLPSNAP ]
 }
 
-[ $# -gt 0 ] || set -- metrics backup page openapi
+[ $# -gt 0 ] || set -- metrics alerts backup page openapi
 for check in "$@"; do
     echo "== $check"
     ("$check")

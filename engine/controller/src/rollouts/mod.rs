@@ -7,7 +7,7 @@ mod api;
 mod choice;
 mod patching;
 pub(crate) mod record;
-mod report;
+pub(crate) mod report;
 pub(crate) mod standing;
 pub(crate) mod tend;
 pub(crate) mod turns;

@@ -47,13 +47,14 @@ pub async fn admit(State(api): Shared, request: Request, next: Next) -> Response
     let began = Instant::now();
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("", MatchedPath::as_str);
+    let method = request.method().clone();
     let mut response = screen_and_serve(&api, route, request, next).await.into_response();
     let refusal = response.extensions().get().copied();
     // A command that has used up its time is answered at once.
     if refusal == Some(Code::Overloaded) && began.elapsed() < PROMPT {
         api.door.refusals.pass().await;
     }
-    api.metrics.count_call(route, refusal, began.elapsed());
+    api.metrics.count_call(&method, route, refusal, began.elapsed());
     response.headers_mut().insert(CLOCK, api.clock.reading());
     response
 }

@@ -12,8 +12,8 @@ pub fn add(document: &mut Value) {
     let schemas = &mut document["components"]["schemas"];
     flatten_workload(schemas);
     let span = format!("({NUMBER}(ns|us|ms|s|m|h|d) ?)+");
-    let size = format!("{NUMBER}([KMGT]iB|[kMGT]?B)");
-    let rate = format!("{size}/s|{NUMBER}[kMG]bit");
+    let size = format!("{NUMBER}([KMGT]iB?|[kMGT]?B)");
+    let rate = format!("{size}/s|{NUMBER}[kMG](bit|bps)");
     let text = |pattern: &str, example: &str| {
         let whole = format!("^({pattern})$");
         json!({"pattern": whole, "examples": [example]})

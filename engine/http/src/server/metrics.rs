@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
+use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use prometheus_client::encoding::prometheus_text;
@@ -11,8 +12,9 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use stillpoint_api::{Census, Code, Migration, OldestHold, word};
+use stillpoint_api::{Census, Code, Migration, OldestHold, Outcome, word};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -26,7 +28,7 @@ type Labels<const N: usize> = [(&'static str, String); N];
 
 /// What a daemon has counted since it started.
 pub struct Metrics {
-    calls: Family<Labels<2>, Counter>,
+    calls: Family<Labels<3>, Counter>,
     pauses: Histogram,
     migrations: Family<Labels<1>, Counter>,
     blackouts: Histogram,
@@ -61,6 +63,18 @@ fn readings_of(census: Census) -> Vec<Reading> {
         Reading::count("guests", "Guests in the cluster", census.guests),
         Reading::count("guests_lost", "Guests whose process is gone", census.guests_lost),
         Reading::count("migrations_in_flight", "Migrations with no outcome yet", census.in_flight),
+        Reading::count("drains_blocked", "Drains that can move nothing", census.drains_blocked),
+        Reading::count(
+            "rollouts_stuck",
+            "Rollouts that are blocked or halted",
+            census.rollouts_stuck,
+        ),
+        Reading::count("free_bytes", "Room on hosts that take guests", census.free_bytes as usize),
+        Reading::count(
+            "fullest_host_bytes",
+            "The most guest memory on one host",
+            census.fullest_host_bytes as usize,
+        ),
         Reading::oldest_hold(census.oldest_hold),
         Reading::count("controllers", "Controllers that are alive", census.controllers),
         Reading::count("controllers_aside", "Those that have no work", census.controllers_aside),
@@ -80,10 +94,15 @@ fn readings_of(census: Census) -> Vec<Reading> {
 
 impl Default for Metrics {
     fn default() -> Self {
+        // Prometheus sees no increase in a series that begins at 1.
+        let migrations = Family::default();
+        for outcome in [Outcome::Committed, Outcome::Aborted] {
+            drop(migrations.get_or_create(&[("outcome", word(&outcome))]));
+        }
         Self {
             calls: Family::default(),
             pauses: Histogram::new(SECONDS),
-            migrations: Family::default(),
+            migrations,
             blackouts: Histogram::new(SECONDS),
         }
     }
@@ -99,9 +118,20 @@ impl Metrics {
         }
     }
 
-    pub(super) fn count_call(&self, route: &str, refusal: Option<Code>, took: Duration) {
+    pub(super) fn count_call(
+        &self,
+        method: &Method,
+        route: &str,
+        refusal: Option<Code>,
+        took: Duration,
+    ) {
         let code = refusal.map_or_else(|| "ok".into(), |code| word(&code));
-        self.calls.get_or_create(&[("route", route.into()), ("code", code)]).inc();
+        // A caller can make up methods.
+        let known = [Method::GET, Method::POST, Method::PUT, Method::PATCH, Method::DELETE];
+        let method = if known.contains(method) { method.as_str() } else { "other" };
+        self.calls
+            .get_or_create(&[("method", method.into()), ("route", route.into()), ("code", code)])
+            .inc();
         if route.ends_with("/pause") && !matches!(refusal, Some(Code::Unauthorized | Code::Invalid))
         {
             self.pauses.observe(took.as_secs_f64());
@@ -118,6 +148,8 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 async fn scrape(State(api): Shared) -> impl IntoResponse {
     let Metrics { calls, pauses, migrations, blackouts } = &*api.metrics;
     let mut registry = Registry::with_prefix("stillpoint");
+    let build = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
+    registry.register("build", "This daemon's version", build);
     registry.register("api_calls", "Calls, by route and by `ok` or refusal", calls.clone());
     registry.register("pause_seconds", "From a pause's arrival to its answer", pauses.clone());
     let readings = match &api.side {

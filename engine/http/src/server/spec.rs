@@ -82,6 +82,13 @@ fn complete(path: &str, operation: &mut Operation) {
             .schema(Some(ObjectBuilder::new().schema_type(Type::String).min_length(Some(1))));
         operation.parameters.get_or_insert_default().push(parameter.build().into());
     }
+    for response in operation.responses.responses.values_mut() {
+        if let RefOr::T(response) = response
+            && response.description.is_empty()
+        {
+            response.description = "Success".into();
+        }
+    }
     let refusal = ResponseBuilder::new()
         .description("A refusal")
         .content(PROBLEM_JSON, Content::new(Some(Ref::from_schema_name("Problem"))))

@@ -1,0 +1,32 @@
+# For `promtool test rules`. engine/http/checks/run.sh also has the rules fire on a real cluster.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a controller that is cut off alone raises no alarm about the ledger
+    interval: 1m
+    input_series:
+      - {series: 'stillpoint_ledger_last_answer_age_seconds{instance="a"}', values: 0+60x20}
+      - {series: 'stillpoint_ledger_last_answer_age_seconds{instance="b"}', values: 0x20}
+      - {series: 'stillpoint_ledger_members{instance="a"}', values: 3x20}
+      - {series: 'stillpoint_ledger_members_serving{instance="a"}', values: 0x20}
+      - {series: 'stillpoint_ledger_members_serving{instance="b"}', values: 3x20}
+      - {series: 'stillpoint_controllers_aside{instance="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="StillpointControllerSlow"}', value: 1}]
+  - name: a drain that is blocked briefly is no alarm, and a rollout that stays halted is
+    interval: 1m
+    input_series:
+      - {series: stillpoint_ledger_last_answer_age_seconds, values: 0x20}
+      - {series: stillpoint_drains_blocked, values: 0x11 1x8}
+      - {series: stillpoint_rollouts_stuck, values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="StillpointRolloutStuck"}', value: 1}]
+  - name: silence is an alarm
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="StillpointNoController"}', value: 1}]

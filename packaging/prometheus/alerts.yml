@@ -1,0 +1,56 @@
+# Alert rules for a Prometheus job named "stillpoint". docs/monitoring.md says what to do about each.
+groups:
+  - name: stillpoint
+    rules:
+      - alert: StillpointLedgerDown
+        expr: min(stillpoint_ledger_last_answer_age_seconds) > 15
+        labels: {severity: critical}
+        annotations:
+          summary: No controller hears from the ledger. Guests run on, but none can be made or moved.
+      - alert: StillpointNoController
+        # A controller that has never read the ledger has none of the fleet's gauges.
+        expr: absent(stillpoint_ledger_last_answer_age_seconds)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller that has read the ledger can be scraped.
+      - alert: StillpointLedgerMemberDown
+        expr: max(stillpoint_ledger_members) > max(stillpoint_ledger_members_serving)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An etcd member does not serve.
+      - alert: StillpointControllerSlow
+        expr: max(stillpoint_controllers_aside) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A controller is slow or cut off, and has left its work to the others.
+      - alert: StillpointGuestLost
+        expr: max(stillpoint_guests_lost) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A guest's process is gone.
+      - alert: StillpointDrainBlocked
+        expr: max(stillpoint_drains_blocked) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A drain can move none of the guests that remain.
+      - alert: StillpointRolloutStuck
+        expr: max(stillpoint_rollouts_stuck) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A rollout is blocked or halted.
+      - alert: StillpointHoldForgotten
+        expr: max(stillpoint_oldest_hold_age_seconds) > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A guest has been paused for over an hour.
+      - alert: StillpointLittleRoom
+        expr: max(stillpoint_free_bytes) < max(stillpoint_fullest_host_bytes)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The fleet has no room to empty its fullest host.
