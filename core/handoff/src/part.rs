@@ -48,6 +48,8 @@ pub enum Action {
 pub struct Part {
     side: Side,
     peer: Option<Word>,
+    /// The other host's daemon is known to be down, and has said nothing since.
+    is_alone: bool,
     is_called_off: bool,
     /// When it stops waiting for the other host.
     limit: Option<Duration>,
@@ -55,12 +57,18 @@ pub struct Part {
 
 impl Part {
     pub fn new(side: Side) -> Self {
-        Self { side, peer: None, is_called_off: false, limit: None }
+        Self { side, peer: None, is_alone: false, is_called_off: false, limit: None }
     }
 
     /// Takes in the other host's word.
     pub fn hear(&mut self, word: Word) {
         self.peer = Some(word.merged_with(self.peer));
+        self.is_alone = false;
+    }
+
+    /// The other host has refused a connection. Silence is not enough, since it may still hear.
+    pub fn lose_peer(&mut self) {
+        self.is_alone = true;
     }
 
     pub fn peer(&self) -> Option<Word> {
@@ -131,6 +139,8 @@ impl Part {
         let gives_up = self.is_called_off
             || peer.finished
             || !matches!(peer.mark, Mark::Open | Mark::Frozen | Mark::Given);
+        // Nobody could take the guest back, so even a copy that is slow to start is its best hope.
+        let is_needed = self.is_alone && peer.mark == Mark::Given && !gives_up;
         match (mark, copy) {
             (_, Condition::Gone) => Action::Mark(Mark::Dropped),
             (Mark::Open, Condition::Verified) => Action::Mark(Mark::Ready),
@@ -139,6 +149,9 @@ impl Part {
             (Mark::Open, _) => Action::Wait(None),
             (Mark::Ready | Mark::Renounced, _) if peer.died_stopped() => {
                 Action::Mark(Mark::Revived)
+            }
+            (Mark::Ready, _) if is_late && is_needed && copy != Condition::Broken => {
+                Action::Run(None)
             }
             (Mark::Ready, _) if is_late || copy == Condition::Broken => {
                 Action::Mark(Mark::Renounced)

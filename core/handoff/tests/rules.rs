@@ -74,6 +74,22 @@ fn only_the_destination_gives_a_guest_back() {
 }
 
 #[test]
+fn a_destination_that_was_told_to_go_does_not_renounce_to_a_daemon_that_is_down() {
+    let late = |heard: Mark, then: fn(&mut Part)| {
+        let mut part = Part::new(Destination);
+        part.hear(heard.into());
+        part.next(Condition::Engaged, Ready, START);
+        part.lose_peer();
+        then(&mut part);
+        part.next(Condition::Engaged, Ready, PATIENCE)
+    };
+    assert_eq!(late(Given, |_| {}), Action::Run(None));
+    assert_eq!(late(Frozen, |_| {}), Action::Mark(Renounced));
+    assert_eq!(late(Given, |part| part.hear(Given.into())), Action::Mark(Renounced));
+    assert_eq!(late(Given, Part::call_off), Action::Mark(Renounced));
+}
+
+#[test]
 fn a_destination_runs_on_go_until_it_renounces() {
     assert_eq!(next(Destination, Ready, Frozen), Action::Wait(Some(PATIENCE)));
     assert_eq!(next(Destination, Ready, Given), Action::Run(Some(PATIENCE)));

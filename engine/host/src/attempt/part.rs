@@ -97,6 +97,10 @@ impl Part {
         self.learn(|rules, _| rules.hear(word));
     }
 
+    pub fn lose_peer(&self) {
+        self.learn(|rules, _| rules.lose_peer());
+    }
+
     pub fn call_off(&self) {
         self.learn(|rules, _| rules.call_off());
     }

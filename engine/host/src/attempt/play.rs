@@ -111,7 +111,11 @@ impl Host {
     async fn carry_out(&self, part: &Part, action: Action) {
         let went_on = match action {
             Action::Resume => self.resume(part).await,
-            Action::Run(_) => self.run(part).await,
+            Action::Run(_) => tokio::select! {
+                biased;
+                ran = self.run(part) => ran,
+                never = self.look_for_source(part) => never,
+            },
             Action::Save => return self.save(part).await,
             Action::End => {
                 self.discard(&part.copy).await;

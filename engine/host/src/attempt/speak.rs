@@ -1,6 +1,7 @@
 //! Says this host's word to the other host and to the controllers, and answers theirs.
 
 use std::future::pending;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,9 @@ const PEER_BUDGET: Duration = Duration::from_millis(700);
 /// The page stream is the quick way between the hosts. The others are tried if it takes this long.
 const ASK_AFTER: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// An ordinary copy has started long before this.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// An ordinary part ends sooner, and costs the ledger one write.
 const REPORT_AFTER: Duration = Duration::from_millis(50);
@@ -42,6 +46,20 @@ impl Host {
         if is_in_doubt(part) {
             self.ask_peer_until(part, |part| !is_in_doubt(part)).await;
         }
+    }
+
+    /// Runs for ever, and tells a ready part when the source's daemon is down. It dials anew, since a
+    /// call that got no answer would jam the connection that is kept for a renunciation.
+    pub(super) async fn look_for_source<T>(&self, part: &Part) -> T {
+        while let Some(peer) = part.trace.label.peer.as_ref().filter(|_| part.mark() == Mark::Ready)
+        {
+            sleep(LOOK_EVERY).await;
+            let dialled = self.network.open_stream(peer).await;
+            if dialled.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused) {
+                part.lose_peer();
+            }
+        }
+        pending().await
     }
 
     /// Asks directly and through a controller.

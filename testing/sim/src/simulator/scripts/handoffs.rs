@@ -35,6 +35,18 @@ fn a_destination_that_falls_silent_after_go_keeps_the_guest() {
 }
 
 #[test]
+fn a_copy_that_is_slow_to_start_runs_if_the_sources_daemon_is_down() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        scene.fault(Kind::KillHost, A, ms(5000)).await;
+        sleep(ms(800)).await;
+        drop(reached);
+        assert!(scene.until_copy(B, runs).await < ms(10));
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
+    });
+}
+
+#[test]
 fn a_final_pause_that_overruns_is_lifted_and_tried_again() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::FinalPause, move_to(B)).await;
