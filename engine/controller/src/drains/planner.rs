@@ -73,6 +73,10 @@ impl Controller {
                 let plans = &view.evacuations.plans;
                 if !self.inherits(&view, SUBJECT) {
                     (names, refused, again) = Default::default();
+                } else if view.is_gathering() {
+                    // Plans would crowd onto the hosts that have answered first. Old ones go on.
+                    again.append(&mut names);
+                    sweep_at = Instant::now() + RETRY_AFTER;
                 } else if is_sweep {
                     let idle = |name: &&String| view.host_is(name, |host| host.outbound == 0);
                     names.extend(plans.keys().filter(idle).chain(&refused).cloned());
@@ -270,6 +274,7 @@ pub fn drop_outdated(edit: &mut Edit, setbacks: &Setbacks, name: &str) {
             && !step.is_under_way(view)
     };
     if view.evacuations.plans.get(name).is_some_and(|plan| plan.steps.iter().any(is_outdated))
+        && !view.is_gathering()
         && let Need::Trim(kept) = need(view, setbacks, name)
     {
         write(edit, name, kept.as_ref());

@@ -55,3 +55,24 @@ async fn a_lost_ledger_gets_back_every_host_and_cordon_also_of_silent_hosts() {
 async fn the_same_with_40000_hosts() {
     lose_the_ledger(40_000).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_is_not_crowded_onto_the_hosts_that_answer_a_restarted_ledger_first() {
+    let mut busiest = Vec::new();
+    for restarts in [false, true] {
+        let rig = Rig::start(3, Limits::default(), &roomy(10, 20)).await;
+        let drain = rig.drain(0..10, NewDrain::default()).await;
+        sleep(SECOND).await;
+        if restarts {
+            let late = &rig.hosts[13..];
+            late.iter().for_each(|(_, tasks)| tasks.freeze());
+            rig.ledger.restart();
+            sleep(SECOND * 2).await;
+            late.iter().for_each(|(_, tasks)| tasks.thaw());
+        }
+        assert_eq!(rig.outcome(&drain).await.state, DrainState::Done);
+        busiest.push(rig.logs().iter().map(|log| log.owned).max().unwrap());
+    }
+    // The three moves that each source had under way abort, and are planned to another host.
+    assert!(busiest[1] <= busiest[0] + 3, "{busiest:?}");
+}
