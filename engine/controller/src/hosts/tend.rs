@@ -111,8 +111,9 @@ impl Controller {
 
     /// After an audit that got no answer.
     async fn judge_silence(&self, name: &str) -> Result<()> {
+        let guard = Key::HostGuard(name.to_owned());
         for is_last in [false, true] {
-            let asked = Instant::now();
+            let placed = self.store.view().revision_of(&guard);
             let is_overdue = self.overdue(&self.store.view(), name).is_some();
             if !is_overdue
                 || !matches!(self.audit(name, LAST_CALL).await, Err(AuditError::Unanswered))
@@ -121,11 +122,11 @@ impl Controller {
             }
             let marked = self.store.transact(|edit| {
                 let view = edit.view;
-                // Whoever has begun a move meanwhile may have had an answer, and silence aborts it.
-                let is_in_doubt = |host| view.attempts_of(host).any(|it| it.since >= asked);
-                let host = self.overdue(view, name).filter(|host| is_last || !is_in_doubt(host));
+                // Whoever has begun a move or a create there meanwhile may have had an answer.
+                let is_in_doubt = !is_last && view.revision_of(&guard) != placed;
+                let host = self.overdue(view, name).filter(|_| !is_in_doubt);
                 let Some(old) = host.and_then(|it| it.record.as_ref()) else { return Ok(false) };
-                edit.touch(Key::HostGuard(name.to_owned()));
+                edit.touch(guard.clone());
                 let record = HostRecord { silent: true, ..old.record.clone() };
                 edit.put(Key::Host(name.to_owned()), &record);
                 Ok(true)
