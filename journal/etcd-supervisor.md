@@ -89,6 +89,13 @@ the majority, and a test read a store that the others had left behind. Refusing 
 worked. Using every member that etcd lists would ignore the operator's choice of path. So the controller asks etcd who
 votes, and keeps a connection to the others only to compare with them. Members count by id, not by URL.
 
+## Hashes stop the ledger
+
+I took `HashKV` for a read. It holds etcd's index lock while it walks every key, on all members at once: about 1 s at 600,000 keys,
+and 2 to 4 s at 1.7 million. Controllers then called the members silent and connected anew, which hashed again. No swarm of 40,000
+hosts finished. A store of over 16 MiB is now compared by the marks, the incarnation and the knock. That gives up finding bit rot there.
+Hashing it in ranges would find that, but a new connection would wait for the whole store to be read from every member.
+
 ## A test on two cores
 
 `etcds_leader_fails_just_before_commit` failed on two cores in two ways. One was a stall of over 2 s, from an

@@ -6,22 +6,28 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use crate::connection::Connection;
-use crate::proto::{HashStore, Header, StoreHash, linearizable_read};
+use crate::layout::marks;
+use crate::proto::*;
 
 const READ_TIME: Duration = Duration::from_secs(1);
 const HASH_TIME: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Depth {
+/// A member takes no write while it hashes its whole store: about a second for 600,000 keys.
+const LARGEST_HASHED_WHOLE: u64 = 16 << 20;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Depth<'a> {
     Revisions,
-    /// Each member reads its whole store for this.
-    Hashes,
+    /// Of a small store, everything. Of a large one, only the doubts' marks and these keys. They are
+    /// written after any restore, and a member that is ahead skips those writes.
+    Hashes(&'a [Vec<u8>]),
 }
 
 /// How many of the others were shown to hold another store than this member, and how many that
@@ -43,7 +49,7 @@ impl Tally {
 
 /// One for each connection, or `None` if it did not answer. A difference counts only if a second
 /// look finds it too.
-pub(crate) async fn tally(members: &[&Connection], depth: Depth) -> Vec<Option<Tally>> {
+pub(crate) async fn tally(members: &[&Connection], depth: Depth<'_>) -> Vec<Option<Tally>> {
     let first = look(members, depth).await;
     if first.iter().flatten().all(|tally| tally.against == 0) {
         return first;
@@ -89,7 +95,7 @@ impl Sample {
     }
 }
 
-async fn look(members: &[&Connection], depth: Depth) -> Vec<Option<Tally>> {
+async fn look(members: &[&Connection], depth: Depth<'_>) -> Vec<Option<Tally>> {
     let earlier = join_all(members.iter().map(|member| read(member))).await;
     let mut samples = join_all(members.iter().zip(earlier).map(|(member, earlier)| async {
         let (earlier, later) = (earlier?.revision, read(member).await?);
@@ -100,17 +106,43 @@ async fn look(members: &[&Connection], depth: Depth) -> Vec<Option<Tally>> {
     // An outvoted member's revision may be one that the others have compacted.
     let credible = samples.iter().flatten().filter(|sample| !sample.tally(&samples).is_outvoted());
     if let Some(revision) = credible.map(|sample| sample.later).min()
-        && depth == Depth::Hashes
+        && let Depth::Hashes(keys) = depth
         && samples.iter().flatten().count() > 1
     {
+        let answering = members.iter().zip(&samples).filter(|(_, sample)| sample.is_some());
+        let is_small = !join_all(answering.map(|(it, _)| is_small(it))).await.contains(&false);
         join_all(members.iter().zip(&mut samples).map(|(member, sample)| async move {
             let Some(sample) = sample else { return };
-            let hash = timeout(HASH_TIME, member.call(HashStore { revision })).await;
-            sample.hash = hash.ok().and_then(Result::ok);
+            let hash = async {
+                match is_small {
+                    true => member.call(HashStore { revision }).await,
+                    false => hash_keys(member, keys, revision).await,
+                }
+            };
+            sample.hash = timeout(HASH_TIME, hash).await.ok().and_then(Result::ok);
         }))
         .await;
     }
     samples.iter().map(|sample| Some(sample.as_ref()?.tally(&samples))).collect()
+}
+
+async fn is_small(member: &Connection) -> bool {
+    let status = timeout(HASH_TIME, member.call(Status {})).await;
+    matches!(status, Ok(Ok(status)) if status.store_bytes <= LARGEST_HASHED_WHOLE)
+}
+
+async fn hash_keys(
+    member: &Connection,
+    keys: &[Vec<u8>],
+    revision: u64,
+) -> tonic::Result<StoreHash> {
+    let singles = keys.iter().map(|key| Range { key: key.clone(), ..Range::default() });
+    let reads = singles.chain([marks()]).map(|range| Operation::range(Range { revision, ..range }));
+    let (reply, mut hasher) = (member.call(Txn::of(reads.collect())).await?, DefaultHasher::new());
+    for stored in reply.responses.iter().flat_map(|response| &response.range.kvs) {
+        (&stored.key, &stored.value, stored.mod_revision, stored.version).hash(&mut hasher);
+    }
+    Ok(StoreHash { hash: hasher.finish() as u32, compact_revision: 0 })
 }
 
 async fn read(member: &Connection) -> Option<Header> {

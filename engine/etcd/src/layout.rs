@@ -53,6 +53,11 @@ impl Layout {
         Self { entries, incarnation, knock, answer, tick }
     }
 
+    /// Those that hold no entry.
+    pub fn own_keys(&self) -> Vec<Vec<u8>> {
+        [&self.incarnation, &self.knock, &self.answer, &self.tick].map(Vec::clone).into()
+    }
+
     pub fn key(&self, key: &str) -> Vec<u8> {
         [&self.entries, key.as_bytes()].concat()
     }

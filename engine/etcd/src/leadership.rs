@@ -24,6 +24,7 @@ const ANSWER_TIME: Duration = Duration::from_secs(2);
 /// A leader is replaced if it is slower than this, and so many times slower than its heir.
 const HARMLESS: Duration = Duration::from_millis(50);
 const TIMES_SLOWER: u32 = 5;
+const PLAINLY_SLOWER: u32 = 25;
 
 /// The rest after a timing doubles, since a ledger that is only busy stays slow. It grows further
 /// after a change of leader, which fails the requests in flight, in case the load follows the lead.
@@ -99,17 +100,19 @@ impl Leadership {
     }
 
     /// Some if it has asked the leader to hand over. Two timings in a row must call for that, since on
-    /// busy machines any member is slow now and then.
+    /// busy machines any member is slow now and then, unless the first leaves no doubt.
     async fn relieve_leader(&self, session: &Session, routes: &[Route]) -> Option<()> {
-        let (first, earlier_heirs) = self.find_heirs(routes).await?;
         let (leader, mut heirs) = self.find_heirs(routes).await?;
+        let is_plain =
+            |heir: &Timed| heir.delay().max(HARMLESS / 4) * PLAINLY_SLOWER < leader.delay();
+        if !heirs.iter().any(is_plain) {
+            let (again, still) = self.find_heirs(routes).await?;
+            (again.status.raft_term == leader.status.raft_term).then_some(())?;
+            heirs.retain(|heir| still.iter().any(|it| it.url() == heir.url()));
+        }
         let seats = session.seats();
-        heirs.retain(|heir| {
-            earlier_heirs.iter().any(|earlier| earlier.url() == heir.url())
-                && seats.iter().any(|seat| seat.connection.url == heir.url())
-        });
-        let heir = heirs.iter().min_by_key(|heir| heir.delay());
-        let heir = heir.filter(|_| first.status.raft_term == leader.status.raft_term)?;
+        heirs.retain(|heir| seats.iter().any(|seat| seat.connection.url == heir.url()));
+        let heir = heirs.iter().min_by_key(|heir| heir.delay())?;
         tracing::warn!("{}: handing the lead to {}", self.finding()?, heir.url());
         let request = MoveLeader { target_id: heir.status.header.member_id };
         // It fails if another controller was first.

@@ -43,6 +43,7 @@ messages! {
     KeyValue {
         key: Vec<u8> = [bytes = "vec", tag = "1"],
         mod_revision: u64 = [uint64, tag = "3"],
+        version: u64 = [uint64, tag = "4"],
         value: Vec<u8> = [bytes = "vec", tag = "5"],
     }
 
@@ -115,6 +116,7 @@ messages! {
     StatusReply {
         header: Header = [message, required, tag = "1"],
         version: String = [string, tag = "2"],
+        store_bytes: u64 = [uint64, tag = "3"],
         leader: u64 = [uint64, tag = "4"],
         raft_term: u64 = [uint64, tag = "6"],
         is_learner: bool = [bool, tag = "10"],

@@ -74,7 +74,8 @@ impl Session {
     pub fn new(layout: Layout, routes: &[Route]) -> Self {
         let unseated = |route| Err(at(route, unavailable("not connected yet")));
         let seats = watch::Sender::new(routes.iter().map(unseated).collect());
-        let (comparison, witnesses) = (Comparison::new(routes.len()), Witnesses::new(routes));
+        let (comparison, witnesses) =
+            (Comparison::new(routes.len(), layout.own_keys()), Witnesses::new(routes));
         Self { layout, leadership: Leadership::default(), seats, comparison, witnesses }
     }
 

@@ -32,14 +32,16 @@ pub(crate) struct Comparison {
     members: watch::Sender<Vec<Option<Entrant>>>,
     /// How many members a majority is counted among.
     voters: AtomicUsize,
+    /// What a large store is compared by.
+    keys: Vec<Vec<u8>>,
     /// When the last one began. Connections that come together share one.
     began: Mutex<Option<Instant>>,
 }
 
 impl Comparison {
-    pub fn new(members: usize) -> Self {
+    pub fn new(members: usize, keys: Vec<Vec<u8>>) -> Self {
         let (voters, began) = (members.into(), Mutex::default());
-        Self { members: watch::Sender::new(vec![None; members]), voters, began }
+        Self { members: watch::Sender::new(vec![None; members]), voters, keys, began }
     }
 
     /// Returns its number.
@@ -86,7 +88,7 @@ impl Comparison {
         let all = self.voters.load(Ordering::Acquire);
         let entrants: Vec<_> = self.members.borrow().iter().flatten().cloned().collect();
         let connections: Vec<_> = entrants.iter().map(|entrant| &*entrant.connection).collect();
-        let tallies = compare::tally(&connections, Depth::Hashes).await;
+        let tallies = compare::tally(&connections, Depth::Hashes(&self.keys)).await;
         let before: Vec<_> = entrants.iter().map(|entrant| entrant.verdict).collect();
         self.members.send_modify(|members| {
             for (compared, verdict) in entrants.iter().zip(judge(all, &before, &tallies)) {

@@ -104,7 +104,10 @@ impl Setbacks {
             let rest = if side == Side::Source { SOURCE_REST } else { SHUN_FOR };
             self.resting.insert(record.host(side).to_owned(), (now + rest, view.revision));
         }
-        self.note_failure(view, record, view.revision, now);
+        // One that a restart of the ledger has ended says nothing against its guest or its step.
+        if !record.decision.is_orphan(view.incarnation) {
+            self.note_failure(view, record, view.revision, now);
+        }
     }
 
     /// Takes in the aborts that were recorded while this controller did not watch.

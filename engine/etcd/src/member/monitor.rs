@@ -107,7 +107,7 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
             (Some(_), Some((own, lineage))) => {
                 comparisons = comparisons.wrapping_add(1);
                 let is_due = comparisons.is_power_of_two() || comparisons % CHECKS_FOR_A_HASH == 0;
-                let depth = if is_due { Depth::Hashes } else { Depth::Revisions };
+                let depth = if is_due { Depth::Hashes(&[]) } else { Depth::Revisions };
                 let is_disowned = matches!(others.disown(lineage.tip()).await, Ok(true));
                 if is_disowned || holds_another_store(&own, &others, depth).await {
                     return Finding::AnotherStore;
@@ -127,7 +127,7 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
     }
 }
 
-async fn holds_another_store(own: &Connection, others: &Majority, depth: Depth) -> bool {
+async fn holds_another_store(own: &Connection, others: &Majority, depth: Depth<'_>) -> bool {
     let theirs = others.voters.iter().map(|voter| &voter.connection);
     let tallies = compare::tally(&[own].into_iter().chain(theirs).collect::<Vec<_>>(), depth).await;
     tallies[0].is_some_and(|tally| others.outnumber_the_rest(tally.against))

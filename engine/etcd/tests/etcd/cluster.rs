@@ -175,6 +175,14 @@ impl<const N: usize> Cluster<N> {
         probe(&self.config().urls[member], self.dir.path()).await.ok()
     }
 
+    pub fn metrics(&self, member: usize) -> String {
+        let mut curl = Command::new("curl");
+        curl.current_dir(self.dir.path().join(stillpoint_etcd::TLS_FOLDER));
+        curl.args("-s --noproxy * --cacert ca.pem --cert cert.pem --key key.pem".split(' '));
+        let url = format!("{}/metrics", self.config().urls[member]);
+        String::from_utf8(curl.arg(url).output().unwrap().stdout).unwrap()
+    }
+
     /// Waits until all that were started vote under one leader.
     pub async fn leader(&self) -> usize {
         let started: Vec<_> = (0..N).filter(|member| self.supervisors[*member].is_some()).collect();

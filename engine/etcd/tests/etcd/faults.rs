@@ -346,35 +346,39 @@ async fn a_disk_that_is_only_behind_is_kept_even_past_a_compaction() {
     }
 }
 
+async fn restore_two_behind_a_running_third(cluster: &mut Cluster, elections: usize) {
+    let disks = cluster.members.clone().map(|member| member.data_dir);
+    let backups = [0, 1].map(|member| cluster.scratch(&format!("backup-{member}")));
+    write_thirty(cluster).await;
+    for member in [0, 1] {
+        cluster.signal(member, Signal::STOP);
+        copy_folder(&disks[member], &backups[member]);
+        cluster.signal(member, Signal::CONT);
+    }
+    for _ in 0..elections {
+        cluster.kill(0);
+        cluster.run(0).await;
+        cluster.leader().await;
+    }
+    write_thirty(cluster).await;
+    cluster.signal(2, Signal::STOP);
+    for member in [0, 1] {
+        cluster.kill(member);
+        copy_folder(&backups[member], &disks[member]);
+    }
+    (0..2).for_each(|member| cluster.supervise(member));
+    let ledger = cluster.open().await;
+    eventually(async || ledger.commit(put("restored", "")).await.ok()).await;
+    cluster.signal(2, Signal::CONT);
+    sleep(Duration::from_secs(2)).await;
+}
+
 /// Its later term lets it unseat their leader, and no start of its own comes in between.
 #[tokio::test]
 async fn a_member_that_runs_on_while_the_others_are_restored_ends_with_their_store() {
     for elections in [0, 3] {
         let mut cluster = Cluster::start().await;
-        let disks = cluster.members.clone().map(|member| member.data_dir);
-        let backups = [0, 1].map(|member| cluster.scratch(&format!("backup-{member}")));
-        write_thirty(&cluster).await;
-        for member in [0, 1] {
-            cluster.signal(member, Signal::STOP);
-            copy_folder(&disks[member], &backups[member]);
-            cluster.signal(member, Signal::CONT);
-        }
-        for _ in 0..elections {
-            cluster.kill(0);
-            cluster.run(0).await;
-            cluster.leader().await;
-        }
-        write_thirty(&cluster).await;
-        cluster.signal(2, Signal::STOP);
-        for member in [0, 1] {
-            cluster.kill(member);
-            copy_folder(&backups[member], &disks[member]);
-        }
-        (0..2).for_each(|member| cluster.supervise(member));
-        let ledger = cluster.open().await;
-        eventually(async || ledger.commit(put("restored", "")).await.ok()).await;
-        cluster.signal(2, Signal::CONT);
-        sleep(Duration::from_secs(2)).await;
+        restore_two_behind_a_running_third(&mut cluster, elections).await;
         write_thirty(&cluster).await;
         assert_one_store(&cluster).await;
     }
@@ -407,5 +411,25 @@ async fn no_member_is_suspected_under_writes_and_compactions() {
     tokio::select! {
         _ = futures_util::future::join_all((0..16).map(churn)) => unreachable!(),
         () = restarts => assert!(marks.iter().all(|mark| mark.exists())),
+    }
+}
+
+/// Such a store is never hashed whole, which would stop all writes.
+#[tokio::test]
+async fn a_large_store_is_compared_without_hashing_it() {
+    let mut cluster = Cluster::start().await;
+    let source = Etcd::connect(&cluster.config()).unwrap();
+    for number in 0..20 {
+        let write = || put(&format!("large-{number}"), &"x".repeat(1_000_000));
+        eventually(async || source.open().await.ok()?.commit(write()).await.ok()).await;
+    }
+    drop(source);
+    restore_two_behind_a_running_third(&mut cluster, 0).await;
+    write_thirty(&cluster).await;
+    assert_one_store(&cluster).await;
+    // The first two were started after the store had grown.
+    for member in [0, 1] {
+        let metrics = cluster.metrics(member);
+        assert!(metrics.contains("\netcd_mvcc_hash_rev_duration_seconds_count 0\n"), "{metrics}");
     }
 }

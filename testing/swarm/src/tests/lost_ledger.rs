@@ -73,6 +73,5 @@ async fn a_drain_is_not_crowded_onto_the_hosts_that_answer_a_restarted_ledger_fi
         assert_eq!(rig.outcome(&drain).await.state, DrainState::Done);
         busiest.push(rig.logs().iter().map(|log| log.owned).max().unwrap());
     }
-    // The three moves that each source had under way abort, and are planned to another host.
-    assert!(busiest[1] <= busiest[0] + 3, "{busiest:?}");
+    assert!(busiest[1] <= busiest[0], "{busiest:?}");
 }
