@@ -32,6 +32,7 @@ use stillpoint_runstate::AttemptId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::error::{Result, TransferError, within};
+use crate::packing::Codec;
 
 const MAGIC: [u8; 4] = *b"SPPG";
 const VERSION: u16 = 3;
@@ -41,7 +42,7 @@ const LONGEST_REASON: usize = 1024;
 pub(crate) const LARGEST_STATE: usize = 64 << 20;
 
 /// The most of a machine's own stream in one cargo.
-pub(crate) const LARGEST_PIECE: usize = 256 << 10;
+pub(crate) const LARGEST_PIECE: usize = 512 << 10;
 
 /// How a source opens each stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,8 +80,8 @@ pub(crate) enum Cargo {
     Stream {
         offset: u64,
         bytes: u32,
-        /// Its own length, if it comes packed with Zstandard.
-        unpacked: Option<u32>,
+        /// How it is packed, and its own length.
+        packing: Option<(Codec, u32)>,
     },
     /// State saved while the guest runs. An empty one only asks for a confirmation.
     Ahead {
@@ -129,8 +130,8 @@ impl Cargo {
                 Some(page) => format!("page {page} is outside a guest of {pages} pages"),
                 None => return Ok(()),
             },
-            &Self::Stream { bytes, unpacked, .. } => {
-                match bytes.max(unpacked.unwrap_or(0)) as usize {
+            &Self::Stream { bytes, packing, .. } => {
+                match bytes.max(packing.map_or(0, |(_, length)| length)) as usize {
                     ..=LARGEST_PIECE => return Ok(()),
                     length => {
                         format!("a piece has {length} bytes, and the most is {LARGEST_PIECE}")

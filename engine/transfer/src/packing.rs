@@ -2,6 +2,7 @@
 //! 512 KiB, about 5 µs.
 
 use lz4::block::{CompressionMode, compress_to_buffer, decompress_to_buffer};
+use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, TransferError};
 
@@ -46,11 +47,50 @@ impl Packer {
 }
 
 pub(crate) fn unpack(packed: &[u8], block: &mut [u8]) -> Result<()> {
-    match decompress_to_buffer(packed, Some(block.len() as i32), block) {
+    check_length(decompress_to_buffer(packed, Some(block.len() as i32), block), block)
+}
+
+fn check_length(unpacked: std::io::Result<usize>, block: &[u8]) -> Result<()> {
+    match unpacked {
         Ok(length) if length == block.len() => Ok(()),
         _ => Err(TransferError::Malformed(format!(
             "a block does not unpack to {} bytes",
             block.len()
         ))),
+    }
+}
+
+/// How a piece of a machine's own stream is packed, as a whole.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Codec {
+    Lz4,
+    /// It saves a fifth of what LZ4 leaves, for 2.5 times the CPU.
+    Zstd,
+}
+
+/// Keeps Zstandard's tables from one piece to the next.
+#[derive(Default)]
+pub(crate) struct Codecs {
+    packer: Option<zstd::bulk::Compressor<'static>>,
+    unpacker: Option<zstd::bulk::Decompressor<'static>>,
+}
+
+impl Codecs {
+    /// None unless it shrinks.
+    pub fn pack(&mut self, codec: Codec, plain: &[u8]) -> Option<Vec<u8>> {
+        let packed = match (codec, &mut self.packer) {
+            (Codec::Lz4, _) => lz4::block::compress(plain, Some(MODE), false),
+            (Codec::Zstd, Some(zstd)) => zstd.compress(plain),
+            (Codec::Zstd, none) => {
+                none.insert(zstd::bulk::Compressor::new(1).ok()?).compress(plain)
+            }
+        };
+        packed.ok().filter(|packed| packed.len() < plain.len())
+    }
+
+    pub fn unpack(&mut self, codec: Codec, packed: &[u8], plain: &mut [u8]) -> Result<()> {
+        let Codec::Zstd = codec else { return unpack(packed, plain) };
+        let length = self.unpacker.get_or_insert_default().decompress_to_buffer(packed, plain);
+        check_length(length, plain)
     }
 }

@@ -15,7 +15,7 @@ use stillpoint_priority::Role;
 use stillpoint_supervisor::server::{cannot, thread};
 use twox_hash::XxHash3_64;
 
-use crate::outgoing::RELAY_BYTES;
+use crate::outgoing::{DEEP_BYTES, RELAY_BYTES};
 
 /// How many bytes QEMU has been offered, and their digest.
 pub type Fed = Arc<Mutex<(u64, XxHash3_64)>>;
@@ -24,6 +24,7 @@ pub type Snapshot = Reader<BufReader<File>>;
 
 /// Carries the daemon's bytes to QEMU until either hangs up.
 pub fn relay(pipe: OwnedFd, mut qemu: UnixStream, fed: Fed) -> io::Result<()> {
+    let _ = rustix::net::sockopt::set_socket_send_buffer_size(&qemu, DEEP_BYTES);
     let mut carry = move |mut daemon: UnixStream| -> io::Result<()> {
         Role::Bulk.assume();
         let mut buffer = vec![0; RELAY_BYTES];

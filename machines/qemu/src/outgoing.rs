@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::net::sockopt::set_socket_send_buffer_size;
 use stillpoint_machine::{Flow, MachineError, Result};
 use stillpoint_priority::Role;
 use stillpoint_runstate::{Admission, AttemptId, Epoch, HoldKind, State, Tenure};
@@ -20,7 +21,13 @@ use twox_hash::XxHash3_64;
 use crate::board::Shared;
 use crate::saved::Proof;
 
-pub const RELAY_BYTES: usize = 256 << 10;
+pub const RELAY_BYTES: usize = 512 << 10;
+
+/// What a socket may hold. Every hop waits for a core on a busy host, so far from the end the
+/// buffers are deep. Near it they are shallow, since what they hold is stale when the guest stops.
+pub const DEEP_BYTES: usize = 1 << 20;
+const SHALLOW_BYTES: usize = 96 << 10;
+const NEAR_THE_END_BYTES: u64 = 8 << 20;
 
 /// The last section of every stream, and the end mark that follows it.
 const LAST_SECTION: &[u8] = b"\x0bglobalstate";
@@ -39,14 +46,15 @@ pub enum Errand {
 pub struct Outgoing {
     pub errand: Errand,
     pub socket: UnixStream,
+    pub qemus: UnixStream,
     daemons: UnixStream,
     pub course: Mutex<Course>,
 }
 
 #[derive(Default)]
 pub struct Course {
-    /// Until the runner has handed it over.
-    pub qemus_socket: Option<UnixStream>,
+    /// The runner has given QEMU its socket.
+    pub has_begun: bool,
     pub flow: Flow,
     /// The guest should have been running since then.
     pub stalled_since: Option<Instant>,
@@ -63,12 +71,17 @@ pub struct Course {
 
 impl Outgoing {
     pub fn start(shared: &Arc<Shared>, errand: Errand, pipe: OwnedFd) -> io::Result<Arc<Self>> {
-        let (socket, theirs) = UnixStream::pair()?;
-        let course = Mutex::new(Course { qemus_socket: Some(theirs), ..Course::default() });
-        let outgoing = Arc::new(Self { errand, socket, daemons: pipe.into(), course });
+        let ((socket, qemus), course) = (UnixStream::pair()?, Mutex::default());
+        let outgoing = Arc::new(Self { errand, socket, qemus, daemons: pipe.into(), course });
         let (shared, relayed) = (shared.clone(), outgoing.clone());
         thread("relay").spawn(move || relayed.finish(&shared, relayed.relay(&shared)))?;
         Ok(outgoing)
+    }
+
+    pub fn size_buffers(&self, left_bytes: u64) {
+        let bytes = if left_bytes > NEAR_THE_END_BYTES { DEEP_BYTES } else { SHALLOW_BYTES };
+        // The system's limit only makes it slower.
+        let _ = [&self.qemus, &self.daemons].map(|it| set_socket_send_buffer_size(it, bytes));
     }
 
     pub fn is_move(&self) -> bool {

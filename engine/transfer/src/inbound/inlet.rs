@@ -3,12 +3,14 @@
 use stillpoint_machine::{Machine, Pipe};
 
 use crate::error::{Result, TransferError, ask};
+use crate::packing::{Codec, Codecs};
 
 #[derive(Default)]
 pub(super) struct Inlet {
     pipe: Option<Box<dyn Pipe>>,
     fed_bytes: u64,
-    zstd: Option<zstd::bulk::Decompressor<'static>>,
+    codecs: Codecs,
+    unpacked: Vec<u8>,
 }
 
 impl Inlet {
@@ -18,14 +20,21 @@ impl Inlet {
         machine: &dyn Machine,
         offset: u64,
         piece: &[u8],
-        unpacked: Option<u32>,
+        packing: Option<(Codec, u32)>,
     ) -> Result<()> {
         if offset > self.fed_bytes {
             let gap = format!("it skips from byte {} to {offset}", self.fed_bytes);
             return Err(TransferError::Malformed(gap));
         }
-        let plain = unpacked.map(|length| self.unpack(piece, length as usize)).transpose()?;
-        let (machine, piece) = (machine.streaming()?, plain.as_deref().unwrap_or(piece));
+        let piece = match packing {
+            Some((codec, length)) => {
+                self.unpacked.resize(length as usize, 0);
+                self.codecs.unpack(codec, piece, &mut self.unpacked)?;
+                &self.unpacked
+            }
+            None => piece,
+        };
+        let machine = machine.streaming()?;
         let pipe = match &mut self.pipe {
             Some(pipe) => pipe,
             none => none.insert(ask(machine.open_inlet()).await?),
@@ -38,12 +47,5 @@ impl Inlet {
             }
         }
         Ok(())
-    }
-
-    fn unpack(&mut self, packed: &[u8], length: usize) -> Result<Vec<u8>> {
-        let plain = self.zstd.get_or_insert_default().decompress(packed, length);
-        plain.ok().filter(|plain| plain.len() == length).ok_or_else(|| {
-            TransferError::Malformed(format!("a piece does not unpack to {length} bytes"))
-        })
     }
 }

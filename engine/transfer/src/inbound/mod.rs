@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::inlet::Inlet;
 use crate::error::{Result, TransferError, ask};
+use crate::packing::Codec;
 use crate::runner::Runner;
 use crate::{Greeting, Link, RETRY_FOR, SILENCE};
 
@@ -157,11 +158,11 @@ impl Inbound {
         generation: u32,
         offset: u64,
         piece: &[u8],
-        unpacked: Option<u32>,
+        packing: Option<(Codec, u32)>,
     ) -> Result<()> {
         let writing = self.begin_write(generation).await?;
         let mut inlet = self.inlet.lock().await;
-        writing.finish(inlet.feed(&*self.machine, offset, piece, unpacked).await)
+        writing.finish(inlet.feed(&*self.machine, offset, piece, packing).await)
     }
 
     async fn store_ahead(&self, generation: u32, bytes: &[u8]) -> Result<()> {

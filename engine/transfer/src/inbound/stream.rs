@@ -116,9 +116,9 @@ impl Receiver<'_> {
                     self.fill(&mut lane.buffer()[..cargo.bytes()], &blocks).await?;
                     inbound.store_pages(generation, lane, batch).await?;
                 }
-                &Cargo::Stream { offset, unpacked, .. } => {
+                &Cargo::Stream { offset, packing, .. } => {
                     let piece = self.state(cargo.bytes(), &blocks).await?;
-                    inbound.store_piece(generation, offset, &piece, unpacked).await?;
+                    inbound.store_piece(generation, offset, &piece, packing).await?;
                 }
                 Cargo::Ahead { .. } => {
                     let bytes = self.state(cargo.bytes(), &blocks).await?;

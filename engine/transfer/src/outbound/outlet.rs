@@ -8,11 +8,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_machine::Pipe;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::shared::{Shared, Work};
 use crate::error::Result;
 use crate::frame::{Cargo, LARGEST_PIECE};
+use crate::packing::{Codec, Codecs};
 use crate::runner::Runner;
 
 /// What is under way when the guest stops is stale, and delays the rest.
@@ -20,13 +21,14 @@ const TAIL_BYTES: u64 = 256 << 10;
 /// A machine with nothing to send still writes a few bytes, as fast as they are read.
 const IDLE_BYTES: usize = 4096;
 const IDLE_REST: Duration = Duration::from_millis(1);
+const GATHER_FOR: Duration = Duration::from_millis(2);
 const LONG_REST: Duration = Duration::from_millis(20);
 
-/// Zstandard saves a fifth of what LZ4 leaves, for 2.5 times the CPU. A thread that packs with it
-/// fills so much of a link; a link that would need more threads is better served by LZ4.
-const PACKER_BYTES_S: u64 = 110_000_000;
+/// A thread that packs with Zstandard fills so much of a link. One that would need more threads than
+/// there are is better served by LZ4.
+const ZSTD_BYTES_S: u64 = 110_000_000;
 const MOST_PACKERS: u64 = 4;
-const ZSTD_LEVEL: i32 = 1;
+const LZ4_PACKERS: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Outlet {
@@ -40,7 +42,10 @@ pub(super) struct Outlet {
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Pace {
+    /// Far from the end.
     #[default]
+    Thrifty,
+    /// The guest is stopped.
     FlatOut,
     /// The guest may be stopped at any moment.
     Short,
@@ -65,8 +70,8 @@ pub(super) struct Reel {
 struct Piece {
     offset: u64,
     length: usize,
-    /// None while it is being packed. It is plain if it has its full length.
-    bytes: Option<Bytes>,
+    /// None while it is being packed.
+    packed: Option<(Option<Codec>, Bytes)>,
 }
 
 impl Reel {
@@ -76,10 +81,10 @@ impl Reel {
     }
 
     fn take(&mut self) -> Option<Work> {
-        let Piece { offset, length, bytes } = self.unconfirmed.get(self.taken)?;
-        let bytes = bytes.clone()?;
-        let unpacked = (bytes.len() < *length).then_some(*length as u32);
-        let cargo = Cargo::Stream { offset: *offset, bytes: bytes.len() as u32, unpacked };
+        let Piece { offset, length, packed } = self.unconfirmed.get(self.taken)?;
+        let (codec, bytes) = packed.clone()?;
+        let packing = codec.map(|codec| (codec, *length as u32));
+        let cargo = Cargo::Stream { offset: *offset, bytes: bytes.len() as u32, packing };
         self.taken += 1;
         Some(Work::Parcel(cargo, bytes))
     }
@@ -99,9 +104,12 @@ pub(super) fn start(shared: &Arc<Shared>, pipe: Box<dyn Pipe>) -> Vec<Runner> {
     (0..MOST_PACKERS).map(start).collect()
 }
 
-/// How many threads should pack with Zstandard. It follows the link's rate.
-fn packers(shared: &Shared) -> Option<u64> {
-    Some(shared.bytes_s()?.div_ceil(PACKER_BYTES_S)).filter(|count| *count <= MOST_PACKERS)
+/// How to pack, and on how many threads. It follows the link's rate.
+fn packers(shared: &Shared) -> (Codec, u64) {
+    match shared.bytes_s().map(|rate| rate.div_ceil(ZSTD_BYTES_S)) {
+        Some(count @ 1..=MOST_PACKERS) => (Codec::Zstd, count),
+        _ => (Codec::Lz4, LZ4_PACKERS),
+    }
 }
 
 impl Outlet {
@@ -112,34 +120,35 @@ impl Outlet {
         pipe: &tokio::sync::Mutex<Box<dyn Pipe>>,
         index: u64,
     ) -> Result<()> {
-        let mut zstd = None;
+        let (mut codecs, mut plain) = (Codecs::default(), Vec::new());
         loop {
-            let packers = packers(shared);
-            if index >= packers.unwrap_or(1).max(1) {
+            let (codec, packers) = packers(shared);
+            if index >= packers {
                 tokio::time::sleep(10 * LONG_REST).await;
                 continue;
             }
-            let read = self.read(shared, &**pipe.lock().await, packers.unwrap_or(1)).await?;
-            let Some((offset, plain)) = read else { return Ok(()) };
-            if packers.is_some() && zstd.is_none() {
-                zstd = zstd::bulk::Compressor::new(ZSTD_LEVEL).ok();
-            }
-            let packed = packers.and(zstd.as_mut()).and_then(|zstd| zstd.compress(&plain).ok());
-            let bytes = packed.filter(|packed| packed.len() < plain.len()).unwrap_or(plain);
+            let read = self.read(shared, &**pipe.lock().await, packers, &mut plain).await?;
+            let Some(offset) = read else { return Ok(()) };
+            let packed = match codecs.pack(codec, &plain) {
+                Some(packed) => (Some(codec), packed.into()),
+                None => (None, Bytes::copy_from_slice(&plain)),
+            };
             let mut reel = self.reel.lock();
             let piece = reel.unconfirmed.iter_mut().rfind(|piece| piece.offset == offset);
-            piece.expect("only a packed piece is confirmed").bytes = Some(bytes.into());
+            piece.expect("only a packed piece is confirmed").packed = Some(packed);
             self.packed.notify_one();
         }
     }
 
-    /// The next piece and its place. Each pass follows a piece that was taken or confirmed.
+    /// Reads the next piece into `plain`, and returns its place.
+    /// Each pass follows a piece that was taken or confirmed.
     async fn read(
         &self,
         shared: &Shared,
         pipe: &dyn Pipe,
         packers: u64,
-    ) -> Result<Option<(u64, Vec<u8>)>> {
+        plain: &mut Vec<u8>,
+    ) -> Result<Option<u64>> {
         let rest = loop {
             let round_trip = shared.state.lock().round_trip.unwrap_or_default();
             {
@@ -159,8 +168,15 @@ impl Outlet {
         if let Some(rest) = rest {
             let _ = timeout(rest, self.hurried.notified()).await;
         }
-        let mut plain = Vec::with_capacity(LARGEST_PIECE);
-        let length = pipe.read(&mut plain).await?;
+        plain.clear();
+        plain.reserve_exact(LARGEST_PIECE);
+        let mut last = pipe.read(plain).await?;
+        // Each piece costs wake-ups on both hosts.
+        let until = Instant::now() + GATHER_FOR;
+        while last > 0 && plain.len() < LARGEST_PIECE && self.reel.lock().pace == Pace::Thrifty {
+            last = timeout_at(until, pipe.read(plain)).await.unwrap_or(Ok(0))?;
+        }
+        let length = plain.len();
         let mut reel = self.reel.lock();
         let offset = reel.read_bytes;
         (reel.is_idle, reel.has_ended) = (length < IDLE_BYTES, length == 0);
@@ -169,9 +185,8 @@ impl Outlet {
             return Ok(None);
         }
         reel.read_bytes += length as u64;
-        reel.unconfirmed.push_back(Piece { offset, length, bytes: None });
-        plain.shrink_to_fit();
-        Ok(Some((offset, plain)))
+        reel.unconfirmed.push_back(Piece { offset, length, packed: None });
+        Ok(Some(offset))
     }
 
     /// Each pass follows a piece that was packed.
@@ -197,7 +212,6 @@ impl Outlet {
         reel.is_spent()
     }
 
-    /// The guest is stopped.
     pub fn hurry(&self) {
         self.reel.lock().pace = Pace::FlatOut;
         self.hurried.notify_one();

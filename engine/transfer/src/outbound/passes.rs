@@ -76,7 +76,7 @@ pub(super) async fn until_ready(
         shared.outlet.reel.lock().pace = match pass {
             _ if is_parked => Pace::Resting,
             2.. if policy.time_for(flow.pass_bytes) < SELDOM => Pace::Short,
-            _ => Pace::FlatOut,
+            _ => Pace::Thrifty,
         };
         sleep(if is_near && !is_parked { OFTEN } else { SELDOM }).await;
         rounds.wait_until(|state| state.failure.is_none(), false).await?;

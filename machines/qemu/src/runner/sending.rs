@@ -109,6 +109,7 @@ impl Sending {
         let ram = qmp.call("query-migrate", json!({}))?["ram"].take();
         self.looked_at = Instant::now();
         let figure = |name: &str| ram[name].as_u64().unwrap_or_default();
+        self.outgoing.size_buffers(figure("remaining"));
         let flow = &mut self.outgoing.course.lock().flow;
         flow.left_bytes = figure("remaining");
         flow.dirty_bytes_s = figure("dirty-pages-rate").saturating_mul(PAGE_BYTES as u64);
@@ -144,6 +145,7 @@ impl Runner<'_> {
         } else if patience == Some(Duration::ZERO) {
             self.give_up_stream("the VM was resumed with its stream drained, and could not wait")?;
         } else if ends_now {
+            outgoing.size_buffers(u64::MAX);
             // It is refused only if the stream has just failed.
             let _ = self.qmp.ask("migrate-continue", json!({"state": "pre-switchover"}))?;
         } else if seems_whole {
@@ -164,13 +166,15 @@ impl Runner<'_> {
 
     fn begin_stream(&mut self) -> io::Result<Option<Duration>> {
         let Some(outgoing) = self.shared.board.lock().outgoing.clone() else { return Ok(None) };
-        let Some(socket) = outgoing.course.lock().qemus_socket.take() else { return Ok(None) };
+        if std::mem::replace(&mut outgoing.course.lock().has_begun, true) {
+            return Ok(None);
+        }
         // If this process dies, QEMU must not see its stream fail and take its disks back, even for
         // the moment that it has left.
         self.qmp.store("far-end", &outgoing.socket)?;
         slow_down(&mut self.qmp, 0)?;
         for tries_left in (0..START_TRIES).rev() {
-            let uri = self.qmp.hand(&socket)?;
+            let uri = self.qmp.hand(&outgoing.qemus)?;
             // The last stream's events are not this one's.
             self.hear()?;
             match self.qmp.ask("migrate", json!({"uri": uri}))? {

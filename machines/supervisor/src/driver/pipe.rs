@@ -9,6 +9,9 @@ use stillpoint_machine::{Pipe, Result};
 
 use super::failed;
 
+/// Lets the daemon go on while the guest's process waits for a core.
+const BUFFER_BYTES: usize = 1 << 20;
+
 pub struct ProcessPipe(tokio::net::UnixStream);
 
 impl ProcessPipe {
@@ -16,6 +19,7 @@ impl ProcessPipe {
     pub fn new() -> io::Result<(Self, OwnedFd)> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_nonblocking(true)?;
+        rustix::net::sockopt::set_socket_send_buffer_size(&ours, BUFFER_BYTES)?;
         Ok((Self(tokio::net::UnixStream::from_std(ours)?), theirs.into()))
     }
 }
