@@ -43,6 +43,14 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String
     labels.iter().filter(is_news).map(|(subject, _)| subject.clone()).collect()
 }
 
+/// A revocation is never old, and the ledger may have lost it again since it took it back.
+fn may_be_dropped(subject: &str, forged: &BTreeSet<String>) -> bool {
+    match Subject::parse(subject) {
+        Some(Subject::Revoked(_)) => forged.contains(subject),
+        known => known.is_some(),
+    }
+}
+
 impl View {
     /// What a host that `has` this should have. While the ledger may lack guests, it keeps its names.
     fn digests_for(&self, host: &str, has: Digests) -> Digests {
@@ -104,22 +112,26 @@ impl Controller {
         }
     }
 
+    /// Returns the subjects whose entries no controller has signed.
     async fn take_back(
         &self,
         name: &str,
         peer: &Peer,
         labels: &BTreeMap<String, Label>,
-    ) -> Result<()> {
-        let mut want = news(&self.store.view(), name, labels);
+    ) -> Result<BTreeSet<String>> {
+        let (mut want, mut forged) = (news(&self.store.view(), name, labels), BTreeSet::new());
         for _ in 0..MAX_ROUNDS {
             if want.is_empty() {
-                return Ok(());
+                return Ok(forged);
             }
             let asked = Offer { want: want.clone(), ..Offer::default() };
             let given = self.offer(peer, &[], asked).await?.entries;
             let mut entries = Vec::new();
             for signed in &given {
-                entries.extend(self.config.key.verify(DOMAIN, signed));
+                match self.config.key.verify(DOMAIN, signed) {
+                    Some(entry) => entries.push(entry),
+                    None => forged.extend(signed.unverified().map(|entry| entry.subject)),
+                }
                 tokio::task::consume_budget().await;
             }
             if entries.len() < given.len() {
@@ -193,7 +205,7 @@ impl Controller {
             let offer = Offer { drop, names, expected: Some(expected), ..Offer::default() };
             let Holdings { digests, mut labels, .. } = self.offer(peer, &put, offer).await?;
             has = digests;
-            self.take_back(name, peer, &labels).await?;
+            let forged = self.take_back(name, peer, &labels).await?;
 
             let view = self.store.view();
             let share = view.share(name).filter(|_| has.share != expected.share);
@@ -209,7 +221,7 @@ impl Controller {
                 }
             }
             // The ledger has seen all that is left: it is old, forged or another host's to carry.
-            labels.retain(|subject, _| Subject::parse(subject).is_some());
+            labels.retain(|subject, _| may_be_dropped(subject, &forged));
             drop = labels.into_iter().collect();
             if put.is_empty() && drop.is_empty() {
                 break;
@@ -280,5 +292,17 @@ impl Controller {
             async move { timeout_at(deadline, call).await.ok()?.ok()?.ok() }
         });
         join_all(calls).await.into_iter().flatten().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_is_told_to_drop_no_revocation_but_a_forged_one() {
+        let forged = BTreeSet::from(["revoked/forged".to_owned()]);
+        let subjects = ["revoked/signed", "revoked/forged", "host/a", "later/a"];
+        assert_eq!(subjects.map(|it| may_be_dropped(it, &forged)), [false, true, true, false]);
     }
 }
