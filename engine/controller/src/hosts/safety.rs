@@ -56,8 +56,12 @@ pub fn judge(
         vec![Key::Host(name.into()), Key::Mark(name.into()), Key::HostGuard(name.into())];
     keys.extend((!own.is_empty()).then(majority::guard));
     let is_new = |key: &Key| view.revision_of(key) > evidence.revision || edit.has_written(key);
+    let is_news = host.mark.cordons.iter().any(|cordon| !cordon.found_safe)
+        || host.mark.ledger_members != own;
+    // Another host may yet give back a later mark, which a write to this one would outrank.
+    let may_outrank = is_news && view.unanswered().len() > 0;
     // A ledger that is still gathering may not know which other members were called safe.
-    if keys.iter().any(is_new) || !own.is_empty() && view.is_gathering() {
+    if keys.iter().any(is_new) || (may_outrank || !own.is_empty()) && view.is_gathering() {
         return;
     }
     // A host that is safe goes on refusing guests, so a later mark changes nothing in that.
@@ -82,8 +86,6 @@ pub fn judge(
         boot,
         incarnation: view.incarnation,
     });
-    let is_news = host.mark.cordons.iter().any(|cordon| !cordon.found_safe)
-        || host.mark.ledger_members != own;
     if emptied.is_some() && is_news {
         if host.mark.ledger_members != own {
             edit.touch(majority::guard());

@@ -1,4 +1,4 @@
-//! Drains whose work is shared between controllers.
+//! Drains and cordons, while controllers and the ledger fail.
 
 use super::*;
 use crate::simulator::operator::OWNER;
@@ -35,5 +35,33 @@ fn a_drain_goes_on_after_an_abort_that_its_planner_did_not_see() {
                 sleep(ms(500)).await;
             }
         }
+    });
+}
+
+#[test]
+fn a_wiped_host_that_an_old_ledger_finds_empty_keeps_the_cordons_that_others_carry() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let cordon = async |owner: &'static str| {
+            let take = |api: Arc<dyn FleetService>| async move {
+                api.cordon(B, NewCordon::default(), owner).await
+            };
+            scene.operator.ask("cordon", take).await.unwrap();
+        };
+        // So that the old disk has a cordon that has yet to be found safe.
+        scene.record(B, Harm::HostDisturbed, ms(500));
+        scene.fleet.wires.lose_all(r#"h1 {"inventory""#, ms(500));
+        cordon(OWNER).await;
+        let old = scene.fleet.store.memory.backup();
+        cordon("another").await;
+        sleep(ms(3000)).await;
+        for carrier in [A, "h2"] {
+            scene.fault(Kind::KillHost, carrier, ms(1800)).await;
+        }
+        scene.swap_disk(B, Files::new()).await;
+        scene.roll_back(old).await;
+        sleep(ms(8000)).await;
+        let host = scene.operator.ask("host", |api| async move { api.host(B).await }).await;
+        assert_eq!(host.unwrap().cordons.len(), 2);
     });
 }
