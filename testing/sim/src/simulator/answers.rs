@@ -97,7 +97,10 @@ impl Operator {
         let list =
             self.ask("snapshots", |api| async move { api.snapshots(Filter::default()).await });
         let Some(list) = self.in_known_cluster(list).await? else { return Ok(()) };
+        // A ledger that forgot may know of a host only through one that it names as silent.
+        let is_in_doubt = !list.unlisted.is_empty() && self.fleet.storm.ledger_forgot.load(Relaxed);
         if self.fleet.keeps(&snapshot)
+            && !is_in_doubt
             && list.items.iter().all(|it| it.id != snapshot.id)
             && list.unlisted.iter().all(|it| it.host != snapshot.host)
         {

@@ -157,13 +157,16 @@ impl Client {
         command: history::Command,
         call: GuestCall,
     ) -> Result<GuestReply> {
-        let (stage, sent) = (&self.fleet.stage, self.fleet.stage.now());
+        let (stage, guest) = (&self.fleet.stage, self.created.id.clone());
+        let during = stage.since(stage.now());
+        let begun = Call { guest, request: request.into(), during, command, reply: Reply::Unknown };
+        stage.begin_call(begun.clone());
         let (outcome, daemon) = self.knock(call).await;
         let may_act = outcome.as_ref().is_err_and(|problem| {
             // A network that repeats messages can deliver a refused command again.
             problem.outcome_unknown() || self.fleet.profile.noise.repeat > 0 && !problem.unsent
         });
-        if may_act && matches!(command, history::Command::Pause { .. }) {
+        if may_act && matches!(begun.command, history::Command::Pause { .. }) {
             self.failed_pauses.lock().push((request.into(), daemon));
         }
         // A guest can die between acting and answering.
@@ -184,14 +187,7 @@ impl Client {
         } else {
             Reply::of(&outcome)
         };
-        let (guest, request) = (self.created.id.clone(), request.into());
-        stage.record(Event::Call(Call {
-            guest,
-            request,
-            during: stage.since(sent),
-            command,
-            reply,
-        }));
+        stage.end_call(&begun, reply);
         outcome
     }
 

@@ -206,7 +206,10 @@ impl Night {
 
     fn note_hand_out(&self, host: &str) {
         let (stage, seen) = (self.stage(), &mut *self.seen.lock());
-        if !seen.handed_out.insert(host.into()) {
+        let fleet = &self.operator.fleet;
+        let has_no_record = self.ledger_forgot()
+            && fleet.living_hosts().all(|it| fleet.was_wiped(&it.name, |_| true));
+        if !seen.handed_out.insert(host.into()) && !has_no_record {
             stage.fail(format_args!("{host} was handed out twice"));
         }
         seen.down.insert(host.into());

@@ -365,9 +365,10 @@ impl Operator {
     }
 }
 
-/// An attempt counts until it has an outcome, or is done without one.
+/// An attempt counts until it has an outcome, or both its hosts have none to give.
 fn is_in_flight(migration: &Migration) -> bool {
-    migration.outcome.is_none() && migration.progress.phase != Phase::Done
+    let has_no_trace = migration.reason.as_ref().is_some_and(|it| it.contains("has no trace"));
+    migration.outcome.is_none() && migration.progress.phase != Phase::Done && !has_no_trace
 }
 
 fn millis(time: u64) -> Span {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use stillpoint_checker::{During, Event, Nanos};
+use stillpoint_checker::{Call, During, Event, Nanos, Reply};
 use tokio::time::Instant;
 
 use super::costs::Cost;
@@ -44,6 +44,8 @@ pub struct Records {
     pub open_for: Vec<Nanos>,
     pub(super) events: Vec<Event>,
     pub(super) costs: Vec<Cost>,
+    /// Calls that have not returned, each as it would stand without an answer.
+    open_calls: Vec<Call>,
 }
 
 impl Stage {
@@ -105,6 +107,18 @@ impl Stage {
         self.records.lock().events.push(event);
     }
 
+    /// Until `end_call`, it goes into the history if the run ends.
+    pub fn begin_call(&self, call: Call) {
+        self.records.lock().open_calls.push(call);
+    }
+
+    pub fn end_call(&self, begun: &Call, reply: Reply) {
+        let records = &mut *self.records.lock();
+        records.open_calls.extract_if(.., |call| call == begun).next();
+        let during = self.since(begun.during.sent());
+        records.events.push(Event::Call(Call { during, reply, ..begun.clone() }));
+    }
+
     pub fn note_open(&self, time: Nanos) {
         self.records.lock().open_for.push(time);
     }
@@ -117,6 +131,8 @@ impl Stage {
     }
 
     pub fn take_records(&self) -> Records {
-        mem::take(&mut *self.records.lock())
+        let mut records = mem::take(&mut *self.records.lock());
+        records.events.extend(records.open_calls.drain(..).map(Event::Call));
+        records
     }
 }
