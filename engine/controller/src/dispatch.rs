@@ -11,9 +11,6 @@ use crate::chores::Chore;
 use crate::records::{AttemptRecord, DrainId, Ending};
 use crate::view::{Event, View};
 
-pub static RIVAL: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("STILLPOINT_RIVAL").unwrap_or_default());
-
 impl Controller {
     pub(crate) fn keeps_host(&self, view: &View, name: &str) -> bool {
         view.keeper(name) == Some(&self.config.address)
@@ -21,20 +18,6 @@ impl Controller {
 
     pub(crate) fn inherits(&self, view: &View, subject: &str) -> bool {
         view.heir(subject) == Some(&self.config.address)
-    }
-
-    pub(crate) fn plans_for(&self, view: &View, name: &str) -> bool {
-        match *RIVAL == "shared" {
-            true => self.keeps_host(view, name),
-            false => self.inherits(view, crate::drains::planner::SUBJECT),
-        }
-    }
-
-    pub(crate) fn moves_for(&self, view: &View, name: &str) -> bool {
-        match *RIVAL == "elected" {
-            true => self.inherits(view, crate::drains::planner::SUBJECT),
-            false => self.keeps_host(view, name),
-        }
     }
 
     pub(crate) fn started(&self, record: &AttemptRecord) -> bool {
@@ -129,14 +112,16 @@ impl Controller {
         let Some(host) = view.hosts.get(name) else { return };
         let is_emptying = host.mark.retired || host.mark.is_cordoned() && host.is_vacant();
         let has_plans = host.drain().is_some() || !host.status.blockers.is_empty();
-        if (health_changed || is_emptying) && self.keeps_host(view, name) {
-            self.wake(Chore::Host(name.to_owned()));
-        }
-        if has_plans && self.moves_for(view, name) {
-            self.mover.note_source(name);
+        if (health_changed || is_emptying || has_plans) && self.keeps_host(view, name) {
+            if health_changed || is_emptying {
+                self.wake(Chore::Host(name.to_owned()));
+            }
+            if has_plans {
+                self.mover.note_source(name);
+            }
         }
         let is_evacuated = host.drain().is_some() || view.evacuations.plans.contains_key(name);
-        if is_evacuated && self.plans_for(view, name) {
+        if is_evacuated && self.inherits(view, crate::drains::planner::SUBJECT) {
             self.planner.note(name);
         }
         if health_changed || host.outbound == 0 || !host.lost.is_empty() {

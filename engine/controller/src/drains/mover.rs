@@ -231,7 +231,8 @@ impl Mover {
 
     fn look_at(&mut self, controller: &Controller, edit: &mut Edit, name: &str) -> Next {
         let (view, now) = (edit.view, Instant::now());
-        let Some(source) = view.hosts.get(name).filter(|_| controller.moves_for(view, name)) else {
+        let Some(source) = view.hosts.get(name).filter(|_| controller.keeps_host(view, name))
+        else {
             return Next::Nothing;
         };
         let Some(drain) = source.drain().filter(|_| !source.guests.is_empty()) else {
@@ -250,7 +251,7 @@ impl Mover {
             return Next::Nothing;
         }
 
-        let is_kept = |name: &str| controller.moves_for(view, name);
+        let is_kept = |name: &str| controller.keeps_host(view, name);
         let outlook = match &mut self.outlook {
             Some(outlook) if !outlook.is_stale(view, now) => outlook,
             stale => stale.insert(Outlook::new(view, is_kept, now)),
@@ -290,23 +291,14 @@ impl Mover {
         let own_limit = order.max_in_flight.filter(|limit| *limit < limits.fleet);
         let limit = own_limit.unwrap_or(limits.fleet);
         let unwritten = self.writes.iter().filter(|write| **write == Some(drain)).count() as u64;
-        let is_elected = *crate::dispatch::RIVAL == "elected";
-        let counted = view.in_flight.get(&drain).map_or(0, |ids| ids.len() as u64) + unwritten;
-        let is_at_limit = match is_elected {
-            true => counted >= limit.into(),
-            false => {
-                outlook.drains.get(&drain).is_some_and(|it| it.has_its_share(limit, unwritten))
-            }
-        };
-        if is_at_limit {
+        if outlook.drains.get(&drain).is_some_and(|it| it.has_its_share(limit, unwritten)) {
             return Next::NoSeatBefore(now + BUSY_RETRY);
         }
         let stripe = Stripe::of(view, &controller.config.address);
         let pools = own_limit
             .map(|limit| (Pool::Drain(drain), limit))
             .into_iter()
-            .chain([(Pool::Fleet, limits.fleet)])
-            .filter(|_| !is_elected);
+            .chain([(Pool::Fleet, limits.fleet)]);
         let seats = match pools
             .map(|(pool, limit)| self.rations.find(edit, pool, limit, stripe, dice))
             .collect()

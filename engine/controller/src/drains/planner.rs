@@ -71,7 +71,7 @@ impl Controller {
                 // Under the view's lock, so that it has all the hosts of a new drain or none.
                 names.append(&mut self.planner.hosts.lock());
                 let plans = &view.evacuations.plans;
-                if !self.plans(&view) {
+                if !self.inherits(&view, SUBJECT) {
                     (names, refused, again) = Default::default();
                 } else if view.is_gathering() {
                     // Plans would crowd onto the hosts that have answered first. Old ones go on.
@@ -87,7 +87,6 @@ impl Controller {
                     let stands = |name: &String| view.host_is(name, |it| it.drain().is_some());
                     names.retain(|name| !refused.contains(name) || !stands(name));
                 }
-                names.retain(|name| self.plans_for(&view, name));
             }
             names.iter().for_each(|name| _ = refused.remove(name));
             let wanted = self.trim_plans(names, &mut again).await;
@@ -105,17 +104,13 @@ impl Controller {
                 let view = self.store.view();
                 let is_done =
                     view.evacuations.plans.is_empty() && view.running_drains().next().is_none();
-                is_done || !self.plans(&view)
+                is_done || !self.inherits(&view, SUBJECT)
             };
             match is_idle {
                 true => self.planner.alarm.wait().await,
                 false => self.planner.alarm.sleep_until(sweep_at).await,
             }
         }
-    }
-
-    fn plans(&self, view: &View) -> bool {
-        *crate::dispatch::RIVAL == "shared" || self.inherits(view, SUBJECT)
     }
 
     /// Returns the hosts that need a plan.

@@ -1,6 +1,5 @@
 //! Several real controllers and many lightweight hosts in one thread, on a clock that skips ahead.
 
-mod designs;
 mod limits;
 mod lost_ledger;
 mod packing;

@@ -10,7 +10,7 @@ const DESTINATIONS: usize = 40;
 
 /// Each destination's room is cut into guests, which are dealt to the sources. So they do all fit,
 /// with `spare` GiB left on each destination.
-pub fn nearly_full(seed: u64, spare: u64) -> Vec<Shape> {
+fn nearly_full(seed: u64, spare: u64) -> Vec<Shape> {
     let random = &mut StdRng::seed_from_u64(seed);
     let sizes = [2, 2, 4, 4, 8, 8, 8, 8, 8, 16, 16, 16, 16, 32, 64];
     let cut = |_| (0..random.random_range(1..=5)).map(|_| *sizes.choose(random).unwrap()).collect();
