@@ -158,7 +158,7 @@ impl Fleet {
             }
         }
         match self.search(&[host], terms, Goal::FewMoves) {
-            Ok(Some(steps)) => return Ok(self.adopt(host, steps)),
+            Ok(Some((steps, _))) => return Ok(self.adopt(host, steps)),
             Ok(None) => refusals.iter_mut().for_each(Refusal::note_proof),
             Err(TooLarge) => {}
         }

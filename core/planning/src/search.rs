@@ -19,8 +19,14 @@ pub(crate) enum Goal {
     FewMoves,
     /// A schedule that is about the shortest, and under this many microseconds. A link carries one
     /// copy each way at a time.
-    Within(u64),
+    Within {
+        micros: u64,
+        makes_room: bool,
+    },
 }
+
+/// Each one's guest and destination.
+type Moves = Vec<(usize, u8)>;
 
 /// Guests and hosts are known by their places in these lists.
 struct Scene {
@@ -62,20 +68,24 @@ impl Node {
 }
 
 impl Fleet {
-    /// Leaves the steps applied, if there are any that empty these hosts.
+    /// Leaves the steps applied, if there are any that empty these hosts, and says what they cost.
     pub(crate) fn search(
         &mut self,
         sources: &[usize],
         terms: &Terms,
         goal: Goal,
-    ) -> Result<Option<Vec<Step>>, TooLarge> {
+    ) -> Result<Option<(Vec<Step>, u64)>, TooLarge> {
         let open = self.by_room.iter().map(|(.., host)| *host);
         let open = open.filter(|host| self.is_allowed(*host, terms)).take(MAX_HOSTS);
         let hosts: Vec<usize> = sources.iter().copied().chain(open).collect();
         if hosts.len() > MAX_HOSTS {
             return Err(TooLarge);
         }
-        let residents = hosts.iter().zip(0..).flat_map(|(host, place)| {
+        let may_move = match goal {
+            Goal::Within { makes_room: false, .. } => sources,
+            _ => &hosts,
+        };
+        let residents = may_move.iter().zip(0..).flat_map(|(host, place)| {
             self.leavers(*host).into_iter().map(move |guest| (guest, place))
         });
         let (guests, places): (Vec<usize>, Vec<u8>) = residents.unzip();
@@ -93,12 +103,12 @@ impl Fleet {
         let scene = Scene { hosts, sources: sources.len() as u8, guests, kinds };
         let found = self.explore(&scene, Node { places: places.clone(), ..Node::default() }, goal);
         self.arrange(&scene, &places);
-        Ok(found?.map(|moves| {
+        Ok(found?.map(|(moves, cost)| {
             let mut steps = Vec::new();
             for (guest, to) in moves.into_iter().rev() {
                 self.take_step(&mut steps, scene.guests[guest], scene.hosts[usize::from(to)]);
             }
-            steps
+            (steps, cost)
         }))
     }
 
@@ -108,14 +118,14 @@ impl Fleet {
         scene: &Scene,
         start: Node,
         goal: Goal,
-    ) -> Result<Option<Vec<(usize, u8)>>, TooLarge> {
+    ) -> Result<Option<(Moves, u64)>, TooLarge> {
         let (mut seen, mut nodes) = (BTreeSet::new(), vec![start]);
         let mut frontier = BinaryHeap::from([Reverse((0, Reverse(0), 0))]);
         while let Some(Reverse((.., at))) = frontier.pop() {
             let node = &nodes[at];
             if node.places.iter().all(|place| *place >= scene.sources) {
                 let path = std::iter::successors(Some(node), |it| Some(&nodes[it.parent?]));
-                return Ok(Some(path.filter_map(|it| it.start).collect()));
+                return Ok(Some((path.filter_map(|it| it.start).collect(), node.spent)));
             }
             let describe =
                 |(guest, place): (usize, &u8)| (scene.kinds[guest], *place, node.copy_of(guest));
@@ -131,8 +141,8 @@ impl Fleet {
                 let left = self.least_left(scene, &next, goal);
                 let rank = match goal {
                     Goal::FewMoves => next.spent + 2 * left,
-                    Goal::Within(limit) if next.spent + left >= limit => continue,
-                    Goal::Within(_) => next.spent + left + (left + next.aside) / 16,
+                    Goal::Within { micros, .. } if next.spent + left >= micros => continue,
+                    Goal::Within { .. } => next.spent + left + (left + next.aside) / 16,
                 };
                 frontier.push(Reverse((rank, Reverse(next.copies.len()), nodes.len())));
                 nodes.push(next);
@@ -173,7 +183,7 @@ impl Fleet {
         let [from, to] = [from, to].map(|place| scene.hosts[usize::from(place)]);
         match goal {
             Goal::FewMoves => 1,
-            Goal::Within(_) => self.micros(&Step { guest: scene.guests[guest], from, to }),
+            Goal::Within { .. } => self.micros(&Step { guest: scene.guests[guest], from, to }),
         }
     }
 
@@ -188,7 +198,7 @@ impl Fleet {
         let sum = each.iter().sum();
         match goal {
             Goal::FewMoves => sum,
-            Goal::Within(_) => each.into_iter().fold(sum / open.len().max(1) as u64, u64::max),
+            Goal::Within { .. } => each.into_iter().fold(sum / open.len().max(1) as u64, u64::max),
         }
     }
 

@@ -16,8 +16,8 @@ impl Fleet {
         let is_small = hosts.len() + self.by_room.len() <= MAX_HOSTS;
         let before = is_small.then(|| self.clone());
         let apart = self.evacuate(&Vec::from_iter(hosts.iter().map(|host| (*host, terms))));
-        let Some(mut fleet) = before else { return apart };
-        let Some(steps) = fleet.schedule(hosts, terms, &apart) else { return apart };
+        let found = before.and_then(|before| before.schedule(hosts, terms, &apart));
+        let Some((fleet, steps)) = found else { return apart };
         *self = fleet;
         // A plan ends when its host is empty.
         let last = steps.iter().rev().map(|step| step.from).find(|from| hosts.contains(from));
@@ -30,28 +30,42 @@ impl Fleet {
         hosts.iter().map(plan).collect()
     }
 
-    fn schedule(&mut self, hosts: &[usize], terms: &Terms, apart: &[Outcome]) -> Option<Vec<Step>> {
+    /// With the fleet that it leaves.
+    fn schedule(
+        &self,
+        hosts: &[usize],
+        terms: &Terms,
+        apart: &[Outcome],
+    ) -> Option<(Self, Vec<Step>)> {
+        let search = |goal| {
+            let mut fleet = self.clone();
+            let (steps, cost) = fleet.search(hosts, terms, goal).ok()??;
+            Some(((fleet, steps), cost))
+        };
+        let (mut best, mut time) = (None, u64::MAX);
         if apart.iter().all(Result::is_ok) {
             // The search knows nothing of wishes.
             let shuns = self.guests.iter().any(|guest| !guest.shuns.is_empty());
             if shuns || !terms.preferred.is_empty() || !terms.shunned.is_empty() {
                 return None;
             }
-            let time = self.micros_at_worst(&Vec::from_iter(apart.iter().flatten()));
-            let limit = time.checked_sub(LEAST_SAVED_MICROS.max(time / LEAST_SAVED_SHARE))?;
-            return self.search(hosts, terms, Goal::Within(limit)).ok()?;
+            time = self.micros_at_worst(&Vec::from_iter(apart.iter().flatten()));
+        } else {
+            let leavers = hosts.iter().flat_map(|host| self.leavers(*host));
+            let needed: u64 = leavers.map(|guest| self.guests[guest].bytes).sum();
+            if hosts.len() == 1 || needed > self.by_room.iter().map(|(_, room, _)| room).sum() {
+                return None;
+            }
+            best = Some(search(Goal::FewMoves)?.0);
         }
-        let leavers = hosts.iter().flat_map(|host| self.leavers(*host));
-        let needed: u64 = leavers.map(|guest| self.guests[guest].bytes).sum();
-        if hosts.len() == 1 || needed > self.by_room.iter().map(|(_, room, _)| room).sum() {
-            return None;
+        // The first search is the smaller, and bounds the second.
+        for makes_room in [false, true] {
+            let micros = time.saturating_sub(LEAST_SAVED_MICROS.max(time / LEAST_SAVED_SHARE));
+            if let Some((found, cost)) = search(Goal::Within { micros, makes_room }) {
+                (best, time) = (Some(found), cost);
+            }
         }
-        let mut trial = self.clone();
-        let any = trial.search(hosts, terms, Goal::FewMoves).ok()??;
-        self.search(hosts, terms, Goal::Within(u64::MAX)).ok().flatten().or_else(|| {
-            *self = trial;
-            Some(any)
-        })
+        best
     }
 
     /// Of the slowest plan, if it waits for all that the others send over its links.
