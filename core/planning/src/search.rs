@@ -10,7 +10,9 @@ use crate::fleet::Fleet;
 pub(crate) const MAX_HOSTS: usize = 8;
 const MAX_GUESTS: usize = 64;
 const MAX_ARRANGEMENTS: usize = 20_000;
-const MAX_MOMENTS: usize = 100_000;
+
+/// The states of a schedule that are looked at, or wait for it, times the guests in each.
+const MAX_EFFORT: usize = 1_000_000;
 
 pub(crate) struct TooLarge;
 
@@ -48,6 +50,9 @@ struct Node {
     spent: u64,
     /// What has gone to guests that need not have moved.
     aside: u64,
+    /// A bit for each host to which nothing has just happened. A copy between two of them could
+    /// have begun earlier, so it need not be tried now.
+    calm: u8,
     parent: Option<usize>,
     /// The guest that has set out since, and where to.
     start: Option<(usize, u8)>,
@@ -62,6 +67,8 @@ impl Node {
     fn land(mut self) -> Option<Self> {
         let (wait, guest, to) = self.copies.pop_first()?;
         self.copies = self.copies.iter().map(|it| (it.0 - wait, it.1, it.2)).collect();
+        self.calm = if wait > 0 { u8::MAX } else { self.calm };
+        self.calm &= !(1 << self.places[guest] | 1 << to);
         (self.places[guest], self.spent) = (to, self.spent + wait);
         Some(self)
     }
@@ -131,9 +138,13 @@ impl Fleet {
                 |(guest, place): (usize, &u8)| (scene.kinds[guest], *place, node.copy_of(guest));
             let mut canonical: Vec<_> = node.places.iter().enumerate().map(describe).collect();
             canonical.sort_unstable();
-            if !seen.insert(canonical) {
+            let is_too_large = match goal {
+                Goal::FewMoves => seen.len() > MAX_ARRANGEMENTS,
+                _ => (seen.len() + frontier.len()) * node.places.len() > MAX_EFFORT,
+            };
+            if !seen.insert((canonical, node.calm)) {
                 continue;
-            } else if seen.len() > MAX_ARRANGEMENTS || frontier.len() > MAX_MOMENTS {
+            } else if is_too_large {
                 return Err(TooLarge);
             }
             let node = Node { parent: Some(at), start: None, ..node.clone() };
@@ -165,14 +176,19 @@ impl Fleet {
             }
             for (to, host) in (0..).zip(&scene.hosts).skip(scene.sources.into()) {
                 let is_busy = to == from || node.copies.iter().any(|it| it.2 == to);
-                if is_busy || self.check(scene.guests[guest], *host).is_err() {
+                let is_late =
+                    group(guest).is_none() && node.calm >> from & node.calm >> to & 1 == 1;
+                if is_busy || is_late || self.check(scene.guests[guest], *host).is_err() {
                     continue;
                 }
                 let cost = self.cost(scene, guest, (from, to), goal);
                 let mut next = Node { start: Some((guest, to)), ..node.clone() };
                 next.copies.insert((cost, guest, to));
                 next.aside += if from < scene.sources { 0 } else { cost };
-                all.extend(if goal == Goal::FewMoves { next.land() } else { Some(next) });
+                all.extend(match goal {
+                    Goal::FewMoves => next.land().map(|next| Node { calm: 0, ..next }),
+                    Goal::Within { .. } => Some(next),
+                });
             }
         }
         all.extend(node.land());
