@@ -74,7 +74,10 @@ impl Fleet {
             };
             let (busy, room) = match fit {
                 Fit::Idlest if own_bytes.is_some() && !is_slow => (link_ms().ceil() as u64, 0),
-                Fit::Idlest => (link_ms().ceil() as u64, u64::MAX - host.free_bytes),
+                Fit::Idlest => {
+                    let delay_ms = link_ms() + self.uplink_delay(from, index, rest) * 1e3;
+                    (delay_ms.ceil() as u64, u64::MAX - host.free_bytes)
+                }
                 Fit::Loosest => (0, u64::MAX - host.free_bytes),
                 Fit::Tightest => (0, host.free_bytes),
             };

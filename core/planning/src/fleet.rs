@@ -75,22 +75,27 @@ pub struct Fleet {
     labelled: OnceCell<BTreeMap<(String, String), Vec<usize>>>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Rack {
     hosts: Vec<usize>,
     uplink_bytes_s: Option<u64>,
+    /// As it was measured.
+    inflow_bytes_s: Option<u64>,
+    /// Its hosts' together, wherever that comes from.
+    inbound_bytes: u64,
 }
 
 impl Fleet {
     /// `uplink` gives the rate of a rack's.
     pub fn new(hosts: Vec<Host>, uplink: impl Fn(&str) -> Option<u64>) -> Self {
         let (mut numbers, mut racks) = (BTreeMap::new(), Vec::new());
-        let mut file = |index, name: &'_ str, number: &mut Option<usize>| {
+        let mut file = |index: usize, name: &'_ str, number: &mut Option<usize>| {
             let number = *number.get_or_insert_with(|| {
-                racks.push(Rack { hosts: Vec::new(), uplink_bytes_s: uplink(name) });
+                racks.push(Rack { uplink_bytes_s: uplink(name), ..Rack::default() });
                 racks.len() - 1
             });
             racks[number].hosts.push(index);
+            racks[number].inbound_bytes += hosts[index].inbound_bytes;
             number
         };
         let rack_of = hosts.iter().enumerate().map(|(index, host)| {
@@ -106,6 +111,13 @@ impl Fleet {
             rack_of,
             racks,
             ..Self::default()
+        }
+    }
+
+    /// `measured` gives what reaches a rack from others, if its uplink is slow or crowded.
+    pub fn limit_inflows(&mut self, measured: impl Fn(&str) -> Option<u64>) {
+        for rack in &mut self.racks {
+            rack.inflow_bytes_s = measured(&self.hosts[rack.hosts[0]].labels[RACK]);
         }
     }
 
@@ -153,6 +165,18 @@ impl Fleet {
 
     pub fn set_standing(&mut self, host: usize, standing: Standing) {
         self.change(host, |host| host.standing = standing);
+    }
+
+    /// The seconds for which the uplink into the rack of `to` would hold up a source's `bytes`.
+    pub(crate) fn uplink_delay(&self, from: usize, to: usize, bytes: u64) -> f64 {
+        let rack = |host: usize| Some(&self.racks[self.rack_of[host]?]);
+        let delay = |entered: &Rack| {
+            let rate = entered.uplink_bytes_s.into_iter().chain(entered.inflow_bytes_s).min()?;
+            let own = rack(from).and_then(|rack| rack.uplink_bytes_s).unwrap_or(u64::MAX);
+            let alone = bytes as f64 / self.path_bytes_s(from, from).min(own).max(1) as f64;
+            Some((entered.inbound_bytes + bytes) as f64 / rate.max(1) as f64 - alone)
+        };
+        rack(to).filter(|_| self.leaves_rack(from, to)).and_then(delay).unwrap_or(0.0).max(0.0)
     }
 
     pub(crate) fn leaves_rack(&self, from: usize, to: usize) -> bool {
@@ -219,7 +243,11 @@ impl Fleet {
             self.by_room.remove(&host.room_key(index));
             self.by_load.remove(&host.load_key(index));
         }
+        let before = host.inbound_bytes;
         change(host);
+        if let Some(rack) = self.rack_of[index].map(|rack| &mut self.racks[rack]) {
+            rack.inbound_bytes = rack.inbound_bytes + host.inbound_bytes - before;
+        }
         if host.standing != Standing::Closed {
             self.by_room.insert(host.room_key(index));
             self.by_load.insert(host.load_key(index));

@@ -88,7 +88,8 @@ impl Model {
             inbound_bytes: host.planned_bytes
                 + if host.inbound > 0 { host.reserved_bytes } else { 0 },
         };
-        let fleet = Fleet::new(entries.iter().map(describe).collect(), |rack| view.uplink(rack));
+        let mut fleet = Fleet::new(entries.iter().map(describe).collect(), |it| view.uplink(it));
+        fleet.limit_inflows(|rack| setbacks.pace.inflow_bytes_s(rack, now));
         let mut model = Self {
             fleet,
             shunned: BTreeSet::new(),

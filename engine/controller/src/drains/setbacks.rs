@@ -93,9 +93,9 @@ fn goes_on(view: &View, guest: GuestId, (drain, then): (DrainId, u64)) -> bool {
 
 impl Setbacks {
     pub fn note_verdict(&mut self, view: &View, record: &Stored<AttemptRecord>, now: Instant) {
-        match record.decision.verdict() {
-            Some(Verdict::Aborted) => self.note_abort(view, record, now),
-            _ => self.pace.note_commit(view, record, now),
+        self.pace.note_end(view, record, now);
+        if record.decision.verdict() == Some(Verdict::Aborted) {
+            self.note_abort(view, record, now);
         }
     }
 
@@ -174,7 +174,7 @@ impl Setbacks {
         let setbacks = [
             self.of(view, step.guest).map(|setback| setback.noted),
             blamed.map(|(_, revision)| *revision),
-            self.pace.slow_since(&step.to, now),
+            self.pace.slow_since(view, &step.from, &step.to, now),
         ];
         // A revision that is yet to come is of a ledger that has been lost.
         setbacks.into_iter().flatten().any(|noted| step.planned < noted && noted <= view.revision)

@@ -4,6 +4,7 @@ mod attempts;
 mod cordons;
 mod drains;
 mod machines;
+mod pace;
 mod placement;
 mod record;
 mod repair;
