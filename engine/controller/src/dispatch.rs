@@ -49,13 +49,15 @@ impl Controller {
                     if recorded && self.started(record) {
                         self.launch(view, record);
                     }
+                    let now = tokio::time::Instant::now();
+                    if decided || settled {
+                        self.setbacks.lock().note_figures(view, record, now);
+                    }
                     if decided {
                         let aborted = record.decision.verdict() == Some(Verdict::Aborted);
-                        self.setbacks.lock().note_verdict(
-                            view,
-                            record,
-                            tokio::time::Instant::now(),
-                        );
+                        if aborted {
+                            self.setbacks.lock().note_abort(view, record, now);
+                        }
                         self.mover.note_verdict();
                         if aborted && self.oversees(view, record) {
                             let (guest, reason) = (&record.attempt.guest.name, &record.reason);

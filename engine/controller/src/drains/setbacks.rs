@@ -11,7 +11,7 @@ use super::evacuation::Step;
 use super::pace::Pace;
 use crate::key::hash_with;
 use crate::records::{AttemptRecord, DrainId, GuestRecord};
-use crate::view::{Stored, View};
+use crate::view::View;
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -92,11 +92,9 @@ fn goes_on(view: &View, guest: GuestId, (drain, then): (DrainId, u64)) -> bool {
 }
 
 impl Setbacks {
-    pub fn note_verdict(&mut self, view: &View, record: &Stored<AttemptRecord>, now: Instant) {
+    /// The source's figures may come after the verdict, so this is for the settling too.
+    pub fn note_figures(&mut self, view: &View, record: &AttemptRecord, now: Instant) {
         self.pace.note_end(view, record, now);
-        if record.decision.verdict() == Some(Verdict::Aborted) {
-            self.note_abort(view, record, now);
-        }
     }
 
     pub fn note_abort(&mut self, view: &View, record: &AttemptRecord, now: Instant) {

@@ -26,7 +26,7 @@ fn end(fleet: &mut Fleet, setbacks: &mut Setbacks, attempt: &Attempt, mb_s: u64,
     let progress = Progress { path_bytes_s, sent_bytes, ..Progress::default() };
     fleet.edit(|edit| amend(edit, attempt, 0, |it| it.progress = Some(progress))).unwrap();
     fleet.complete(attempt);
-    setbacks.note_verdict(
+    setbacks.note_figures(
         &fleet.view,
         &fleet.view.attempts[&attempt.ticket.attempt],
         Instant::now(),
