@@ -28,9 +28,9 @@ def require(is_true: object, what: str) -> None:
         raise Failure(what)
 
 
-def until(what: str, is_true: Callable[[], object]) -> None:
+def until(what: str, is_true: Callable[[], object], patience_s: float = PATIENCE_S) -> None:
     """Takes a command that fails for a no."""
-    deadline, cause = time.monotonic() + PATIENCE_S, ""
+    deadline, cause = time.monotonic() + patience_s, ""
     while time.monotonic() < deadline:
         try:
             if is_true():

@@ -91,7 +91,9 @@ pub struct Uncordon {
 /// A reason why a host takes no guests.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostProblem {
-    /// `shutdown_due`, `second_machine` or `second_copy`. Later versions may add others.
+    /// `disk_failing`, `cannot_save`, `cannot_start_guests`, `few_threads`, `few_files`,
+    /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine` or `second_copy`.
+    /// Later versions may add others.
     pub code: String,
     pub detail: String,
 }

@@ -48,7 +48,7 @@ pub struct Unlisted {
     pub detail: String,
 }
 
-/// Brings a lost guest back from its saved copy.
+/// Brings a lost guest back from its saved copy, or afresh.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Recover {
@@ -56,6 +56,10 @@ pub struct Recover {
     pub host: Option<String>,
     /// Hosts to go on without, if they do not answer. If one has the guest, it will run twice.
     pub excuse: Vec<String>,
+    /// For a guest without a saved copy: boots a new one with its name, definition and rules, by
+    /// default on its old host. The lost guest is then deleted.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub afresh: bool,
     pub request_id: Option<String>,
 }
 
@@ -67,12 +71,12 @@ pub struct Recovered {
     pub warning: String,
 }
 
-impl From<Guest> for Recovered {
-    fn from(guest: Guest) -> Self {
-        let warning = format!(
-            "{} goes on from its saved copy. Any later writes and commands are lost.",
-            guest.name
-        );
-        Self { guest, warning }
+impl Recovered {
+    pub fn new(guest: Guest, is_afresh: bool) -> Self {
+        let how = match is_afresh {
+            true => "has booted afresh, with a new id. Its memory and holds are lost.",
+            false => "goes on from its saved copy. Any later writes and commands are lost.",
+        };
+        Self { warning: format!("{} {how}", guest.name), guest }
     }
 }

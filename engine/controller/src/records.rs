@@ -1,10 +1,11 @@
 //! The ledger's values, which are stored as JSON.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Progress, Rules};
+use stillpoint_api::{Progress, Rules, Workload};
 use stillpoint_handoff::{Decision, GuestId, Incarnation, Landing, Side, Ticket};
 use stillpoint_protocol::{Attempt, GuestFacts, HostFacts};
 
@@ -14,6 +15,7 @@ use crate::hosts::ownership::Dispute;
 use crate::key::Seat;
 use crate::request::Served;
 pub use crate::standing::Member;
+use crate::view::View;
 
 /// The version of everything in this file. A controller refuses a ledger with a higher one, and
 /// raises a lower one, whose records it must therefore still read.
@@ -95,6 +97,9 @@ pub struct GuestRecord {
     /// For a deleted guest, whether it was known to be lost by then.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_lost: bool,
+    /// A stand-in's, to boot it afresh with. None for the default, and if the ledger never saw it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub workload: Option<Arc<Workload>>,
 }
 
 impl GuestRecord {
@@ -108,6 +113,15 @@ impl GuestRecord {
             rescued: None,
             recovering_on: BTreeSet::new(),
             was_lost: false,
+            workload: None,
+        }
+    }
+
+    /// For a record that is made from a host's report, which has none.
+    pub fn with_workload_from(self, view: &View) -> Self {
+        Self {
+            workload: view.guests.get(&self.facts.id).and_then(|it| it.workload.clone()),
+            ..self
         }
     }
 }

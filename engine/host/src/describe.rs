@@ -25,8 +25,7 @@ impl Host {
     pub(crate) async fn show_guest(&self, guest: GuestId, deadline: Instant) -> Result<Guest> {
         self.at_owner(guest, deadline, |copy| async move {
             let status = owners_status(&copy).await?;
-            let shown =
-                describe(&self.config.name, copy.machine.shape(), copy.machine.pid(), status);
+            let shown = describe(self, copy.machine.shape(), copy.machine.pid(), status);
             let rules = self.registry.lock().notes.record.rules(guest).unwrap_or_default();
             Ok(Guest { rules, ..shown })
         })
@@ -67,13 +66,13 @@ impl Host {
         let owners: Vec<_> = self.registry.lock().owners().cloned().collect();
         let guests = owners.iter().map(|copy| async {
             let status = timeout(CENSUS_PATIENCE, owners_status(copy)).await.ok()?.ok()?;
-            Some(describe(&self.config.name, copy.machine.shape(), copy.machine.pid(), status))
+            Some(describe(self, copy.machine.shape(), copy.machine.pid(), status))
         });
         join_all(guests).await.into_iter().flatten().collect()
     }
 }
 
-fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status) -> Guest {
+fn describe(host: &Host, shape: &Shape, pid: u32, Status { state, steps, build }: Status) -> Guest {
     let holds = state.holds.iter().map(|hold| Hold {
         epoch: hold.epoch,
         holder: hold.holder.clone(),
@@ -86,7 +85,7 @@ fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status
     Guest {
         id: shape.id.to_string(),
         name: shape.name.clone(),
-        host: host.to_owned(),
+        host: host.config.name.clone(),
         pid: Some(pid),
         vcpus: shape.vcpus,
         memory_bytes: shape.memory_bytes,
@@ -100,6 +99,12 @@ fn describe(host: &str, shape: &Shape, pid: u32, Status { state, steps }: Status
         steps,
         reboots: state.reboots,
         moves: runstate::moves_of(state.generation),
+        outdated: host
+            .config
+            .platform
+            .as_ref()
+            .is_some_and(|it| build.as_deref() != Some(it.build())),
+        build,
         rescued: None,
         rules: Default::default(),
         broken_rule: None,

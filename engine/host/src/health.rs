@@ -31,6 +31,9 @@ pub trait Platform: Send + Sync {
     /// Whether the machine is shutting down, and waits for this host to have itself drained.
     fn wants_drain(&self) -> bool;
 
+    /// The one that new guests get.
+    fn build(&self) -> &str;
+
     /// A private folder in memory, which outlives the daemon.
     fn runtime_folder(&self) -> PathBuf;
 }

@@ -189,7 +189,14 @@ impl HostService for Host {
         limit: u64,
         guest: Option<String>,
     ) -> Result<SnapshotBatch> {
-        self.snapshots.list(after.as_deref(), limit, guest.as_deref()).await
+        let mut batch = self.snapshots.list(after.as_deref(), limit, guest.as_deref()).await?;
+        // Calls on them would go to the host that their ids name.
+        let name = &self.config.name;
+        let strays = batch.snapshots.extract_if(.., |snapshot| snapshot.host != *name);
+        batch.unreadable.extend(strays.map(|stray| {
+            format!("{} is named for another host; begin its name with \"{name}.\"", stray.path)
+        }));
+        Ok(batch)
     }
 
     async fn snapshot(&self, _: Context, id: String) -> Result<Snapshot> {
@@ -200,8 +207,8 @@ impl HostService for Host {
         self.snapshots.delete(&id).await
     }
 
-    async fn traces(&self, _: Context, guest: GuestId) -> Result<Traces> {
-        self.traces_of(guest).await
+    async fn traces(&self, _: Context, guest: GuestId, named: Option<String>) -> Result<Traces> {
+        self.traces_of(guest, named).await
     }
 
     async fn lend_rescue(&self, _: Context, recovery: Recovery) -> Result<()> {

@@ -115,7 +115,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn snapshot(id: String) -> Snapshot;
     fn delete_snapshot(id: String) -> ();
 
-    fn traces(guest: GuestId) -> Traces;
+    /// Any process of a guest that is `named` so counts as this one's.
+    fn traces(guest: GuestId, named: Option<String>) -> Traces;
     /// Tells the keeper of a saved copy which host may claim and read it.
     fn lend_rescue(recovery: Recovery) -> ();
     /// Returns once the guest runs here, and its saved copy is used up.

@@ -82,6 +82,9 @@ pub struct Status {
     pub state: State,
     /// A count for each vCPU, never reset. Empty if the machine keeps none.
     pub steps: Vec<u64>,
+    /// Of the copy's process, if it says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub build: Option<String>,
 }
 
 /// The part of a stopped guest that is not memory.

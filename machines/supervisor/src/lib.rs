@@ -5,6 +5,7 @@
 //! machine plugs.
 
 mod badge;
+mod build;
 pub mod clock;
 #[cfg(feature = "driver")]
 mod driver;
@@ -21,6 +22,7 @@ pub mod witness;
 pub mod words;
 
 pub use badge::{Badge, SUBCOMMAND};
+pub use build::build;
 #[cfg(feature = "driver")]
 pub use driver::ProcessHypervisor;
 pub use marks::MarkFile;

@@ -259,6 +259,8 @@ impl HostService for LightHost {
             steps: Vec::new(),
             reboots: 0,
             moves: copy.generation,
+            build: None,
+            outdated: false,
             rescued: None,
             rules: Default::default(),
             broken_rule: None,
@@ -299,7 +301,7 @@ impl HostService for LightHost {
         not_simulated()
     }
 
-    async fn traces(&self, _: Context, _: GuestId) -> Result<Traces> {
+    async fn traces(&self, _: Context, _: GuestId, _: Option<String>) -> Result<Traces> {
         not_simulated()
     }
 

@@ -205,7 +205,7 @@ fn place(edit: &mut Edit, record: &AttemptRecord) {
         let deletion = edit.view.guests.get(&facts.id).and_then(|guest| guest.dispute.clone());
         let dispute = deletion.filter(|it| it.is_deleted).map(|it| Dispute { generation, ..it });
         let placed = GuestRecord::new(facts.clone(), host.clone(), generation, Life::Live);
-        edit.put(key, &GuestRecord { dispute, ..placed });
+        edit.put(key, &GuestRecord { dispute, ..placed.with_workload_from(edit.view) });
     } else if record.has_moved() {
         edit.require(key);
     }

@@ -124,13 +124,15 @@ impl Controller {
             steps: Vec::new(),
             reboots: 0,
             moves: stillpoint_runstate::moves_of(guest.generation),
+            build: None,
+            outdated: false,
             rescued: rescued(&view, guest),
             rules: view.rules.of(id).clone(),
             broken_rule: None,
         })
     }
 
-    async fn delete_guest(&self, id: GuestId, deadline: Instant) -> Result<()> {
+    pub(super) async fn delete_guest(&self, id: GuestId, deadline: Instant) -> Result<()> {
         let call = |peer, budget| async move { self.host_client(&peer, budget).delete(id).await };
         let was_lost = match self.follow(id, deadline, call).await {
             Err(problem) if problem.code == Code::Lost => true,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{
-    Code, Guest, GuestState, MachineKind, NewGuest, Problem, Result, Rules, Size, Vm,
+    Code, Guest, GuestState, MachineKind, NewGuest, Problem, Result, Rules, Size, Vm, Workload,
 };
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts};
@@ -34,6 +34,15 @@ enum Claim {
 
 impl Controller {
     pub(crate) async fn create(&self, new: NewGuest) -> Result<Guest> {
+        self.create_in_place_of(new, None).await
+    }
+
+    /// It may share its name with the `lost` guest.
+    pub(super) async fn create_in_place_of(
+        &self,
+        new: NewGuest,
+        lost: Option<GuestId>,
+    ) -> Result<Guest> {
         new.check()?;
         self.caught_up().await?;
         let deadline = Instant::now() + time_to_fill(new.memory.0);
@@ -44,7 +53,7 @@ impl Controller {
                 self.check_not_forgotten(&new.name).await?;
             }
             let record = match self
-                .transact_for_client(|edit| self.claim(edit, &new, fresh, &refusers))
+                .transact_for_client(|edit| self.claim(edit, &new, fresh, lost, &refusers))
                 .await?
             {
                 Claim::Taken(record) => record,
@@ -90,7 +99,7 @@ impl Controller {
     }
 
     /// The guest that an earlier delivery of the request has made.
-    async fn made_by(&self, request_id: &str, name: &str) -> Result<Option<Guest>> {
+    pub(super) async fn made_by(&self, request_id: &str, name: &str) -> Result<Option<Guest>> {
         self.caught_up().await?;
         let ids = FreshId::new(Some(request_id), &self.entropy).siblings(GuestId);
         let first = self.store.view().guests.range(ids).next().map(|(_, it)| it.facts.clone());
@@ -108,6 +117,7 @@ impl Controller {
         edit: &mut Edit,
         new: &NewGuest,
         fresh: FreshId,
+        lost: Option<GuestId>,
         refusers: &[String],
     ) -> Result<Claim> {
         let view = edit.view;
@@ -122,7 +132,14 @@ impl Controller {
                 };
             return if same { Ok(Claim::Repeat(*id)) } else { Err(reused()) };
         }
-        if let Some(other) = view.guests_named(&new.name).next() {
+        if let Some(lost) = lost {
+            let is_lost = |it: &GuestRecord| it.life == Life::Lost && it.recovering_on.is_empty();
+            if !view.guests.get(&lost).is_some_and(|it| is_lost(it)) {
+                return Err(Problem::unsent(format!("{} has just ceased to be lost", new.name)));
+            }
+            edit.require(Key::Guest(lost));
+        }
+        if let Some(other) = view.guests_named(&new.name).find(|it| Some(it.facts.id) != lost) {
             let detail =
                 format!("there is already a guest named {:?}, on {}", new.name, other.host);
             return Err(Problem::new(Code::AlreadyExists, detail));
@@ -143,7 +160,9 @@ impl Controller {
         };
         let vm = new.vm.clone().zip(host.qemu());
         facts.machine = vm.map(|(vm, offer)| vm.completed(id.0, offer).describe());
-        let record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
+        let mut record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
+        record.workload =
+            (new.workload != Workload::default()).then(|| new.workload.clone().into());
         fresh.guard(edit);
         edit.touch(Key::name_guard(hash(&new.name)));
         edit.touch(Key::HostGuard(host.name.clone()));
@@ -162,7 +181,8 @@ impl Controller {
         let view = self.store.view();
         let has_lost_guests = view.revision_of(&Key::NamesLost) != 0
             || view.unanswered().any(|host| view.host_is(host, |host| host.record.is_none()));
-        if !has_lost_guests && !view.used_names.may_contain(name) {
+        let has_namesake = view.guests_named(name).nth(1).is_some();
+        if !has_lost_guests && !has_namesake && !view.used_names.may_contain(name) {
             return 0;
         }
         LATER_EPOCHS.start + self.entropy.draw::<u64>() % (LATER_EPOCHS.end - LATER_EPOCHS.start)

@@ -1,5 +1,6 @@
 //! Guests: creating them, finding them, and carrying calls to them.
 
+mod afresh;
 mod calls;
 mod create;
 mod list;

@@ -30,17 +30,17 @@ const MAX_NAMED: usize = 20;
 
 /// What the hosts know of one guest. Those that know nothing are left out.
 #[derive(Default)]
-struct Survey {
+pub(super) struct Survey {
     traces: BTreeMap<String, Traces>,
     /// With the cause.
-    unanswered: BTreeMap<String, String>,
+    pub unanswered: BTreeMap<String, String>,
 }
 
 /// A saved copy that nothing speaks against.
 #[derive(PartialEq)]
-struct Choice {
+pub(super) struct Choice {
     keeper: String,
-    rescue: RescueReport,
+    pub rescue: RescueReport,
     claimed: u64,
     generation: u64,
 }
@@ -50,7 +50,7 @@ impl Survey {
         self.traces.values().any(|traces| traces.recovered_by.as_deref() == Some(request_id))
     }
 
-    fn choose(&self, guest: &GuestRecord, excused: &[String]) -> Result<Choice> {
+    pub fn choose(&self, guest: &GuestRecord, excused: &[String]) -> Result<Choice> {
         let name = &guest.facts.name;
         if let Some((host, _)) = self.traces.iter().find(|(_, traces)| traces.has_process) {
             return Err(Problem::unsent(format!("a copy of {name} is alive on {host}")));
@@ -98,11 +98,13 @@ impl Survey {
 impl Controller {
     pub(crate) async fn recover(&self, guest: &str, order: Recover) -> Result<Guest> {
         self.caught_up().await?;
-        let id = {
-            let view = self.store.view();
-            order.excuse.iter().try_for_each(|host| self.host_named(&view, host).map(drop))?;
-            self.guest_named(&view, guest)?.facts.id
-        };
+        for host in &order.excuse {
+            self.host_named(&self.store.view(), host)?;
+        }
+        if order.afresh {
+            return self.boot_afresh(guest, order).await;
+        }
+        let id = self.guest_named(&self.store.view(), guest)?.facts.id;
         let request_id =
             order.request_id.clone().unwrap_or_else(|| self.entropy.draw::<u128>().to_string());
         let (mut refusers, mut last) = (Vec::new(), None);
@@ -158,7 +160,7 @@ impl Controller {
         if guest.life != Life::Lost && was_never_recovered {
             return Err(self.refuse_unlost(&guest).await);
         }
-        let first = self.survey(id, |_| false).await?;
+        let first = self.survey(id, None, |_| false).await?;
         if first.has_served(request_id) {
             return match guest.life {
                 Life::Lost if first.traces.values().any(|traces| traces.has_process) => {
@@ -172,7 +174,7 @@ impl Controller {
         }
         let choice = first.choose(&guest, &order.excuse)?;
         // The recovery that made the keeper's claim shows as a process only to whoever asks later.
-        let second = self.survey(id, |host| first.unanswered.contains_key(host)).await?;
+        let second = self.survey(id, None, |host| first.unanswered.contains_key(host)).await?;
         if second.choose(&guest, &order.excuse)? != choice {
             return Err(Problem::unsent("another recovery of the guest is under way"));
         }
@@ -183,7 +185,7 @@ impl Controller {
     }
 
     /// The ledger lags behind a death, so only the guest's host can say that it is not lost.
-    async fn refuse_unlost(&self, guest: &GuestRecord) -> Problem {
+    pub(super) async fn refuse_unlost(&self, guest: &GuestRecord) -> Problem {
         let name = &guest.facts.name;
         match self.show_guest(guest.facts.id, Instant::now() + COMMAND_BUDGET).await {
             Ok(now) if now.state == GuestState::Lost => {
@@ -201,12 +203,19 @@ impl Controller {
     }
 
     /// Asks every host that is not retired, silent or not, even if only a move names it.
-    async fn survey(&self, id: GuestId, is_skipped: impl Fn(&str) -> bool) -> Result<Survey> {
+    pub(super) async fn survey(
+        &self,
+        id: GuestId,
+        named: Option<&str>,
+        is_skipped: impl Fn(&str) -> bool,
+    ) -> Result<Survey> {
         self.caught_up().await?;
         let hosts = self.named_hosts("", |host| !is_skipped(host));
         let ask = |(name, peer, _)| async move {
             let traces = match peer {
-                Some(peer) => self.host_client(&peer, ASK_BUDGET).traces(id).await,
+                Some(peer) => {
+                    self.host_client(&peer, ASK_BUDGET).traces(id, named.map(Into::into)).await
+                }
                 None => Err(Problem::unsent("it has not reported to this ledger")),
             };
             (name, traces)
@@ -312,7 +321,7 @@ impl Controller {
                 return Ok(false);
             }
             if known.is_none_or(|known| known.generation < *generation) {
-                edit.put(Key::Guest(id), &record);
+                edit.put(Key::Guest(id), &record.clone().with_workload_from(edit.view));
                 edit.touch(Key::HostGuard(to.clone()));
             }
             Ok(true)

@@ -38,7 +38,7 @@ pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
     if (known.host.as_str(), known.generation, known.life) == (host, copy.generation, Life::Live) {
         contest(edit, known);
     } else if known.host == host || !is_older && !is_placed(known) || has_ticket() {
-        put(edit, found);
+        put(edit, found.with_workload_from(view));
     } else if !is_in_transit(view, id) {
         dispute(edit, known, host, copy.generation, false);
     }
@@ -69,10 +69,9 @@ pub fn yield_to_dispute(edit: &mut Edit, guest: &GuestRecord) -> bool {
         return false;
     };
     let life = if dispute.is_deleted { Life::Deleted } else { Life::Live };
-    put(
-        edit,
-        GuestRecord::new(guest.facts.clone(), dispute.host.clone(), dispute.generation, life),
-    );
+    let found =
+        GuestRecord::new(guest.facts.clone(), dispute.host.clone(), dispute.generation, life);
+    put(edit, found.with_workload_from(edit.view));
     true
 }
 

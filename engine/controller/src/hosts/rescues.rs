@@ -55,7 +55,10 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
             }
         };
         let lost = GuestRecord::new(rescue.guest.clone(), host.into(), generation, Life::Lost);
-        Some(GuestRecord { rescued: Some(rescue.snapshot.clone()), ..lost })
+        Some(GuestRecord {
+            rescued: Some(rescue.snapshot.clone()),
+            ..lost.with_workload_from(view)
+        })
     });
     let lost_here = view.hosts.get(host).into_iter().flat_map(|host| &host.lost);
     let gone = lost_here.map(|id| &view.guests[id]).filter(|guest| {

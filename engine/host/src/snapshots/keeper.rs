@@ -196,10 +196,12 @@ impl Host {
 
     /// Reads in the order in which a copy goes on, from a process to a file or a record, so that it
     /// cannot slip between two reads.
-    pub(crate) async fn traces_of(&self, guest: GuestId) -> Result<Traces> {
+    pub(crate) async fn traces_of(&self, guest: GuestId, named: Option<String>) -> Result<Traces> {
         let (has_process, was_deleted) = {
             let registry = self.registry.lock();
-            let has_process = registry.is_launching(guest) || !registry.copies_of(guest).is_empty();
+            let has_process = registry
+                .reports()
+                .any(|copy| copy.guest.id == guest || Some(&copy.guest.name) == named.as_ref());
             (has_process, registry.notes.departed.get(&guest) == Some(&None))
         };
         let moved_from = if was_deleted { u64::MAX } else { self.newest_move_of(guest) };

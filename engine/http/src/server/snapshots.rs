@@ -87,8 +87,8 @@ async fn restore_snapshot(
 
 /// Recover a lost guest
 ///
-/// Starts it from the copy that `rescued` names, with its id, holds and run state. Every host is
-/// asked first whether it has the guest.
+/// Starts it from the copy that `rescued` names, with its id, holds and run state, or boots it
+/// `afresh`. Every host is asked first whether it has the guest.
 #[utoipa::path(post, path = "/v1/guests/{guest}/recover", request_body = Option<Recover>,
     responses((status = OK, body = Recovered)))]
 async fn recover_guest(
@@ -97,7 +97,8 @@ async fn recover_guest(
     Body(mut order): Body<Recover>,
 ) -> Reply<Recovered> {
     order.request_id = Some(request_id(order.request_id)?);
-    Ok(Json(api.fleet()?.recover_guest(&guest, order).await?.into()))
+    let is_afresh = order.afresh;
+    Ok(Json(Recovered::new(api.fleet()?.recover_guest(&guest, order).await?, is_afresh)))
 }
 
 impl Api {

@@ -2,15 +2,17 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use stillpoint_api::{
-    Code, Cordon, Filter, Host, Limit, NewCordon, Problem, Rate, Retirement, Uncordon,
+    Code, Cordon, Filter, Host, Limit, NewCordon, Problem, Rate, Recover, Retirement, Uncordon,
 };
 use stillpoint_http::{Certification, HostList, Revoke};
 
+use super::guest::describe::recovered;
 use super::placement::{SetHost, joined};
 use super::{Labelled, Repeatable, Session, or_dash};
+use crate::exit::Unfinished;
 use crate::terminal::{Table, Tame, bytes, note, word};
 
 #[derive(Subcommand)]
@@ -47,6 +49,13 @@ pub enum Command {
     },
     /// Declare a dead host dead for good. Its guests are lost, and only a new invitation reuses its name
     Retire { host: String },
+    /// Start each lost guest of a host again: from its saved copy, or else afresh from its definition
+    Recover {
+        host: String,
+        /// Go on if this host does not answer. If it has one of the guests, that will run twice
+        #[arg(long, value_name = "HOST", value_delimiter = ',')]
+        excuse: Vec<String>,
+    },
     /// Stop waiting for a host that has not answered since the ledger started. It may still return
     Excuse { host: String },
     /// Shut out whoever has a host's key. Its guests run on, out of reach until `join --replace`
@@ -97,6 +106,7 @@ impl Command {
                 session.show(&client.retire(&host).await?, describe_retirement);
                 return Ok(());
             }
+            Self::Recover { host, excuse } => return recover_guests(session, host, excuse).await,
             Self::Excuse { host } => (client.excuse(&host).await?, "is not waited for"),
             Self::Revoke { host, unlisted } => {
                 let Certification { generation, .. } = client.certification(&host).await?;
@@ -114,15 +124,43 @@ impl Command {
     }
 }
 
+/// One that fails does not keep the others down.
+async fn recover_guests(session: &Session, host: String, excuse: Vec<String>) -> Result<()> {
+    let (client, only) =
+        (&session.client, Filter { host: Some(host.clone()), ..Filter::default() });
+    require_listed(&host, &client.hosts(only.clone()).await?.items)?;
+    let lost = client.guests(Filter { state: Some("lost".into()), ..only }).await?.items;
+    let (mut guests, mut failures) = (Vec::new(), Vec::new());
+    for guest in lost {
+        let afresh = guest.rescued.is_none();
+        let order = Recover { excuse: excuse.clone(), afresh, ..Recover::default() };
+        match client.recover(&guest.id, order).await {
+            Ok(guest) => guests.push(guest),
+            Err(problem) => failures.push(format!("{} is still lost: {problem}", guest.name)),
+        }
+    }
+    session.show(&serde_json::json!({ "guests": guests }), |_| match guests.as_slice() {
+        [] if failures.is_empty() => format!("{} has no lost guest", Tame(&host)),
+        _ => Vec::from_iter(guests.iter().map(recovered)).join("\n"),
+    });
+    ensure!(failures.is_empty(), Unfinished(failures.join("\n")));
+    Ok(())
+}
+
+fn require_listed(host: &str, listed: &[Host]) -> Result<(), Problem> {
+    match listed {
+        [] => Err(Problem::new(Code::NotFound, format!("no host {host:?} is listed"))),
+        _ => Ok(()),
+    }
+}
+
 const CORDON_HEADINGS: [&str; 6] = ["HOST", "CORDON", "OWNER", "SINCE", "DRAIN", "REASON"];
 
 async fn list_cordons(session: &Session, host: Option<String>) -> Result<()> {
     let state = host.is_none().then(|| "cordoned".into());
     let page =
         session.client.hosts(Filter { host: host.clone(), state, ..Filter::default() }).await?;
-    if let Some(host) = host.filter(|_| page.items.is_empty()) {
-        return Err(Problem::new(Code::NotFound, format!("no host {host:?} is listed")).into());
-    }
+    host.iter().try_for_each(|host| require_listed(host, &page.items))?;
     session.show_list::<HostList, _>(page, &CORDON_HEADINGS.join(" "), add_cordons);
     Ok(())
 }

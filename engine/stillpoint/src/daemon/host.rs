@@ -122,7 +122,9 @@ impl Daemon {
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
             .with_cgroup(self.guest_cgroup.clone())
             .with_machine_settings(vm_settings);
-        let folder = open_folder(data_dir.clone(), cluster.clone(), self.name.clone()).await?;
+        let is_restart = hypervisor.runtime_folder().read_dir()?.next().is_some();
+        let folder =
+            open_folder(data_dir.clone(), cluster.clone(), self.name.clone(), is_restart).await?;
         let platform = RealMachine {
             program,
             guest_cgroup: self.guest_cgroup,

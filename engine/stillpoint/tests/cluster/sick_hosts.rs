@@ -1,15 +1,32 @@
 //! A sick host can always be drained, and is never filled.
 
 use std::fs;
+use std::path::Path;
+use std::process::Stdio;
 
 use anyhow::ensure;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use tokio::process::{Child, Command};
 
 use crate::disks::{lab_with_a_guest, spoil, with_bad_disks};
 use crate::harness::*;
 use crate::rollouts::{ok, rolling};
 
+/// A daemon that the lab does not know of.
+fn start(program: &Path, argv: &[String]) -> Child {
+    let mut daemon = Command::new(program);
+    daemon.args(&argv[1..]).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+}
+
 impl Lab {
+    /// With another host's address in the place of its controller's.
+    fn start_misdirected(&self, host: &str) -> Child {
+        let mut argv = self.node(host).unwrap().argv;
+        let flag = argv.iter().position(|word| word == "--controller").unwrap();
+        argv[flag + 1] = self.node(B).unwrap().api.replace("https://", "");
+        start(PROGRAM.as_ref(), &argv)
+    }
+
     async fn until_problems(&self, host: &str, codes: &[&str]) {
         eventually("the host has those problems", async || {
             let now =
@@ -214,8 +231,7 @@ async fn a_host_that_cannot_start_a_process_fails_no_create_and_recovers() {
     let install = || fs::hard_link(PROGRAM, &program).unwrap();
     install();
     lab.fault(FaultKind::Kill, A).await;
-    let mut daemon = tokio::process::Command::new(&program);
-    let _daemon = daemon.args(&lab.node(A).unwrap().argv[1..]).kill_on_drop(true).spawn().unwrap();
+    let _daemon = start(&program, &lab.node(A).unwrap().argv);
     eventually("it takes guests", async || Ok(lab.api.create_guest(small("g")).await?)).await;
     for host in [B, C] {
         lab.create(NewGuest { host: Some(host.into()), ..full(host, "16MiB") }).await;
@@ -236,7 +252,7 @@ async fn a_daemon_behind_a_blocked_log_is_drained_and_ends_when_told() {
     let (_unread, mut log) = std::io::pipe().unwrap();
     let room = rustix::pipe::fcntl_getpipe_size(&log).unwrap();
     std::io::Write::write_all(&mut log, &vec![0; room]).unwrap();
-    let mut daemon = tokio::process::Command::new(PROGRAM);
+    let mut daemon = Command::new(PROGRAM);
     daemon.args(&lab.node(A).unwrap().argv[1..]).stdout(log.try_clone().unwrap()).stderr(log);
     let mut daemon = daemon.kill_on_drop(true).spawn().unwrap();
     lab.assert_drains(A).await;
@@ -263,14 +279,78 @@ async fn a_lone_controller_that_restarts_on_a_read_only_disk_serves_commands() {
 async fn a_host_that_reaches_no_controller_says_so_when_asked_and_blocks_its_drain() {
     let lab = lab_with_a_guest().await;
     lab.fault(FaultKind::Wipe, A).await;
-    let mut argv = lab.node(A).unwrap().argv;
-    let flag = argv.iter().position(|word| word == "--controller").unwrap();
-    // Another host answers there, and is no controller.
-    argv[flag + 1] = lab.node(B).unwrap().api.replace("https://", "");
-    let mut daemon = tokio::process::Command::new(PROGRAM);
-    let _daemon = daemon.args(&argv[1..]).kill_on_drop(true).spawn().unwrap();
+    let _daemon = lab.start_misdirected(A);
     lab.until_problems(A, &["no_controller"]).await;
     lab.assert_shunned(A).await;
     let drain = lab.wait_for_drain(&lab.drain(&[A]).await, DrainState::Blocked).await;
     assert!(drain.blockers[0].reason.contains("reaches no controller"), "{drain:?}");
+}
+
+#[tokio::test]
+async fn a_daemon_remembers_its_controller_when_its_settings_name_none_that_lives() {
+    let lab = lab_with_a_guest().await;
+    let notes = lab.node(A).unwrap().data_dir.join("notes.json");
+    eventually("it has noted its controller", async || {
+        ensure!(fs::read_to_string(&notes)?.contains(r#""controllers":[""#));
+        Ok(())
+    })
+    .await;
+    lab.fault(FaultKind::Kill, A).await;
+    let _daemon = lab.start_misdirected(A);
+    lab.assert_drains(A).await;
+}
+
+#[tokio::test]
+async fn a_guest_shows_its_build_and_a_drain_renews_it() {
+    let lab = Lab::start().await;
+    let current = lab.create(NewGuest { host: Some(B.into()), ..small("new") }).await;
+    assert!(!current.outdated);
+    // Another build: the same program, with another id from its linker.
+    let id = current.build.as_ref().unwrap().split_once('+').unwrap().1;
+    let id = u32::from_str_radix(id, 16).unwrap().to_be_bytes();
+    let mut bytes = fs::read(PROGRAM).unwrap();
+    let at = bytes.windows(4).position(|bytes| bytes == id).unwrap();
+    bytes[at] ^= 1;
+    let older = lab.log_of(A).with_file_name("older");
+    fs::write(older.with_extension("bytes"), bytes).unwrap();
+    // A file that this process has written could still be open in a child of another test.
+    let mut install = std::process::Command::new("install");
+    assert!(install.args([&older.with_extension("bytes"), &older]).status().unwrap().success());
+
+    let down = lab.fault(FaultKind::Kill, A).await;
+    let mut daemon = start(&older, &lab.node(A).unwrap().argv);
+    eventually("it takes guests", async || Ok(lab.api.create_guest(small("g")).await?)).await;
+    daemon.kill().await.unwrap();
+    lab.recover(down).await;
+    let old = lab.show("g").await;
+    assert!(old.outdated && old.build.is_some() && old.build != current.build, "{old:?}");
+    assert!(lab.cli("guest show g").await.done().contains("a move renews it"));
+    lab.assert_drains(A).await;
+    let renewed = lab.show("g").await;
+    assert_eq!((renewed.outdated, renewed.build), (false, current.build));
+}
+
+#[tokio::test]
+async fn a_host_without_a_name_server_sends_its_guests_to_a_host_that_has_only_a_name() {
+    let lab = Lab::with(|config| {
+        config.hosts = 2;
+        preload(config, "dead_names");
+        config.env.push(("DEAD_NAMES_OF", A.into()));
+    })
+    .await;
+    lab.create(small("g")).await;
+    lab.fault(FaultKind::Kill, B).await;
+    let mut argv = lab.node(B).unwrap().argv;
+    let at = argv.iter().position(|word| word == "--advertise").unwrap() + 1;
+    let listen: std::net::SocketAddrV4 = argv[at].parse().unwrap();
+    // Only getaddrinfo reads an address in this form, so it serves as a name that needs no server.
+    let name = format!("{:#x}", listen.ip().to_bits());
+    argv[at] = format!("{name}:{}", listen.port());
+    let _daemon = start(PROGRAM.as_ref(), &argv);
+    eventually("the name is on record", async || {
+        ensure!(lab.host(B).await.api.contains(&name));
+        Ok(())
+    })
+    .await;
+    lab.move_to("g", B).await;
 }

@@ -1,6 +1,9 @@
 //! A host is one machine.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixDatagram;
+use std::time::Duration;
 
 use crate::isolation::{Machine, until};
 use crate::site::Site;
@@ -163,4 +166,60 @@ fn a_reinstalled_machine_takes_a_retired_name_and_the_retired_one_stays_out() {
         site.wait_until_up_at("a", 12);
     }
     site.ok("migrate fresh --to a");
+}
+
+#[test]
+fn a_repaired_machine_comes_back_with_its_snapshots() {
+    let (mut site, broken) = site();
+    site.join_and_start("b", "@21");
+    let id = site.json("guest snapshot vm")["id"].as_str().unwrap().to_owned();
+    let repaired = Machine::boot(&site, "first");
+    drop(broken);
+    site.ok("host retire a");
+    repaired.start(&site, "a", 11, "");
+    repaired.wait_for_log("a has been retired");
+    repaired.stop_daemon();
+
+    let invitation = site.ok("invite a --address @11");
+    site.ok(&format!("join {invitation} --dir a --replace"));
+    repaired.start(&site, "a", 11, "");
+    site.run("snapshot list", |listed| listed.contains(&id));
+    assert_eq!(site.json(&format!("snapshot restore {id} --name again"))["host"], "a");
+
+    // In another host's folder, its name would send every call to a.
+    let file = format!("{id}.snapshot");
+    fs::rename(site.path("a/host-data").join(&file), site.path("b/host-data").join(file)).unwrap();
+    let list = site.json("snapshot list");
+    assert_eq!(list["snapshots"], serde_json::json!([]));
+    assert!(list["unlisted"][0]["detail"].to_string().contains("named for another host"), "{list}");
+}
+
+#[test]
+fn settings_are_checked_without_a_start_and_a_start_is_reported_to_systemd() {
+    let site = Site::with_controller();
+    site.join("a", "a");
+    site.ok("controller --config first/controller.toml --check");
+    site.ok("host --config a/host.toml --check");
+    site.refused("host --config a/host.toml --check --name b", 2, "has the certificate of");
+    site.refused("controller --config first/controller.toml --check --ledger etcd", 2, "etcd");
+    assert!(!site.path("a/host-data").exists());
+
+    let systemd = UnixDatagram::bind(site.path("notify")).unwrap();
+    systemd.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let journal = fs::File::create(site.path("journal")).unwrap();
+    let stream = journal.metadata().map(|it| format!("{}:{}", it.dev(), it.ino())).unwrap();
+    // Nothing listens there, which is worth a warning.
+    let mut daemon = site.command("host --config a/host.toml --controller @99:7401");
+    daemon.env("NOTIFY_SOCKET", site.path("notify")).env("JOURNAL_STREAM", stream).stderr(journal);
+    let mut daemon = daemon.spawn().unwrap();
+    let mut message = [0; 16];
+    let length = systemd.recv(&mut message);
+    let has = |priority: &str, words: &str| {
+        let log = fs::read_to_string(site.path("journal")).unwrap();
+        log.lines().any(|line| line.starts_with(priority) && line.contains(words))
+    };
+    until("both are logged", || has("<6>", "has started") && has("<4>", "no controller"));
+    daemon.kill().unwrap();
+    daemon.wait().unwrap();
+    assert_eq!(&message[..length.unwrap()], b"READY=1\n");
 }

@@ -100,3 +100,43 @@ fn a_copy_under_way_does_not_land_where_a_shutdown_has_become_due() {
     assert!(show()["reason"].to_string().contains("poweroff is scheduled"), "{}", show());
     assert_eq!(site.json("guest show mover")["host"], "b");
 }
+
+#[test]
+fn a_host_whose_machine_shuts_down_drains_itself_and_is_opened_when_it_is_back() {
+    let (site, machine) = site(1024, "");
+    site.ok("guest create resident --host a --memory 1MiB");
+    let begun = machine.file("run/stillpoint-shutdown/begun");
+    fs::create_dir(begun.parent().unwrap()).unwrap();
+    fs::write(&begun, "").unwrap();
+    until("it is empty", || site.host("a")["safe_to_reboot"] == true);
+    assert_eq!(site.host("a")["cordons"][0]["owner"], "host:a");
+    assert_ne!(site.json("guest show resident")["host"], "a");
+
+    site.ok("host cordon a");
+    let rebooted = Machine::boot(&site, "a");
+    drop(machine);
+    fs::remove_file(begun).unwrap();
+    rebooted.start(&site, "a", 11, "");
+    until("only the operator's cordon is left", || {
+        let cordons = site.host("a")["cordons"].as_array().unwrap().clone();
+        cordons.len() == 1 && cordons[0]["owner"] != "host:a"
+    });
+}
+
+#[test]
+fn a_host_keeps_back_threads_and_starts_with_none_to_spare() {
+    let (site, machine) = site(1024, "");
+    site.ok("guest create resident --host a --memory 1MiB");
+    let leave = |threads: u32| {
+        fs::write(machine.file("sys/fs/cgroup/pids.max"), threads.to_string()).unwrap();
+    };
+    leave(64);
+    site.refused("guest create wide --host a --memory 1MiB --vcpus 32", 3, "threads");
+    site.ok("guest create narrow --host a --memory 1MiB");
+
+    leave(0);
+    machine.stop_daemon();
+    machine.start(&site, "a", 11, "");
+    until("a is flagged", || site.host("a")["problems"][0]["code"] == "few_threads");
+    site.ok("drain a");
+}

@@ -157,7 +157,11 @@ impl Machine for ProcessMachine {
     }
 
     async fn status(&self) -> Result<Status> {
-        ask!(self, Call::Status, Reply::Status).map(|status| *status)
+        let mut status = *ask!(self, Call::Status, Reply::Status)?;
+        if self.is_version_1().await? {
+            status.build = Some("0.2".into());
+        }
+        Ok(status)
     }
 
     async fn history(&self) -> Result<Vec<Event>> {

@@ -111,7 +111,11 @@ impl<B: Backend> Monitor<B> {
                 Reply::Done
             }
             Call::Status => Reply::Status(control.with(|authority| {
-                Box::new(Status { state: authority.state().clone(), steps: backend.steps() })
+                Box::new(Status {
+                    state: authority.state().clone(),
+                    steps: backend.steps(),
+                    build: Some(crate::build().into()),
+                })
             })),
             Call::History => Reply::History(control.with(|authority| authority.history())),
             Call::SaveAhead { cursor } => {

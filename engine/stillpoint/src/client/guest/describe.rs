@@ -52,6 +52,11 @@ pub fn describe(guest: &Guest) -> String {
         facts.row(&[&"steps", &guest.steps.iter().sum::<u64>()]);
     }
     facts.row(&[&"reboots", &guest.reboots]).row(&[&"moves", &guest.moves]);
+    if let Some(build) = &guest.build {
+        let renewal =
+            if guest.outdated { ", which is not its host's; a move renews it" } else { "" };
+        facts.row(&[&"build", &format!("{build}{renewal}")]);
+    }
     guest.vm.iter().for_each(|vm| add_vm(&mut facts, vm));
     add_rules(&mut facts, &guest.rules, guest.broken_rule.as_ref());
     match why_not_running(guest).as_slice() {
@@ -65,6 +70,9 @@ fn why_not_running(guest: &Guest) -> Vec<String> {
     let mut reasons = Vec::new();
     if guest.state == GuestState::Lost {
         reasons.push("its process is gone".into());
+        if guest.rescued.is_none() {
+            reasons.push(format!("  to boot it anew: stillpoint guest recover {name} --afresh"));
+        }
     }
     if let Some(snapshot) = &guest.rescued {
         reasons.push(format!("its last copy was saved as the snapshot {}", Tame(snapshot)));

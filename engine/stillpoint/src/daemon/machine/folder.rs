@@ -13,7 +13,6 @@ use stillpoint_api::Problem;
 use stillpoint_host::FileDisk;
 use stillpoint_os::{off_thread, read_if_present};
 use stillpoint_protocol::Entropy;
-use stillpoint_supervisor::own_guests;
 use stillpoint_transport::pki::write_private;
 use tokio::time::timeout;
 
@@ -22,8 +21,9 @@ use crate::daemon::user::{make_own_folder, note_user};
 
 const FILE: &str = "owner.json";
 
-/// How long a daemon waits for its disk before it starts without, if guests wait for it.
-const PATIENCE_WITH_GUESTS: Duration = Duration::from_secs(1);
+/// How long a daemon waits for its disk before it starts without. Only the first of a boot
+/// needs the folder's mark, and no guests wait for that one.
+const PATIENCE_AT_A_RESTART: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -42,8 +42,12 @@ pub struct Folder {
 }
 
 /// Refuses another's folder. A host with a sick disk must still come up, to be drained.
-pub async fn open_folder(path: PathBuf, cluster: String, host: String) -> Result<Folder> {
-    let has_guests = own_guests(&cluster, Some(&host)).is_ok_and(|guests| !guests.is_empty());
+pub async fn open_folder(
+    path: PathBuf,
+    cluster: String,
+    host: String,
+    is_restart: bool,
+) -> Result<Folder> {
     let disk = Arc::new(FileDisk::new(&path)?);
     let closed = disk.clone();
     let mut claimed = Box::pin(off_thread(move || {
@@ -58,7 +62,7 @@ pub async fn open_folder(path: PathBuf, cluster: String, host: String) -> Result
         Ok(mark)
     }));
     Ok(
-        match timeout(if has_guests { PATIENCE_WITH_GUESTS } else { PATIENCE }, &mut claimed).await
+        match timeout(if is_restart { PATIENCE_AT_A_RESTART } else { PATIENCE }, &mut claimed).await
         {
             Ok(mark) => Folder { disk, mark: mark?, late_claim: std::future::pending().boxed() },
             Err(_) => {

@@ -67,6 +67,10 @@ impl Platform for RealMachine {
         self.on_shutdown == OnShutdown::Drain && shutdown::has_begun()
     }
 
+    fn build(&self) -> &str {
+        stillpoint_supervisor::build()
+    }
+
     fn runtime_folder(&self) -> PathBuf {
         self.runtime_folder.clone()
     }

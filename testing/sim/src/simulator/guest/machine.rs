@@ -220,7 +220,11 @@ impl Machine for Handle {
 
     async fn status(&self) -> Result<Status> {
         self.ask(|copy| {
-            Ok(Status { state: copy.state().clone(), steps: vec![copy.vcpus.steps, 0] })
+            Ok(Status {
+                state: copy.state().clone(),
+                steps: vec![copy.vcpus.steps, 0],
+                build: None,
+            })
         })
         .await
     }
