@@ -25,6 +25,8 @@ const DEADLINE_GRACE: Duration = Duration::from_millis(500);
 /// A process that has not checked its copy by then is taken to be frozen, and the move is called off.
 const VERIFY_WITHIN: Duration = Duration::from_secs(2);
 
+const LOOK_FOR_SHUTDOWN_EVERY: Duration = Duration::from_millis(250);
+
 /// Sooner than the network closes an idle connection.
 const GREET_EVERY: Duration = Duration::from_secs(20);
 
@@ -108,6 +110,7 @@ impl Host {
                     }
                 },
                 () = self.keep_a_way_open(part) => {}
+                () = self.give_up_before_a_shutdown(part) => {}
             }
             if part.mark() == Mark::Ready {
                 part.hear(inbound.ready().await, None);
@@ -119,6 +122,17 @@ impl Host {
             () = part.until_marked(|mark| !matches!(mark, Mark::Open | Mark::Ready)) => {}
             () = receive => {}
         }
+    }
+
+    /// Spares the source the rest of a copy, and a blackout, for a guest that will be refused.
+    async fn give_up_before_a_shutdown(&self, part: &Part) {
+        while self.config.platform.is_some() && part.mark() == Mark::Open {
+            sleep(LOOK_FOR_SHUTDOWN_EVERY).await;
+            if let Err(problem) = self.check_stays_up() {
+                part.fail(problem.into());
+            }
+        }
+        pending().await
     }
 
     /// A destination that goes deaf must still renounce. Its stream then has a frame that was never

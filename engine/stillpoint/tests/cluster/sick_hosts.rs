@@ -63,25 +63,41 @@ impl Lab {
     }
 }
 
-#[tokio::test]
-async fn a_daemon_restarts_on_any_sick_disk_says_so_and_is_drained() {
-    let trial = async |how| {
-        let lab = lab_with_a_guest().await;
-        let hold = lab.pause("g").await;
-        let sickness = spoil(&lab, A, how);
-        lab.bounce(FaultKind::Kill, A).await;
-        lab.resume("g", hold.epoch).await;
-        lab.until_problems(A, &["disk_failing"]).await;
-        lab.assert_shunned(A).await;
-        lab.assert_drains(A).await;
-        lab.assert_runs("g").await;
+async fn restart_on_a_sick_disk_and_drain(how: &str) {
+    let lab = lab_with_a_guest().await;
+    let hold = lab.pause("g").await;
+    let sickness = spoil(&lab, A, how);
+    lab.bounce(FaultKind::Kill, A).await;
+    lab.resume("g", hold.epoch).await;
+    lab.until_problems(A, &["disk_failing"]).await;
+    lab.assert_shunned(A).await;
+    lab.assert_drains(A).await;
+    lab.assert_runs("g").await;
 
-        drop(sickness);
-        lab.until_problems(A, &[]).await;
-        lab.api.uncordon(A).await.unwrap();
-        lab.move_to("g", A).await;
-    };
-    futures_util::future::join_all(["full", "read-only", "hung", "dead"].map(trial)).await;
+    drop(sickness);
+    lab.until_problems(A, &[]).await;
+    lab.api.uncordon(A).await.unwrap();
+    lab.move_to("g", A).await;
+}
+
+#[tokio::test]
+async fn a_daemon_restarts_on_a_full_disk_says_so_and_is_drained() {
+    restart_on_a_sick_disk_and_drain("full").await;
+}
+
+#[tokio::test]
+async fn a_daemon_restarts_on_a_read_only_disk_says_so_and_is_drained() {
+    restart_on_a_sick_disk_and_drain("read-only").await;
+}
+
+#[tokio::test]
+async fn a_daemon_restarts_on_a_hung_disk_says_so_and_is_drained() {
+    restart_on_a_sick_disk_and_drain("hung").await;
+}
+
+#[tokio::test]
+async fn a_daemon_restarts_on_a_dead_disk_says_so_and_is_drained() {
+    restart_on_a_sick_disk_and_drain("dead").await;
 }
 
 #[tokio::test]
