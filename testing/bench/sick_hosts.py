@@ -182,7 +182,12 @@ def roll(
     folder: Path, hosts: dict[str, Host], is_sick: bool, seed: int
 ) -> dict[str, Any]:
     def call(line: str, *words: str) -> Any:
-        client = [f"{folder}/stillpoint", "--config", f"{folder}/lab/lab.json", "--json"]
+        client = [
+            f"{folder}/stillpoint",
+            "--config",
+            f"{folder}/lab/lab.json",
+            "--json",
+        ]
         command = [*client, *line.split(), *words]
         done = subprocess.run(
             command, check=False, capture_output=True, text=True, timeout=900
