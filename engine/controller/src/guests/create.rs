@@ -27,7 +27,7 @@ const MAX_HOSTS: usize = 3;
 const LATER_EPOCHS: std::ops::Range<u64> = 1 << 40..1 << 43;
 
 enum Claim {
-    Taken(GuestRecord),
+    Taken(Box<GuestRecord>),
     /// An earlier delivery of the request has done so.
     Repeat(GuestId),
 }
@@ -56,7 +56,7 @@ impl Controller {
                 .transact_for_client(|edit| self.claim(edit, &new, fresh, lost, &refusers))
                 .await?
             {
-                Claim::Taken(record) => record,
+                Claim::Taken(record) => *record,
                 Claim::Repeat(id) => match self.once_created(id, deadline).await? {
                     Some(guest) => return Ok(guest),
                     None => continue,
@@ -173,7 +173,7 @@ impl Controller {
             let (stamp, served) = (view.next_stamp(self.wall_ms()), Default::default());
             edit.put(Key::Rules(id), &RulesRecord { stamp, rules: rules.clone(), served });
         }
-        Ok(Claim::Taken(record))
+        Ok(Claim::Taken(record.into()))
     }
 
     /// Zero, unless an earlier guest may have had the name, and given out stamps under it.
