@@ -5,6 +5,13 @@ use std::time::Duration;
 use stillpoint_api::{BlackoutParts, Progress};
 use tokio::time::Instant;
 
+const STEPS: [&str; 4] = [
+    "stopping the guest",
+    "sending the last pages",
+    "sealing the guest",
+    "waiting for the destination to verify its copy",
+];
+
 /// A final pause. It begins before the guest stops and ends after it goes on, so its length is
 /// never less than the guest's own figure.
 pub struct Blackout {
@@ -27,6 +34,25 @@ impl Blackout {
         self.laps.push(Instant::now());
     }
 
+    /// Names the step that has taken longest so far.
+    pub fn slowest_step(&self) -> String {
+        let (step, took) = STEPS
+            .iter()
+            .zip(self.steps(Instant::now()))
+            .max_by_key(|it| it.1)
+            .expect("there are four");
+        format!("{} ms went to {step}", took.as_millis())
+    }
+
+    /// Steps that were not reached took no time.
+    fn steps(&self, ended: Instant) -> [Duration; 4] {
+        let mut since = self.began;
+        std::array::from_fn(|step| {
+            let lap = self.laps.get(step).copied().unwrap_or(ended);
+            lap - std::mem::replace(&mut since, lap)
+        })
+    }
+
     /// The guest went on so long `ago`. An attempt reports the longest of its final pauses.
     pub fn end(self, ago: Duration, progress: &mut Progress) {
         let last_lap = self.laps.last().copied().unwrap_or(self.began);
@@ -36,12 +62,7 @@ impl Blackout {
             (progress.blackout_ms, progress.blackout_parts) = self.earlier;
             return;
         }
-        let mut since = self.began;
-        // Steps that were not reached took no time.
-        let [stop_ms, last_pages_ms, seal_ms, handoff_ms] = std::array::from_fn(|step| {
-            let lap = self.laps.get(step).copied().unwrap_or(ended);
-            ms(lap - std::mem::replace(&mut since, lap))
-        });
+        let [stop_ms, last_pages_ms, seal_ms, handoff_ms] = self.steps(ended).map(ms);
         progress.blackout_ms = Some(ms(ended - self.began));
         progress.blackout_parts =
             Some(BlackoutParts { stop_ms, last_pages_ms, seal_ms, handoff_ms });
@@ -52,6 +73,18 @@ impl Blackout {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_slowest_step_is_named_and_not_the_one_in_which_time_ran_out() {
+        let mut blackout =
+            Blackout::begin(Duration::ZERO, Instant::now(), &mut Progress::default());
+        for length in [1, 220, 1] {
+            tokio::time::advance(Duration::from_millis(length)).await;
+            blackout.lap();
+        }
+        tokio::time::advance(Duration::from_millis(78)).await;
+        assert_eq!(blackout.slowest_step(), "220 ms went to sending the last pages");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_longest_pause_is_reported_and_none_while_one_has_not_ended() {

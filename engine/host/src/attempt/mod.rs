@@ -59,8 +59,8 @@ enum Failure {
     Deadline,
     #[error("the deadline passed while it waited for clearance: {0}")]
     NoClearance(String),
-    #[error("the final pause overran the blackout limit of {0:?}, waiting for {1}")]
-    Overrun(std::time::Duration, &'static str),
+    #[error("the final pause overran the blackout limit of {0:?}: {1}")]
+    Overrun(std::time::Duration, String),
     #[error("it could not start its verified copy in time, and gave it up")]
     Renounced,
     #[error("the host's daemon was restarted")]

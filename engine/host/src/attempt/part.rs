@@ -118,6 +118,11 @@ impl Part {
         self.blackout.lock().iter_mut().for_each(Blackout::lap);
     }
 
+    pub fn overrun(&self, limit: Duration) -> Failure {
+        let slowest = self.blackout.lock().as_ref().map(Blackout::slowest_step);
+        Failure::Overrun(limit, slowest.unwrap_or_default())
+    }
+
     pub fn end_blackout(&self, ago: Duration) {
         if let Some(blackout) = self.blackout.lock().take() {
             blackout.end(ago, &mut self.trace.progress.lock());
@@ -155,7 +160,7 @@ impl Part {
         let limit = self.blackout.lock().as_ref().map(|blackout| blackout.limit);
         match (old, new, limit) {
             (Mark::Frozen, Mark::Recalled, Some(limit)) if is_late => {
-                self.trace.explain(Failure::Overrun(limit, "the destination to verify its copy"));
+                self.trace.explain(self.overrun(limit));
             }
             (_, Mark::Renounced, _) if is_late => self.trace.explain(Failure::Renounced),
             _ => {}

@@ -169,7 +169,7 @@ impl Host {
             }
             drop(pause);
             if is_final {
-                return Err(Failure::Overrun(plan.max_blackout, "the last pages to arrive"));
+                return Err(part.overrun(plan.max_blackout));
             }
             lift_final_pause(part).await?;
             // They are now just one more round.
@@ -184,7 +184,7 @@ impl Host {
         clearance: &Clearance,
     ) -> Result<OwnedMutexGuard<()>> {
         while !clearance.is_given.load(Relaxed) {
-            clearance.hindrance.lock().get_or_insert_with(|| "no controller answered".into());
+            clearance.hindrance.lock().get_or_insert_with(|| "the controllers had yet to answer".into());
             match self.uplink.call(|to| Box::pin(to.clear(part.attempt().clone()))).await {
                 Ok(()) => clearance.is_given.store(true, Relaxed),
                 Err(problem) if problem.retryable => {
@@ -212,7 +212,7 @@ impl Host {
             self.set_tenure(&part.copy, Tenure::Sealed(part.attempt().ticket.clone()));
             Ok::<_, MachineError>(saved)
         };
-        let overrun = |_| Failure::Overrun(limit - pause.began, "the guest's process to seal it");
+        let overrun = |_| part.overrun(limit - pause.began);
         let saved = timeout_at(limit, seal).await.map_err(overrun)??;
         part.lap();
         part.give_by(limit);
