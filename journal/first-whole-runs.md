@@ -33,12 +33,7 @@ A seed stops reaching its fault as soon as the code changes, so passing again pr
   each page that is used, so the same bytes gave 5.4 MiB as linked and 8.2 MiB after `cp`. `MADV_RANDOM` changes nothing, and unmapping after every call would
   slow pauses. The test now holds the guest's proportional size to the same 5 MiB, and its own pages, which are 1.4 MiB, to 2 MiB.
 
-## Left open
-
-- A host that is deaf for 5 s can be called silent just after it hears again, since the call that decides began earlier. A move in that
-  moment, with no other destination, gets `no_capacity`: 4 cases of about 1,500 on etcd, and 5 in the run before.
-- Six moves on one of twelve machines missed their blackout limit with no fault. The cause was not traced.
-- Once, a destination did not start its copy in time while the source's daemon was dead, and the guest stood for 5.8 s until that was back.
+What these runs left open is in [a sick control plane](sick-control-plane.md).
 
 ## Rollouts and racks
 

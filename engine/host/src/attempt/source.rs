@@ -26,6 +26,8 @@ const FINAL_PAUSE_TRIES: u32 = 4;
 /// The share of the blackout limit after which a final pause is lifted, unless it is the last. A
 /// guest that is sealed later would likely overrun when nothing can be tried again.
 const SEAL_WITHIN: f64 = 0.75;
+/// A copy's rate falls below this only for want of pages to send.
+const IDLE_BYTES_S: u64 = 64 << 10;
 
 /// The source's hold on a guest that is about to move. Dropping it lets captures queue again.
 struct FinalPause {
@@ -145,7 +147,8 @@ impl Host {
             let is_last = tries_left == 0;
             // A machine's own stream cannot go on once it has been told to end.
             let is_final = is_last || part.copy.machine.streaming().is_ok();
-            let limit = outbound.longest_pause().mul_f64(if is_final { 1.0 } else { SEAL_WITHIN });
+            let longest = outbound.longest_pause();
+            let limit = longest.mul_f64(if is_final { 1.0 } else { SEAL_WITHIN });
             let began = Instant::now() - outbound.stalled_for();
             let blackout =
                 Blackout::begin(plan.max_blackout, began, &mut part.trace.progress.lock());
@@ -161,11 +164,17 @@ impl Host {
             };
             let mut last_pages = pin!(async {
                 self.reached(Step::FinalPause, part).await;
-                outbound.send_last_pages().await
+                send_last_pages(part, outbound).await
             });
             if let Ok(sent) = timeout_at(pause.began + limit, &mut last_pages).await {
                 part.lap();
-                return Ok(sent.map(|()| pause)?);
+                // The handoff is one more round trip, and cannot be tried again.
+                if pause.began.elapsed() + sent? <= longest || is_final {
+                    return Ok(pause);
+                }
+                drop(pause);
+                lift_final_pause(part).await?;
+                continue;
             }
             drop(pause);
             if is_final {
@@ -184,7 +193,10 @@ impl Host {
         clearance: &Clearance,
     ) -> Result<OwnedMutexGuard<()>> {
         while !clearance.is_given.load(Relaxed) {
-            clearance.hindrance.lock().get_or_insert_with(|| "the controllers had yet to answer".into());
+            clearance
+                .hindrance
+                .lock()
+                .get_or_insert_with(|| "the controllers had yet to answer".into());
             match self.uplink.call(|to| Box::pin(to.clear(part.attempt().clone()))).await {
                 Ok(()) => clearance.is_given.store(true, Relaxed),
                 Err(problem) if problem.retryable => {
@@ -241,6 +253,15 @@ impl Host {
         };
         tokio::select! { biased; gone = go => gone, never = ask => never }
     }
+}
+
+/// Returns the time that their bytes do not account for.
+async fn send_last_pages(part: &Part, outbound: &mut Outbound) -> Result<Duration, TransferError> {
+    let (began, before) = (Instant::now(), part.trace.progress.lock().clone());
+    outbound.send_last_pages().await?;
+    let bytes = part.trace.progress.lock().sent_bytes.saturating_sub(before.sent_bytes);
+    let on_the_wire = bytes as f64 / before.rate_bytes_s.max(IDLE_BYTES_S) as f64;
+    Ok(began.elapsed().saturating_sub(Duration::from_secs_f64(on_the_wire)))
 }
 
 async fn take_final_pause(

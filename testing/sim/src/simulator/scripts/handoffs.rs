@@ -58,6 +58,21 @@ fn a_final_pause_that_overruns_is_lifted_and_tried_again() {
 }
 
 #[test]
+fn a_guest_is_not_sealed_if_a_second_round_trip_like_the_last_would_overrun() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::FinalPause, move_to(B)).await;
+        let (sprung, sealed) = oneshot::channel();
+        *scene.fleet.storm.trap.lock() = Some((Step::Sealed, sprung));
+        scene.fault(Kind::FreezeDaemon, B, ms(190)).await;
+        drop(reached);
+        let reached = sealed.await.unwrap();
+        scene.fault(Kind::FreezeDaemon, B, ms(190)).await;
+        drop(reached);
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+    });
+}
+
+#[test]
 fn a_move_that_ran_is_not_called_aborted_when_all_three_machines_lose_power() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
