@@ -94,3 +94,23 @@ impl Codecs {
         check_length(length, plain)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_unpacks_only_to_its_own_length() {
+        let (mut codecs, plain) = (Codecs::default(), b"memory ".repeat(1000));
+        for codec in [Codec::Lz4, Codec::Zstd] {
+            let packed = codecs.pack(codec, &plain).unwrap();
+            for length in [plain.len() - 1, plain.len(), plain.len() + 1] {
+                let mut unpacked = vec![0; length];
+                let outcome = codecs.unpack(codec, &packed, &mut unpacked);
+                assert_eq!(outcome.is_ok() && unpacked == plain, length == plain.len());
+                assert_eq!(outcome.is_err(), length != plain.len());
+            }
+            assert!(codecs.pack(codec, b"short").is_none());
+        }
+    }
+}

@@ -99,6 +99,32 @@ async fn an_abort_at_any_step_changes_nothing_and_the_guest_can_move_again(rig: 
     until_it_runs(&guest).await;
 }
 
+async fn a_guest_that_is_resumed_does_not_wait_for_a_clearance_that_never_comes(mut rig: Rig) {
+    rig.max_blackout = Duration::from_secs(1);
+    let guest = rig.start(Start::Paused).await;
+    let mut attempt = rig.begin(&guest).await;
+    let (asked, is_asked) = tokio::sync::oneshot::channel();
+    let never = async move {
+        asked.send(()).unwrap();
+        std::future::pending::<()>().await;
+    };
+    let resume = async {
+        is_asked.await.unwrap();
+        if let Ok(stream) = guest.streaming() {
+            until("all is sent", async || stream.flow().await.unwrap().is_drained).await;
+        }
+        let epoch = state(&guest).await.holds[0].epoch;
+        submit(&guest, Command::Resume { epoch }).await.unwrap();
+        until_it_runs(&guest).await;
+    };
+    // The copy may fail or go on.
+    let copy = async {
+        let _ = attempt.outbound.converge(never).await;
+        std::future::pending().await
+    };
+    tokio::select! { () = resume => {}, () = copy => {} }
+}
+
 async fn a_sealed_guest_outlives_its_daemon_and_goes_on_only_if_it_was_not_given(mut rig: Rig) {
     let mut guest = rig.start(Start::Running).await;
     for is_given in [false, true] {
@@ -132,6 +158,7 @@ macro_rules! conforms {
             nothing_runs_under_a_hold_and_no_reboot_is_lost
             a_guest_moves_in_each_state_and_over_a_link_that_breaks
             an_abort_at_any_step_changes_nothing_and_the_guest_can_move_again
+            a_guest_that_is_resumed_does_not_wait_for_a_clearance_that_never_comes
             a_sealed_guest_outlives_its_daemon_and_goes_on_only_if_it_was_not_given
         );
     };

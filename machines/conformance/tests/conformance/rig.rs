@@ -32,6 +32,7 @@ pub struct Rig {
     folder: TempDir,
     settings: Option<String>,
     shape: Shape,
+    pub max_blackout: Duration,
 }
 
 impl Drop for Rig {
@@ -53,6 +54,7 @@ impl Rig {
             // A VM's disk needs direct I/O, which the temporary folder may lack.
             folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
             settings: None,
+            max_blackout: PATIENCE,
             shape: Shape { id, name: "g".into(), vcpus: 2, memory_bytes: 8 << 20, machine: None },
         };
         rig.restart_daemon();
@@ -130,7 +132,7 @@ impl Rig {
         let plan = Plan {
             attempt: Attempt { guest, ticket },
             time_left: PATIENCE * 2,
-            max_blackout: PATIENCE,
+            max_blackout: self.max_blackout,
             min_progress: None,
             // Such a link gets every other move, since its rate decides how a stream is packed.
             link_bytes_s: generation.is_multiple_of(2).then_some(300_000_000),
