@@ -39,5 +39,5 @@ to run. It writes nothing between, so its count of bytes shows this, and the str
 | In 3 of 1,038 cases of the fault table the destination could not take its disk. | The source's supervisor was killed. Its QEMU saw the socket close, and took the disk back in the moment that it had left. | QEMU holds both ends of its socket. A refused `cont` is also tried again for 2 s. |
 | The test guest cannot power off after it has slept. | It does the same under plain QEMU, without a move. | The test sleeps last. |
 
-QEMU syncs its dirty bitmap in the final pause, which takes time in proportion to memory, at one bit a page. No guest above
-512 MiB was moved, and KVM has not been run.
+QEMU syncs its dirty bitmap in the final pause, which takes time in proportion to memory, at one bit a page. A mostly empty
+guest of 5 GiB had a blackout of 25 ms, and 1.7 s with the comparison of memory, once each on a busy machine. KVM has not been run.

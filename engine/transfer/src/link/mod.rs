@@ -26,7 +26,7 @@ pub struct Link {
     sending: Mutex<Sending>,
     origin: Instant,
     timer: Timer,
-    cores: usize,
+    pub(crate) cores: usize,
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
     pub(crate) roster: Mutex<Roster>,

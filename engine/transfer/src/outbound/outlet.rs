@@ -24,9 +24,10 @@ const IDLE_REST: Duration = Duration::from_millis(1);
 const GATHER_FOR: Duration = Duration::from_millis(2);
 const LONG_REST: Duration = Duration::from_millis(20);
 
-/// A thread that packs with Zstandard fills so much of a link. One that would need more threads than
-/// there are is better served by LZ4.
+/// A thread that packs with Zstandard fills so much of a link. A link that would need more than one
+/// in so many of the host's cores is better served by LZ4.
 const ZSTD_BYTES_S: u64 = 110_000_000;
+const CORES_A_PACKER: u64 = 8;
 const MOST_PACKERS: u64 = 4;
 const LZ4_PACKERS: u64 = 2;
 
@@ -106,8 +107,9 @@ pub(super) fn start(shared: &Arc<Shared>, pipe: Box<dyn Pipe>) -> Vec<Runner> {
 
 /// How to pack, and on how many threads. It follows the link's rate.
 fn packers(shared: &Shared) -> (Codec, u64) {
+    let most = (shared.link.cores as u64 / CORES_A_PACKER).clamp(1, MOST_PACKERS);
     match shared.bytes_s().map(|rate| rate.div_ceil(ZSTD_BYTES_S)) {
-        Some(count @ 1..=MOST_PACKERS) => (Codec::Zstd, count),
+        Some(count @ 1..) if count <= most => (Codec::Zstd, count),
         _ => (Codec::Lz4, LZ4_PACKERS),
     }
 }

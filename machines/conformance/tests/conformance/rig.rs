@@ -135,7 +135,7 @@ impl Rig {
             max_blackout: self.max_blackout,
             min_progress: None,
             // Such a link gets every other move, since its rate decides how a stream is packed.
-            link_bytes_s: generation.is_multiple_of(2).then_some(300_000_000),
+            link_bytes_s: generation.is_multiple_of(2).then_some(100_000_000),
             shares_link: false,
         };
         let link = || Link::new(None, Timer::Runtime);
