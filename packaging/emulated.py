@@ -132,8 +132,8 @@ def emulate(machine: Machine, machines: Sequence[Machine], root: Path) -> subpro
     command += ["-append", f"{KERNEL_FLAGS} systemd.hostname={machine.name}"]
     command += ["-drive", f"file={disk},if=virtio,cache=unsafe"]
     command += [word for end in network_of(machine, machines) for word in ("-netdev", end)]
-    command += ["-device", f"virtio-net-pci,netdev={machine.name},mac={machine.card}"]
-    command += ["-device", f"virtio-net-pci,netdev=outside,mac={OUTER_CARD}"]
+    command += ["-device", f"virtio-net-pci,romfile=,netdev={machine.name},mac={machine.card}"]
+    command += ["-device", f"virtio-net-pci,romfile=,netdev=outside,mac={OUTER_CARD}"]
     return subprocess.Popen(command, stdin=subprocess.DEVNULL)
 
 

@@ -68,9 +68,12 @@ class Host:
                 "a daemon ends", lambda: not Path(f"/proc/{self.first_pid}").exists()
             )
 
-    def restart(self, after_s: float = 0) -> None:
+    def patch(self) -> None:
         self.stop()
-        time.sleep(after_s)
+        time.sleep(PATCH_S)
+        self.start()
+
+    def start(self) -> None:
         self.daemon = subprocess.Popen(
             self.prefix + self.argv, stdout=self.log, stderr=self.log
         )
@@ -203,8 +206,10 @@ def roll(
     def patch_on_request() -> None:
         with (folder / "patches").open("r+b", buffering=0) as requests:
             while name := requests.readline().decode().strip():
-                threading.Thread(target=hosts[name].restart, args=[PATCH_S]).start()
+                threading.Thread(target=hosts[name].patch).start()
 
+    for host in hosts.values():
+        host.stop()
     victims = random.Random(seed).sample(
         list(hosts.values()), len(SICKNESSES) * is_sick
     )
@@ -212,7 +217,7 @@ def roll(
         sicken(host) for sicken, host in zip(SICKNESSES.values(), victims, strict=False)
     ]
     for host in hosts.values():
-        host.restart()
+        host.start()
     wait_until(
         "all are back",
         lambda: all("0x" in it["api"] for it in call("host list")["hosts"]),
