@@ -1,7 +1,7 @@
 //! A sick host can always be drained, and is never filled.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::ensure;
@@ -55,6 +55,12 @@ impl Lab {
 
     fn daemon(&self, node: &str) -> Pid {
         Pid::from_raw(self.node(node).unwrap().pid.unwrap() as i32).unwrap()
+    }
+
+    fn runtime_folder(&self, host: &str) -> PathBuf {
+        let files = fs::read_dir(format!("/proc/{}/fd", self.daemon(host))).unwrap().flatten();
+        let mut open = files.filter_map(|file| fs::read_link(file.path()).ok());
+        open.find(|path| path.starts_with("/dev/shm") && path.is_dir()).unwrap()
     }
 
     fn limit(&self, node: &str, resource: Resource, most: u64) {
@@ -155,9 +161,8 @@ async fn a_revocation_that_the_disk_never_took_outlives_the_daemon() {
     let thief = Client::new(&ClientConfig { api, ..config }).unwrap();
     lab.until_problems(A, &["disk_failing"]).await;
     eventually("the host has it in memory", async || {
-        let fds = fs::read_dir(format!("/proc/{}/fd", lab.daemon(A)))?.flatten();
-        let mut notes = fds.filter_map(|fd| fs::read_to_string(fd.path().join("notes.json")).ok());
-        ensure!(notes.any(|notes| notes.contains(&format!("revoked/{}", issued.record.id))));
+        let notes = fs::read_to_string(lab.runtime_folder(A).join("notes.json"))?;
+        ensure!(notes.contains(&format!("revoked/{}", issued.record.id)));
         Ok(())
     })
     .await;
@@ -369,4 +374,71 @@ async fn a_host_without_a_name_server_sends_its_guests_to_a_host_that_has_only_a
     })
     .await;
     lab.move_to("g", B).await;
+}
+
+#[tokio::test]
+async fn a_daemon_that_can_start_no_thread_fails_a_snapshot_and_sends_its_guest_away() {
+    let lab = Lab::with(|config| {
+        preload(config, "no_threads");
+        config.env.push(("NO_THREADS", config.dir.join("logs/no-threads").into()));
+    })
+    .await;
+    lab.create(small("g")).await;
+    fs::write(lab.log_of(A).with_file_name("no-threads"), "").unwrap();
+    let failure = lab.api.take_snapshot("g", Once::default()).await.unwrap_err();
+    assert!(failure.detail.contains("cannot start a thread"), "{failure}");
+    lab.resume("g", lab.pause("g").await.epoch).await;
+    lab.until_problems(A, &["disk_failing"]).await;
+
+    // The destination needs threads, and a daemon that the lab does not start has them.
+    lab.fault(FaultKind::Kill, B).await;
+    let _daemon = start(PROGRAM.as_ref(), &lab.node(B).unwrap().argv);
+    lab.api.cordon(C).await.unwrap();
+    lab.assert_drains(A).await;
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_the_disk_never_took_is_sent_by_the_next_daemon() {
+    let lab = lab_with_a_guest().await;
+    let (_full, folder) = (spoil(&lab, A, "full"), lab.runtime_folder(A));
+    let is_owed = || {
+        let mut files = fs::read_dir(&folder).unwrap().flatten();
+        files.any(|file| file.path().extension().is_some_and(|it| it == "withdrawal"))
+    };
+    let frozen = lab.process_of("g").await;
+    Process::freeze_all(&[frozen]).unwrap();
+    refused(lab.host_client(A).unwrap().pause("g", forever()).await, Code::Unreachable);
+    eventually("it is in memory", async || {
+        ensure!(is_owed());
+        Ok(())
+    })
+    .await;
+    let down = lab.fault(FaultKind::Kill, A).await;
+    frozen.thaw();
+    assert!(is_owed());
+    lab.recover(down).await;
+    eventually("the guest has confirmed it", async || {
+        ensure!(!is_owed());
+        Ok(())
+    })
+    .await;
+    lab.assert_runs("g").await;
+}
+
+#[tokio::test]
+async fn a_daemon_reads_none_of_its_many_snapshots_before_it_serves() {
+    const SNAPSHOTS: u64 = 20_000;
+    let lab = lab_with_a_guest().await;
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    let folder = lab.node(A).unwrap().data_dir;
+    for number in 0..SNAPSHOTS {
+        fs::hard_link(&snapshot.path, folder.join(format!("{A}.copy.{number}.snapshot"))).unwrap();
+    }
+    lab.bounce(FaultKind::Kill, A).await;
+    lab.assert_runs("g").await;
+    let daemon = procfs::process::Process::new(lab.daemon(A).as_raw_pid()).unwrap();
+    assert!(daemon.io().unwrap().rchar < SNAPSHOTS * 1024);
+    let page = Filter { limit: Some(10), ..Filter::default() };
+    assert_eq!(lab.api.snapshots(page).await.unwrap().items.len(), 10);
+    lab.assert_drains(A).await;
 }
