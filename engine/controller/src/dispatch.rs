@@ -46,7 +46,7 @@ impl Controller {
                 Event::Load(name) => self.attend_host(view, &name, false),
                 Event::Attempt { id, recorded, decided, settled } => {
                     let Some(record) = view.attempts.get(&id) else { continue };
-                    if recorded && self.started(record) {
+                    if recorded && self.started(record) && !self.unseen.take(id) {
                         self.launch(view, record);
                     }
                     let now = tokio::time::Instant::now();
@@ -100,6 +100,7 @@ impl Controller {
 
     /// The only walk over the fleet, made when a controller comes or goes.
     fn reshare(&self, view: &View) {
+        self.unseen.forget_the_missed(view);
         self.vigil.lock().restart();
         self.setbacks.lock().recall(view, tokio::time::Instant::now(), self.wall_ms());
         self.mover.note_new_orders();

@@ -77,6 +77,7 @@ pub struct Controller {
     setbacks: Mutex<drains::setbacks::Setbacks>,
     /// The attempts whose `prepare` or `send` is under way.
     launching: Mutex<BTreeSet<AttemptId>>,
+    unseen: attempts::Unseen,
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
     ranks: Mutex<record::Ranks>,
     audits: Semaphore,
@@ -108,6 +109,7 @@ impl Controller {
             mover: drains::Mailbox::default(),
             setbacks: Mutex::default(),
             launching: Mutex::default(),
+            unseen: attempts::Unseen::default(),
             presence: Mutex::default(),
             ranks: Mutex::default(),
             audits: Semaphore::new(MAX_AUDITS),

@@ -142,7 +142,8 @@ impl Controller {
         if self.listing(edit.view).is_none() {
             self.sign_in(edit);
         }
-        record(edit, step, self.boot, self.wall_ms());
+        let (controller, record) = (self.shared(), record(edit, step, self.boot, self.wall_ms()));
+        edit.once_durable(move |revision| controller.launch_unless_seen(record, revision));
     }
 
     fn listing<'v>(&self, view: &'v View) -> Option<&'v Member> {

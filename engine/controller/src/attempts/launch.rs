@@ -11,6 +11,7 @@ use super::TICKETS;
 use super::oversee::{Grounds, RETRY_AFTER};
 use crate::Controller;
 use crate::chores::Chore;
+use crate::key::Key;
 use crate::records::AttemptRecord;
 use crate::view::{Stored, View};
 
@@ -44,8 +45,8 @@ impl Controller {
             .ok()
     }
 
-    /// Tells both hosts, once. The watch shows a recording exactly once, even if the reply to the
-    /// transaction was lost, so that is where this is called from.
+    /// Tells both hosts, once: at the ledger's reply or when the watch shows the recording, whichever
+    /// is first. The reply may be lost.
     pub(crate) fn launch(&self, view: &View, record: &Stored<AttemptRecord>) {
         let (source, destination) =
             (&view.hosts[&record.ticket().from], &view.hosts[&record.ticket().to]);
@@ -69,6 +70,8 @@ impl Controller {
         self.launching.lock().insert(id);
         spawn(async move {
             if let Err(grounds) = controller.start_copy(plan, from, to, boot, deadline).await {
+                let is_seen = |_: &View| !controller.unseen.has(id);
+                controller.store.wait_for(Key::Attempt(id), deadline, is_seen).await;
                 // Ends with the attempt, which its deadline decides at the latest.
                 while controller.call_off(id, &grounds).await.is_err() {
                     tokio::time::sleep(RETRY_AFTER).await;
@@ -91,8 +94,10 @@ impl Controller {
         let plan_now = || {
             let view = self.store.view();
             let record = view.attempts.get(&ticket.attempt);
-            let wanted = record
-                .is_some_and(|r| !r.decision.is_over() && !r.decision.is_orphan(view.incarnation));
+            let wanted = record.map_or_else(
+                || self.unseen.has(ticket.attempt),
+                |it| !it.decision.is_over() && !it.decision.is_orphan(view.incarnation),
+            );
             let time_left = deadline.saturating_duration_since(Instant::now());
             (wanted && !time_left.is_zero()).then(|| Plan { time_left, ..plan.clone() })
         };

@@ -6,10 +6,12 @@ mod launch;
 mod oversee;
 mod question;
 mod rules;
+mod unseen;
 mod words;
 
 pub use api::describe;
 pub use rules::{Move, check_times, is_in_transit, is_movable, rebuild, record};
+pub use unseen::Unseen;
 #[cfg(test)]
 pub use {oversee::is_lost, rules::amend};
 

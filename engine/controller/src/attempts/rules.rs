@@ -64,7 +64,7 @@ impl Edit<'_> {
 
 /// Records a new attempt with its reservation. The source's guard is what keeps a guest to one
 /// undecided attempt.
-pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) {
+pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) -> AttemptRecord {
     let (facts, from, to) = (&step.guest.facts, &step.guest.host, &step.to.name);
     edit.require(Key::Guest(facts.id));
     let rules = edit.view.rules.of(facts.id);
@@ -104,6 +104,7 @@ pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) {
         ..rebuilt(&Attempt { guest: facts.clone(), ticket }, wall_ms)
     };
     edit.put(Key::Attempt(step.id), &record);
+    record
 }
 
 fn rebuilt(attempt: &Attempt, wall_ms: u64) -> AttemptRecord {

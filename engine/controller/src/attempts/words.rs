@@ -33,11 +33,14 @@ impl Controller {
         Ok(knows())
     }
 
-    /// Lets a source stop its guest. It does not wait for the view.
+    /// Lets a source stop its guest. The controller that recorded the attempt waits for no view.
     pub(crate) async fn clear_attempt(&self, host: &str, attempt: &Attempt) -> Result<()> {
         let id = attempt.ticket.attempt;
         if side_of(host, attempt)? != Side::Source {
             return Err(Problem::new(Code::Forbidden, "only the source asks for clearance"));
+        }
+        if self.clear_unseen(attempt).await? {
+            return Ok(());
         }
         self.knows(id).await?;
         let cleared = self.store.transact_urgently(|edit| {

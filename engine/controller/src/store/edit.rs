@@ -13,18 +13,26 @@ use crate::view::View;
 /// One more record of the largest size then still fits a transaction.
 const BATCH_BYTES: usize = 64 << 10;
 
+pub type Sequel = Box<dyn FnOnce(Revision) + Send + Sync>;
+
+pub fn encode(record: &impl Serialize) -> Bytes {
+    serde_json::to_vec(record).expect("records have only string keys").into()
+}
+
 /// Every key that it writes or requires must still be as `view` has it.
 pub struct Edit<'a> {
     pub view: &'a View,
     claims: &'a BTreeMap<Key, Waiters>,
     pub(super) conditions: BTreeMap<Key, Revision>,
     pub(super) writes: BTreeMap<Key, Option<Bytes>>,
+    pub(super) sequel: Option<Sequel>,
     closed: bool,
 }
 
 impl<'a> Edit<'a> {
     pub fn new(view: &'a View, claims: &'a BTreeMap<Key, Waiters>) -> Self {
-        Self { view, claims, conditions: BTreeMap::new(), writes: BTreeMap::new(), closed: false }
+        let (conditions, writes) = Default::default();
+        Self { view, claims, conditions, writes, sequel: None, closed: false }
     }
 
     pub fn require(&mut self, key: Key) {
@@ -33,8 +41,7 @@ impl<'a> Edit<'a> {
     }
 
     pub fn put(&mut self, key: Key, record: &impl Serialize) {
-        let value = serde_json::to_vec(record).expect("records have only string keys");
-        self.put_bytes(key, value.into());
+        self.put_bytes(key, encode(record));
     }
 
     pub fn put_bytes(&mut self, key: Key, value: Bytes) {
@@ -53,6 +60,11 @@ impl<'a> Edit<'a> {
     fn write(&mut self, key: Key, value: Option<Bytes>) {
         self.require(key.clone());
         self.writes.insert(key, value);
+    }
+
+    /// Runs when the ledger has acknowledged this edit, which the view may not show yet.
+    pub fn once_durable(&mut self, sequel: impl FnOnce(Revision) + Send + Sync + 'static) {
+        self.sequel = Some(Box::new(sequel));
     }
 
     pub fn has_written(&self, key: &Key) -> bool {

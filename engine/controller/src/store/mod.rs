@@ -14,7 +14,9 @@ use std::time::Duration;
 
 pub use edit::Edit;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use serde::Serialize;
 use stillpoint_api::{Problem, Result};
+use stillpoint_handoff::Incarnation;
 use stillpoint_store::{Condition, Ledger, LedgerError, Revision, Transaction};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -26,7 +28,7 @@ use crate::view::View;
 /// Long enough for an election among etcd's members.
 const LEDGER_BUDGET: Duration = Duration::from_secs(3);
 
-/// Each move of a controller's hosts waits four times for its view.
+/// A source gets its next move only when the view shows the end of its last.
 const NOTABLE_LAG: Duration = Duration::from_millis(250);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(2);
 
@@ -87,6 +89,7 @@ pub struct Pending {
     ledger: Arc<dyn Ledger>,
     transaction: Transaction,
     claimed: Vec<Key>,
+    sequel: Option<edit::Sequel>,
 }
 
 impl Store {
@@ -181,10 +184,13 @@ impl Store {
         if let Some(key) = edit.conditions.keys().find(|key| edit.is_claimed(key)).cloned() {
             return Ok((result, Begun::Blocked(enlist(state.claims.entry(key).or_default()))));
         }
-        let transaction = edit.transaction();
+        let (transaction, sequel) = (edit.transaction(), edit.sequel);
         let claimed: Vec<Key> = edit.writes.into_keys().collect();
         state.claims.extend(claimed.iter().map(|key| (key.clone(), Waiters::new())));
-        Ok((result, Begun::Ready(Pending { store: self.clone(), ledger, transaction, claimed })))
+        Ok((
+            result,
+            Begun::Ready(Pending { store: self.clone(), ledger, transaction, claimed, sequel }),
+        ))
     }
 
     /// Returns once the edit is durable and the view shows it. An edit that writes nothing, or
@@ -202,6 +208,23 @@ impl Store {
         build: impl FnMut(&mut Edit) -> Result<T>,
     ) -> Result<T> {
         self.bounded(self.retry(build, false)).await
+    }
+
+    /// Replaces what this controller has written, whatever the view shows. False if the key has been
+    /// written since.
+    pub async fn rewrite(
+        &self,
+        key: Key,
+        (incarnation, revision): (Incarnation, Revision),
+        record: &impl Serialize,
+    ) -> Result<bool> {
+        let (ledger, key) = (self.state.lock().ledger()?, key.to_string());
+        if ledger.incarnation() != incarnation {
+            return Ok(false);
+        }
+        let writes = vec![(key.clone(), Some(edit::encode(record)))];
+        let commit = ledger.commit(Transaction { conditions: vec![(key, revision)], writes });
+        self.bounded(async { Ok(commit.await.map_err(problem)?.is_some()) }).await
     }
 
     /// For work that may not fit one transaction: repeats `build` until it leaves room.
@@ -244,17 +267,18 @@ impl Store {
 impl Pending {
     /// False if the view was stale. It has then caught up.
     pub async fn commit(mut self, until_seen: bool) -> Result<bool> {
-        let transaction = std::mem::take(&mut self.transaction);
-        self.store
-            .bounded(async {
-                match self.ledger.commit(transaction).await.map_err(problem)? {
-                    Some(revision) if until_seen => self.store.reach(&*self.ledger, revision).await,
-                    Some(_) => {}
-                    None => return self.store.sync().await.map(|()| false),
-                }
-                Ok(true)
-            })
-            .await
+        let (transaction, sequel) = (std::mem::take(&mut self.transaction), self.sequel.take());
+        let outcome = self.store.bounded(async {
+            let Some(revision) = self.ledger.commit(transaction).await.map_err(problem)? else {
+                return self.store.sync().await.map(|()| false);
+            };
+            sequel.into_iter().for_each(|sequel| sequel(revision));
+            if until_seen {
+                self.store.reach(&*self.ledger, revision).await;
+            }
+            Ok(true)
+        });
+        outcome.await
     }
 }
 

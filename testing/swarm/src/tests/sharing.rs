@@ -121,3 +121,22 @@ async fn a_controller_whose_watch_lags_does_not_lose_every_race() {
     let refused = rig.writes.refused.load(Relaxed);
     assert!(refused < 2700, "{refused} transactions were refused");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_guest_moves_after_two_writes_while_the_view_stands_still() {
+    let rig = Rig::start(1, Limits::default(), &roomy(1, 1)).await;
+    let guest = rig.api().guests(Filter::default()).await.unwrap().items.remove(0).name;
+    let before = rig.writes.made.load(Relaxed);
+    *rig.lags[0].lock() = SECOND * 2;
+    let (moved, ()) =
+        tokio::join!(rig.api().migrate(NewMigration { guest, ..NewMigration::default() }), async {
+            sleep(SECOND.mul_f64(1.9)).await;
+            assert_eq!(rig.logs().iter().map(|log| log.owned).collect::<Vec<_>>(), [0, 1]);
+            assert_eq!(rig.writes.made.load(Relaxed) - before, 2);
+            *rig.lags[0].lock() = std::time::Duration::ZERO;
+        });
+    sleep(SECOND * 5).await;
+    let moved = rig.api().migration(&moved.unwrap().id).await.unwrap();
+    assert_eq!((moved.outcome, moved.progress.phase), (Some(Outcome::Committed), Phase::Done));
+    assert_eq!(rig.sent().len(), 1);
+}
