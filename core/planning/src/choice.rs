@@ -136,7 +136,7 @@ impl Fleet {
                 Fit::Tightest => by_room.next(),
                 _ => by_room.next_back(),
             });
-            let by_load = self.by_load.range((waits, 0, std::cmp::Reverse(u64::MAX), 0)..);
+            let by_load = self.by_load.range((waits, 0, std::cmp::Reverse(u64::MAX), 0, 0)..);
             let by_load = by_load.map(|(.., host)| *host).take(FROM_A_LIST).filter(usable);
             let by_room = by_room.map(|(.., host)| *host).take(FROM_A_LIST).filter(usable);
             let is_beside = move |host: &usize| self.hosts[*host].keeper == self.hosts[from].keeper;

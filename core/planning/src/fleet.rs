@@ -71,7 +71,7 @@ pub struct Fleet {
     /// The hosts that take guests: whether they are waiting, and their room.
     pub(crate) by_room: BTreeSet<(bool, u64, usize)>,
     /// The same, the idlest link first.
-    pub(crate) by_load: BTreeSet<(bool, u64, Reverse<u64>, usize)>,
+    pub(crate) by_load: BTreeSet<(bool, u64, Reverse<u64>, u32, usize)>,
     labelled: OnceCell<BTreeMap<(String, String), Vec<usize>>>,
 }
 
@@ -274,7 +274,10 @@ impl Host {
         (self.is_waiting(), self.free_bytes, index)
     }
 
-    fn load_key(&self, index: usize) -> (bool, u64, Reverse<u64>, usize) {
-        (self.is_waiting(), self.inbound_bytes, Reverse(self.free_bytes), index)
+    /// Equals are shuffled. Neighbours by name often share a switch, and sources that took them in
+    /// order would send all that one switch carries to one other.
+    fn load_key(&self, index: usize) -> (bool, u64, Reverse<u64>, u32, usize) {
+        let shuffled = (index as u32).wrapping_mul(0x9e37_79b9);
+        (self.is_waiting(), self.inbound_bytes, Reverse(self.free_bytes), shuffled, index)
     }
 }
