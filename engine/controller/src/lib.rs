@@ -80,6 +80,7 @@ pub struct Controller {
     unseen: attempts::Unseen,
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
     ranks: Mutex<record::Ranks>,
+    exchanges: Mutex<record::Allowance>,
     audits: Semaphore,
     /// Wakes the clients that wait for a rollout to change.
     rollout_news: tokio::sync::Notify,
@@ -112,6 +113,7 @@ impl Controller {
             unseen: attempts::Unseen::default(),
             presence: Mutex::default(),
             ranks: Mutex::default(),
+            exchanges: Mutex::default(),
             audits: Semaphore::new(MAX_AUDITS),
             rollout_news: Default::default(),
             vigil: Mutex::new(members::Vigil::new()),

@@ -76,7 +76,10 @@ impl Controller {
                 .map(|_| Need::Burial);
         }
         // Before the audit, which a host that differs for long would ask for each time.
-        if wants_record && let Some((peer, has)) = view.hosts.get(name)?.peer().zip(has) {
+        if wants_record
+            && let Some((peer, has)) = view.hosts.get(name)?.peer().zip(has)
+            && self.exchanges.lock().take()
+        {
             self.with_presence(name, |presence| presence.wants_audit |= wants_audit);
             return Some(Need::Record(peer, has));
         }

@@ -9,6 +9,7 @@
 //! so once every known host has answered, every host is known. A host also carries its own guests'
 //! rules, so the ledger has those back before it can move one of them.
 
+mod allowance;
 mod exchange;
 mod floor;
 mod index;
@@ -19,6 +20,7 @@ mod share;
 
 use std::fmt;
 
+pub use allowance::Allowance;
 pub use floor::{Floor, raise_floor};
 pub use index::Index;
 use index::Item;
