@@ -87,7 +87,7 @@ pub struct GuestRecord {
     pub generation: u64,
     pub life: Life,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub dispute: Option<Dispute>,
+    pub dispute: Option<Box<Dispute>>,
     /// For a lost guest, the snapshot of its last copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,

@@ -204,7 +204,8 @@ fn place(edit: &mut Edit, record: &AttemptRecord) {
         };
         // A host tells an old ledger of a deletion only once, perhaps before the move that led to it.
         let deletion = edit.view.guests.get(&facts.id).and_then(|guest| guest.dispute.clone());
-        let dispute = deletion.filter(|it| it.is_deleted).map(|it| Dispute { generation, ..it });
+        let dispute =
+            deletion.filter(|it| it.is_deleted).map(|it| Dispute { generation, ..*it }.into());
         let placed = GuestRecord::new(facts.clone(), host.clone(), generation, Life::Live);
         edit.put(key, &GuestRecord { dispute, ..placed.with_workload_from(edit.view) });
     } else if record.has_moved() {

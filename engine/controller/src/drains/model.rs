@@ -78,7 +78,7 @@ impl Model {
         let keeper = |name| view.members.keys().position(|it| Some(it.as_str()) == name);
         let describe = |host: &&HostEntry| Host {
             name: host.name.clone(),
-            labels: host.labels.clone(),
+            labels: host.labels().clone(),
             standing: standing(host),
             memory_bytes: host.memory_bytes(),
             free_bytes: host.free_bytes(),

@@ -31,7 +31,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         used_vcpus: host.used_vcpus,
         guests: host.guests.len() as u32,
         link_bytes_s: host.link_bytes_s(),
-        labels: host.labels.clone(),
+        labels: host.labels().clone(),
         qemu: host.qemu().cloned(),
         api: facts.map(|facts| facts.api.clone()).unwrap_or_default(),
     }
@@ -68,7 +68,7 @@ impl Controller {
                     hosts,
                     |host| host.name.clone(),
                     |host| {
-                        (has_state(view, host) && has_labels(&host.labels))
+                        (has_state(view, host) && has_labels(host.labels()))
                             .then(|| describe(view, host))
                     },
                 );

@@ -103,7 +103,8 @@ fn put(edit: &mut Edit, guest: GuestRecord) {
 fn dispute(edit: &mut Edit, known: &GuestRecord, host: &str, generation: u64, is_deleted: bool) {
     if known.dispute.as_ref().is_none_or(|old| old.host == host && is_deleted && !old.is_deleted) {
         let is_contested = !is_placed(known);
-        let dispute = Some(Dispute { host: host.into(), generation, is_deleted, is_contested });
+        let dispute =
+            Some(Dispute { host: host.into(), generation, is_deleted, is_contested }.into());
         edit.put(Key::Guest(known.facts.id), &GuestRecord { dispute, ..known.clone() });
     }
 }
@@ -115,6 +116,6 @@ fn contest(edit: &mut Edit, known: &Stored<GuestRecord>) {
         true => tracing::error!(guest, ?hosts, "one host runs a guest that another calls deleted"),
         false => tracing::error!(guest, ?hosts, "two hosts say that they run one guest"),
     }
-    let dispute = Some(Dispute { is_contested: true, ..old });
+    let dispute = Some(Dispute { is_contested: true, ..*old }.into());
     edit.put(Key::Guest(known.facts.id), &GuestRecord { dispute, ..known.record.clone() });
 }

@@ -38,7 +38,8 @@ pub struct Evidence<'a> {
 /// The order to create these may still be on its way, so the host is told to refuse it.
 pub fn overdue_creations(view: &View, name: &str) -> Vec<GuestId> {
     let host = view.hosts.get(name).filter(|host| host.starting > 0);
-    let guests = host.into_iter().flat_map(|host| &host.guests).map(|(_, id)| &view.guests[id]);
+    let guests =
+        host.into_iter().flat_map(|host| host.guests.iter()).map(|(_, id)| &view.guests[id]);
     let overdue =
         guests.filter(|it| it.life == Life::Starting && it.since.elapsed() >= CREATION_GRACE);
     overdue.map(|guest| guest.facts.id).collect()
@@ -68,7 +69,7 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
     ownership::drop_disputes(edit, evidence);
 
     let present: BTreeSet<GuestId> = inventory.copies.iter().map(|copy| copy.guest.id).collect();
-    let placed = view.hosts.get(evidence.host).into_iter().flat_map(|host| &host.guests);
+    let placed = view.hosts.get(evidence.host).into_iter().flat_map(|host| host.guests.iter());
     for (_, id) in placed.filter(|(_, id)| !present.contains(id)) {
         let guest = &view.guests[id];
         if !trusts_absence
@@ -100,7 +101,7 @@ fn note_lost_names(edit: &mut Edit, inventory: &Inventory) {
 pub fn bury(edit: &mut Edit, name: &str) {
     let view = edit.view;
     rescues::recoveries_on(view, name).for_each(|guest| rescues::release(edit, guest, name));
-    for (_, id) in view.hosts.get(name).into_iter().flat_map(|host| &host.guests) {
+    for (_, id) in view.hosts.get(name).into_iter().flat_map(|host| host.guests.iter()) {
         if !edit.is_full() {
             give_up(edit, &view.guests[id]);
         }

@@ -160,8 +160,8 @@ impl<'a> Demand<'a> {
         free_vcpus: Option<u32>,
     ) -> Result<(), Breach> {
         self.machine.obstacle(host.qemu()).map_or(Ok(()), |cause| Err(Breach::Machine(cause)))?;
-        let offer = Offer { name: &host.name, labels: &host.labels, free_bytes, free_vcpus };
-        check(&self.needs, &offer, self.peers.iter().map(|peer| (&*peer.name, &peer.labels)))
+        let offer = Offer { name: &host.name, labels: host.labels(), free_bytes, free_vcpus };
+        check(&self.needs, &offer, self.peers.iter().map(|peer| (&*peer.name, peer.labels())))
     }
 
     pub fn describe(&self, host: &HostEntry, breach: &Breach) -> String {

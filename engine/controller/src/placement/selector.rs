@@ -41,7 +41,7 @@ impl Selector {
             if unused.is_empty() {
                 break;
             }
-            host.labels.iter().for_each(|label| _ = unused.remove(&label));
+            host.labels().iter().for_each(|label| _ = unused.remove(&label));
         }
         unused.first().map(|(key, value)| format!("{key}={value}"))
     }

@@ -209,11 +209,10 @@ impl View {
     }
 
     fn index_labels(&mut self, name: &str) {
-        let rack = |host: &HostEntry| host.rack().map(str::to_owned);
         let (old, new) = self.change_host(name, |host| {
-            let old = rack(host);
             host.merge_labels();
-            (old, rack(host))
+            let new = host.rack().map(str::to_owned);
+            (std::mem::replace(&mut host.filed_rack, new.clone()), new)
         });
         for (rack, add) in [(old, false), (new, true)] {
             let Some(rack) = rack else { continue };
@@ -292,7 +291,7 @@ impl View {
                 }
                 Life::Lost | Life::Deleted => return toggle(&mut host.lost, id, add),
             }
-            toggle(&mut host.guests, (bytes, id), add);
+            host.guests.set((bytes, id), add);
             shift(&mut host.used_bytes, bytes, add);
             shift(&mut host.used_vcpus, guest.facts.vcpus.into(), add);
         });

@@ -7,6 +7,7 @@ use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
 use stillpoint_protocol::{Identity, Peer};
 
 use super::Stored;
+use super::residents::Residents;
 use crate::hosts::Snapshots;
 use crate::records::{DrainId, DrainRecord, HostRecord, Mark, Stamp, Status};
 use crate::recovery::Account;
@@ -21,14 +22,16 @@ pub struct HostEntry {
     pub mark: Mark,
     /// When this controller saw a rollout hand it out, if it did.
     pub handed_out: Option<tokio::time::Instant>,
-    /// The daemon's, with those of `mark` over them.
-    pub labels: Labels,
+    /// None if `mark` changes none of the daemon's.
+    pub(super) merged_labels: Option<Labels>,
+    /// As the view's index has it.
+    pub(super) filed_rack: Option<String>,
     pub status: Status,
     /// Of the view's incarnation.
     pub account: Account,
     pub snapshots: Snapshots,
     /// Its starting and live guests, by memory.
-    pub guests: BTreeSet<(u64, GuestId)>,
+    pub guests: Residents,
     pub lost: BTreeSet<GuestId>,
     /// The lost guests for whose recovery it keeps room.
     pub recovering: BTreeSet<GuestId>,
@@ -109,17 +112,27 @@ impl HostEntry {
     }
 
     pub fn label(&self, key: &str) -> Option<&str> {
-        self.labels.get(key).map(String::as_str)
+        self.labels().get(key).map(String::as_str)
     }
 
     pub fn rack(&self) -> Option<&str> {
         self.label(RACK)
     }
 
+    /// The daemon's, with those of `mark` over them.
+    pub fn labels(&self) -> &Labels {
+        self.merged_labels.as_ref().unwrap_or_else(|| self.own_labels())
+    }
+
+    fn own_labels(&self) -> &Labels {
+        static NONE: Labels = Labels::new();
+        self.record.as_ref().map_or(&NONE, |record| &record.facts.labels)
+    }
+
     /// Follows a change of `record` or `mark`.
     pub(super) fn merge_labels(&mut self) {
-        let own = self.record.as_ref().map(|record| &record.facts.labels);
-        self.labels = merged(own.unwrap_or(&Labels::new()), &self.mark.settings.labels);
+        let set = &self.mark.settings.labels;
+        self.merged_labels = (!set.is_empty()).then(|| merged(self.own_labels(), set));
     }
 
     /// The most that it offers, if it has a limit.

@@ -9,6 +9,7 @@ mod host;
 mod losses;
 mod names;
 mod receipts;
+mod residents;
 mod rules;
 mod seats;
 mod used_names;
