@@ -291,7 +291,7 @@ impl Mover {
         let own_limit = order.max_in_flight.filter(|limit| *limit < limits.fleet);
         let limit = own_limit.unwrap_or(limits.fleet);
         let unwritten = self.writes.iter().filter(|write| **write == Some(drain)).count() as u64;
-        if outlook.drains.get(&drain).is_some_and(|it| it.has_its_share(limit, unwritten)) {
+        if outlook.drains.get(&drain).is_some_and(|it| it.has_its_share(limit, unwritten, source)) {
             return Next::NoSeatBefore(now + BUSY_RETRY);
         }
         let stripe = Stripe::of(view, &controller.config.address);

@@ -23,24 +23,38 @@ pub struct Prospects {
     /// The attempts that all the sources could use, and those that this controller's could.
     wanted: u64,
     wanted_here: u64,
-    /// The attempts that each of this controller's sources has, and their sum.
-    held: BTreeMap<String, u32>,
+    /// This controller's sources.
+    held: BTreeMap<String, Held>,
+    /// The sums over those.
     held_here: u64,
+    idle_here: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Held {
+    attempts: u32,
+    is_sending: bool,
+    /// It should have an attempt, and has none.
+    is_idle: bool,
 }
 
 impl Prospects {
     /// Whether this controller's sources have their part of too few `seats`. A controller keeps the
     /// seats that it frees, so the last to ask would otherwise have few until the others are done.
     /// `unwritten` attempts are on their way to the ledger.
-    pub fn has_its_share(&self, seats: u32, unwritten: u64) -> bool {
-        let seats = u64::from(seats);
-        self.wanted > seats
-            && self.held_here + unwritten >= (seats * self.wanted_here).div_ceil(self.wanted).max(1)
+    pub fn has_its_share(&self, seats: u32, unwritten: u64, source: &HostEntry) -> bool {
+        // Those that are planned last would otherwise wait a whole copy for their first seats.
+        let kept = if source.outbound > 0 { self.idle_here } else { 0 };
+        let (seats, taken) = (u64::from(seats), self.held_here + unwritten + kept);
+        self.wanted > seats && taken >= (seats * self.wanted_here).div_ceil(self.wanted).max(1)
     }
 
     fn note_source(&mut self, source: &HostEntry) {
-        let before = self.held.insert(source.name.clone(), source.outbound).unwrap_or(0);
-        self.held_here = self.held_here + u64::from(source.outbound) - u64::from(before);
+        let held = self.held.entry(source.name.clone()).or_default();
+        let is_idle = held.is_sending && source.outbound == 0 && !source.guests.is_empty();
+        let old = std::mem::replace(held, Held { attempts: source.outbound, is_idle, ..*held });
+        self.held_here = self.held_here + u64::from(source.outbound) - u64::from(old.attempts);
+        self.idle_here = self.idle_here + u64::from(is_idle) - u64::from(old.is_idle);
     }
 }
 
@@ -66,6 +80,9 @@ impl Outlook {
                 prospects.wanted += wanted;
                 if is_kept(&host.name) {
                     prospects.wanted_here += wanted;
+                    prospects
+                        .held
+                        .insert(host.name.clone(), Held { is_sending, ..Held::default() });
                     prospects.note_source(host);
                 }
             }
