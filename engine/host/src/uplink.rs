@@ -28,6 +28,8 @@ struct Addresses {
     last_to_answer: Option<String>,
     /// How many others have been tried in vain since this host's controller became stale.
     others_tried: usize,
+    /// What the last heartbeat's first answer said.
+    was_stale: bool,
     /// Between heartbeats. It is longer than a second only in a large fleet.
     interval: Duration,
 }
@@ -54,6 +56,7 @@ impl Uplink {
     pub async fn heartbeat(&self, beat: &Heartbeat, jitter: f64) -> (Result<Pulse>, Duration) {
         let slowness = self.addresses.lock().interval.as_secs_f64().max(1.0);
         let (budget, start) = (BUDGET.mul_f64(slowness), Instant::now());
+        self.hang_up_on_others();
         let pulse = self.find_pulse(beat, budget).await;
         let mut addresses = self.addresses.lock();
         let rest = match &pulse {
@@ -73,17 +76,28 @@ impl Uplink {
         (pulse, rest)
     }
 
+    /// A controller has files for its own hosts, and not for all that have ever tried it.
+    fn hang_up_on_others(&self) {
+        let in_use = self.addresses.lock().last_to_answer.clone();
+        let others = self.candidates(First::Assigned).into_iter().skip(1);
+        for address in others.filter(|address| Some(address) != in_use.as_ref()) {
+            self.network.hang_up(&Peer { identity: Identity::Controller, address });
+        }
+    }
+
     /// A stale controller keeps the host unless another one is not. Each heartbeat tries just one
-    /// other, so that a ledger that is down for all only doubles their number.
+    /// other, so that a ledger that is down for all only doubles their number. In a large fleet those
+    /// handshakes would make the others stale too, so a host there sits out one stale answer.
     async fn find_pulse(&self, beat: &Heartbeat, budget: Duration) -> Result<Pulse> {
         let (mut from, mut pulse) = self
             .try_each(First::Assigned, budget, |to| Box::pin(to.heartbeat(beat.clone())))
             .await?;
         let mut others = self.candidates(First::Assigned);
         others.retain(|other| *other != from);
+        let was_stale = std::mem::replace(&mut self.addresses.lock().was_stale, pulse.is_stale);
         if !pulse.is_stale {
             self.addresses.lock().others_tried = 0;
-        } else if !others.is_empty() {
+        } else if !others.is_empty() && (was_stale || pulse.interval <= Duration::from_secs(1)) {
             let address = others.swap_remove(self.addresses.lock().others_tried % others.len());
             let peer = Peer { identity: Identity::Controller, address };
             let other = ControllerClient { network: &*self.network, peer: &peer, budget };

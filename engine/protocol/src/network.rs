@@ -76,6 +76,9 @@ pub trait Network: Send + Sync {
 
     async fn open_stream(&self, to: &Peer) -> std::io::Result<Box<dyn Stream>>;
 
+    /// Closes the connection for calls to `to`, if it is idle.
+    fn hang_up(&self, _to: &Peer) {}
+
     /// The largest IP packet on the path of the newest stream to `to`.
     fn packet_bytes(&self, _to: &Peer) -> u32 {
         1500

@@ -122,6 +122,10 @@ impl Network for TlsNetwork {
         Ok(stream::boxed(connection))
     }
 
+    fn hang_up(&self, to: &Peer) {
+        self.pool.hang_up(to);
+    }
+
     fn packet_bytes(&self, to: &Peer) -> u32 {
         self.packet_bytes.lock().get(&to.address).copied().unwrap_or(USUAL_PACKET_BYTES)
     }

@@ -20,12 +20,12 @@ use crate::outage::Outage;
 use crate::report::{HostLog, Report, now_s, peak_in_flight};
 use crate::rollout;
 use crate::worker::{GUESTS, MAX_HOSTS, ROOMY, TIGHT, guest_name};
-use crate::workers::Workers;
+use crate::workers::{STARTS_A_SECOND, Workers};
 
 /// Its machine plays the night.
 const FIRST_CONTROLLER: &str = "controller-0";
 
-const PATIENCE: Duration = Duration::from_secs(240);
+const PATIENCE: Duration = Duration::from_secs(150);
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const PAUSE_EVERY: Duration = Duration::from_millis(5);
 /// For the other machines' controllers to be ready too.
@@ -193,6 +193,7 @@ impl Night<'_> {
 
     async fn join(&mut self) -> Result<()> {
         let start = Instant::now();
+        let patience = PATIENCE + Duration::from_secs((self.args.hosts / STARTS_A_SECOND).into());
         self.report.guests = self.args.hosts as usize * GUESTS.len();
         while !self
             .api
@@ -200,7 +201,7 @@ impl Night<'_> {
             .await
             .is_ok_and(|census| census.hosts_up == self.args.hosts as usize)
         {
-            ensure!(start.elapsed() < PATIENCE, "the hosts have not all joined");
+            ensure!(start.elapsed() < patience, "the hosts have not all joined");
             self.workers.lock().await.check_alive()?;
             sleep(POLL_EVERY).await;
         }

@@ -16,9 +16,9 @@ use crate::report::HostLog;
 /// They share one thread, which must keep up with their handshakes when all dial at once.
 pub const HOSTS_EACH: u32 = 500;
 
-/// For each controller. A new host has three connections for a while, so a whole fleet at once would
-/// take more files than a controller may open.
-const STARTS_A_SECOND: u32 = 140;
+/// Each new host has three connections for a while, so a whole fleet at once would take more
+/// files than a controller may open.
+pub const STARTS_A_SECOND: u32 = 700;
 
 /// Those of this machine.
 pub struct Workers(Vec<Child>);
@@ -33,7 +33,7 @@ impl Workers {
         memory: Size,
     ) -> Result<Self> {
         let (addresses, count) = (cluster.controller_addresses(), hosts.div_ceil(HOSTS_EACH));
-        let gap = Duration::from_secs(1) * count / (STARTS_A_SECOND * addresses.len() as u32);
+        let gap = Duration::from_secs(1) * count / STARTS_A_SECOND;
         let mut workers = Vec::new();
         for worker in 0..count {
             let (first, mut command) =

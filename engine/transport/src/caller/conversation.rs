@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use stillpoint_protocol::{BEGIN_WITHIN, PeerClock};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Answer, Line, Outcome};
 use crate::frame::{Frame, write_frames};
@@ -142,9 +142,14 @@ impl Conversation {
                 let is_released = self.state.lock().lease.is_none();
                 let rest =
                     if self.line.is_surplus { CLOSE_SURPLUS_AFTER } else { CLOSE_IDLE_AFTER };
-                let is_idle = is_released || timeout(rest, self.sent.notified()).await.is_err();
-                if is_idle {
+                if is_released {
                     return;
+                }
+                tokio::select! {
+                    biased;
+                    () = self.sent.notified() => {}
+                    () = self.line.hung_up.notified() => return,
+                    () = sleep(rest) => return,
                 }
             } else if !hears_within(PING_AFTER).await {
                 self.ping_due.notify_one();

@@ -57,6 +57,7 @@ struct Line {
     /// Weak, so that dropping a caller's future withdraws its call.
     queue: Mutex<VecDeque<Weak<Slot>>>,
     queued: Notify,
+    hung_up: Notify,
     /// The pool was full when it was opened.
     is_surplus: bool,
 }
@@ -131,6 +132,10 @@ impl Pool {
             let unsent = slot.lock().take().is_some();
             return Err(Problem { unsent, ..Problem::unreachable(cannot_reach(to, reason)) });
         }
+    }
+
+    pub fn hang_up(&self, to: &Peer) {
+        self.lines.lock().get(to).inspect(|line| line.hung_up.notify_waiters());
     }
 
     fn enqueue(self: &Arc<Self>, to: &Peer, slot: &Arc<Slot>) -> bool {
