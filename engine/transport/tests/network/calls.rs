@@ -144,3 +144,25 @@ async fn a_stream_carries_bytes_both_ways_and_is_counted() {
         assert!((BYTES..BYTES * 11 / 10).contains(&(count as usize)), "{count}");
     }
 }
+
+#[tokio::test]
+async fn hanging_up_closes_a_connection_only_while_it_is_idle() {
+    let (controller, host, _) = pair().await;
+    let proxy = Proxy::to(&controller.peer).await;
+    let hang_up = async {
+        while controller.requests().is_empty() {
+            tokio::task::yield_now().await;
+        }
+        host.network.hang_up(&proxy.peer);
+    };
+    tokio::join!(host.call(&proxy.peer, "sleep 200"), hang_up).0.unwrap();
+
+    let began = std::time::Instant::now();
+    while proxy.callers.lock().len() == 1 {
+        assert!(began.elapsed() < LONG / 2, "the connection was kept");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        host.network.hang_up(&proxy.peer);
+        tokio::task::yield_now().await;
+        host.call(&proxy.peer, "again").await.unwrap();
+    }
+}
