@@ -9,7 +9,7 @@ use crate::Controller;
 use crate::attempts::describe;
 use crate::chores::Chore;
 use crate::records::{AttemptRecord, DrainId, Ending};
-use crate::view::{Event, View};
+use crate::view::{Event, HostEntry, View};
 
 impl Controller {
     pub(crate) fn keeps_host(&self, view: &View, name: &str) -> bool {
@@ -104,7 +104,13 @@ impl Controller {
         self.vigil.lock().restart();
         self.setbacks.lock().recall(view, tokio::time::Instant::now(), self.wall_ms());
         self.mover.note_new_orders();
-        view.hosts.keys().for_each(|name| self.attend_host(view, name, true));
+        let concerns = |host: &&HostEntry| {
+            view.keeper_of(host) == Some(&self.config.address)
+                || !(host.drains.is_empty() && host.mark.cordons.is_empty())
+        };
+        let hosts = view.hosts.values().filter(concerns).map(|host| &host.name);
+        let hosts = hosts.chain(view.evacuations.plans.keys());
+        hosts.for_each(|name| self.attend_host(view, name, true));
         view.open.iter().for_each(|(_, id)| self.attend_attempt(view, *id));
         view.running_drains().for_each(|(id, _)| self.attend_drain(view, id));
         view.withdrawals.keys().for_each(|key| self.take_up_withdrawal(view, *key));

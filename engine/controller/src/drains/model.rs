@@ -75,7 +75,8 @@ impl Model {
         names: impl IntoIterator<Item = &'a String>,
     ) -> Self {
         let (now, entries) = (Instant::now(), Vec::from_iter(view.hosts.values()));
-        let keeper = |name| view.members.keys().position(|it| Some(it.as_str()) == name);
+        let keeper =
+            |name: Option<&str>| view.members.keys().position(|it| Some(it.as_str()) == name);
         let describe = |host: &&HostEntry| Host {
             name: host.name.clone(),
             labels: host.labels().clone(),
@@ -83,7 +84,7 @@ impl Model {
             memory_bytes: host.memory_bytes(),
             free_bytes: host.free_bytes(),
             free_vcpus: host.vcpus().map(|_| host.free_vcpus()),
-            keeper: keeper(view.keeper(&host.name)).unwrap_or(0),
+            keeper: keeper(view.keeper_of(host)).unwrap_or(0),
             link_bytes_s: setbacks.pace.link_bytes_s(host, now),
             inbound_bytes: host.planned_bytes
                 + if host.inbound > 0 { host.reserved_bytes } else { 0 },

@@ -14,6 +14,7 @@ mod rules;
 mod seats;
 mod used_names;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
@@ -180,23 +181,27 @@ impl View {
     /// aside, only its own share moves, and spreads over all the others.
     pub fn succession(&self, subject: &str) -> Vec<String> {
         let mut members: Vec<String> = self.members.keys().cloned().collect();
-        members.sort_by_key(|member| std::cmp::Reverse(self.claim(member, subject)));
+        members.sort_by_cached_key(|member| Reverse(claim(member, &self.members[member], subject)));
         members
     }
 
     /// The first of [`succession`](Self::succession).
     pub fn heir(&self, subject: &str) -> Option<&str> {
-        self.members.keys().max_by_key(|member| self.claim(member, subject)).map(String::as_str)
-    }
-
-    fn claim(&self, member: &str, subject: &str) -> (bool, u64) {
-        (!self.members[member].is_aside, hash_with(hash(member), subject))
+        let heir = self.members.iter().max_by_key(|(address, it)| claim(address, it, subject));
+        heir.map(|(address, _)| address.as_str())
     }
 
     /// The controller that listens for the host and drains it.
     pub fn keeper(&self, host: &str) -> Option<&str> {
-        let record = self.hosts.get(host).and_then(|entry| entry.record.as_ref());
-        let named = record.and_then(|record| record.keeper.as_deref());
-        named.filter(|keeper| self.members.contains_key(*keeper)).or_else(|| self.heir(host))
+        self.hosts.get(host).map_or_else(|| self.heir(host), |entry| self.keeper_of(entry))
     }
+
+    pub fn keeper_of<'a>(&'a self, host: &'a HostEntry) -> Option<&'a str> {
+        let named = host.record.as_ref().and_then(|record| record.keeper.as_deref());
+        named.filter(|keeper| self.members.contains_key(*keeper)).or_else(|| self.heir(&host.name))
+    }
+}
+
+fn claim(address: &str, member: &Member, subject: &str) -> (bool, u64) {
+    (!member.is_aside, hash_with(hash(address), subject))
 }
