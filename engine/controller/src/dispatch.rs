@@ -3,6 +3,8 @@
 //! Sharing only spreads the work. If two controllers both think that something is theirs, the
 //! ledger's conditions still let only one of them act.
 
+use std::collections::BTreeSet;
+
 use stillpoint_handoff::{AttemptId, Verdict};
 
 use crate::Controller;
@@ -33,6 +35,8 @@ impl Controller {
 
     pub(crate) fn dispatch(&self, view: &View, mut events: Vec<Event>) {
         events.dedup();
+        // A move names each of its hosts several times.
+        let mut loaded = BTreeSet::new();
         for event in events {
             match event {
                 Event::Members => self.reshare(view),
@@ -43,7 +47,10 @@ impl Controller {
                 }
                 Event::Dispute(name) if self.keeps_host(view, &name) => self.suspect(&name),
                 Event::Dispute(_) => {}
-                Event::Load(name) => self.attend_host(view, &name, false),
+                Event::Load(name) if loaded.insert(name.clone()) => {
+                    self.attend_host(view, &name, false)
+                }
+                Event::Load(_) => {}
                 Event::Attempt { id, recorded, decided, settled } => {
                     let Some(record) = view.attempts.get(&id) else { continue };
                     if recorded && self.started(record) && !self.unseen.take(id) {

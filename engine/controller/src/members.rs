@@ -24,6 +24,12 @@ const MISSED_AFTER: Duration = Duration::from_millis(1100);
 /// The moves that it has recorded and not begun are then aborted.
 const DEAD_AFTER: Duration = Duration::from_millis(2500);
 
+/// Planning, and each change in the sharing, hold a controller up for a time that grows with the
+/// fleet. If that counted as slowness, each change would cause the next.
+fn slack(view: &View) -> Duration {
+    Duration::from_micros(20) * view.tally.hosts as u32
+}
+
 /// Since when this controller has been running without a break. Only from then on does another
 /// node's silence say anything about that node.
 pub struct Vigil {
@@ -124,7 +130,10 @@ impl Controller {
         let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
         let mut standing = self.standing.lock();
         let was_aside = standing.is_aside();
-        standing.judge(to_ledger.max(to_hosts), others.map(|(_, other)| &other.record));
+        standing.judge(
+            to_ledger.max(to_hosts).saturating_sub(slack(&view) / 2),
+            others.map(|(_, other)| &other.record),
+        );
         match (was_aside, standing.is_aside()) {
             (false, true) => tracing::warn!(
                 ?to_ledger,
@@ -175,7 +184,10 @@ impl Controller {
                 }
                 let quiet = member.written.max(hearing.since()).elapsed();
                 // Its record was rewritten when it was missed.
-                let before = if member.was_missed { MISSED_AFTER } else { Duration::ZERO };
+                let (before, quiet) = match member.was_missed {
+                    true => (MISSED_AFTER, quiet),
+                    false => (Duration::ZERO, quiet.saturating_sub(slack(edit.view))),
+                };
                 if before + quiet >= DEAD_AFTER {
                     tracing::warn!(controller = address, "taking over from a silent controller");
                     edit.delete(Key::Member(address.clone()));

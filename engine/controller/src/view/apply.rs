@@ -145,6 +145,7 @@ impl View {
                 let old = write.replace(&mut self.members, address.clone())?;
                 let place = |member: &Member| (member.boot, member.is_aside);
                 if old.as_deref().map(place) != self.members.get(address).map(|new| place(new)) {
+                    self.index_members();
                     events.push(Event::Members);
                 }
             }

@@ -75,6 +75,7 @@ pub struct View {
     pub format: Option<Format>,
     pub tokens: crate::tokens::TokenBook,
     pub members: BTreeMap<String, Stored<Member>>,
+    sharers: Vec<Sharer>,
     pub hosts: BoxedMap<String, HostEntry>,
     pub guests: BoxedMap<GuestId, Stored<GuestRecord>>,
     pub rules: rules::RuleBook,
@@ -180,15 +181,23 @@ impl View {
     /// The live controllers, in the order in which they take on `subject`. When one dies or steps
     /// aside, only its own share moves, and spreads over all the others.
     pub fn succession(&self, subject: &str) -> Vec<String> {
-        let mut members: Vec<String> = self.members.keys().cloned().collect();
-        members.sort_by_cached_key(|member| Reverse(claim(member, &self.members[member], subject)));
-        members
+        let mut sharers = Vec::from_iter(&self.sharers);
+        sharers.sort_by_cached_key(|sharer| Reverse(sharer.claim(subject)));
+        sharers.into_iter().map(|sharer| sharer.address.clone()).collect()
     }
 
     /// The first of [`succession`](Self::succession).
     pub fn heir(&self, subject: &str) -> Option<&str> {
-        let heir = self.members.iter().max_by_key(|(address, it)| claim(address, it, subject));
-        heir.map(|(address, _)| address.as_str())
+        self.sharers.iter().max_by_key(|sharer| sharer.claim(subject)).map(|it| &*it.address)
+    }
+
+    fn index_members(&mut self) {
+        let sharer = |(address, member): (&String, &Stored<Member>)| Sharer {
+            address: address.clone(),
+            is_at_work: !member.is_aside,
+            seed: hash(address),
+        };
+        self.sharers = self.members.iter().map(sharer).collect();
     }
 
     /// The controller that listens for the host and drains it.
@@ -202,6 +211,15 @@ impl View {
     }
 }
 
-fn claim(address: &str, member: &Member, subject: &str) -> (bool, u64) {
-    (!member.is_aside, hash_with(hash(address), subject))
+/// What sharing needs of a member. It is asked for at nearly every write.
+struct Sharer {
+    address: String,
+    is_at_work: bool,
+    seed: u64,
+}
+
+impl Sharer {
+    fn claim(&self, subject: &str) -> (bool, u64) {
+        (self.is_at_work, hash_with(self.seed, subject))
+    }
 }
