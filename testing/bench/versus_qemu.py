@@ -39,6 +39,9 @@ def contenders(
     for tuning in migrate.TUNINGS[case]:
         yield f"QEMU, {tuning.name}", partial(theirs, move, tuning)
     yield STILLPOINT, partial(ours, program, move)
+    if case == "vms":
+        forced = partial(vms.measure_move, program, move, per_host=6)
+        yield f"{STILLPOINT}, 6 at once", forced
 
 
 def compare(cases: list[str], runs: int, program: Path) -> Results:

@@ -34,7 +34,7 @@ def panel(rows: dict[str, list[float]], heading: str, x: int, y: int) -> list[st
     for index, (who, values) in enumerate(rows.items(), 1):
         top, median = y + index * ROW_HEIGHT, statistics.median(values)
         low, high = x + min(values) * scale, x + max(values) * scale
-        colour = "#1f77b4" if who == STILLPOINT else "#bbb"
+        colour = "#1f77b4" if who.startswith(STILLPOINT) else "#bbb"
         shapes += [
             f'<rect x="{x}" y="{top + 2}" width="{median * scale:.1f}" height="15" fill="{colour}"/>',
             f'<path d="M{low:.1f} {top + 9.5}H{high:.1f}" stroke="#222"/>',

@@ -72,7 +72,9 @@ def fleet(program: Path, folder: Path, hosts: int, *flags: str) -> Iterator[Flee
         yield Fleet(lab, disks)
 
 
-def measure_move(program: Path, move: Move, folder: Path) -> Figures:
+def measure_move(
+    program: Path, move: Move, folder: Path, per_host: int | None = None
+) -> Figures:
     """A drain, or one attempt for a guest that out-writes the link."""
     with fleet(program, folder, 2, f"--link={link_of(move)}") as vms:
         guests = [vms.create(f"vm{n}", move.load) for n in range(move.guests)]
@@ -83,7 +85,8 @@ def measure_move(program: Path, move: Move, folder: Path) -> Figures:
         if move.out_writes_link:
             vms.outcome(vms.start_move(guests[0], deadline=f"{DEADLINE_S}s"))
         else:
-            drain = f"drains/{vms.call('POST', 'drains', {'hosts': ['host-0']})['id']}"
+            order = {"hosts": ["host-0"], "per_host": per_host}
+            drain = f"drains/{vms.call('POST', 'drains', order)['id']}"
             system.wait_until(
                 "the host is safe to reboot",
                 lambda: vms.call("GET", drain)["state"] == "done",

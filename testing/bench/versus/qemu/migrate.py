@@ -62,16 +62,28 @@ TUNINGS = {
     ],
     "unlimited": [Tuning("tuned", channels=12)],
     "vms": [
-        Tuning("2 at once", at_once=2, channels=4, downtime_limit_ms=5),
-        Tuning("5 at once", at_once=5, link_share=0.198, downtime_limit_ms=10),
-        Tuning("zstd", at_once=2, channels=6, downtime_limit_ms=5, compression="zstd"),
+        Tuning("plain", at_once=2, channels=4, downtime_limit_ms=5),
+        Tuning("zstd", at_once=3, channels=4, downtime_limit_ms=5, compression="zstd"),
     ],
     "vms-slow": [
         Tuning("plain", link_share=0.99, downtime_limit_ms=10),
-        Tuning("zstd", channels=4, downtime_limit_ms=10, compression="zstd"),
+        Tuning(
+            "zstd",
+            at_once=2,
+            channels=2,
+            link_share=0.495,
+            downtime_limit_ms=10,
+            compression="zstd",
+        ),
     ],
     "vm-hot": [
-        Tuning("tuned", channels=4, downtime_limit_ms=300, first_throttle_percent=80)
+        Tuning(
+            "tuned",
+            channels=4,
+            link_share=0.99,
+            downtime_limit_ms=150,
+            first_throttle_percent=95,
+        )
     ],
 }
 
