@@ -45,3 +45,30 @@ With no limit on the link, 8, **12**, 16 and 24 channels gave 24, **29**, 24 and
 QEMU gets its destination started and its memory allocated before the clock starts. We could have
 done the same only by breaking our own rule that nothing is prepared before the request, so
 Stillpoint's time and CPU include both.
+
+## QEMU 10.0, and Linux guests
+
+QEMU 7.2 can skip dirty pages under emulation, so the peer is now 10.0.2. The settings above were kept for it, and not tuned
+again. For the Linux guest we made one run of each of these, on a quiet 32-core machine, under TLS.
+
+| Case | At once | Channels | Cap, share of the link | Limit, ms | Other | Time, s | Median and worst blackout, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 15 at 10 Gb/s | **2** | 4 | | 5 | | 2.38 | 18, 26 |
+| | 3 | 4 | 0.33 | 5 | | 2.51 | 16, 41 |
+| | 5 | none | 0.198 | 10 | | 2.36 | 17, 30 |
+| | 5 | none | 0.198 | 5 | | 2.38 | 19, 31 |
+| | 5 | 2 | 0.198 | 10 | | 2.49 | 16, 24 |
+| | 8 | none | 0.124 | 10 | | 2.43 | 24, 41 |
+| | 1 | 8 | | 5 | zstd | 3.95 | 14, 29 |
+| | 2 | 6 | | 5 | zstd | 2.09 | 14, 35 |
+| | **3** | 4 | | 5 | zstd | 1.82 | 15, 43 |
+| 15 at 2 Gb/s | **1** | none | 0.99 | 10 | | 11.4 | 19, 21 |
+| | 1 | 4 | | 10 | zstd | 6.55 | 52, 62 |
+| | 1 | 4 | 0.99 | 10 | zstd | 6.50 | 35, 56 |
+| | **2** | 2 | 0.495 | 10 | zstd | 5.82 | 27, 63 |
+| | 2 | 4 | | 5 | zstd | 5.30 | 79, 268 |
+| One, flat out | 1 | 4 | | 300 | Throttle from 80% | 5.57 | 297 |
+| | 1 | none | 0.99 | 150 | From 80% | 5.61 | 84 |
+| | **1** | 4 | 0.99 | 150 | From 95% | 4.31 | 102 |
+
+The fastest setting at 2 Gb/s was left out for its blackout, which is four times the next one's.
