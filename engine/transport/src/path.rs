@@ -36,9 +36,9 @@ pub(crate) fn mark(tcp: &impl AsFd, dscp: u8) -> io::Result<()> {
     socket.set_tos_v4(class)
 }
 
-/// An older kernel keeps its timer, and streams make up for that by padding.
-pub(crate) fn shorten_timeouts(tcp: &impl AsRawFd) {
-    let _ = set_option(tcp, libc::IPPROTO_TCP, LEAST_TIMEOUT_OPTION, LEAST_TIMEOUT_MICROS);
+/// Returns whether the kernel can.
+pub(crate) fn shorten_timeouts(tcp: &impl AsRawFd) -> bool {
+    set_option(tcp, libc::IPPROTO_TCP, LEAST_TIMEOUT_OPTION, LEAST_TIMEOUT_MICROS).is_ok()
 }
 
 /// The congestion control of a page stream. Most defaults take each lost packet for a full queue.

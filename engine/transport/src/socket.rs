@@ -26,6 +26,7 @@ const UNSENT_BYTES: u32 = 128 << 10;
 pub(crate) struct Socket {
     tcp: TcpStream,
     marks: Marks,
+    pub has_short_timeouts: bool,
     /// Only streams pay for a buffer and a place in the count.
     stream: Option<StreamState>,
     /// Reads fail once the peer's certificate is revoked.
@@ -46,11 +47,11 @@ struct StreamState {
 impl Socket {
     pub fn new(tcp: TcpStream, marks: Marks) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
-        shorten_timeouts(&tcp);
+        let has_short_timeouts = shorten_timeouts(&tcp);
         if marks.urgent != 0 {
             mark(&tcp, marks.urgent)?;
         }
-        Ok(Self { tcp, marks, stream: None, pass: None })
+        Ok(Self { tcp, marks, has_short_timeouts, stream: None, pass: None })
     }
 
     /// The path's MTU.

@@ -21,6 +21,9 @@ use crate::frame::{Frame, write_frames};
 use crate::hello::malformed;
 
 const PING_AFTER: Duration = Duration::from_millis(250);
+/// Where TCP's own timer is slow, so many pings follow a request that gets no word, so far apart. They
+/// show TCP that the request was lost, and their answers that the reply was.
+const PADDING: (u32, Duration) = (3, Duration::from_millis(20));
 /// Counted from the ping.
 const RELEASE_AFTER: Duration = Duration::from_millis(750);
 /// Counted from the release.
@@ -57,6 +60,7 @@ pub(super) async fn converse(
     writer: impl AsyncWrite + Unpin,
     line: Arc<Line>,
     lease: oneshot::Sender<Infallible>,
+    needs_padding: bool,
 ) {
     let state = State {
         lease: Some(lease),
@@ -73,7 +77,7 @@ pub(super) async fn converse(
     let Err(error) = tokio::select! {
         biased;
         ended = conversation.read(reader) => ended,
-        ended = conversation.write(writer) => ended,
+        ended = conversation.write(writer, needs_padding) => ended,
         () = conversation.watch() => Err(io::Error::other("it has gone silent")),
     };
     let reason = match error.kind() {
@@ -105,15 +109,31 @@ impl Conversation {
         }
     }
 
-    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+    async fn write(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        needs_padding: bool,
+    ) -> io::Result<Infallible> {
+        let mut pads_left = 0;
         loop {
             // Made before the queue is read, so that a call between the two is not missed.
             let queued = self.line.queued.notified();
             let first = tokio::select! {
                 biased;
                 () = self.ping_due.notified() => Frame::Ping,
-                Some(request) = async { self.next_request() } => request,
+                Some(request) = async { self.next_request() } => {
+                    pads_left = if needs_padding { PADDING.0 } else { 0 };
+                    request
+                }
                 () = queued => continue,
+                () = sleep(PADDING.1), if pads_left > 0 => {
+                    if !self.state.lock().unanswered {
+                        pads_left = 0;
+                        continue;
+                    }
+                    pads_left -= 1;
+                    Frame::Ping
+                }
             };
             write_frames(&mut writer, first, || self.next_request()).await?;
         }
@@ -170,5 +190,28 @@ impl Conversation {
             state.awaited.retain(|_, answer| !answer.is_closed());
         }
         state.unanswered || !state.awaited.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::caller::Call;
+
+    #[tokio::test(start_paused = true)]
+    async fn pings_follow_a_request_that_gets_no_word_only_where_tcp_needs_them() {
+        for (needs_padding, expected) in [(true, &[0, 20, 40, 60, 250][..]), (false, &[0, 250])] {
+            let (near, mut far) = tokio::io::duplex(4096);
+            let ((reader, writer), line) = (tokio::io::split(near), Arc::new(Line::default()));
+            let (began, (answer, _reply)) = (Instant::now(), oneshot::channel());
+            let call = Call { body: "hello".into(), deadline: began + GIVE_UP_AFTER, answer };
+            let slot = Arc::new(Mutex::new(Some(call)));
+            line.push(&slot);
+            tokio::spawn(converse(reader, writer, line, oneshot::channel().0, needs_padding));
+            for at in expected {
+                Frame::read(&mut far).await.unwrap();
+                assert_eq!(began.elapsed().as_millis(), *at);
+            }
+        }
     }
 }
