@@ -34,9 +34,10 @@ const CALM_STEPS: f64 = 8.0;
 /// The best rate delivered is forgotten so fast.
 const BEST_HALF_LIFE_S: f64 = 0.1;
 /// A queue whose mean stays so far over its target, for so long, is somebody else's.
-const FOREIGN_AFTER: (f64, f64) = (1.15, 0.3);
-/// Beside such a queue, TCP shows for so long what it can take.
-const TRIAL_S: f64 = 0.5;
+const FOREIGN_AFTER: (f64, f64) = (1.15, 0.6);
+/// Beside such a queue, TCP shows for so long what it can take. Other hosts must sit that out, and
+/// not take it for a stranger's queue in turn.
+const TRIAL_S: f64 = 0.3;
 /// The copy then keeps this share of that, for so long. BBR alone would crowd other traffic out.
 const FLOOR: (f64, f64) = (0.5, 10.0);
 /// After so long without a reading, nothing is known of the path.
@@ -213,11 +214,13 @@ impl Governor {
         let (high, patience) = (FOREIGN_AFTER.0, FOREIGN_AFTER.1.max(25.0 * least));
         cap.pressure +=
             ((queue / target).min(2.0) - cap.pressure) * weight(elapsed, patience / 3.0);
-        cap.pressed_s = if cap.pressure > high { cap.pressed_s + elapsed } else { 0.0 };
+        // Jitter can wear the rate down without a high mean.
+        let is_pressed = cap.pressure > high || cap.level < 1.5 * LEAST_BYTES_S;
+        cap.pressed_s = if is_pressed { cap.pressed_s + elapsed } else { 0.0 };
         if cap.pressed_s > patience && matches!(self.share, Share::Yielding) {
             // Yielding further would only starve the copy. This path may also be a longer one.
             self.least = Some(Duration::from_secs_f64(least));
-            self.share = Share::Trial { left_s: TRIAL_S.max(16.0 * least), best: 0.0 };
+            self.share = Share::Trial { left_s: TRIAL_S.max(12.0 * least), best: 0.0 };
             self.cap = None;
         } else if cap.level > 4.0 * self.best.max(floor) {
             self.cap = None;

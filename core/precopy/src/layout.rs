@@ -26,6 +26,8 @@ const BATCH_TIME: Duration = Duration::from_millis(8);
 const TURN: Duration = Duration::from_millis(5);
 /// A turn on a slow link lasts up to this long, to be worth a wake-up.
 const LONGEST_TURN: Duration = Duration::from_millis(40);
+/// A whole batch.
+const LARGEST_TURN: u64 = 1 << 20;
 const WORTH_A_WAKE_UP: u64 = 32 << 10;
 const LONG_COPY: Duration = Duration::from_millis(200);
 const RAREST_HARVEST: Duration = Duration::from_millis(250);
@@ -76,7 +78,7 @@ impl Layout {
             streams: for_cores.max(for_distance.min(FEW_STREAMS)).min(worthwhile) as usize,
             batch_pages: batch_pages.clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end()) as usize,
             slice_bytes: slice as usize,
-            turn_bytes: turn.clamp(slice, LARGEST_SLICE) as usize,
+            turn_bytes: turn.clamp(slice, burst.clamp(LARGEST_SLICE, LARGEST_TURN)) as usize,
             bytes_s,
         }
     }

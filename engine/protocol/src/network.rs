@@ -27,7 +27,9 @@ pub struct Peer {
 /// What TCP knows of a stream's path.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PathState {
-    /// Since the stream began, with those that came out of order.
+    /// These count from the stream's beginning, as TCP does.
+    pub written_bytes: u64,
+    /// With those that came out of order.
     pub acknowledged_bytes: u64,
     pub repeated_bytes: u64,
     /// Smoothed over about eight acknowledgements.

@@ -83,6 +83,8 @@ impl Path for TcpPath {
         let info = tcp_info(self.tcp.as_raw_fd());
         let out_of_order = u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss);
         PathState {
+            written_bytes: info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans)
+                + u64::from(info.tcpi_notsent_bytes),
             acknowledged_bytes: info.tcpi_bytes_acked + out_of_order,
             repeated_bytes: info.tcpi_bytes_retrans,
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),

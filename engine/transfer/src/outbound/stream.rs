@@ -223,7 +223,7 @@ impl Sender<'_> {
         let mut cargo = Some(cargo);
         while rest.has_remaining() {
             let head_left = rest.first_ref().first_ref().len();
-            let turn = self.turns.next(head_left, rest.remaining());
+            let mut turn = self.turns.next(head_left, rest.remaining());
             let mut admitted = pin!(shared.link.outgoing.admit(turn.claim, alarm));
             if head_left > 0 {
                 self.ping_until(admitted).await?;
@@ -236,9 +236,10 @@ impl Sender<'_> {
                     }
                 }
             }
-            self.turns.take(&turn);
+            self.turns.take(&mut turn);
             let bytes = turn.bytes.min(rest.remaining());
             self.write_part(&mut rest, bytes, &mut cargo).await?;
+            self.turns.finish(&turn);
         }
         self.worked = (self.wrote_at, is_handoffs);
         Ok(())

@@ -1,5 +1,6 @@
 //! How one stream takes its turns at the link, and tells the link what it sees of the path.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use stillpoint_precopy::{Claim, Packets, Reading, Urgency};
@@ -28,14 +29,19 @@ pub(super) struct Turns<'a> {
     is_urgent: bool,
     acknowledged_bytes: u64,
     repeated_bytes: u64,
+    /// Where in the stream each turn began, and when, from the last that was acknowledged in part.
+    written: VecDeque<(u64, Instant)>,
 }
 
 /// Some of a cargo, and its claim on the link.
 pub(super) struct Turn {
     pub bytes: usize,
     pub claim: Claim,
-    claimed_at: Instant,
+    /// When it was claimed, and later when it was taken.
+    since: Instant,
     pace: Option<u64>,
+    /// How many bytes a whole turn has at present.
+    full_bytes: usize,
 }
 
 impl<'a> Turns<'a> {
@@ -48,6 +54,7 @@ impl<'a> Turns<'a> {
             is_urgent: true,
             acknowledged_bytes: 0,
             repeated_bytes: 0,
+            written: VecDeque::new(),
         }
     }
 
@@ -70,39 +77,48 @@ impl<'a> Turns<'a> {
         };
         let claim = Claim { is_paced, bytes: (claim.bytes as f64 * weight) as u64, ..claim };
         let pace = own.into_iter().chain(shared.destination_bytes_s).min();
-        Turn { bytes, claim, claimed_at: Instant::now(), pace }
+        Turn { bytes, claim, since: Instant::now(), pace, full_bytes: layout.turn_bytes }
     }
 
     /// The link has admitted the turn, and its bytes are about to be written.
-    pub fn take(&mut self, turn: &Turn) {
+    pub fn take(&mut self, turn: &mut Turn) {
         let Self { shared, packets, .. } = *self;
         let was_behind_another = shared.link.note_turn(shared.attempt.0, packets, turn.bytes);
-        let waited = if was_behind_another { turn.claimed_at.elapsed() } else { Duration::ZERO };
+        let claimed_at = std::mem::replace(&mut turn.since, Instant::now());
+        let waited = if was_behind_another { claimed_at.elapsed() } else { Duration::ZERO };
         shared.note_sent(packets.forward(turn.bytes), waited);
         let is_urgent = turn.claim.urgency == Urgency::FinalPause;
         if std::mem::replace(&mut self.is_urgent, is_urgent) != is_urgent {
             self.path.iter().for_each(|path| path.set_urgent(is_urgent));
         }
-        let turn_bytes = shared.layout().turn_bytes;
-        self.read_path(turn_bytes);
-        self.set_pace(turn.pace, turn_bytes);
+        self.set_pace(turn.pace, turn.full_bytes);
     }
 
-    fn read_path(&mut self, turn_bytes: usize) {
-        let Some(state) = self.path.as_ref().map(|path| path.state()) else { return };
+    /// The turn's bytes have been written.
+    pub fn finish(&mut self, turn: &Turn) {
+        let state = self.path.as_ref().map(|path| path.state());
+        let Some(state) = state.filter(|state| state.written_bytes > 0) else { return };
         if !state.least_round_trip.is_zero() {
             self.shared.state.lock().note_round_trip(state.least_round_trip);
         }
         // A count that includes what came out of order can fall.
         let news = state.acknowledged_bytes.saturating_sub(self.acknowledged_bytes);
         self.acknowledged_bytes += news;
+        self.written.push_back((state.written_bytes.saturating_sub(turn.bytes as u64), turn.since));
+        let is_reached = |(start, _): &&(u64, Instant)| *start < state.acknowledged_bytes;
+        while self.written.get(1).filter(is_reached).is_some() {
+            self.written.pop_front();
+        }
+        // TCP's mean remembers one late acknowledgement for long, and a busy receiver sends many.
+        let at_most =
+            self.written.front().filter(is_reached).map_or(Duration::MAX, |(_, at)| at.elapsed());
         let repeated_before = std::mem::replace(&mut self.repeated_bytes, state.repeated_bytes);
         self.shared.link.note_path(Reading {
             delivered_bytes: (news as f64 / self.packets.payload_share()) as u64,
             repeated_bytes: state.repeated_bytes.saturating_sub(repeated_before),
-            round_trip: (news >= FRESH_AFTER_BYTES).then_some(state.round_trip),
+            round_trip: (news >= FRESH_AFTER_BYTES).then_some(state.round_trip.min(at_most)),
             least_round_trip: state.least_round_trip,
-            packet_bytes: self.packets.payload_bytes().min(turn_bytes),
+            packet_bytes: self.packets.payload_bytes().min(turn.full_bytes),
         });
     }
 
