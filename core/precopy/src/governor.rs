@@ -140,6 +140,11 @@ impl Governor {
         self.cap.map(|cap| cap.bytes_s as u64)
     }
 
+    /// Whether it has lately found a queue that yielding does not shorten.
+    pub fn is_contested(&self) -> bool {
+        !matches!(self.share, Share::Yielding)
+    }
+
     pub fn note(&mut self, reading: Reading, now: Duration) {
         let fresh =
             Step { began: now, heard: now, delivered_bytes: 0, repeated_bytes: 0, shortest: None };

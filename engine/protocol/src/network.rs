@@ -34,6 +34,8 @@ pub struct PathState {
     pub repeated_bytes: u64,
     /// Smoothed over about eight acknowledgements.
     pub round_trip: Duration,
+    /// Its mean deviation.
+    pub jitter: Duration,
     pub least_round_trip: Duration,
 }
 

@@ -88,6 +88,7 @@ impl Path for TcpPath {
             acknowledged_bytes: info.tcpi_bytes_acked + out_of_order,
             repeated_bytes: info.tcpi_bytes_retrans,
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+            jitter: Duration::from_micros(info.tcpi_rttvar.into()),
             least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         }
     }

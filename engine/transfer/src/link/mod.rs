@@ -122,7 +122,15 @@ impl Link {
     }
 
     pub(crate) fn note_path(&self, reading: Reading) {
-        self.change_sending(|sending| sending.governor.note(reading, self.now()));
+        self.change_sending(|Sending { governor, .. }| {
+            let was_contested = governor.is_contested();
+            governor.note(reading, self.now());
+            if governor.is_contested() && !was_contested {
+                tracing::info!(
+                    "the path's queue is not of this host's making, so copies stop yielding"
+                );
+            }
+        });
     }
 
     fn change_sending(&self, change: impl FnOnce(&mut Sending)) {

@@ -17,6 +17,8 @@ const CLOSE_ENOUGH: f64 = 0.01;
 const MAKING_WAY: (f64, f64) = (1.3, 3.0);
 /// TCP's round trip is news once more than pings has been acknowledged.
 const FRESH_AFTER_BYTES: u64 = 1024;
+/// What the governor's target has room for.
+const USUAL_JITTER: Duration = Duration::from_micros(700);
 /// The most that may wait in the kernel where there is no rate to keep.
 const UNPACED_UNSENT_BYTES: usize = 128 << 10;
 
@@ -112,11 +114,13 @@ impl<'a> Turns<'a> {
         // TCP's mean remembers one late acknowledgement for long, and a busy receiver sends many.
         let at_most =
             self.written.front().filter(is_reached).map_or(Duration::MAX, |(_, at)| at.elapsed());
+        // A queue delays every packet, and a host that is short of processors only some.
+        let usual = state.round_trip.saturating_sub(2 * state.jitter.saturating_sub(USUAL_JITTER));
         let repeated_before = std::mem::replace(&mut self.repeated_bytes, state.repeated_bytes);
         self.shared.link.note_path(Reading {
             delivered_bytes: (news as f64 / self.packets.payload_share()) as u64,
             repeated_bytes: state.repeated_bytes.saturating_sub(repeated_before),
-            round_trip: (news >= FRESH_AFTER_BYTES).then_some(state.round_trip.min(at_most)),
+            round_trip: (news >= FRESH_AFTER_BYTES).then_some(usual.min(at_most)),
             least_round_trip: state.least_round_trip,
             packet_bytes: self.packets.payload_bytes().min(turn.full_bytes),
         });
