@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use stillpoint_precopy::{Claim, Packets, Reading, Urgency};
+use stillpoint_precopy::{Claim, Packets, Reading, Urgency, burst_bytes};
 use stillpoint_protocol::Path;
 use tokio::time::Instant;
 
@@ -18,7 +18,7 @@ const MAKING_WAY: (f64, f64) = (1.3, 3.0);
 /// TCP's round trip is news once more than pings has been acknowledged.
 const FRESH_AFTER_BYTES: u64 = 1024;
 /// What the governor's target has room for.
-const USUAL_JITTER: Duration = Duration::from_micros(700);
+const USUAL_JITTER: Duration = Duration::from_micros(1200);
 /// The most that may wait in the kernel where there is no rate to keep.
 const UNPACED_UNSENT_BYTES: usize = 128 << 10;
 
@@ -79,6 +79,8 @@ impl<'a> Turns<'a> {
         };
         let claim = Claim { is_paced, bytes: (claim.bytes as f64 * weight) as u64, ..claim };
         let pace = own.into_iter().chain(shared.destination_bytes_s).min();
+        // On a fast link a turn fits the burst, and the kernel's timers would only cost time.
+        let pace = pace.filter(|rate| layout.turn_bytes as u64 > burst_bytes(*rate));
         Turn { bytes, claim, since: Instant::now(), pace, full_bytes: layout.turn_bytes }
     }
 
