@@ -20,14 +20,28 @@ struct Entry {
     /// A copy without one shares the link: it neither waits nor is waited for.
     deadline: Option<Duration>,
     insists_until: Duration,
+    needs_bytes_s: u64,
 }
 
 impl Roster {
     /// Returns whether that ended its lease, which lasts for a first round at most.
     pub fn note(&mut self, owner: u128, urgency: Urgency, deadline: Option<Duration>) -> bool {
-        let fresh = Entry { urgency, deadline, insists_until: Duration::ZERO };
+        let fresh = Entry { urgency, deadline, insists_until: Duration::ZERO, needs_bytes_s: 0 };
         self.0.entry(owner).or_insert(fresh).urgency = urgency;
         urgency != Urgency::Bulk && self.relent(owner)
+    }
+
+    /// At any lower rate the copy's deadline is at risk.
+    pub fn note_need(&mut self, owner: u128, bytes_s: u64) {
+        if let Some(entry) = self.0.get_mut(&owner) {
+            entry.needs_bytes_s = bytes_s;
+        }
+    }
+
+    /// A parked copy waits for something else.
+    pub fn most_needed(&self) -> u64 {
+        let active = self.0.values().filter(|entry| entry.urgency > Urgency::Parked);
+        active.map(|entry| entry.needs_bytes_s).max().unwrap_or(0)
     }
 
     pub fn leave(&mut self, owner: u128) {

@@ -10,21 +10,28 @@ async fn survives_cuts(state: GuestState, cuts: impl Fn(u64) -> Vec<u64>) {
         (config.network, config.link) = (Some(Network::default()), unit("1Gbit"))
     })
     .await;
-    // A guest that writes nothing takes the same bytes each time, so the cuts land where meant.
+    // A guest that writes nothing takes about the same bytes each time, so the cuts land where meant.
     let mut guest = NewGuest { state: Some(state), ..full("g", "32MiB") };
     guest.workload.working_set = 0.0;
-    lab.create(guest).await;
+    let memory = lab.create(guest).await.memory_bytes;
     let sum = lab.checksum("g").await;
     lab.move_to("g", B).await;
-    let whole = lab.bytes_passed(A, B).unwrap();
-    for (cut_at, [from, to]) in cuts(whole).into_iter().zip([[B, A], [A, B]].into_iter().cycle()) {
+    let (mut whole, mut done) = (lab.bytes_passed(A, B).unwrap(), 0);
+    for [from, to] in [[B, A], [A, B]].into_iter().cycle() {
+        let Some(&cut_at) = cuts(whole).get(done) else { break };
         let before = lab.bytes_passed(from, to).unwrap();
         let mut cut = lab.cut_link_after(from, to, cut_at).unwrap();
         lab.move_to("g", to).await;
-        assert!(cut.has_fired(), "no cut at {cut_at} of {whole}");
         assert_eq!((lab.show("g").await.state, lab.checksum("g").await), (state, sum.clone()));
         let sent = lab.bytes_passed(from, to).unwrap() - before;
         assert!(sent < whole * 5 / 4, "after a cut at {cut_at}, {sent} bytes and not {whole}");
+        if cut.has_fired() {
+            done += 1;
+        } else {
+            // Pings and frames vary with the timing. The cut is made again, in a move as short as this.
+            assert!(sent < whole && sent > memory, "no cut at {cut_at} of {sent}");
+            whole = sent;
+        }
     }
     lab.assert_tidy().await;
 }

@@ -39,6 +39,8 @@ pub struct Link {
 struct Sending {
     limit: Option<u64>,
     governor: Governor,
+    /// Yielding may cost time, but not a move. So the governor's cap counts as at least this.
+    needed: u64,
     /// The copy that had the last turn.
     last: u128,
 }
@@ -53,7 +55,7 @@ impl Sending {
         };
         self.governor
             .bytes_s()
-            .map(|rate| (rate as f64 * share) as u64)
+            .map(|rate| (rate.max(self.needed) as f64 * share) as u64)
             .into_iter()
             .chain(self.limit)
             .min()
@@ -119,6 +121,12 @@ impl Link {
     /// At which a copy may send now, if there is any rate to keep.
     pub(crate) fn rate(&self, urgency: Urgency) -> Option<u64> {
         self.sending.lock().rate(urgency)
+    }
+
+    /// Call it when a copy's need has changed, or a copy has left.
+    pub(crate) fn review_needs(&self) {
+        let needed = self.roster.lock().most_needed();
+        self.change_sending(|sending| sending.needed = needed);
     }
 
     pub(crate) fn note_path(&self, reading: Reading) {

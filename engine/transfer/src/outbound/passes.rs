@@ -117,6 +117,7 @@ pub(super) async fn finish(rounds: &mut Rounds) -> Result<()> {
 }
 
 fn report(rounds: &Rounds, flow: &Flow, policy: &Passes) {
+    rounds.prospects.ask_for_rate(&rounds.shared, flow.left_bytes);
     rounds.report();
     let mut progress = rounds.shared.progress.lock();
     progress.rounds = flow.pass as u32;

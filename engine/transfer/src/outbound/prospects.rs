@@ -1,4 +1,4 @@
-//! Ends a copy as soon as its path is seen to rule it out, before the guest is slowed in vain.
+//! Holds a copy's limits against its path. One that is ruled out ends before its guest is slowed.
 
 use std::time::Duration;
 
@@ -50,6 +50,16 @@ impl Prospects {
         }
         policy.set_max_blackout(self.longest_pause);
         Ok(())
+    }
+
+    /// Asks the link for the rate that sends the `owed_bytes` in the first half of the time allowed,
+    /// or else soon.
+    pub fn ask_for_rate(&self, shared: &Shared, owed_bytes: u64) {
+        let time_left = self.pause_by.saturating_duration_since(Instant::now());
+        let to_half = time_left.saturating_sub((self.pause_by - self.began) / 2);
+        let bytes_s = owed_bytes as f64 / to_half.max(time_left / 16).as_secs_f64().max(1e-3);
+        shared.link.roster.lock().note_need(shared.attempt.0, bytes_s as u64);
+        shared.link.review_needs();
     }
 
     /// Whether the time allowed is enough for the first round alone.

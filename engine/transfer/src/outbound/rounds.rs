@@ -287,6 +287,7 @@ impl Rounds {
         }
         let is_bulk = state.urgency == Urgency::Bulk;
         drop(state);
+        self.prospects.ask_for_rate(&self.shared, owed * PAGE_BYTES as u64);
         self.gauge.add(sample);
         self.report();
         if is_bulk && confirmed > 0 {

@@ -140,6 +140,7 @@ impl Shared {
     pub fn leave_the_link(&self) {
         self.relent();
         self.link.roster.lock().leave(self.attempt.0);
+        self.link.review_needs();
     }
 
     /// Each pass follows new work, or the end of an earlier copy's lease.

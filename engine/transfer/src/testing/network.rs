@@ -46,6 +46,7 @@ struct Wire {
     carried: u64,
     log: Vec<(Instant, u64)>,
     claims_to_pace: bool,
+    shows_queue: bool,
 }
 
 impl MemoryNetwork {
@@ -55,6 +56,7 @@ impl MemoryNetwork {
             carried: 0,
             log: Vec::new(),
             claims_to_pace: false,
+            shows_queue: false,
         };
         Arc::new(Self { inbound, wire: Arc::new(Mutex::new(wire)) })
     }
@@ -66,6 +68,12 @@ impl MemoryNetwork {
     /// Makes later streams accept a pace, as a socket does. Their bytes still arrive at once.
     pub fn claim_to_pace(&self) {
         self.wire.lock().claims_to_pace = true;
+    }
+
+    /// The same, and their round trips swing as on a host that is short of processors.
+    pub fn show_false_queues(&self) {
+        self.claim_to_pace();
+        self.wire.lock().shows_queue = true;
     }
 
     /// When bytes left the source, and how many.
@@ -89,7 +97,8 @@ impl Network for MemoryNetwork {
                 inbound.serve(greeting, Box::new(destination)).await;
             }
         });
-        Ok(if self.wire.lock().claims_to_pace { Box::new(Paced(source)) } else { Box::new(source) })
+        let paced = self.wire.lock().claims_to_pace;
+        Ok(if paced { Box::new(Paced(source, self.wire.clone())) } else { Box::new(source) })
     }
 
     fn stream_bytes(&self) -> u64 {
@@ -97,19 +106,31 @@ impl Network for MemoryNetwork {
     }
 }
 
-struct Paced(DuplexStream);
+struct Paced(DuplexStream, Arc<Mutex<Wire>>);
 
 impl Stream for Paced {
     fn path(&mut self) -> Option<Box<dyn Path>> {
-        Some(Box::new(Unseen))
+        Some(Box::new(Seen(self.1.clone())))
     }
 }
 
-struct Unseen;
+struct Seen(Arc<Mutex<Wire>>);
 
-impl Path for Unseen {
+impl Path for Seen {
     fn state(&self) -> PathState {
-        PathState::default()
+        let wire = self.0.lock();
+        if !wire.shows_queue {
+            return PathState::default();
+        }
+        let age = wire.log[0].0.elapsed().as_millis();
+        PathState {
+            // So that no write is known to have been acknowledged.
+            written_bytes: u64::MAX,
+            acknowledged_bytes: wire.carried,
+            round_trip: Duration::from_millis(if age % 200 < 80 { 60 } else { 1 }),
+            least_round_trip: Duration::from_millis(1),
+            ..PathState::default()
+        }
     }
 
     fn set_urgent(&self, _: bool) {}

@@ -97,6 +97,18 @@ async fn a_link_too_slow_for_the_deadline_is_named_at_once_with_one_that_does() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn yielding_to_a_queue_costs_time_but_not_the_move() {
+    let took = async |deadline| {
+        let rig = Setup { deadline, ..Setup::new(4096, Some(RATE)) }.rig();
+        rig.network.show_false_queues();
+        rig.migrate().await.unwrap().took
+    };
+    let unhurried = took(ms(600_000)).await;
+    assert!(unhurried > ms(2500), "{unhurried:?}");
+    took(ms(2500)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_sparse_guest_owes_only_the_pages_that_it_has_written() {
     let setup = Setup { filled: 100, records_writes: true, ..Setup::new(16_384, Some(SLOW)) };
     let rig = Setup { writes_s: 100, ..setup }.rig();
