@@ -110,4 +110,5 @@ The switch now has a thread for each port where it has no cores of its own. Cont
 polling, and check followers a fifth as often. With both, no move aborted in 6 runs. I did not try them apart.
 
 With the hosts' handoff, the longest stall in six runs was 306 ms. But 3 of 10 runs failed because a final pause
-overran its 300 ms. Other work shared those two cores, and left the test about one. It was not run on two idle cores.
+overran its 300 ms. Other work shared those two cores, and left the test about one. On two idle cores, its four labs failed
+1 of 8 runs at 4dedf8a, by an overrun. With the copy's rate governed by delay, they failed 5 of 8, nearly all with a copy at about 1 MiB/s.

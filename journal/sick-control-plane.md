@@ -55,7 +55,8 @@ In two runs of the table on etcd, no case then failed so; 4 and 5 had before.
 ## The table on etcd
 
 **Moves that missed their limit with no fault.** Nine labs on etcd fill eight cores: runnable threads waited 60 to 75% of the time. One machine
-of six was slower, and failed 10 of its first 231 cases. With five labs, and 27%, it failed none of 104.
+of six was slower, and failed 10 of its first 231 cases. With five labs, and 27%, it failed none of 104. A second run, with debug logs and the
+copy's rate governed by delay, failed 24 of 1,265 in the same ways; 18 of them came together on one machine, for a cause that I did not find.
 
 Every reason blamed the destination's verification, so I looked there, and then at the lab's hooks. Debug logs showed otherwise. Each round trip between
 the hosts took 150 to 210 ms, even with no page in it. The last pages thus arrived just within the 225 ms after which a pause is lifted, and the
