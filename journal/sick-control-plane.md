@@ -45,6 +45,10 @@ dropped every step to a host that had not answered yet, and planned it onto the 
 get 20. It now waits for the gathering, and old plans go on meanwhile. Lists and changes still wait for that, about 3 s after etcd is back.
 Its 2 s of quiet are what finds a host that the ledger has forgotten, so I left them.
 
+On real machines a quarter night still lost 17 s with that fix, and 20 to 22 s without. etcd started about 9 s after the last moves had ended, and served a
+second later. New moves began 3 s after that. The 1,200 copies that were under way had all been aborted, since a new incarnation clears no
+earlier attempt, and doing them again took about 3 s. Adopting them would change the handoff's rules, and has not been tried.
+
 ## A host that hears again
 
 The call that decided a silence lasted 1.5 s, on a connection that might be dead. Now a last call of 0.5 s decides, and a dial repeats its
