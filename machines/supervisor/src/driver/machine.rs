@@ -227,10 +227,14 @@ impl Pages for ProcessMachine {
     }
 
     async fn ever_written(&self) -> Result<Option<Vec<u8>>> {
-        if matches!(self.version().await?, Version::One) {
+        if self.is_version_1().await? {
             return Ok(None);
         }
-        Ok(Some(ask!(self, Call::EverWritten, Reply::Bitmap)?.into_vec()))
+        match async { ask!(self, Call::EverWritten, Reply::Bitmap) }.await {
+            // A guest of an earlier build must be able to move, since only that renews it.
+            Err(MachineError::Unsupported(_)) => Ok(None),
+            answer => Ok(Some(answer?.into_vec())),
+        }
     }
 
     async fn expect_pages(&self, pages: PageNumber) -> Result<()> {
