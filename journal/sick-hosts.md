@@ -56,3 +56,5 @@ the guest's ledger record. In the signed record it would outlive a lost ledger, 
 
 - *A drain names a copy that cannot be saved.* It did only after the migration's deadline, and then blamed the process.
 - *A hung disk can wait 10 s at each start of an empty host.* In a rollout that is added to the host's turn.
+- *Only 0.2's guests lack the newer calls.* The three emulated machines upgraded from an earlier build of 0.3, and no guest
+  could then move, since one new call was not optional.

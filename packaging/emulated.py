@@ -1,10 +1,13 @@
 """Emulated Debian machines with a real systemd, on a network of their own."""
 
+import re
 import socket
 import subprocess
 import tempfile
+import threading
+import time
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from mixed_lab import Failure, require, until
@@ -15,8 +18,9 @@ PACKAGES = (
 OUTER_CARD = "52:54:00:00:01:00"
 # Whence forwarded connections come.
 GATEWAY = "10.0.2.2"
-# On a busy computer, an emulated CPU can miss a one-shot timer and never wake.
-KERNEL_FLAGS = "root=/dev/vda rw console=ttyS0 quiet no_timer_check nohz=off highres=off"
+KERNEL_FLAGS = "root=/dev/vda rw console=ttyS0 quiet no_timer_check"
+# The kernel's complaint of a CPU that has had no timer since it started.
+STILLBORN_CPU = re.compile(rb"\[ +[2-5]\d\.\d+\] rcu: INFO: rcu_preempt detected stalls")
 SSH_PORT = 22
 API_PORT = 7400
 COMMAND_TIME_S = 300
@@ -128,6 +132,7 @@ def emulate(machine: Machine, machines: Sequence[Machine], root: Path) -> subpro
     subprocess.run(overlay, check=True)
     command = ["qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-smp", "4", "-m", "2G"]
     command += ["-display", "none", "-serial", f"file:{machine.folder / machine.name}.console"]
+    command += ["-monitor", f"unix:{machine.folder / machine.name}.monitor,server=on,wait=off"]
     command += ["-kernel", str(root / "vmlinuz"), "-initrd", str(root / "initrd.img")]
     command += ["-append", f"{KERNEL_FLAGS} systemd.hostname={machine.name}"]
     command += ["-drive", f"file={disk},if=virtio,cache=unsafe"]
@@ -135,6 +140,22 @@ def emulate(machine: Machine, machines: Sequence[Machine], root: Path) -> subpro
     command += ["-device", f"virtio-net-pci,romfile=,netdev={machine.name},mac={machine.card}"]
     command += ["-device", f"virtio-net-pci,romfile=,netdev=outside,mac={OUTER_CARD}"]
     return subprocess.Popen(command, stdin=subprocess.DEVNULL)
+
+
+def reset_failed_boots(machine: Machine) -> None:
+    """Now and then an emulated CPU starts without a timer, and the boot hangs."""
+    console, seen = machine.folder / f"{machine.name}.console", 0
+    with suppress(OSError):
+        while True:
+            time.sleep(2)
+            text = console.read_bytes()
+            if STILLBORN_CPU.search(text, seen):
+                print(f"       resetting {machine.name}, whose boot hangs", flush=True)
+                with socket.socket(socket.AF_UNIX) as monitor:
+                    monitor.connect(str(machine.folder / f"{machine.name}.monitor"))
+                    monitor.sendall(b"system_reset\n")
+                    time.sleep(1)
+            seen = len(text)
 
 
 @contextmanager
@@ -148,6 +169,8 @@ def start_machines(count: int, root: Path) -> Iterator[list[Machine]]:
         for machine in machines:
             running.callback(running.enter_context(emulate(machine, machines, root)).kill)
             until("the switch is up", (folder / f"{machines[-1].name}.cable").exists)
+        for machine in machines:
+            threading.Thread(target=reset_failed_boots, args=[machine], daemon=True).start()
         for machine in machines:
             machine.await_boot()
         yield machines
