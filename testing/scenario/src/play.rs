@@ -188,7 +188,8 @@ impl<'a> Performance<'a> {
             self.venue.await_boot(&spec).await?;
             anyhow::Ok(persist_for(CREATE_WITHIN, || self.recorder.sum(member.name())).await?)
         };
-        let at_once = (4 * self.scenario.drained().count()).min(2 * CALLS_AT_ONCE);
+        let sources = self.scenario.drained().count();
+        let at_once = (4 * sources).min((2 * CALLS_AT_ONCE).max(sources / 3));
         let made = stream::iter(self.members).map(|member| async move {
             make(member).await.with_context(|| format!("cannot make the guest {}", member.name()))
         });

@@ -50,7 +50,7 @@ impl GuestService for Controller {
     }
 
     fn is_revoked(&self, token_id: &str) -> bool {
-        self.store.view().tokens.is_revoked(token_id)
+        self.store.is_revoked(token_id)
     }
 }
 

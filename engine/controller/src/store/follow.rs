@@ -57,6 +57,7 @@ impl Store {
             }
         }
         (state.ledger, state.trouble) = (Some(ledger), None);
+        *self.revoked.write() = Some(state.view.tokens.revoked.clone());
         state.at_revision.clear();
         state.on_write.clear();
         on_events(&state.view, vec![Event::Members]);
@@ -73,6 +74,9 @@ impl Store {
             let Some(key) = Key::parse(key) else { continue };
             if let Err(cause) = state.view.apply(&key, value.as_deref(), now, &mut events) {
                 tracing::error!(%key, %cause, "ignoring a malformed record");
+            }
+            if key == Key::Tokens {
+                *self.revoked.write() = Some(state.view.tokens.revoked.clone());
             }
             state.on_write.remove(&key);
         }

@@ -8,12 +8,12 @@ mod follow;
 mod freshness;
 mod members;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use edit::Edit;
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 use serde::Serialize;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::Incarnation;
@@ -46,6 +46,8 @@ pub struct Store {
     state: Mutex<State>,
     /// Apart from the rest, so that it can be read under the view.
     freshness: Mutex<freshness::Freshness>,
+    /// The view's, once it is loaded. Every call asks, and need not queue for the view to do so.
+    revoked: RwLock<Option<Arc<BTreeSet<String>>>>,
     roster: members::Roster,
     /// Rings whenever claims are released, for the planner, which never waits for one.
     pub released: Alarm,
@@ -98,7 +100,12 @@ impl Store {
     }
 
     pub fn check_loaded(&self) -> Result<()> {
-        self.state.lock().ledger().map(drop)
+        let is_loaded = self.revoked.read().is_some();
+        if is_loaded { Ok(()) } else { self.state.lock().ledger().map(drop) }
+    }
+
+    pub fn is_revoked(&self, id: &str) -> bool {
+        self.revoked.read().as_ref().is_some_and(|revoked| revoked.contains(id))
     }
 
     pub fn condition(&self) -> Condition {
