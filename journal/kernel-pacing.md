@@ -1,5 +1,7 @@
 # Who keeps a slow link to its rate
 
+[The governor](governor.md) has since replaced the pieces, the long batches and the leases below.
+
 ## The problem
 
 `crowd.toml` drains 200 hosts at 100 Mb/s on one machine. It took 3.1 times the floor and broke P1, and the hosts' daemons were 59 of the 110 ms of CPU that a move cost. Encryption was 2% of that. The rest was flat: epoll, futexes, malloc, the clock.

@@ -43,6 +43,7 @@ pages, and it did not. Eight lanes carry more than TLS can take, so I stopped he
 
 Lanes read a zero page to find that it is zero, although this guest knows which pages it never
 wrote. A real hypervisor on huge pages does not know, and the figures should not rest on it.
+That made a sparse guest cost time for its size, so [the first round now asks](governor.md#sparse-guests-and-early-verdicts).
 
 ## First touch
 
