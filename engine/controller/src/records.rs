@@ -97,6 +97,9 @@ pub struct GuestRecord {
     /// For a deleted guest, whether it was known to be lost by then.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_lost: bool,
+    /// The incarnation that has its place only from an earlier one's attempt, and so may lack a later move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inferred_in: Option<Incarnation>,
     /// A stand-in's, to boot it afresh with. None for the default, and if the ledger never saw it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub workload: Option<Arc<Workload>>,
@@ -113,6 +116,7 @@ impl GuestRecord {
             rescued: None,
             recovering_on: BTreeSet::new(),
             was_lost: false,
+            inferred_in: None,
             workload: None,
         }
     }

@@ -129,7 +129,8 @@ impl View {
     /// was seen there in this incarnation, it may have made a move that the ledger has forgotten.
     pub fn is_lost(&self, guest: &Stored<GuestRecord>) -> bool {
         let agreed_at = self.hosts.get(&guest.host).and_then(|host| host.account.agreed_at);
-        let was_seen = agreed_at.is_some_and(|revision| guest.revision > revision);
+        let was_seen = agreed_at.is_some_and(|revision| guest.revision > revision)
+            && guest.inferred_in != Some(self.incarnation);
         guest.life == Life::Lost && (was_seen || self.has_all_answers())
     }
 

@@ -207,7 +207,11 @@ fn place(edit: &mut Edit, record: &AttemptRecord) {
         let dispute =
             deletion.filter(|it| it.is_deleted).map(|it| Dispute { generation, ..*it }.into());
         let placed = GuestRecord::new(facts.clone(), host.clone(), generation, Life::Live);
-        edit.put(key, &GuestRecord { dispute, ..placed.with_workload_from(edit.view) });
+        let inferred_in = Some(edit.view.incarnation).filter(|now| record.decision.is_orphan(*now));
+        edit.put(
+            key,
+            &GuestRecord { dispute, inferred_in, ..placed.with_workload_from(edit.view) },
+        );
     } else if record.has_moved() {
         edit.require(key);
     }

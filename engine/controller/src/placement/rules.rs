@@ -110,10 +110,14 @@ impl<'a> Demand<'a> {
         Self::new(view, guest, view.rules.of(guest.id))
     }
 
-    /// Refused for now if a member of its group may be behind a label that the ledger has lost.
+    /// Refused for now if a member of its group may be in a place that the ledger has lost.
     pub fn new(view: &'a View, guest: &GuestFacts, rules: &'a Rules) -> Result<Self> {
         let (demand, is_whole) = Self::as_known(view, guest, rules);
-        if let Some(spread) = rules.spread.as_ref().filter(|it| !is_whole && it.label().is_some()) {
+        // A host takes guests although one of its processes has yet to say which guest it is.
+        let may_hide =
+            || view.unanswered().any(|name| view.host_is(name, |it| it.account.is_unsure));
+        let spread = rules.spread.as_ref().filter(|_| !is_whole);
+        if let Some(spread) = spread.filter(|it| it.label().is_some() || may_hide()) {
             view.all_answered(format_args!(
                 "the {} of a guest of the spread group {} is not known",
                 spread.by, spread.group

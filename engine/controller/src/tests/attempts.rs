@@ -5,7 +5,7 @@ use stillpoint_handoff::{Landing, Verdict};
 use super::*;
 use crate::attempts::{is_lost, is_movable};
 use crate::hosts::repair::{set_deleted, set_life};
-use crate::recovery::{Stage, set_stage};
+use crate::recovery::{Account, Stage, set_stage};
 use crate::trim::trim;
 
 fn under_way() -> (Fleet, GuestId, Attempt) {
@@ -117,6 +117,22 @@ fn an_empty_ledger_rebuilds_an_attempt_and_may_not_choose_its_verdict() {
     fleet.decide(&attempt, |decision| assert!(!decision.clear(NOW)));
     assert!(fleet.view.attempts[&attempt.ticket.attempt].is_undecided());
     assert_eq!(fleet.placement(guest), ("a", 0, Life::Live));
+}
+
+#[test]
+fn a_guest_that_only_a_rebuilt_attempt_puts_on_a_host_was_never_seen_there() {
+    let (_, guest, attempt) = under_way();
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let agreed = Account { incarnation: NOW, agreed_at: Some(0), ..Account::default() };
+    fleet.edit(|edit| edit.put(Key::Account("b".into()), &agreed));
+    let seen = fleet.new_guest(1);
+    let seen = GuestRecord::new(GuestFacts { id: GuestId(99), ..seen }, "b".into(), 0, Life::Lost);
+    fleet.edit(|edit| edit.put(Key::Guest(seen.facts.id), &seen));
+    fleet.complete(&attempt);
+    fleet.edit(|edit| set_life(edit, &edit.view.guests[&guest], Life::Lost));
+    assert_eq!(fleet.placement(guest), ("b", 1, Life::Lost));
+    let is_lost = |id| fleet.view.is_lost(&fleet.view.guests[&id]);
+    assert_eq!([seen.facts.id, guest].map(is_lost), [true, false]);
 }
 
 #[test]

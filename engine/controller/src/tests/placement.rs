@@ -1,7 +1,10 @@
 use std::collections::BTreeSet;
 
+use stillpoint_api::{Rules, Spread};
+
 use super::*;
 use crate::placement::{Demand, Place, Wish};
+use crate::recovery::Account;
 
 fn name(place: Place<'_>) -> &str {
     match place {
@@ -56,4 +59,20 @@ fn a_refusal_is_final_only_if_no_silent_host_could_take_the_guest() {
     });
     assert!(fits.retryable && fits.unsent && fits.detail.contains("silent may take it"), "{fits}");
     assert_eq!(too_large.code, stillpoint_api::Code::NoCapacity);
+}
+
+#[test]
+fn a_group_waits_while_an_unplaced_member_may_be_a_process_that_has_not_answered() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    fleet.edit(|edit| edit.put(Key::Mark("a".into()), &Mark::default()));
+    let spread = Some(Spread { group: "db".into(), by: "host".into() });
+    let rules = Rules { spread, ..Rules::default() };
+    let record = RulesRecord { stamp: 1, rules: rules.clone(), served: Default::default() };
+    let (unplaced, guest) = (fleet.new_guest(1), fleet.new_guest(1));
+    fleet.edit(|edit| edit.put(Key::Rules(unplaced.id), &record));
+    assert!(Demand::new(&fleet.view, &guest, &rules).is_ok());
+
+    let unsure = Account { incarnation: NOW, is_unsure: true, ..Account::default() };
+    fleet.edit(|edit| edit.put(Key::Account("a".into()), &unsure));
+    assert!(Demand::new(&fleet.view, &guest, &rules).is_err_and(|problem| problem.retryable));
 }

@@ -67,7 +67,8 @@ impl Operator {
     async fn show_to_a_wiped_host(&self) {
         let (fleet, stage) = (&self.fleet, &self.fleet.stage);
         let host = stage.dice.pick(&fleet.hosts);
-        let is_blank = !host.notes_contain(&format!("host/{}", host.name));
+        let is_blank = fleet.was_wiped(&host.name, |_| true)
+            && !host.notes_contain(&format!("host/{}", host.name));
         let Some(door) = host.host_door().ok().filter(|_| is_blank) else { return };
         let verdict = door.life.spawn(async move { door.service.check_token(TOKEN).await });
         stage.mark("token: a revoked one is shown to a wiped host");
