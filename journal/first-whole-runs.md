@@ -15,9 +15,14 @@ could not run. This is what they found once they could.
 | Seeds 2068710 and 2082866 | A recovery whose outcome was unknown kept its room for ever. | An audit frees it after 16 s, if the host has no process of the guest. A recovery that takes half as long to begin gives up. |
 | Seed 2035211 | A host never heard of a revocation, because it had been retired while it lived: its heartbeats arrived, and a flaky ledger had not yet recorded it as up. | A controller that hears a host does not retire it. |
 | Seeds 3821 and 5498, after that | The mend for wiped hosts rested on the order of two calls. A controller that did not know of the wipe sent a cordon alone, and the host took that for a whole record. | Every exchange carries the digest of the sender's revocations, and the host itself doubts a first entry that comes without them. Sending all 10,000 with each entry would cost megabytes a cordon. Doubting every new host would refuse calls in a new cluster's first second. |
+| Rollout seed 107968 | A host was handed out twice. It had lost its disk, and a ledger on an old one found it empty, which gave its old mark a new stamp. | Nobody is newly found safe while a ledger gathers and some host has yet to answer. |
+| Seed 124913 | A host was told to drop a revocation, which the ledger had lost again in the middle of an exchange. | Only forged ones are dropped. |
+| Rollout seed 3011108 | A living guest was called lost. A rebuilt attempt had put it on a host that the ledger had already seen complete, and it had moved on. | A place that rests on an earlier incarnation's attempt is no sighting. |
+| Rollout seed 3003436 | Two of a group shared a host, whose frozen process had not yet told an empty ledger which guest it was. | The group waits. |
+| Seed 4047626 | A repeated create started a second guest. One controller's list of names had crossed another's create and erased that name, and the ledger was then lost. | A list says which one it replaces, and is merged with any other. |
 
 A seed stops reaching its fault as soon as the code changes, so passing again proves nothing. The first three were replayed on commit
-91e782d. Each fault now has a script, and a planted bug that puts it back.
+91e782d. Each fault now has a script or a test of the controller, and all but the last three a planted bug that puts it back.
 
 ## Tests that were wrong
 
@@ -34,6 +39,16 @@ A seed stops reaching its fault as soon as the code changes, so passing again pr
   slow pauses. The test now holds the guest's proportional size to the same 5 MiB, and its own pages, which are 1.4 MiB, to 2 MiB.
 
 What these runs left open is in [a sick control plane](sick-control-plane.md).
+
+## Left open
+
+- Seed 126799 breaks P7 on 88c6dab. The ledger went back unnoticed, and an uncordon that ended nothing gave the old mark a new stamp before the host's
+  next heartbeat. Marks would have to name their ancestors, and a host refuse one that forks from its own.
+- Seed 4087185 starts a second guest from a repeated create, on 39f454e. The first try reached its host after that had answered the empty ledger,
+  and the next audits were delayed. A gathering would have to wait for each host's digest to agree.
+- A move that never began gets no outcome if its guest is gone and the ledger and both daemons have restarted. An id for the folder of marks would tell
+  a daemon that it has lost none.
+- With three of its labs at once, at a load of 144, `check-adjacent` had six moves miss their blackout limit. The cause was not traced.
 
 ## Rollouts and racks
 

@@ -38,6 +38,17 @@ runs give the top of most ranges on etcd.
 While the leader died, 1 to 4 migrations a run aborted before, and none now. The saturating writers share the
 machine with the hosts, which is the likely cause of what is left of that row.
 
+The same example on 8 cores, with 80be80e and 39f454e in turn three times:
+
+| Ledger | 80be80e: p50 | p99 | 39f454e: p50 | p99 |
+| --- | --- | --- | --- | --- |
+| Embedded | 4.0–5.2 | 8.5–12 | 5.4–7.9 | 12–19 |
+| etcd at rest | 11–16 | 21–30 | 6.1–8.0 | 16–21 |
+| etcd, saturated | 51–65 | 102–111 | 6.6–11 | 21–41 |
+
+The three medians are now alike, but the embedded ledger's is 1.4 to 2.7 ms worse than before. How much of that is the
+handoff, and how much later changes to the copy, was not measured.
+
 ## What it costs
 
 - About 0.3 ms on the embedded ledger under load. Its grant came from memory, and go makes one more trip between

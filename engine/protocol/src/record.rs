@@ -116,6 +116,9 @@ pub struct Offer {
     /// Asks for the labels of the parts whose digests then differ from these.
     pub expected: Option<Digests>,
     pub names: Option<Names>,
+    /// The digest of the names that `names` is meant to replace.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub names_seen: Option<u64>,
     pub add_name: Option<GuestName>,
     pub remove_name: Option<GuestName>,
     pub look_up_name: Option<u64>,
@@ -231,8 +234,10 @@ impl Carried {
         }
         offer.put.into_iter().for_each(|signed| self.put(signed));
         if let Some(mut names) = offer.names {
-            // Its first sector may come from a ledger that lacks some.
-            if self.names.sector.is_none() {
+            // Its first sector may come from a ledger that lacks some, and any from a controller
+            // that has not seen the latest create.
+            let has_changed = offer.names_seen.is_some_and(|seen| seen != self.digests(host).names);
+            if self.names.sector.is_none() || has_changed {
                 names.guests.append(&mut self.names.guests);
             }
             self.names = names;
@@ -292,4 +297,26 @@ pub fn batch(entries: impl Iterator<Item = Signed<Entry>>) -> Vec<Signed<Entry>>
         before < MAX_BATCH_BYTES
     };
     entries.take_while(fits).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_names_that_crosses_a_create_does_not_erase_its_name() {
+        let sector = Some(Sector { first: 0, last: u64::MAX });
+        let empty = |names_seen| Offer {
+            names: Some(Names { sector, guests: BTreeSet::new() }),
+            names_seen: Some(names_seen),
+            look_up_name: Some(7),
+            ..Offer::default()
+        };
+        let mut carried = Carried::default();
+        let before = carried.exchange("a", empty(0)).digests.names;
+        carried.exchange("a", Offer { add_name: Some((7, 1)), ..Offer::default() });
+        let crossed = carried.exchange("a", empty(before));
+        assert_eq!(crossed.named, [(7, 1)]);
+        assert_eq!(carried.exchange("a", empty(crossed.digests.names)).named, []);
+    }
 }

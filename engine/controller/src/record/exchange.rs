@@ -202,7 +202,9 @@ impl Controller {
             if has == expected {
                 break;
             }
-            let offer = Offer { drop, names, expected: Some(expected), ..Offer::default() };
+            let names_seen = names.is_some().then_some(has.names);
+            let offer =
+                Offer { drop, names, names_seen, expected: Some(expected), ..Offer::default() };
             let Holdings { digests, mut labels, .. } = self.offer(peer, &put, offer).await?;
             has = digests;
             let forged = self.take_back(name, peer, &labels).await?;
