@@ -108,11 +108,11 @@ impl Layout {
         Duration::from_secs_f64(self.bytes_s.map_or(0.0, seconds))
     }
 
-    /// How many of the `waiting` pages one stream takes. Batches shrink towards a round's end, where
-    /// all streams should finish together, and hot pages that are read early would be spoiled.
-    pub fn next_batch(&self, waiting: u32) -> usize {
-        (waiting as usize / self.streams.max(3))
-            .clamp(*BATCH_PAGES.start() as usize, self.batch_pages)
+    /// How many of the `waiting` pages one stream takes. All share the end of a round. The first ends
+    /// in small batches, since its hot pages would be spoiled if they were read early.
+    pub fn next_batch(&self, waiting: u32, is_first_round: bool) -> usize {
+        let parts = if is_first_round { self.streams.max(3) } else { self.streams };
+        (waiting as usize / parts).clamp(*BATCH_PAGES.start() as usize, self.batch_pages)
     }
 
     /// A stream begins no batch while it has this many bytes unconfirmed. That bounds what a lost
@@ -204,7 +204,8 @@ mod tests {
     #[test]
     fn batches_shrink_towards_a_rounds_end() {
         let layout = Layout::new(Some(125_000_000), 1 << 20, 32);
-        assert_eq!([4000, 150, 60].map(|waiting| layout.next_batch(waiting)), [244, 50, 32]);
+        assert_eq!([4000, 150, 60].map(|waiting| layout.next_batch(waiting, true)), [244, 50, 32]);
+        assert_eq!(layout.next_batch(150, false), 150);
     }
 
     #[test]

@@ -64,7 +64,7 @@ impl Prospects {
 
     /// Whether the time allowed is enough for the first round alone.
     pub fn check_deadline(&self, shared: &Shared) -> Result<()> {
-        let limit = shared.link.bytes_s().into_iter().chain(shared.destination_bytes_s).min();
+        let limit = shared.limit();
         let state = shared.state.lock();
         // Without a count, the rest may be zeros.
         let Some((pages, path_bytes_s)) = state.filled_pages.zip(state.carried.bytes_s()) else {

@@ -93,6 +93,18 @@ impl Shared {
         self.link.rate(Urgency::Bulk).into_iter().chain(self.destination_bytes_s).min()
     }
 
+    /// The lower of the two hosts' limits.
+    pub fn limit(&self) -> Option<u64> {
+        self.link.bytes_s().into_iter().chain(self.destination_bytes_s).min()
+    }
+
+    /// How much a stream may have unconfirmed. A window that shrank with the governor's cap would
+    /// hold a copy back for good where confirmations are slow.
+    pub fn window_bytes(&self) -> usize {
+        let round_trip = self.state.lock().round_trip.unwrap_or_default();
+        self.link.layout(self.limit(), round_trip, self.pages).window_bytes(round_trip)
+    }
+
     /// It follows the link's rate. The state must not be locked.
     pub fn layout(&self) -> Layout {
         let round_trip = self.state.lock().round_trip.unwrap_or_default();
@@ -295,8 +307,10 @@ impl State {
     }
 
     fn take_pages(&mut self, layout: &Layout) -> Option<Work> {
-        Some(self.backlog.take(layout.next_batch(self.backlog.waiting())))
-            .filter(|pages| !pages.is_empty())
-            .map(Work::Pages)
+        Some(
+            self.backlog.take(layout.next_batch(self.backlog.waiting(), self.backlog.round() == 1)),
+        )
+        .filter(|pages| !pages.is_empty())
+        .map(Work::Pages)
     }
 }

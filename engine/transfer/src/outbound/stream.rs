@@ -174,8 +174,7 @@ impl Sender<'_> {
             while index >= shared.layout().streams {
                 self.ping_until(sleep(SPARE_FOR)).await?;
             }
-            let round_trip = shared.state.lock().round_trip.unwrap_or_default();
-            self.ping_until(window.room(shared.layout().window_bytes(round_trip))).await?;
+            self.ping_until(window.room(shared.window_bytes())).await?;
             let has_lane = lane.is_some();
             let work = async {
                 tokio::select! {
