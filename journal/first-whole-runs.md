@@ -46,6 +46,18 @@ What these runs left open is in [a sick control plane](sick-control-plane.md).
   next heartbeat. Marks would have to name their ancestors, and a host refuse one that forks from its own.
 - Seed 4087185 starts a second guest from a repeated create, on 39f454e. The first try reached its host after that had answered the empty ledger,
   and the next audits were delayed. A gathering would have to wait for each host's digest to agree.
+- Eight of seeds 6,000,000 to 6,099,999 fail on bebf6c4. None runs a guest twice. Each was only glanced at:
+
+  | Seeds | What happens |
+  | --- | --- |
+  | 6013149, 6066362 | After several old disks in a row, a living guest is called lost on a host that it had left. |
+  | 6031988 | A guest that is 0.3 s old gets `not_found`, just after one of two controllers is cut off. The ledger has lost nothing. |
+  | 6038027 | A host that is safe gets a guest, after six unnoticed rollbacks and a wiped disk. |
+  | 6087806 | A wiped host takes a revoked token. |
+  | 6004747 | A move reads `aborted`. Its source died sealed, and its destination ran and then lost power. |
+  | 6008004 | Probably the judge's mistake: a committed move was trimmed before any client saw it. |
+  | 6056896 | Probably the judge's mistake: it takes a host that was given up for dead, though it still ran. |
+
 - A move that never began gets no outcome if its guest is gone and the ledger and both daemons have restarted. An id for the folder of marks would tell
   a daemon that it has lost none.
 - With three of its labs at once, at a load of 144, `check-adjacent` had six moves miss their blackout limit. The cause was not traced.
