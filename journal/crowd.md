@@ -108,6 +108,8 @@ followed. With all of these, a tenth of `fleet.toml` went from 4.9 rounds to 3.4
 
 ## A queue after a quick handoff
 
+0.3.0 [always queues one](idle-links.md#always-one-queued).
+
 With CPU to spare, having no queue cost a tenth. One queued guest, allowed only while the source's last blackout was
 within 5% of the limit (e31c408), took a tenth of the crowd from 1.14 to 1.05. Queueing more eagerly buys nothing at
 full size. Three runs each, in turn, while the machine was in a slow spell:

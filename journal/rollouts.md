@@ -36,6 +36,8 @@ The limit is exact because every write that adds a host down, handed out or fail
 - **A silent host keeps its turn,** since it really is down. A host that is up and stuck gives it back.
 - **A dead runner's hosts are not offered to another.** Its commands may still be running.
 - **Readers wait on the server,** for a second at most. The client takes a server that answers nobody for two seconds for dead.
+- **A pause rewrites the whole record,** with its list of about 12 bytes a host. Keeping the terms apart would need a second
+  signed entry that can disagree with the first after a lost ledger, to save 36 kB a pause on a night of 3,000 hosts.
 
 ## What went wrong
 
