@@ -20,9 +20,10 @@ could not run. This is what they found once they could.
 | Rollout seed 3011108 | A living guest was called lost. A rebuilt attempt had put it on a host that the ledger had already seen complete, and it had moved on. | A place that rests on an earlier incarnation's attempt is no sighting. |
 | Rollout seed 3003436 | Two of a group shared a host, whose frozen process had not yet told an empty ledger which guest it was. | The group waits. |
 | Seed 4047626 | A repeated create started a second guest. One controller's list of names had crossed another's create and erased that name, and the ledger was then lost. | A list says which one it replaces, and is merged with any other. |
+| Seed 6031988 | A new guest got `not_found`. A controller that had read the ledger again woke everybody who waited for a revision, even a later one than it had read. | Those go on waiting. Only that seed has shown it, so it has no test. |
 
 A seed stops reaching its fault as soon as the code changes, so passing again proves nothing. The first three were replayed on commit
-91e782d. Each fault now has a script or a test of the controller, and all but the last three a planted bug that puts it back.
+91e782d. Each fault but the last now has a script or a test of the controller, and all but the last four a planted bug that puts it back.
 
 ## Tests that were wrong
 
@@ -46,18 +47,18 @@ What these runs left open is in [a sick control plane](sick-control-plane.md).
   next heartbeat. Marks would have to name their ancestors, and a host refuse one that forks from its own.
 - Seed 4087185 starts a second guest from a repeated create, on 39f454e. The first try reached its host after that had answered the empty ledger,
   and the next audits were delayed. A gathering would have to wait for each host's digest to agree.
-- Eight of seeds 6,000,000 to 6,099,999 fail on bebf6c4. None runs a guest twice. Each was only glanced at:
+- Eight of seeds 6,000,000 to 6,099,999 fail on bebf6c4, and one of them is mended. None runs a guest twice. The rest were only glanced at:
 
   | Seeds | What happens |
   | --- | --- |
   | 6013149, 6066362 | After several old disks in a row, a living guest is called lost on a host that it had left. |
-  | 6031988 | A guest that is 0.3 s old gets `not_found`, just after one of two controllers is cut off. The ledger has lost nothing. |
   | 6038027 | A host that is safe gets a guest, after six unnoticed rollbacks and a wiped disk. |
   | 6087806 | A wiped host takes a revoked token. |
   | 6004747 | A move reads `aborted`. Its source died sealed, and its destination ran and then lost power. |
   | 6008004 | Probably the judge's mistake: a committed move was trimmed before any client saw it. |
   | 6056896 | Probably the judge's mistake: it takes a host that was given up for dead, though it still ran. |
 
+- Two of 10,000 rollout seeds fail there, and are not traced. In 6004385 a host with a guest is listed as safe, as in seed 5024839 just before. In 6009766 one is handed out twice.
 - A move that never began gets no outcome if its guest is gone and the ledger and both daemons have restarted. An id for the folder of marks would tell
   a daemon that it has lost none.
 - With three of its labs at once, at a load of 144, `check-adjacent` had six moves miss their blackout limit. The cause was not traced.

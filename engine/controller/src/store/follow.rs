@@ -58,7 +58,9 @@ impl Store {
         }
         (state.ledger, state.trouble) = (Some(ledger), None);
         *self.revoked.write() = Some(state.view.tokens.revoked.clone());
-        state.at_revision.clear();
+        // A reading that began before a write does not have it.
+        let (is_same, read) = (old.incarnation == state.view.incarnation, state.view.revision);
+        state.at_revision.retain(|awaited, _| is_same && *awaited > read);
         state.on_write.clear();
         on_events(&state.view, vec![Event::Members]);
         // Freeing a large view takes a while, and must not hold up commands.
