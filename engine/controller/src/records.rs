@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use stillpoint_api::{Progress, Rules, Workload};
 use stillpoint_handoff::{Decision, GuestId, Incarnation, Landing, Side, Ticket};
 use stillpoint_protocol::{Attempt, GuestFacts, HostFacts};
@@ -101,8 +101,18 @@ pub struct GuestRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inferred_in: Option<Incarnation>,
     /// A stand-in's, to boot it afresh with. None for the default, and if the ledger never saw it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_workload")]
     pub workload: Option<Arc<Workload>>,
+}
+
+/// Skips a later release's fields. A workload refuses them, unless it is flattened.
+fn read_workload<'a, D: Deserializer<'a>>(input: D) -> Result<Option<Arc<Workload>>, D::Error> {
+    #[derive(Deserialize)]
+    struct Stored {
+        #[serde(flatten)]
+        workload: Workload,
+    }
+    Ok(Option::<Stored>::deserialize(input)?.map(|stored| Arc::new(stored.workload)))
 }
 
 impl GuestRecord {

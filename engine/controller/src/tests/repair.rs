@@ -192,3 +192,12 @@ fn a_move_that_the_ledger_forgot_counts_once_its_source_agrees_and_is_never_a_lo
     assert_eq!(fleet.placement(moved), ("b", 1, Life::Live));
     assert_eq!(fleet.placement(deleted).2, Life::Deleted);
 }
+
+#[test]
+fn a_guest_whose_workload_has_a_later_releases_field_is_read() {
+    let record = GuestRecord::new(Fleet::new(&[]).new_guest(1), "a".into(), 0, Life::Live);
+    let mut stored = serde_json::to_value(record).unwrap();
+    stored["workload"] = serde_json::json!({"seed": 5, "write_rate": "2MiB/s", "added_later": 7});
+    let read: GuestRecord = serde_json::from_str(&stored.to_string()).unwrap();
+    assert_eq!(read.workload.unwrap().seed, Some(5));
+}
