@@ -31,7 +31,7 @@ At about 1,500 moves a second, every controller applies 6,000 writes a second un
 used 3 cores. Applying was 11 to 14% of that, and waiting for the lock or handing it on 20 to 22%. Workers that block on it also starve the connection to etcd, which is then taken for silent.
 
 A controller that is late loses its share, and all of them then walk the fleet. In the swarms that fed itself, until 5 of 12 were left. Planning, which copies the fleet under the lock, probably
-began it. The walk is now cheaper, and a controller gets 20 µs more for each host. Neither has been run in a large swarm. Checking revocations without the lock took the full night from 61 to 57 s,
+began it. The walk is now cheaper, and a controller gets 20 µs more for each host. With both, a swarm of 40,000 on a machine at a load average of 110 still did not finish in time, and ended with two of five controllers aside. Checking revocations without the lock took the full night from 61 to 57 s,
 which may be noise.
 
 | Next | Why it may help |
