@@ -54,7 +54,7 @@ pub struct Account {
     pub incarnation: Incarnation,
     /// An administrator has said not to wait for it.
     pub excused: bool,
-    /// It has answered, but with a guest's process that has not, and that the ledger does not expect.
+    /// It has answered, but with a guest's process that the ledger cannot account for yet.
     pub is_unsure: bool,
     /// By this revision it had been seen with exactly the guests that the ledger gave it.
     pub agreed_at: Option<Revision>,
@@ -187,13 +187,29 @@ pub fn note_agreement(edit: &mut Edit, name: &str) {
     }
 }
 
-/// A host's first answer is not whole until each of its guests' processes has said what it is.
+/// Whether the host has a guest that its record does not account for. An audit leaves a record
+/// alone that was written after the inventory was asked for, or that a move may yet change.
+fn is_unrecorded(edit: &Edit, name: &str, copy: &CopyReport) -> bool {
+    let Some(known) = edit.view.guests.get(&copy.guest.id) else { return false };
+    let is_noted = edit.has_written(&Key::Guest(copy.guest.id))
+        || known.dispute.as_ref().is_some_and(|it| it.host == name);
+    let is_news = match (&copy.role, known.life) {
+        (Role::Owner(_) | Role::Sealed(_), Life::Lost) => true,
+        (Role::Owner(_), Life::Live) => known.host != name || copy.generation > known.generation,
+        _ => false,
+    };
+    is_news && !is_noted && copy.generation >= known.generation
+}
+
+/// A host's first answer is not whole until each of its guests' processes has said what it is,
+/// and the ledger has taken that in.
 pub fn note_unknown_copies(edit: &mut Edit, name: &str, inventory: &Inventory) {
     let (view, key) = (edit.view, Key::Account(name.into()));
     let is_unexpected = |copy: &CopyReport| {
         let known = view.guests.get(&copy.guest.id);
         copy.role == Role::Unknown
             && known.is_none_or(|it| it.host != name || it.life == Life::Lost)
+            || is_unrecorded(edit, name, copy)
     };
     let host = view.hosts.get(name);
     let old = host.map(|host| host.account).unwrap_or_default();

@@ -86,9 +86,12 @@ pub fn is_lost(view: &View, record: &AttemptRecord) -> Option<bool> {
     if guest.is_some_and(|guest| has_been_lost(view, record, guest)) {
         return Some(true);
     }
+    // A record from an old disk lacks the moves before this one, so it may name any host.
+    let may_turn_up =
+        |guest: &GuestRecord| guest.host == ticket.from || guest.generation < ticket.generation;
     // A lost guest is recorded on the host that has its saved copy, which may be the destination.
-    match guest.filter(|guest| guest.generation == ticket.generation) {
-        Some(guest) if guest.life == Life::Live && guest.host == ticket.from => None,
+    match guest.filter(|guest| guest.generation <= ticket.generation) {
+        Some(guest) if guest.life == Life::Live && may_turn_up(guest) => None,
         Some(guest) if guest.life == Life::Lost => view.is_lost(guest).then_some(true),
         Some(guest) if guest.life == Life::Deleted => Some(guest.was_lost),
         _ => Some(false),

@@ -4,6 +4,7 @@ use stillpoint_protocol::{CopyReport, Inventory, Role, digest};
 
 use super::*;
 use crate::hosts::repair::{Evidence, bury, overdue_creations, repair, set_life};
+use crate::recovery::{Account, note_unknown_copies};
 
 pub fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
@@ -57,6 +58,9 @@ impl Fleet {
         };
         while self.edit(|edit| {
             repair(edit, &evidence, trusts_absence, 0);
+            if !edit.is_full() {
+                note_unknown_copies(edit, host, inventory);
+            }
             edit.is_full()
         }) {}
     }
@@ -200,4 +204,24 @@ fn a_guest_whose_workload_has_a_later_releases_field_is_read() {
     stored["workload"] = serde_json::json!({"seed": 5, "write_rate": "2MiB/s", "added_later": 7});
     let read: GuestRecord = serde_json::from_str(&stored.to_string()).unwrap();
     assert_eq!(read.workload.unwrap().seed, Some(5));
+}
+
+#[test]
+fn a_first_answer_is_not_whole_while_the_ledger_has_passed_over_one_of_its_guests() {
+    for life in [Life::Lost, Life::Live] {
+        let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+        let old = GuestRecord::new(fleet.new_guest(1), "a".into(), 1, life);
+        let unsure = Account { incarnation: NOW, is_unsure: true, ..Account::default() };
+        fleet.edit(|edit| edit.put(Key::Account("b".into()), &unsure));
+        let asked = fleet.view.revision;
+        fleet.edit(|edit| edit.put(Key::Guest(old.facts.id), &old));
+        let inventory = holding(vec![fleet.copy_of(old.facts.id, 3, Role::Owner(None))]);
+
+        fleet.audit_as_of(asked, "b", &inventory, true);
+        assert!(fleet.view.hosts["b"].account.is_unsure, "{life:?}");
+        fleet.audit("b", &inventory);
+        assert!(!fleet.view.hosts["b"].account.is_unsure, "{life:?}");
+        fleet.audit("a", &holding(Vec::new()));
+        assert_eq!(fleet.placement(old.facts.id), ("b", 3, Life::Live));
+    }
 }

@@ -368,3 +368,21 @@ fn a_copy_that_freezes_in_its_check_is_ended_once_its_source_has_gone_on() {
         assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Source));
     });
 }
+
+#[test]
+fn a_move_that_cost_its_guest_lands_lost_though_an_old_disk_lacks_the_moves_before_it() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let old = scene.fleet.store.memory.backup();
+        for host in [B, A] {
+            scene.end_of(&scene.start(move_to(host)).await).await;
+            sleep(ms(1000)).await;
+        }
+        let order = NewMigration { deadline: Some(Span(ms(20_000))), ..move_to("h2") };
+        let (id, reached) = scene.hold_at(Step::Copying, order).await;
+        scene.fault(Kind::PowerOff, A, ms(7000)).await;
+        scene.roll_back(old).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Lost));
+    });
+}
