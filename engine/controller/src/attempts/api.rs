@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::rules::{Move, check_times, is_movable};
 use crate::Controller;
+use crate::guests::being_recovered;
 use crate::key::{Key, Pool};
 use crate::paging::{split_cursor, wanted_state};
 use crate::placement::{Demand, Place, Wish, check_takes};
@@ -248,7 +249,8 @@ impl Controller {
         let (name, bytes, from) =
             (&guest.facts.name, guest.facts.memory_bytes, &view.hosts[&guest.host]);
         if guest.life == Life::Lost {
-            return Err(view.lost(guest));
+            let recovering = guest.recovering_on.first().map(|host| being_recovered(name, host));
+            return Err(recovering.unwrap_or_else(|| view.lost(guest)));
         }
         if let Some(other) = view.open_attempts(guest.facts.id).find(|other| other.is_undecided()) {
             // Its hosts may have finished it, and be about to say so.

@@ -1,17 +1,19 @@
 //! The list of guests, by name.
 
+use futures_util::future::join_all;
 use stillpoint_api::{Filter, GuestSummary, MachineKind, Page, Result};
 use stillpoint_handoff::GuestId;
 
+use super::DOUBLE_CHECK;
 use crate::Controller;
 use crate::paging::{split_cursor, wanted_state};
 use crate::records::{GuestRecord, Life};
 use crate::view::{Names, Stored, View};
 
-/// Run states are the guests' own business, and a list asks no host.
+/// Run states are the guests' own business, and a list does not ask them.
 const STATES: [&str; 2] = ["lost", "migrating"];
 
-fn summarize(view: &View, guest: &Stored<GuestRecord>) -> GuestSummary {
+fn summarize(view: &View, guest: &Stored<GuestRecord>, may_be_back: bool) -> GuestSummary {
     let under_way = view.open_attempts(guest.facts.id).find(|record| record.is_undecided());
     GuestSummary {
         id: guest.facts.id.to_string(),
@@ -20,7 +22,7 @@ fn summarize(view: &View, guest: &Stored<GuestRecord>) -> GuestSummary {
         vcpus: guest.facts.vcpus,
         memory_bytes: guest.facts.memory_bytes,
         machine: MachineKind::of(&guest.facts.machine),
-        lost: view.is_lost(guest),
+        lost: view.is_lost(guest) && !may_be_back,
         rescued: crate::hosts::rescues::rescued(view, guest),
         migration: under_way.map(|record| record.ticket().attempt.to_string()),
         rules: view.rules.of(guest.facts.id).clone(),
@@ -46,10 +48,22 @@ fn shortlist(view: &View, filter: &Filter) -> Option<Vec<GuestId>> {
 }
 
 impl Controller {
+    /// The lost guests that a recovery may have started.
+    async fn maybe_recovered(&self) -> Vec<GuestId> {
+        let recovering: Vec<_> = {
+            let view = self.store.view();
+            view.losses.guests().filter(|id| !view.guests[id].recovering_on.is_empty()).collect()
+        };
+        let ask =
+            |id| async move { self.check_not_recovered(id, DOUBLE_CHECK).await.err().map(|_| id) };
+        join_all(recovering.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
     pub(crate) async fn list_guests(&self, filter: Filter) -> Result<Page<GuestSummary>> {
         let state = wanted_state(&filter, &STATES)?;
         let has_labels = filter.label_test()?;
         self.caught_up().await?;
+        let back = self.maybe_recovered().await;
         let is_wanted = |guest: &GuestSummary| {
             filter.host.as_ref().is_none_or(|host| *host == guest.host)
                 && state.is_none_or(|state| {
@@ -66,7 +80,9 @@ impl Controller {
                 |(name, id)| format!("{name}.{id}"),
                 |(_, id)| {
                     let is_selected = has_labels(&view.rules.of(*id).labels);
-                    is_selected.then(|| summarize(view, &view.guests[id])).filter(is_wanted)
+                    is_selected
+                        .then(|| summarize(view, &view.guests[id], back.contains(id)))
+                        .filter(is_wanted)
                 },
             );
             Ok(())

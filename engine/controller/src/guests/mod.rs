@@ -10,6 +10,8 @@ mod snapshots;
 
 use std::time::Duration;
 
+pub use route::being_recovered;
+
 /// How long a call waits for the ledger, to be sure that a guest is lost or does not exist.
 const DOUBLE_CHECK: Duration = Duration::from_millis(500);
 

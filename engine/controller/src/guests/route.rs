@@ -1,8 +1,10 @@
 //! Finds a guest's host, and follows the guest if it moves. For a living guest it reads only the
 //! view, so it works while the ledger is down.
 
+use std::fmt::Display;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, Peer};
@@ -25,6 +27,10 @@ const LONGEST_SEARCH: Duration = Duration::from_secs(3);
 
 fn as_sent(problem: Problem, has_left: bool) -> Problem {
     Problem { unsent: problem.unsent && !has_left, ..problem }
+}
+
+pub fn being_recovered(guest: &str, host: impl Display) -> Problem {
+    Problem::unsent(format!("{guest} is being recovered on {host}, and may already run there"))
 }
 
 /// Where the guest most likely is, and the other host of its attempt, if it has one.
@@ -85,6 +91,23 @@ impl Controller {
         timeout(within, self.store.sync()).await.map_err(|_| Problem::unsent(doubt))?
     }
 
+    /// A recovered guest runs before the ledger records it, so only the hosts that were chosen for it
+    /// can say that it is still lost.
+    pub(super) async fn check_not_recovered(&self, id: GuestId, within: Duration) -> Result<()> {
+        let (name, hosts) = match self.store.view().guests.get(&id) {
+            Some(guest) => (guest.facts.name.clone(), guest.recovering_on.clone()),
+            None => return Ok(()),
+        };
+        let ask = |host: String| async {
+            let shown = async { self.host_client(&self.peer_named(&host)?, within).show(id).await };
+            match shown.await {
+                Err(problem) if problem.code == Code::NotHere => Ok(()),
+                _ => Err(being_recovered(&name, host)),
+            }
+        };
+        try_join_all(hosts.into_iter().map(ask)).await.map(drop)
+    }
+
     /// Makes `call` on the host that has the guest. It tries again only after an answer that shows
     /// that the call did nothing, and never answers `not_here`.
     pub(crate) async fn follow<T, F: Future<Output = Result<T>>>(
@@ -101,10 +124,14 @@ impl Controller {
             let found = match self.whereabouts(id, has_left) {
                 // Another controller may have just acknowledged its deletion.
                 Err(problem) if problem.code == Code::Lost => {
-                    let left = search_ends.saturating_duration_since(Instant::now());
+                    let left =
+                        || search_ends.saturating_duration_since(Instant::now()).min(DOUBLE_CHECK);
                     let doubt = "the ledger does not say whether it is lost or deleted";
-                    let synced = self.double_check(left.min(DOUBLE_CHECK), doubt).await;
-                    synced.and_then(|()| self.whereabouts(id, has_left))
+                    let checked = async {
+                        self.double_check(left(), doubt).await?;
+                        self.check_not_recovered(id, left()).await
+                    };
+                    checked.await.and_then(|()| self.whereabouts(id, has_left))
                 }
                 found => found,
             };

@@ -37,7 +37,10 @@ fn a_recovery_whose_order_is_lost_frees_its_room() {
             scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
         };
         assert!(tokio::join!(biased; scene.recover_on(C), kill).0.unwrap_err().outcome_unknown());
-        sleep(ms(20_000)).await;
+        sleep(ms(5000)).await;
+        let refusal = scene.call(CONTROLLER, GuestCall::History).await.unwrap_err();
+        assert_eq!((refusal.code, scene.reserved_on(C).await), (Code::Lost, GUEST_BYTES));
+        sleep(ms(15_000)).await;
         assert_eq!(scene.reserved_on(C).await, 0);
     });
 }
@@ -62,5 +65,28 @@ fn a_recovery_waits_for_a_host_that_the_ledger_knows_only_from_a_move() {
         sleep(ms(8000)).await;
         let problem = scene.recover_on(A).await.unwrap_err();
         assert!(problem.retryable && problem.detail.contains(C), "{problem}");
+    });
+}
+
+#[test]
+fn a_recovered_guest_is_not_called_lost_before_the_ledger_has_recorded_it() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        let look = async {
+            scene.until_copy(C, |_| true).await;
+            scene.cut(Some(C), Some(CONTROLLER), ms(3000)).await;
+            while scene.call(C, GuestCall::Show).await.is_err() {
+                sleep(ms(1)).await;
+            }
+            assert!(scene.call(CONTROLLER, GuestCall::Show).await.unwrap_err().retryable);
+            let moved =
+                scene.operator.ask("migrate", |api| async move { api.migrate(move_to(A)).await });
+            assert!(moved.await.unwrap_err().retryable);
+            let list =
+                |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+            assert!(!scene.operator.ask("guests", list).await.unwrap().items[0].lost);
+        };
+        tokio::join!(biased; scene.recover_on(C), look).0.unwrap();
+        scene.fleet.truth.acknowledge_recovery(scene.client.guest);
     });
 }
