@@ -51,10 +51,10 @@ What these runs left open is in [a sick control plane](sick-control-plane.md).
 
   | Seeds | What happens |
   | --- | --- |
-  | 6013149, 6066362 | After several old disks in a row, a living guest is called lost on a host that it had left. |
+  | 6013149, 6066362 | Mended. A living guest was called lost: an audit had passed over its newer record, and its host still counted as having answered. |
   | 6038027 | A host that is safe gets a guest, after six unnoticed rollbacks and a wiped disk. |
   | 6087806 | A wiped host takes a revoked token. |
-  | 6004747 | A move reads `aborted`. Its source died sealed, and its destination ran and then lost power. |
+  | 6004747 | Open. A source died sealed, and its destination ran and then lost power. The move read `aborted` and landed `lost`, as [the handoff](../docs/handoff.md#the-outcome-and-where-the-guest-landed) says. The judge saw only the outcome before the record was trimmed, and took it to mean the source. But this source had heard ready, and could have marked `given` for its dead process, which gives `committed`. One that has not heard it cannot tell. |
   | 6008004 | Probably the judge's mistake: a committed move was trimmed before any client saw it. |
   | 6056896 | Probably the judge's mistake: it takes a host that was given up for dead, though it still ran. |
 
