@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_runstate::RunState;
 use utoipa::ToSchema;
 
+use crate::machine::read_shown;
 use crate::{Limit, MachineKind, Problem, Rate, Rules, Size, Span, Spread, Vm};
 
 pub const VCPUS: std::ops::RangeInclusive<u16> = 1..=64;
@@ -240,7 +241,7 @@ pub struct Guest {
     #[serde(default)]
     pub machine: MachineKind,
     /// A real VM's definition, with all that was left open filled in.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_shown")]
     pub vm: Option<Vm>,
     pub state: GuestState,
     /// Whether the vCPUs may step now.
@@ -353,7 +354,7 @@ pub struct Snapshot {
     pub vcpus: u16,
     pub memory_bytes: u64,
     /// The definition of the real VM that it is of.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_shown")]
     pub vm: Option<Box<Vm>>,
     pub file_bytes: u64,
     /// Where the file is on its host.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Component, Path};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use crate::Problem;
@@ -141,6 +141,13 @@ fn check_path(path: &str) -> Result<(), Problem> {
     Err(Problem::invalid(format!(
         "a VM's path is absolute, has no \"..\" and at most {MAX_PATH_BYTES} bytes, unlike {path:?}"
     )))
+}
+
+/// Reads a reply's VM as [`Vm::shown`] does, since part of a definition is another machine.
+pub(crate) fn read_shown<'a, D: Deserializer<'a>, T: From<Vm>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Vm::deserialize(serde_json::Value::deserialize(input)?).ok().map(T::from))
 }
 
 impl Vm {
@@ -282,6 +289,21 @@ mod tests {
             .completed(7, &QemuOffer::default());
         made.check().unwrap();
         assert_ne!(made.nics[0].mac, made.nics[1].mac);
+    }
+
+    #[test]
+    fn a_reply_is_read_without_a_vm_that_has_a_later_releases_field() {
+        let read = |vm: Value| {
+            let snapshot = json!({
+                "id": "a.1.0", "guest_id": "1", "guest": "g", "host": "a", "epoch": 0,
+                "checksum": "", "vcpus": 1, "memory_bytes": 1, "file_bytes": 1, "path": "/a",
+                "vm": vm,
+            });
+            serde_json::from_value::<crate::Snapshot>(snapshot).unwrap().vm
+        };
+        assert_eq!(read(json!({"kernel": "/vms/linux"})), Some(vm(json!({})).into()));
+        assert_eq!(read(json!({"kernel": "/vms/linux", "added_later": 7})), None);
+        assert_eq!(read(json!({"disks": [{"path": "/vms/disk", "added_later": 7}]})), None);
     }
 
     #[test]
