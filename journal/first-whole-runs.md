@@ -20,10 +20,11 @@ could not run. This is what they found once they could.
 | Rollout seed 3011108 | A living guest was called lost. A rebuilt attempt had put it on a host that the ledger had already seen complete, and it had moved on. | A place that rests on an earlier incarnation's attempt is no sighting. |
 | Rollout seed 3003436 | Two of a group shared a host, whose frozen process had not yet told an empty ledger which guest it was. | The group waits. |
 | Seed 4047626 | A repeated create started a second guest. One controller's list of names had crossed another's create and erased that name, and the ledger was then lost. | A list says which one it replaces, and is merged with any other. |
+| Seed 4087185 | A repeated create started a second guest. The first try reached its host after that had answered the empty ledger, and the next audits were delayed. | A create names its ledger, and a host that another has audited since refuses it. The controller sends it again if its claim is still there. A gathering that waited for every digest to agree would let one host hold up all changes. |
 | Seed 6031988 | A new guest got `not_found`. A controller that had read the ledger again woke everybody who waited for a revision, even a later one than it had read. | Those go on waiting. Only that seed has shown it, so it has no test. |
 
 A seed stops reaching its fault as soon as the code changes, so passing again proves nothing. The first three were replayed on commit
-91e782d. Each fault but the last now has a script or a test of the controller, and all but the last four a planted bug that puts it back.
+91e782d. Each fault but the last now has a script or a test of the controller, and all but the last five a planted bug that puts it back.
 
 ## Tests that were wrong
 
@@ -45,18 +46,18 @@ What these runs left open is in [a sick control plane](sick-control-plane.md).
 
 - Seed 126799 breaks P7 on 88c6dab. The ledger went back unnoticed, and an uncordon that ended nothing gave the old mark a new stamp before the host's
   next heartbeat. Marks would have to name their ancestors, and a host refuse one that forks from its own.
-- Seed 4087185 starts a second guest from a repeated create, on 39f454e. The first try reached its host after that had answered the empty ledger,
-  and the next audits were delayed. A gathering would have to wait for each host's digest to agree.
-- Eight of seeds 6,000,000 to 6,099,999 fail on bebf6c4, and one of them is mended. None runs a guest twice. The rest were only glanced at:
+- A repeated create can act twice if its first controller stalls across a lost ledger, and then reaches a host that the new one has not heard from.
+  No seed has shown it. Every create would have to wait for that host, or a claim lapse on the host's clock.
+- Eight of seeds 6,000,000 to 6,099,999 fail on bebf6c4, and one of them is mended. None runs a guest twice. Those not called a mistake were only glanced at:
 
   | Seeds | What happens |
   | --- | --- |
   | 6013149, 6066362 | Mended. A living guest was called lost: an audit had passed over its newer record, and its host still counted as having answered. |
   | 6038027 | A host that is safe gets a guest, after six unnoticed rollbacks and a wiped disk. |
-  | 6087806 | A wiped host takes a revoked token. |
+  | 6087806 | The judge's mistake. A wiped host had its list again 19 ms before the revocation, whose message to it was lost. Like any host, it [takes the token until its next heartbeat](../docs/api.md#tokens). The judge saw only its disk, which was still blank. |
   | 6004747 | Open. A source died sealed, and its destination ran and then lost power. The move read `aborted` and landed `lost`, as [the handoff](../docs/handoff.md#the-outcome-and-where-the-guest-landed) says. The judge saw only the outcome before the record was trimmed, and took it to mean the source. But this source had heard ready, and could have marked `given` for its dead process, which gives `committed`. One that has not heard it cannot tell. |
-  | 6008004 | Probably the judge's mistake: a committed move was trimmed before any client saw it. |
-  | 6056896 | Probably the judge's mistake: it takes a host that was given up for dead, though it still ran. |
+  | 6008004, and 5003133 | The judge's mistake. The ledger recorded the move as committed, and trimmed it after the simulator's 60 s. Nobody listed migrations for over 80 s. |
+  | 6056896 | The judge's mistake. The history records a write-off as a death from its start. This host was only cut off for 3 s, ran the guest, and then said so. |
 
 - Two of 10,000 rollout seeds fail there, and are not traced. In 6004385 a host with a guest is listed as safe, as in seed 5024839 just before. In 6009766 one is handed out twice.
 - A move that never began gets no outcome if its guest is gone and the ledger and both daemons have restarted. An id for the folder of marks would tell

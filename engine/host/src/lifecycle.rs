@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_api::{GuestState, NewGuest, Problem, Result};
-use stillpoint_handoff::GuestId;
+use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
 use stillpoint_handoff::copy::was_deleted;
+use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_machine::{Machine, MachineError, Origin, Start, StoredMark};
 use stillpoint_protocol::{CopyReport, GuestFacts, Role, spawn};
 use stillpoint_runstate::Tenure;
@@ -23,6 +23,7 @@ impl Host {
         id: GuestId,
         mut guest: NewGuest,
         first_epoch: u64,
+        auditor: Option<Incarnation>,
     ) -> Result<()> {
         // The controller has refused misspelt keys, so these are a later release's.
         guest.unknown.clear();
@@ -52,6 +53,12 @@ impl Host {
                 || !registry.copies_of(id).is_empty()
                 || registry.notes.departed.get(&id).is_some();
             if !known {
+                if auditor.is_some_and(|auditor| auditor != registry.auditor) {
+                    return Err(Problem::new(
+                        Code::TooLate,
+                        "the ledger or the daemon has restarted",
+                    ));
+                }
                 // Even if it is refused, since the controller then creates the guest elsewhere.
                 registry.created.insert(id, ());
                 self.reserve(registry, &launch)?;

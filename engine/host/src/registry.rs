@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stillpoint_api::{Code, Problem, Size};
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_protocol::CopyReport;
 
 use crate::attempt::Attempts;
@@ -22,6 +22,8 @@ pub struct Registry {
     pub attempts: Attempts,
     /// Guests that this daemon was asked to create. One that has died must not start afresh.
     pub created: Recent<GuestId, ()>,
+    /// The last ledger that has learned from an inventory which guests are here.
+    pub auditor: Incarnation,
     pub notes: Notes,
     /// As the disk is known to have them.
     pub stored_notes: Notes,

@@ -8,7 +8,7 @@ use stillpoint_api::{
     Checksums, Code, Event, Guest, GuestCall, GuestReply, GuestService, HostStats, NewGuest,
     Problem, Progress, Result, Snapshot,
 };
-use stillpoint_handoff::{AttemptId, GuestId, Side};
+use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_protocol::record::{Holdings, Offer};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, HostService, Identity, Inventory, Mandate,
@@ -139,9 +139,14 @@ impl HostService for Host {
         id: GuestId,
         guest: NewGuest,
         first_epoch: u64,
+        auditor: Option<Incarnation>,
     ) -> Result<Guest> {
-        self.create_guest(id, guest, first_epoch).await?;
+        self.create_guest(id, guest, first_epoch, auditor).await?;
         self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
+    }
+
+    async fn auditor(&self, _: Context) -> Result<Incarnation> {
+        Ok(self.registry.lock().auditor)
     }
 
     async fn show(&self, context: Context, guest: GuestId) -> Result<Guest> {
@@ -258,7 +263,11 @@ impl HostService for Host {
         _: Context,
         with_graves: bool,
         barred: Vec<GuestId>,
+        auditor: Option<Incarnation>,
     ) -> Result<Inventory> {
+        if let Some(auditor) = auditor {
+            self.registry.lock().auditor = auditor;
+        }
         barred.into_iter().for_each(|guest| self.registry.lock().created.insert(guest, ()));
         self.snapshots.await_first_look().await;
         Ok(self.take_inventory(with_graves))

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     Checksums, Event, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot,
 };
-use stillpoint_handoff::{AttemptId, GuestId, Side};
+use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_runstate::{Answer, Request};
 
 use crate::*;
@@ -95,8 +95,11 @@ pub fn refusal(problem: Problem) -> Bytes {
 }
 
 service!(HostService, HostClient, HostCall, serve_host {
-    /// Returns once the guest's memory is filled. A repeat waits for the same guest.
-    fn create(id: GuestId, guest: NewGuest, first_epoch: u64) -> Guest;
+    /// Returns once the guest's memory is filled. A repeat waits for the same guest. It is
+    /// `too_late` unless `auditor` is still the host's, since a later ledger would not know of it.
+    fn create(id: GuestId, guest: NewGuest, first_epoch: u64, auditor: Option<Incarnation>) -> Guest;
+    /// The last `auditor` that an inventory has named to this run of the daemon, or the default.
+    fn auditor() -> Incarnation;
 
     /// This and the next six wait briefly for a guest that is switching over. For one that has
     /// left they answer `not_here`, with `moved_to` if the host still knows.
@@ -140,7 +143,8 @@ service!(HostService, HostClient, HostCall, serve_host {
 
     /// Everything on the host, now. A copy that exists before this call is received and after it
     /// is answered is in the reply. Guests that are `barred`, and not in it, can no longer be created.
-    fn inventory(with_graves: bool, barred: Vec<GuestId>) -> Inventory;
+    /// A ledger names itself as `auditor` until it has filed this run of the daemon.
+    fn inventory(with_graves: bool, barred: Vec<GuestId>, auditor: Option<Incarnation>) -> Inventory;
     /// Changes and reads the host's part of the signed record.
     fn exchange(offer: record::Offer) -> record::Holdings;
     /// The ledger has noted these deletions.

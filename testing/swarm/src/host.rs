@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::*;
-use stillpoint_handoff::{AttemptId, GuestId, Mark, Side};
+use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Mark, Side};
 use stillpoint_host::Uplink;
 use stillpoint_protocol::record::{Carried, Holdings, Offer};
 use stillpoint_protocol::*;
@@ -206,7 +206,13 @@ impl HostService for LightHost {
         })
     }
 
-    async fn inventory(&self, _: Context, _: bool, _: Vec<GuestId>) -> Result<Inventory> {
+    async fn inventory(
+        &self,
+        _: Context,
+        _: bool,
+        _: Vec<GuestId>,
+        _: Option<Incarnation>,
+    ) -> Result<Inventory> {
         let state = self.state.lock();
         let copies = state.copies.values().cloned().collect();
         Ok(Inventory {
@@ -235,7 +241,18 @@ impl HostService for LightHost {
         Ok(())
     }
 
-    async fn create(&self, _: Context, _: GuestId, _: NewGuest, _: u64) -> Result<Guest> {
+    async fn create(
+        &self,
+        _: Context,
+        _: GuestId,
+        _: NewGuest,
+        _: u64,
+        _: Option<Incarnation>,
+    ) -> Result<Guest> {
+        not_simulated()
+    }
+
+    async fn auditor(&self, _: Context) -> Result<Incarnation> {
         not_simulated()
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use stillpoint_api::{
     Code, Guest, GuestState, MachineKind, NewGuest, Problem, Result, Rules, Size, Vm, Workload,
 };
-use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts};
+use stillpoint_handoff::{GuestId, Incarnation};
+use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, HostClient};
 use tokio::time::Instant;
 
 use super::time_to_fill;
@@ -22,12 +22,15 @@ use crate::view::View;
 /// How many hosts are tried when the caller named none.
 const MAX_HOSTS: usize = 3;
 
+/// The claim's own, that of a daemon that has just started, and that of its first audit.
+const MAX_AUDITORS: usize = 3;
+
 /// Where a guest whose name was used before starts. A guest that starts at zero never gets this
 /// far, and the gate counts to 2^44.
 const LATER_EPOCHS: std::ops::Range<u64> = 1 << 40..1 << 43;
 
 enum Claim {
-    Taken(Box<GuestRecord>),
+    Taken(Box<GuestRecord>, Incarnation),
     /// An earlier delivery of the request has done so.
     Repeat(GuestId),
 }
@@ -52,17 +55,17 @@ impl Controller {
             if self.store.view().guests.range(fresh.siblings(GuestId)).next().is_none() {
                 self.check_not_forgotten(&new.name).await?;
             }
-            let record = match self
+            let (record, ledger) = match self
                 .transact_for_client(|edit| self.claim(edit, &new, fresh, lost, &refusers))
                 .await?
             {
-                Claim::Taken(record) => *record,
+                Claim::Taken(record, ledger) => (*record, ledger),
                 Claim::Repeat(id) => match self.once_created(id, deadline).await? {
                     Some(guest) => return Ok(guest),
                     None => continue,
                 },
             };
-            match self.start_on_host(&record, &new, deadline).await {
+            match self.start_on_host(&record, ledger, &new, deadline).await {
                 Err(problem) if problem.unsent || problem.code == Code::NoCapacity => {
                     refusers.push(record.host);
                     if new.host.is_some() || refusers.len() == MAX_HOSTS {
@@ -173,7 +176,7 @@ impl Controller {
             let (stamp, served) = (view.next_stamp(self.wall_ms()), Default::default());
             edit.put(Key::Rules(id), &RulesRecord { stamp, rules: rules.clone(), served });
         }
-        Ok(Claim::Taken(record.into()))
+        Ok(Claim::Taken(record.into(), view.incarnation))
     }
 
     /// Zero, unless an earlier guest may have had the name, and given out stamps under it.
@@ -188,11 +191,12 @@ impl Controller {
         LATER_EPOCHS.start + self.entropy.draw::<u64>() % (LATER_EPOCHS.end - LATER_EPOCHS.start)
     }
 
-    /// Sends `create`, once for each id: a second could start a guest again that has since moved on.
+    /// Repeats `create` only after a refusal, or it could start a guest again that has since moved on.
     /// If its outcome is unknown, the host's audits settle the record.
     async fn start_on_host(
         &self,
         record: &GuestRecord,
+        ledger: Incarnation,
         new: &NewGuest,
         deadline: Instant,
     ) -> Result<Guest> {
@@ -205,7 +209,8 @@ impl Controller {
                 self.entrust_rules(id).await?;
             }
             let new = NewGuest { vm: Vm::shown(&record.facts.machine), ..new.clone() };
-            let call = self.host_client(&peer, budget).create(id, new, first_epoch);
+            let call =
+                self.send_create(self.host_client(&peer, budget), id, new, first_epoch, ledger);
             self.unless_silent(&record.host, budget, call).await
         };
         let outcome = outcome.await;
@@ -231,6 +236,33 @@ impl Controller {
             Problem::unreachable(format!("the guest has started, but is not recorded: {problem}"))
         });
         outcome.and_then(|guest| noted.map(|()| self.with_rules(id, guest)))
+    }
+
+    /// A ledger that has taken the host's inventory without this claim may let a repeat start the
+    /// guest elsewhere. So after a change of auditor, the claim must still be there.
+    async fn send_create(
+        &self,
+        host: HostClient<'_>,
+        id: GuestId,
+        new: NewGuest,
+        first_epoch: u64,
+        mut auditor: Incarnation,
+    ) -> Result<Guest> {
+        // The host does not remember these refusals, so a late twin of such a call may yet act.
+        let in_doubt = |problem: Problem| Problem::unreachable(problem.detail);
+        for refusals in 0..MAX_AUDITORS {
+            match host.create(id, new.clone(), first_epoch, Some(auditor)).await {
+                Err(problem) if problem.code == Code::TooLate => {}
+                Err(problem) if problem.unsent && refusals > 0 => return Err(in_doubt(problem)),
+                outcome => return outcome,
+            }
+            auditor = host.auditor().await.map_err(in_doubt)?;
+            self.store.sync().await.map_err(in_doubt)?;
+            if self.store.view().guests.get(&id).is_none_or(|it| it.life != Life::Starting) {
+                break;
+            }
+        }
+        Err(Problem::unreachable("the ledger or the host restarted during the create"))
     }
 
     /// None if the earlier delivery came to nothing, and its record is gone.

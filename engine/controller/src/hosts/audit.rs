@@ -48,8 +48,9 @@ impl Controller {
             )
         };
         let asked = Instant::now();
-        let inventory =
-            self.host_client(&peer, patience).inventory(may_have_forgotten, barred.clone()).await;
+        let (host, auditor) =
+            (self.host_client(&peer, patience), may_have_forgotten.then_some(incarnation));
+        let inventory = host.inventory(may_have_forgotten, barred.clone(), auditor).await;
         let mut inventory = inventory.map_err(|_| AuditError::Unanswered)?;
         if machine::is_from_another(&self.store.view(), name, &inventory, unfiled.as_ref()) {
             return Err(AuditError::Unanswered);

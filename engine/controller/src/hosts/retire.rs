@@ -74,7 +74,7 @@ impl Controller {
         };
         let alive = || Problem::invalid(format!("{name} is alive; drain it and stop it first"));
         if let Some(peer) = peer
-            && self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new()).await.is_ok()
+            && self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new(), None).await.is_ok()
         {
             return Err(alive());
         }

@@ -200,7 +200,8 @@ impl Controller {
     /// The boot of the host's daemon, if it answers. The ledger takes seconds to miss a dead one.
     async fn call_daemon(&self, name: &str) -> Option<u64> {
         let peer = self.store.view().hosts.get(name).filter(|host| host.is_usable())?.peer()?;
-        let found = self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new()).await.ok()?;
+        let found =
+            self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new(), None).await.ok()?;
         (!is_from_another(&self.store.view(), name, &found, None)).then_some(found.boot)
     }
 }

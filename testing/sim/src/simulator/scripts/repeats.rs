@@ -63,7 +63,7 @@ fn a_late_create_does_not_start_a_dead_guest_afresh() {
         sleep(ms(10)).await;
         let id = scene.client.guest;
         scene
-            .as_controller(A, async |host| host.create(id, the_guest(), 0).await)
+            .as_controller(A, async |host| host.create(id, the_guest(), 0, None).await)
             .await
             .unwrap_err();
     });
@@ -174,7 +174,10 @@ fn a_create_that_arrives_after_it_was_given_up_makes_no_guest() {
         let (refusal, id) = tokio::join!(biased; create, find_id);
         assert!(refusal.unwrap_err().outcome_unknown());
         scene.operator.create_as(guest.clone()).await.unwrap();
-        scene.as_controller(B, async |host| host.create(id, guest, 0).await).await.unwrap_err();
+        scene
+            .as_controller(B, async |host| host.create(id, guest, 0, None).await)
+            .await
+            .unwrap_err();
     });
 }
 
@@ -194,9 +197,70 @@ fn a_create_that_was_refused_does_not_act_when_it_comes_again() {
             cordon(is_cordoned).await;
             let guest = NewGuest { name: "h".into(), ..the_guest() };
             scene
-                .as_controller(B, async |host| host.create(GuestId(1), guest, 0).await)
+                .as_controller(B, async |host| host.create(GuestId(1), guest, 0, None).await)
                 .await
                 .unwrap_err();
         }
+    });
+}
+
+#[test]
+fn a_create_that_an_empty_ledgers_audit_has_overtaken_makes_no_guest() {
+    play(|scene| async move {
+        let lost = scene.as_controller(B, async |host| host.auditor().await).await.unwrap();
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(2000)).await;
+        let guest = NewGuest { name: "h".into(), ..the_guest() };
+        let late = scene
+            .as_controller(B, async |host| host.create(GuestId(1), guest, 0, Some(lost)).await);
+        assert_eq!(late.await.unwrap_err().code, Code::TooLate);
+        assert!(scene.node(B).computer.processes().is_empty());
+    });
+}
+
+#[test]
+fn a_daemon_that_no_ledger_has_audited_yet_takes_a_create() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.record(B, Harm::HostDisturbed, ms(1500));
+        scene.fleet.wires.lose_all(r#"h1 {"inventory""#, ms(1500));
+        scene.fault(Kind::KillHost, B, ms(10)).await.await.unwrap();
+        sleep(ms(200)).await;
+        let guest = NewGuest {
+            name: "h".into(),
+            host: Some(B.into()),
+            request_id: Some("create-h".into()),
+            ..the_guest()
+        };
+        let began = Instant::now();
+        scene.operator.create_as(guest).await.unwrap();
+        assert!(began.elapsed() < ms(1000));
+    });
+}
+
+#[test]
+fn a_create_whose_claim_the_ledger_has_lost_starts_no_guest() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        // It waits a second for the carriers of its name, between its claim and its call.
+        scene.record(B, Harm::HostDisturbed, ms(1000));
+        scene.fleet.wires.lose_all(r#""add_name":["#, ms(1000));
+        let guest = NewGuest {
+            name: "h".into(),
+            host: Some(B.into()),
+            request_id: Some("create-h".into()),
+            ..the_guest()
+        };
+        let create =
+            scene.operator.ask("create", |api| async move { api.create_guest(guest).await });
+        let forget = async {
+            sleep(ms(100)).await;
+            scene.roll_back(Backup::default()).await;
+            // So that the new ledger hears from it at once.
+            scene.fault(Kind::KillHost, B, ms(10)).await;
+        };
+        let (refusal, ()) = tokio::join!(biased; create, forget);
+        assert!(refusal.unwrap_err().retryable);
+        assert!(scene.node(B).computer.processes().is_empty());
     });
 }
