@@ -113,6 +113,7 @@ impl Night {
         if said.ok {
             let seen = &mut *self.seen.lock();
             seen.down.remove(&host);
+            self.operator.returned.lock().insert(host.clone());
             seen.repaired.extend(said.force.then(|| host.clone()));
             seen.openings += u32::from(seen.failed.remove(&host));
         }

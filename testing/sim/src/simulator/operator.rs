@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::clients::{Client, Habit, PATIENCE, RETRY_AFTER};
 use super::costs::Cost;
 use super::fleet::{Fleet, GUEST_BYTES, Node};
+use super::guest::Process;
 use super::placement::draw_rules;
 use super::profile::KEEP_FINISHED;
 use super::stage::note;
@@ -31,6 +32,8 @@ pub struct Operator {
     pub cordoned: Mutex<BTreeSet<String>>,
     /// Hosts whose cordon it has tried to lift.
     pub uncordoned: Mutex<BTreeSet<String>>,
+    /// Hosts that a patch job has tried to give back.
+    pub returned: Mutex<BTreeSet<String>>,
     /// Migrations with the default limits, which it has not tried to cancel.
     should_commit: Mutex<BTreeSet<String>>,
     /// By drain.
@@ -45,7 +48,7 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(fleet: Arc<Fleet>) -> Arc<Self> {
-        let (clients, habits, drains, retired, has_revoked, names) = Default::default();
+        let (clients, habits, drains, returned, retired, has_revoked, names) = Default::default();
         let (cordoned, uncordoned, should_commit, most_in_flight, given_up) = Default::default();
         Arc::new(Self {
             fleet,
@@ -54,6 +57,7 @@ impl Operator {
             drains,
             cordoned,
             uncordoned,
+            returned,
             should_commit,
             most_in_flight,
             given_up,
@@ -320,6 +324,8 @@ impl Operator {
         self.check_limits(&migrations.items);
         self.check_groups(&migrations.items);
         let retired = self.retired.lock().clone();
+        let before: Vec<_> =
+            self.fleet.hosts.iter().flat_map(|it| it.computer.processes()).collect();
         let hosts = self.ask("hosts", |api| async move { api.hosts(all()).await }).await?;
         for host in hosts.items.iter().filter(|host| retired.contains(&host.name)) {
             if host.state != HostState::Retired {
@@ -327,7 +333,7 @@ impl Operator {
             }
         }
         for host in hosts.items.iter().filter(|host| host.safe_to_reboot) {
-            self.check_empty(self.fleet.host(&host.name));
+            self.check_empty(self.fleet.host(&host.name), &before);
         }
         Ok((migrations.items, hosts.items))
     }
@@ -355,9 +361,16 @@ impl Operator {
         }
     }
 
-    fn check_empty(&self, host: &Node) {
+    /// An answer holds for an instant of its call. A host that has been given back may since have
+    /// got a guest, but none of those that ran `before` the call.
+    fn check_empty(&self, host: &Node, before: &[Arc<Process>]) {
         self.fleet.stage.mark("drain: a host is safe to reboot");
-        if !host.computer.processes().is_empty() && !self.uncordoned.lock().contains(&host.name) {
+        let is_returned = self.returned.lock().contains(&host.name);
+        let counts =
+            |it: &Arc<Process>| !is_returned || before.iter().any(|old| Arc::ptr_eq(old, it));
+        if host.computer.processes().iter().any(counts)
+            && !self.uncordoned.lock().contains(&host.name)
+        {
             self.fleet
                 .stage
                 .fail(format_args!("{} is called safe to reboot, and has a guest", host.name));

@@ -46,6 +46,7 @@ impl Operator {
         let request_id = Some(self.name("patched"));
         let which = Uncordon { drain: Some(id), request_id, ..Uncordon::default() };
         let what = format!("return {host}");
+        self.returned.lock().insert(host.clone());
         self.ask(&what, |api| async move { api.uncordon(&host, which, OWNER).await })
             .await
             .map(drop)
