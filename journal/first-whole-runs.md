@@ -17,6 +17,7 @@ could not run. This is what they found once they could.
 | Seeds 3821 and 5498, after that | The mend for wiped hosts rested on the order of two calls. A controller that did not know of the wipe sent a cordon alone, and the host took that for a whole record. | Every exchange carries the digest of the sender's revocations, and the host itself doubts a first entry that comes without them. Sending all 10,000 with each entry would cost megabytes a cordon. Doubting every new host would refuse calls in a new cluster's first second. |
 | Rollout seed 107968 | A host was handed out twice. It had lost its disk, and a ledger on an old one found it empty, which gave its old mark a new stamp. | Nobody is newly found safe while a ledger gathers and some host has yet to answer. |
 | Seed 124913 | A host was told to drop a revocation, which the ledger had lost again in the middle of an exchange. | Only forged ones are dropped. |
+| Seeds 126799 and 6038027, rollout seed 6009766 | A safe host got a guest, or was handed out twice. A ledger that had forgotten the host's mark wrote to an older one, whose new stamp outranked it: by an uncordon after an unnoticed rollback, or by a drain after a partition had used up the gathering. | A mark names its last 32 ancestors. The host refuses one that forks from its own, and the controller merges the two. Asking the host before each write would not cover one that is silent. |
 | Rollout seed 3011108 | A living guest was called lost. A rebuilt attempt had put it on a host that the ledger had already seen complete, and it had moved on. | A place that rests on an earlier incarnation's attempt is no sighting. |
 | Rollout seed 3003436 | Two of a group shared a host, whose frozen process had not yet told an empty ledger which guest it was. | The group waits. |
 | Seed 4047626 | A repeated create started a second guest. One controller's list of names had crossed another's create and erased that name, and the ledger was then lost. | A list says which one it replaces, and is merged with any other. |
@@ -32,6 +33,8 @@ A seed stops reaching its fault as soon as the code changes, so passing again pr
   They are now a program of their own, with the same limits. That says nothing for the engine at such a load.
 - The audit blamed a drain for listing a deleted guest as lost, in 2 of 4 runs. Both the ledger's and the host's record of the deletion were gone, which
   [the guarantees](../docs/guarantees.md#deletion) allow, and the audit's other rules did. A reviewer found the shared excuse too wide, so it is now narrower.
+- Rollout seed 6004385 was blamed for listing a host with a guest as safe. The list took 1 s, in which the host was given back and got the guest. For a host that was
+  given back, the judge now counts the guests that ran there throughout the call.
 - The page's check expected a blocker that the planner now removes by moving other guests. Those are pinned.
 - The history checker excused `landed: lost` after any delete, and a missing outcome after faults at any time in the run. Each excuse now needs
   its faults at the times that the guarantees name. A first try took a migration's start from `elapsed_s`, and blamed 4 seeds of 8,000 wrongly:
@@ -44,8 +47,8 @@ What these runs left open is in [a sick control plane](sick-control-plane.md).
 
 ## Left open
 
-- Seed 126799 breaks P7 on 88c6dab. The ledger went back unnoticed, and an uncordon that ended nothing gave the old mark a new stamp before the host's
-  next heartbeat. Marks would have to name their ancestors, and a host refuse one that forks from its own.
+- Seed 5024839 lists a host with a guest as safe, on bebf6c4. The ledger went back unnoticed to a cordon that had been ended since, and the list came 0.3 s later,
+  before the host's audit. Every answer would have to ask each safe host.
 - A repeated create can act twice if its first controller stalls across a lost ledger, and then reaches a host that the new one has not heard from.
   No seed has shown it. Every create would have to wait for that host, or a claim lapse on the host's clock.
 - Eight of seeds 6,000,000 to 6,099,999 fail on bebf6c4, and one of them is mended. None runs a guest twice. Those not called a mistake were only glanced at:
@@ -53,13 +56,11 @@ What these runs left open is in [a sick control plane](sick-control-plane.md).
   | Seeds | What happens |
   | --- | --- |
   | 6013149, 6066362 | Mended. A living guest was called lost: an audit had passed over its newer record, and its host still counted as having answered. |
-  | 6038027 | A host that is safe gets a guest, after six unnoticed rollbacks and a wiped disk. |
   | 6087806 | The judge's mistake. A wiped host had its list again 19 ms before the revocation, whose message to it was lost. Like any host, it [takes the token until its next heartbeat](../docs/api.md#tokens). The judge saw only its disk, which was still blank. |
   | 6004747 | Open. A source died sealed, and its destination ran and then lost power. The move read `aborted` and landed `lost`, as [the handoff](../docs/handoff.md#the-outcome-and-where-the-guest-landed) says. The judge saw only the outcome before the record was trimmed, and took it to mean the source. But this source had heard ready, and could have marked `given` for its dead process, which gives `committed`. One that has not heard it cannot tell. |
   | 6008004, and 5003133 | The judge's mistake. The ledger recorded the move as committed, and trimmed it after the simulator's 60 s. Nobody listed migrations for over 80 s. |
   | 6056896 | The judge's mistake. The history records a write-off as a death from its start. This host was only cut off for 3 s, ran the guest, and then said so. |
 
-- Two of 10,000 rollout seeds fail there, and are not traced. In 6004385 a host with a guest is listed as safe, as in seed 5024839 just before. In 6009766 one is handed out twice.
 - A move that never began gets no outcome if its guest is gone and the ledger and both daemons have restarted. An id for the folder of marks would tell
   a daemon that it has lost none.
 - With three of its labs at once, at a load of 144, `check-adjacent` had six moves miss their blackout limit. The cause was not traced.

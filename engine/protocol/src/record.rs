@@ -1,7 +1,7 @@
 //! The signed record: what hosts carry, so that a ledger that forgets can be given it back.
 //!
 //! Controllers sign each entry, and of two versions the higher wins. A host reads only its own
-//! entry's `cordoned` and `link`, its guests' rules, and the subjects of revocations.
+//! entry's `cordoned`, `link` and `ancestors`, its guests' rules, and the subjects of revocations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,9 +45,20 @@ pub struct Entry {
     /// In a host's entry: the limit that overrides its daemon's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub link: Option<Limit<Rate>>,
+    /// In a host's entry: the latest stamps that it was written over, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<u64>,
 }
 
 impl Entry {
+    /// Whether it outranks `other`, but comes from a ledger that had forgotten that one.
+    pub fn forks_from(&self, other: Version) -> bool {
+        let spans = |oldest: &u64| (*oldest..self.version.stamp).contains(&other.stamp);
+        self.version.rank == other.rank
+            && self.ancestors.first().is_some_and(spans)
+            && !self.ancestors.contains(&other.stamp)
+    }
+
     pub fn label(&self) -> Label {
         let seed = XxHash3_64::oneshot_with_seed(self.version.stamp, self.subject.as_bytes());
         let digest = XxHash3_64::oneshot_with_seed(seed, self.value.as_bytes());
@@ -110,7 +121,7 @@ impl Names {
 pub struct Offer {
     /// Each goes only if it is still the one described.
     pub drop: Vec<(String, Label)>,
-    /// Each replaces any version that is not higher.
+    /// Each replaces any version that is not higher. The host's own must not fork from it.
     pub put: Vec<Signed<Entry>>,
     pub want: Vec<String>,
     /// Asks for the labels of the parts whose digests then differ from these.
@@ -170,7 +181,7 @@ struct Stored {
 impl From<Stored> for Carried {
     fn from(stored: Stored) -> Self {
         let mut carried = Self { names: stored.names, ..Self::default() };
-        stored.entries.into_iter().for_each(|signed| carried.put(signed));
+        stored.entries.into_iter().for_each(|signed| carried.put(signed, None));
         carried
     }
 }
@@ -232,7 +243,8 @@ impl Carried {
                 self.remove(subject);
             }
         }
-        offer.put.into_iter().for_each(|signed| self.put(signed));
+        let own = host_subject(host);
+        offer.put.into_iter().for_each(|signed| self.put(signed, Some(&own)));
         if let Some(mut names) = offer.names {
             // Its first sector may come from a ledger that lacks some, and any from a controller
             // that has not seen the latest create.
@@ -265,9 +277,12 @@ impl Carried {
         }
     }
 
-    fn put(&mut self, signed: Signed<Entry>) {
+    fn put(&mut self, signed: Signed<Entry>, own: Option<&str>) {
         let Some(entry) = signed.unverified() else { return };
-        if self.entries.get(&entry.subject).is_some_and(|held| held.label.version > entry.version) {
+        // A fork may lack a cordon that a job relies on, so a controller must merge the two first.
+        let is_own = own == Some(&entry.subject);
+        let stays = |held: Version| held > entry.version || is_own && entry.forks_from(held);
+        if self.entries.get(&entry.subject).is_some_and(|held| stays(held.label.version)) {
             return;
         }
         self.remove(&entry.subject);

@@ -12,14 +12,14 @@ use crate::store::Edit;
 use crate::view::{HostEntry, Receipt, View};
 
 /// With these, a mark fits one transaction whatever its reasons hold.
-const MAX_CORDONS: usize = 512;
+pub const MAX_CORDONS: usize = 512;
 const MAX_REASON_BYTES: usize = 200;
 
 /// Uncordons that are remembered at once, in the whole cluster.
 const MAX_RECEIPTS: usize = 500_000;
 
 /// How many of a host's cordons and uncordons a ledger that forgets can tell from their repeats.
-const REMEMBERED_REQUESTS: usize = 8;
+pub const REMEMBERED_REQUESTS: usize = 8;
 
 pub fn check_reason(reason: Option<&str>) -> Result<()> {
     match reason.map_or(0, str::len) {

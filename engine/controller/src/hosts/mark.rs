@@ -15,6 +15,9 @@ use crate::view::{HostEntry, View};
 /// may get such a drain back as running, and must not cordon the host for it again.
 const SPARE_ENDED: usize = 16;
 
+/// How many writes a ledger that has forgotten a mark may make before the host can no longer tell.
+const ANCESTORS: usize = 32;
+
 stillpoint_runstate::opaque_id! {
     /// Names a cordon among those of its host. A drain's has the drain's id.
     CordonId
@@ -25,6 +28,9 @@ stillpoint_runstate::opaque_id! {
 pub struct Mark {
     /// Rises with every write.
     pub stamp: Stamp,
+    /// The latest stamps that it was written over, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<Stamp>,
     pub retired: bool,
     /// How often a new machine has taken the name after a retirement.
     pub lives: u64,
@@ -62,7 +68,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
 }
@@ -111,7 +117,7 @@ impl Cordon {
     }
 
     /// Whether it is the one cordon of format 1.
-    fn is_shared(&self) -> bool {
+    pub fn is_shared(&self) -> bool {
         self.owner.is_none() && self.drain.is_none()
     }
 }
@@ -177,7 +183,9 @@ pub fn amend<T>(
 ) -> T {
     let mut mark = Mark { stamp: edit.view.next_stamp(wall_ms), ..host.mark.clone() };
     mark.cordons.extend(unwritten_cordons(edit.view, host));
+    mark.ancestors.push(host.mark.stamp);
     let result = change(&mut mark);
+    mark.ancestors.drain(..mark.ancestors.len().saturating_sub(ANCESTORS));
     let old: Vec<Cordon> =
         mark.ended.drain(..mark.ended.len().saturating_sub(SPARE_ENDED)).collect();
     let runs = |cordon: &Cordon| cordon.drain.is_some_and(|id| host.drains.contains_key(&id));

@@ -6,6 +6,7 @@
 mod api;
 mod audit;
 pub(crate) mod cordons;
+pub(crate) mod fork;
 pub(crate) mod machine;
 pub(crate) mod majority;
 pub(crate) mod mark;

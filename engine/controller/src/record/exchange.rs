@@ -38,7 +38,10 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String
     let is_news = |(subject, label): &(&String, &Label)| match Subject::parse(subject) {
         None => false,
         Some(Subject::Rules(guest)) if view.has_outlived(guest, host) => false,
-        Some(it) => view.record.get(&it).is_none_or(|known| label.version > known.label.version),
+        Some(it) => view.record.get(&it).is_none_or(|known| {
+            let is_own = matches!(&it, Subject::Host(name) if name == host);
+            label.version > known.label.version || is_own && known.entry.forks_from(label.version)
+        }),
     };
     labels.iter().filter(is_news).map(|(subject, _)| subject.clone()).collect()
 }
@@ -208,6 +211,10 @@ impl Controller {
             let Holdings { digests, mut labels, .. } = self.offer(peer, &put, offer).await?;
             has = digests;
             let forged = self.take_back(name, peer, &labels).await?;
+            // Without its own entry, the host would take one from a ledger that has just gone back.
+            let own = Subject::Host(name.into()).to_string();
+            let is_droppable =
+                |(subject, _): &(String, Label)| *subject != own || forged.contains(&own);
 
             let view = self.store.view();
             let share = view.share(name).filter(|_| has.share != expected.share);
@@ -224,7 +231,7 @@ impl Controller {
             }
             // The ledger has seen all that is left: it is old, forged or another host's to carry.
             labels.retain(|subject, _| may_be_dropped(subject, &forged));
-            drop = labels.into_iter().collect();
+            drop = labels.into_iter().filter(is_droppable).collect();
             if put.is_empty() && drop.is_empty() {
                 break;
             }

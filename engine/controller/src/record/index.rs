@@ -31,8 +31,8 @@ pub struct Item {
 impl Item {
     pub fn new(subject: &Subject, version: Version, value: &[u8], cordoned: bool) -> Arc<Self> {
         let value = String::from_utf8_lossy(value).into_owned();
-        let entry = Entry { subject: subject.to_string(), version, value, cordoned, link: None };
-        Self::of(entry)
+        let (subject, ancestors) = (subject.to_string(), Vec::new());
+        Self::of(Entry { subject, version, value, cordoned, link: None, ancestors })
     }
 
     fn of(entry: Entry) -> Arc<Self> {
@@ -234,10 +234,10 @@ impl View {
                     let rank = 2 * host.mark.lives + u64::from(host.mark.retired);
                     let version = Version { rank, stamp: host.mark.stamp };
                     record.set(place.1.clone(), version, value, host.mark.is_cordoned());
-                    if let (Some(item), link @ Some(_)) =
-                        (record.ring.get_mut(&place), host.mark.settings.link)
-                    {
-                        *item = Item::of(Entry { link, ..item.entry.clone() });
+                    if let Some(item) = record.ring.get_mut(&place) {
+                        let (link, ancestors) =
+                            (host.mark.settings.link, host.mark.ancestors.clone());
+                        *item = Item::of(Entry { link, ancestors, ..item.entry.clone() });
                     }
                 }
                 record.ring.entry(place).or_insert_with(|| Item::unmarked(name));

@@ -4,6 +4,7 @@ use serde::de::DeserializeOwned;
 use stillpoint_protocol::record::Entry;
 
 use super::{Floor, Subject};
+use crate::hosts::fork;
 use crate::key::Key;
 use crate::records::{DrainRecord, Mark, RackRecord, RulesRecord};
 use crate::store::Edit;
@@ -18,8 +19,12 @@ fn parse<T: DeserializeOwned>(entry: &Entry) -> Option<T> {
 /// Adds those of the verified `entries` that are news, until the edit is full.
 pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     let view = edit.view;
+    let is_fork = |subject: &Subject, entry: &Entry| {
+        view.record.get(subject).is_some_and(|known| known.entry.forks_from(entry.version))
+    };
     let is_news = |(subject, entry): &(Subject, &Entry)| {
-        view.record.get(subject).is_none_or(|known| entry.version > known.label.version)
+        let known = view.record.get(subject);
+        known.is_none_or(|known| entry.version > known.label.version) || is_fork(subject, entry)
     };
     let subjects = entries.iter().filter_map(|it| Some((Subject::parse(&it.subject)?, it)));
     let mut news: Vec<_> = subjects.filter(is_news).collect();
@@ -41,6 +46,15 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
 
     let mut bytes = 0;
     for (subject, entry) in news {
+        if let Subject::Host(name) = &subject
+            && is_fork(&subject, entry)
+            && let Some(forgotten) = parse(entry)
+        {
+            if !edit.is_full() {
+                fork::merge(edit, &view.hosts[name], forgotten);
+            }
+            return edit.close();
+        }
         let key = match subject {
             Subject::Host(name) if parse::<Mark>(entry).is_some() => Key::Mark(name),
             Subject::Rules(id) if parse::<RulesRecord>(entry).is_some() => Key::Rules(id),

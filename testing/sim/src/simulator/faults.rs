@@ -249,12 +249,7 @@ impl Fleet {
                 let disk = (kind == Kind::LedgerForgets).then(|| self.old_disks().0);
                 self.restart_control(node, disk, time).await;
             }
-            Kind::LedgerDeceives => {
-                self.storm.ledger_forgot.store(true, Relaxed);
-                self.storm.is_deceived.store(true, Relaxed);
-                self.storm.restarts.lock().push(from);
-                self.store.roll_back(self.old_disks().0);
-            }
+            Kind::LedgerDeceives => self.deceive(self.old_disks().0),
             Kind::LedgerRestarts => {
                 self.restart_ledger(None);
             }
@@ -269,6 +264,14 @@ impl Fleet {
             let until = (!node.is_written_off()).then(|| stage.now());
             stage.record(Event::Fault(Fault { node: node.name.clone(), harm, from, until }));
         }
+    }
+
+    /// The ledger goes back to that disk, and keeps its incarnation.
+    pub fn deceive(&self, disk: Backup) {
+        self.storm.ledger_forgot.store(true, Relaxed);
+        self.storm.is_deceived.store(true, Relaxed);
+        self.storm.restarts.lock().push(self.stage.now());
+        self.store.roll_back(disk);
     }
 
     pub async fn keep_down(

@@ -65,3 +65,34 @@ fn a_wiped_host_that_an_old_ledger_finds_empty_keeps_the_cordons_that_others_car
         assert_eq!(host.unwrap().cordons.len(), 2);
     });
 }
+
+#[test]
+fn a_ledger_that_goes_back_unnoticed_ends_no_cordon_by_writing_to_the_old_mark() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let old = scene.fleet.store.memory.backup();
+        let take = |api: Arc<dyn FleetService>| async move {
+            api.cordon(B, NewCordon::default(), "patcher").await
+        };
+        let cordon = scene.operator.ask("cordon", take).await.unwrap().cordon;
+        sleep(ms(2000)).await;
+
+        // No host can give the cordon back before the write.
+        for host in [A, B, "h2"] {
+            scene.cut(Some(host), None, ms(1500)).await;
+        }
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        sleep(ms(300)).await;
+        let end = |api: Arc<dyn FleetService>| async move {
+            api.uncordon(B, Uncordon::default(), OWNER).await
+        };
+        assert!(!scene.operator.ask("uncordon", end).await.unwrap().cordoned);
+
+        sleep(ms(8000)).await;
+        let host =
+            scene.operator.ask("host", |api| async move { api.host(B).await }).await.unwrap();
+        assert_eq!(Vec::from_iter(host.cordons.iter().map(|it| &it.id)), [&cordon]);
+        assert!(host.safe_to_reboot);
+    });
+}
