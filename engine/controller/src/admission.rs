@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use parking_lot::MappedMutexGuard;
 use stillpoint_api::{Code, Problem, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -64,10 +63,7 @@ impl Controller {
         // The runtime prefers a task that was just woken, so readers that hand on their turns would
         // keep a thread from all others.
         tokio::task::yield_now().await;
-        let view = self.store.view();
-        let result = read(&view);
-        MappedMutexGuard::unlock_fair(view);
-        result
+        read(&self.store.view())
     }
 
     /// A transaction that begins what a client has asked for.

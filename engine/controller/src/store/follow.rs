@@ -37,7 +37,7 @@ impl Store {
                     tracing::warn!("the ledger's watch ended; reading the ledger again");
                 }
                 Err(cause) => {
-                    let before = self.state.lock().trouble.replace(cause.clone());
+                    let before = self.state.write().trouble.replace(cause.clone());
                     if before.as_ref() != Some(&cause) {
                         tracing::error!(cause, "cannot read the ledger");
                     }
@@ -48,7 +48,7 @@ impl Store {
     }
 
     fn replace(&self, ledger: Arc<dyn Ledger>, view: View, on_events: impl Fn(&View, Vec<Event>)) {
-        let mut state = self.state.lock();
+        let mut state = self.state.write();
         let old = std::mem::replace(&mut state.view, view);
         // Reading the ledger again must not put off a deadline.
         for (_, id) in &old.open {
@@ -60,8 +60,10 @@ impl Store {
         *self.revoked.write() = Some(state.view.tokens.revoked.clone());
         // A reading that began before a write does not have it.
         let (is_same, read) = (old.incarnation == state.view.incarnation, state.view.revision);
-        state.at_revision.retain(|awaited, _| is_same && *awaited > read);
-        state.on_write.clear();
+        let mut waits = self.waits.lock();
+        waits.at_revision.retain(|awaited, _| is_same && *awaited > read);
+        waits.on_write.clear();
+        drop(waits);
         on_events(&state.view, vec![Event::Members]);
         // Freeing a large view takes a while, and must not hold up commands.
         drop(state);
@@ -70,7 +72,7 @@ impl Store {
 
     fn apply(&self, change: Change, on_events: impl Fn(&View, Vec<Event>)) {
         let (now, mut events) = (Instant::now(), Vec::new());
-        let state = &mut *self.state.lock();
+        let (mut state, mut waits) = (self.state.write(), self.waits.lock());
         state.view.revision = change.revision;
         for (key, value) in &change.writes {
             let Some(key) = Key::parse(key) else { continue };
@@ -80,13 +82,14 @@ impl Store {
             if key == Key::Tokens {
                 *self.revoked.write() = Some(state.view.tokens.revoked.clone());
             }
-            state.on_write.remove(&key);
+            waits.on_write.remove(&key);
         }
         while let Some(first) =
-            state.at_revision.first_entry().filter(|e| *e.key() <= change.revision)
+            waits.at_revision.first_entry().filter(|e| *e.key() <= change.revision)
         {
             first.remove();
         }
+        drop(waits);
         on_events(&state.view, events);
     }
 }

@@ -13,7 +13,7 @@ pub type Roster = Mutex<Option<(Instant, Vec<Member>)>>;
 impl Store {
     /// Asks afresh unless the time of the last list `will_do`.
     pub async fn members(&self, will_do: impl Fn(Instant) -> bool) -> Result<Vec<Member>> {
-        let ledger = self.state.lock().ledger()?;
+        let ledger = self.state.read().ledger()?;
         self.bounded(async {
             let mut last = self.roster.lock().await;
             if let Some((_, members)) = last.as_ref().filter(|(asked, _)| will_do(*asked)) {

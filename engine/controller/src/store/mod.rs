@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use edit::Edit;
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use serde::Serialize;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::Incarnation;
@@ -43,7 +43,10 @@ fn enlist(waiters: &mut Waiters) -> oneshot::Receiver<()> {
 
 #[derive(Default)]
 pub struct Store {
-    state: Mutex<State>,
+    /// Only the follower of the ledger writes it.
+    state: RwLock<State>,
+    /// Locked after `state`, if both are.
+    waits: Mutex<Waits>,
     /// Apart from the rest, so that it can be read under the view.
     freshness: Mutex<freshness::Freshness>,
     /// The view's, once it is loaded. Every call asks, and need not queue for the view to do so.
@@ -60,6 +63,10 @@ struct State {
     ledger: Option<Arc<dyn Ledger>>,
     /// Why it has not been loaded.
     trouble: Option<String>,
+}
+
+#[derive(Default)]
+struct Waits {
     /// The keys that this controller is writing. An edit that depends on one would only be refused,
     /// so it waits instead.
     claims: BTreeMap<Key, Waiters>,
@@ -95,13 +102,13 @@ pub struct Pending {
 }
 
 impl Store {
-    pub fn view(&self) -> MappedMutexGuard<'_, View> {
-        MutexGuard::map(self.state.lock(), |state| &mut state.view)
+    pub fn view(&self) -> MappedRwLockReadGuard<'_, View> {
+        RwLockReadGuard::map(self.state.read(), |state| &state.view)
     }
 
     pub fn check_loaded(&self) -> Result<()> {
         let is_loaded = self.revoked.read().is_some();
-        if is_loaded { Ok(()) } else { self.state.lock().ledger().map(drop) }
+        if is_loaded { Ok(()) } else { self.state.read().ledger().map(drop) }
     }
 
     pub fn is_revoked(&self, id: &str) -> bool {
@@ -109,7 +116,7 @@ impl Store {
     }
 
     pub fn condition(&self) -> Condition {
-        let ledger = self.state.lock().ledger.clone();
+        let ledger = self.state.read().ledger.clone();
         ledger.map(|ledger| ledger.condition()).unwrap_or_default()
     }
 
@@ -125,7 +132,7 @@ impl Store {
 
     /// Returns when the view has every write that was acknowledged before this call.
     pub async fn sync(&self) -> Result<()> {
-        let (ledger, asked) = (self.state.lock().ledger()?, Instant::now());
+        let (ledger, asked) = (self.state.read().ledger()?, Instant::now());
         let outcome = self.bounded(async {
             self.reach(&*ledger, ledger.revision().await.map_err(problem)?).await;
             self.freshness.lock().confirm(asked);
@@ -136,17 +143,17 @@ impl Store {
 
     async fn reach(&self, ledger: &dyn Ledger, revision: Revision) {
         let reached = {
-            let state = &mut *self.state.lock();
+            let state = self.state.read();
             if state.view.incarnation != ledger.incarnation() || state.view.revision >= revision {
                 return;
             }
-            enlist(state.at_revision.entry(revision).or_default())
+            enlist(self.waits.lock().at_revision.entry(revision).or_default())
         };
         let asked = Instant::now();
         let _ = reached.await;
         let lag = asked.elapsed();
         if lag > NOTABLE_LAG {
-            let complained = &mut self.state.lock().complained_of_lag;
+            let complained = &mut self.waits.lock().complained_of_lag;
             if complained.is_none_or(|then| then.elapsed() > COMPLAIN_EVERY) {
                 *complained = Some(Instant::now());
                 tracing::warn!(?lag, "this controller's view is behind the ledger");
@@ -164,11 +171,11 @@ impl Store {
         let _tidy = Tidy(self, &key);
         loop {
             let written = {
-                let state = &mut *self.state.lock();
+                let state = self.state.read();
                 if state.ledger.is_some() && test(&state.view) {
                     return true;
                 }
-                enlist(state.on_write.entry(key.clone()).or_default())
+                enlist(self.waits.lock().on_write.entry(key.clone()).or_default())
             };
             if timeout_at(deadline, written).await.is_err() {
                 return false;
@@ -181,19 +188,19 @@ impl Store {
         self: &Arc<Self>,
         build: impl FnOnce(&mut Edit) -> Result<T>,
     ) -> Result<(T, Begun)> {
-        let state = &mut *self.state.lock();
-        let ledger = state.ledger()?;
-        let mut edit = Edit::new(&state.view, &state.claims);
+        let state = self.state.read();
+        let (ledger, mut waits) = (state.ledger()?, self.waits.lock());
+        let mut edit = Edit::new(&state.view, &waits.claims);
         let result = build(&mut edit)?;
         if edit.writes.is_empty() {
             return Ok((result, Begun::Nothing));
         }
         if let Some(key) = edit.conditions.keys().find(|key| edit.is_claimed(key)).cloned() {
-            return Ok((result, Begun::Blocked(enlist(state.claims.entry(key).or_default()))));
+            return Ok((result, Begun::Blocked(enlist(waits.claims.entry(key).or_default()))));
         }
         let (transaction, sequel) = (edit.transaction(), edit.sequel);
         let claimed: Vec<Key> = edit.writes.into_keys().collect();
-        state.claims.extend(claimed.iter().map(|key| (key.clone(), Waiters::new())));
+        waits.claims.extend(claimed.iter().map(|key| (key.clone(), Waiters::new())));
         Ok((
             result,
             Begun::Ready(Pending { store: self.clone(), ledger, transaction, claimed, sequel }),
@@ -225,7 +232,7 @@ impl Store {
         (incarnation, revision): (Incarnation, Revision),
         record: &impl Serialize,
     ) -> Result<bool> {
-        let (ledger, key) = (self.state.lock().ledger()?, key.to_string());
+        let (ledger, key) = (self.state.read().ledger()?, key.to_string());
         if ledger.incarnation() != incarnation {
             return Ok(false);
         }
@@ -291,7 +298,7 @@ impl Pending {
 
 impl Drop for Pending {
     fn drop(&mut self) {
-        let claims = &mut self.store.state.lock().claims;
+        let claims = &mut self.store.waits.lock().claims;
         self.claimed.iter().for_each(|key| drop(claims.remove(key)));
         self.store.released.ring();
     }
@@ -302,7 +309,7 @@ struct Tidy<'a>(&'a Store, &'a Key);
 
 impl Drop for Tidy<'_> {
     fn drop(&mut self) {
-        let on_write = &mut self.0.state.lock().on_write;
+        let on_write = &mut self.0.waits.lock().on_write;
         if let Some(waiters) = on_write.get_mut(self.1) {
             waiters.retain(|waiter| !waiter.is_closed());
             if waiters.is_empty() {
