@@ -70,3 +70,37 @@ These landed together with a handoff that needs no flush and with lanes that wak
 Reno is 8% faster on loopback, and does not ship: it would override the administrator's choice on a real network, where that matters more. The rate stops near 100 Gb/s whatever the number of streams, so I take that for the memory's limit.
 
 **Workers.** A host's runtime had five, which wake each other to look for work. With 400 small hosts on a Zen 3 machine, `crowd` took 2.37 to 3.03 times the floor with five and 2.25 to 2.40 with one thread (three runs each, in turn). In `night` one thread lengthened the pauses (p99 14 against 7 ms, one run each). So a host has one worker for each 2 GiB that it offers, and at most five.
+
+## A third look: half of what 0.2.1 costs
+
+The aim was half of 0.2.1's `engine_cpu_s` in `night`. It was missed, and nothing below is shipped.
+
+`perf` on `night` with three hosts, on warm memory and 8 cores with AVX-512, counted 17 CPU seconds for 5.5 GB:
+
+| Work | Seconds | What would remove it |
+| --- | --- | --- |
+| The storm, its snapshots and the run's polls | 4.5 | Nothing in the copy |
+| TCP and wake-ups, in page threads | 4.6 | Fewer wake-ups, for perhaps two thirds |
+| Lanes | 3.2 | Their copies run at about 8 GB/s, near one core's limit. The rest is wake-ups. |
+| The streams' own code, and allocation | 2.2 | Fewer turns |
+| AES-GCM; rustls's copies | 1.1; 0.9 | A record layer of our own, for the second |
+| Clearing new pages; the guests' control threads | 0.5; 0.7 | Nothing |
+
+I estimate the floor at 9 of those 17 seconds, so half would need every avoidable cost gone.
+
+Commit 7033404 has these trials behind `TRY_*` variables. They are three runs each of `night`, in turn, on 32 quiet cores with AVX2, before the delay governor.
+
+| Variant | Engine CPU, s | Ratio |
+| --- | --- | --- |
+| 0.2.1 | 78 to 80 | 1.042 to 1.060 |
+| Unchanged, with up to six streams | 80 to 83 | 1.041 to 1.062 |
+| A lane's thread runs on its stream's core | 77 to 81 | 1.043 to 1.052 |
+| Two streams | 69 to 73 | 1.133 to 1.156 |
+| Both | 60 to 62 | 1.080 to 1.095 |
+| Three streams on their lanes' cores, with batches of 128 pages | 69 to 75 | 1.063 to 1.075 |
+| The allocator keeps large blocks | 78 to 87 | 1.043 to 1.044 |
+| The dirty log is read every 20 ms | 81 to 89 | 1.035 to 1.048 |
+| Three streams on their lanes' cores, with the last two | 66 to 70 | 1.048 to 1.064 |
+
+I expected the shared core to save a third by itself. It saves a sixth, and only with few streams, which then cannot fill the link.
+Drain time counts for more than CPU. Streams that sleep until the link runs dry might give both, and were not built.
