@@ -202,6 +202,18 @@ mod tests {
     }
 
     #[test]
+    fn the_dirty_log_is_read_once_in_two_batches_and_less_often_while_a_copy_waits() {
+        let ms = |rate| {
+            let layout = Layout::new(Some(rate), 1024, 32);
+            [false, true].map(|stands_still| layout.harvest_after(stands_still).as_millis())
+        };
+        assert_eq!(
+            [1_000_000, 12_500_000, 1_250_000_000].map(ms),
+            [[100, 250], [20, 209], [5, 50]]
+        );
+    }
+
+    #[test]
     fn batches_shrink_towards_a_rounds_end() {
         let layout = Layout::new(Some(125_000_000), 1 << 20, 32);
         assert_eq!([4000, 150, 60].map(|waiting| layout.next_batch(waiting, true)), [244, 50, 32]);

@@ -89,6 +89,20 @@ async fn hosts_with_full_or_stalled_disks_still_pause_and_move_guests() {
 }
 
 #[tokio::test]
+async fn a_move_under_way_commits_when_both_disks_fill_or_stall() {
+    for how in ["full", "stalled"] {
+        let lab = lab_with_a_guest().await;
+        let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+        let _spoilt = [A, B].map(|host| spoil(&lab, host, how));
+        drop(reached);
+        lab.assert_commits(&id).await;
+        lab.assert_at("g", B, GuestState::Running).await;
+        assert_pauses(&lab).await;
+        lab.assert_tidy().await;
+    }
+}
+
+#[tokio::test]
 async fn a_host_starts_on_a_full_disk_and_adopts_its_guests() {
     let lab = lab_with_a_guest().await;
     let _full = spoil(&lab, A, "full");

@@ -59,6 +59,29 @@ async fn a_paced_copy_leaves_the_link_before_its_handoff() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn paced_copies_are_never_further_ahead_of_the_limit_than_two_turns() {
+    let (first, second) = pair(Setup::new(512, Some(SLOW)));
+    [&first, &second].iter().for_each(|rig| rig.network.claim_to_pace());
+    tokio::try_join!(first.migrate(), second.migrate()).unwrap();
+    let burst = largest_burst([first.network.log(), second.network.log()].concat(), SLOW);
+    // A turn is 32 KiB at this rate, and may have a list of pages before it.
+    assert!(burst <= 2 * (33 << 10), "{burst}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paced_copy_takes_short_turns_beside_a_final_pause() {
+    let (first, second) = pair(Setup::new(512, Some(SLOW)));
+    first.network.claim_to_pace();
+    let mut paused = second.outbound();
+    paused.converge(async {}).await.unwrap();
+    paused.send_last_pages().await.unwrap();
+    tokio::time::timeout(ms(100), first.migrate()).await.unwrap_err();
+    let log = first.network.log();
+    assert!(log.iter().map(|(_, bytes)| bytes).sum::<u64>() > 64 << 10);
+    assert!(largest_burst(log, SLOW) <= 16 << 10);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_paced_copy_asks_the_ledger_while_its_last_batches_cross() {
     let rig = Setup { writes_s: 20, ..Setup::new(512, Some(SLOW)) }.rig();
     rig.network.claim_to_pace();
