@@ -130,11 +130,6 @@ impl Controller {
         controller
     }
 
-    /// Whether hosts should look for another controller.
-    pub fn is_stale(&self) -> bool {
-        !self.store.is_steady() || self.is_aside()
-    }
-
     /// The addresses of the controllers that are alive.
     pub fn live_controllers(&self) -> Vec<String> {
         self.store.view().members.keys().cloned().collect()

@@ -27,7 +27,7 @@ const DEAD_AFTER: Duration = Duration::from_millis(2500);
 /// Planning, and each change in the sharing, hold a controller up for a time that grows with the
 /// fleet. If that counted as slowness, each change would cause the next.
 fn slack(view: &View) -> Duration {
-    Duration::from_micros(20) * view.tally.hosts as u32
+    Duration::from_micros(100) * view.tally.hosts as u32
 }
 
 /// Since when this controller has been running without a break. Only from then on does another

@@ -17,6 +17,12 @@ pub fn heartbeat_interval(view: &View) -> Duration {
     Duration::from_secs(view.tally.hosts.div_ceil(10_000).max(1) as u64)
 }
 
+/// About what the handshakes take if all hosts try another controller. Sending them away for a
+/// shorter lapse would make the others stale too.
+fn handover_time(view: &View) -> Duration {
+    Duration::from_micros(500) * view.tally.hosts as u32
+}
+
 /// What this controller has heard from one host.
 #[derive(Default)]
 pub struct Presence {
@@ -102,7 +108,7 @@ impl Controller {
         Pulse {
             interval: heartbeat_interval(&view),
             controllers,
-            is_stale: self.is_stale(),
+            is_stale: self.is_aside() || !self.store.is_steady_but_for(handover_time(&view)),
             revocations,
             has_names,
         }

@@ -22,12 +22,15 @@ pub struct Freshness {
     confirmed: Option<Instant>,
     /// When it last ceased to be stale.
     recovered: Option<Instant>,
+    /// How old it was then.
+    worst_age: Duration,
 }
 
 impl Freshness {
     pub fn confirm(&mut self, asked: Instant) {
         if self.has_lapsed() {
             self.recovered = Some(Instant::now());
+            self.worst_age = self.confirmed.map_or(Duration::ZERO, |then| then.elapsed());
         }
         self.confirmed = self.confirmed.max(Some(asked));
     }
@@ -66,9 +69,11 @@ impl Store {
         self.was_confirmed_within(CURRENT_FOR)
     }
 
-    /// Current, and not just now and then.
-    pub fn is_steady(&self) -> bool {
-        self.is_current() && !self.is_recovering()
+    /// Current, and not just now and then, but for lapses that are shorter than `brief`.
+    pub fn is_steady_but_for(&self, brief: Duration) -> bool {
+        let (freshness, limit) = (self.freshness.lock(), CURRENT_FOR + brief);
+        let has_just_recovered = freshness.recovered.is_some_and(|it| it.elapsed() < STEADY_AFTER);
+        freshness.is_within(limit) && !(has_just_recovered && freshness.worst_age >= limit)
     }
 
     /// It has been current before, and stale lately.
@@ -84,12 +89,27 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn only_a_lapse_that_is_longer_than_brief_counts() {
+        let (store, brief) = (Store::default(), Duration::from_secs(3));
+        store.freshness.lock().confirm(Instant::now());
+        for (lapse, is_brief) in [(brief / 2, true), (brief * 2, false)] {
+            sleep(CURRENT_FOR + lapse).await;
+            assert_eq!(store.is_steady_but_for(brief), is_brief);
+            store.freshness.lock().confirm(Instant::now());
+            assert_eq!(
+                (store.is_steady_but_for(Duration::ZERO), store.is_steady_but_for(brief)),
+                (false, is_brief)
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_ledger_that_answers_now_and_then_never_makes_a_view_steady() {
         let store = Store::default();
         let confirm_after = async |wait| {
             sleep(wait).await;
             store.freshness.lock().confirm(Instant::now());
-            store.is_steady()
+            store.is_steady_but_for(Duration::ZERO)
         };
         assert!(!store.is_current());
         assert!(confirm_after(ASK_EVERY).await);

@@ -29,8 +29,9 @@ const RELEASE_AFTER: Duration = Duration::from_millis(750);
 /// Counted from the release.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(30);
-/// A controller that has just called much of its fleet would otherwise run out of files.
-const CLOSE_SURPLUS_AFTER: Duration = Duration::from_secs(2);
+/// A controller that has just called much of its fleet would otherwise run out of files. It
+/// outlasts a short copy, whose hosts are called again at its end.
+const CLOSE_SURPLUS_AFTER: Duration = Duration::from_secs(5);
 
 /// A long request gets this much more time to arrive in, which allows for 100 KB/s.
 const TIME_PER_BYTE: Duration = Duration::from_micros(10);
