@@ -48,7 +48,50 @@ quiet machines never showed it.
   They may also hide a CUBIC flow behind a 5 ms buffer, which kept about 340 Mb/s before and 110 since.
 - On slow links the next copy no longer waits for a handoff. With 80 hosts at 20 Mb/s on one machine, the ratio fell from 1.08 to 1.05,
   the median blackout rose from 5 to 14 ms, and CPU time rose by a fifth.
-- `night` and `hot` on loopback are [somewhat worse than in 0.2.1](../docs/performance.md#real-networks). Those machines were too noisy to say which change did that.
+- `night` and `hot` on loopback are [somewhat worse than in 0.2.1](../docs/performance.md#real-networks). The next section looks for the cause.
+
+## What loopback lost
+
+One 32-core machine gave `night` 1.075, against 1.043 for 0.2.1, and `crowd` 2.73. I suspected the governor, and put each part of 6a4009c
+behind a switch. These ran in turn on another 32-core machine, on fresh seeds.
+
+| `night` | `ratio` | CPU, s | Median blackout, ms |
+| --- | --- | --- | --- |
+| 0.2.1 | 1.034, 1.034 | 74, 75 | 3.8, 4.0 |
+| As it is | 1.035, 1.033, 1.038 | 66, 66, 68 | 5.1, 5.0, 4.6 |
+| No governor | 1.039, 1.035, 1.041 | 66, 68, 66 | 4.4, 5.5, 4.9 |
+| Turns of 256 KiB | 1.031, 1.042 | 74, 75 | 4.8, 5.0 |
+| No pings | 1.043 | 67 | 4.4 |
+| No pacing by the kernel | 1.042 | 68 | 4.7 |
+| Reno for BBR | 1.035 | 65 | 4.9 |
+| The timer of 200 ms | 1.037 | 67 | 5.0 |
+| Reading every page | 1.037 | 71 | 5.0 |
+| Turns of 256 KiB, every page, and no governor, pings or short timer | 1.034 | 78 | 5.0 |
+
+The loss of ratio did not repeat, and the governor never set a cap. Turns of a whole batch save a tenth of the CPU. The median blackout is
+1 ms longer than in 0.2.1 with every switch, so its cause is still unknown. On a third machine, whose cores waited 33 to 43 s a round for
+their own host, `night` took 1.064 and 1.152. A busy machine may thus explain the 1.075, but nothing shows that it does.
+
+`crowd` did lose. The columns are the second machine and the third:
+
+| `crowd` | `ratio`; CPU, s; median blackout, ms; aborts | The same, on the third |
+| --- | --- | --- |
+| 0.2.1 | 1.70; 157; 14; 0 | |
+| As it is | 2.03; 189; 45; 2 | |
+| No governor | 2.14; 183; 40; 2 | |
+| Long batches | 1.84; 153; 38; 1 (no governor) | 1.65 to 2.25; 159 to 206; 42 to 50; 1 in three runs |
+| Long batches, and a lease for the first round | | 1.86, 2.40; 173, 215; 49, 58; 2 in two runs |
+| No queued move, and that lease | 1.84; 177; 14; 0 | |
+| No queued move, and long batches | 1.58; 146; 10; 0 (the lease, no governor) | 1.68, 2.01; 157, 183; 12, 14; 0 |
+
+So there are two causes, and neither is removed:
+
+| Cause | It costs | Why it stays |
+| --- | --- | --- |
+| [Always queueing one move](idle-links.md#always-one-queued) | Blackouts three times as long, and the aborts | It gains 0.08 of ratio at a round trip of 10 ms. A rule that allows for the round trip could have both, and is not built. |
+| Turns of 5 ms in place of 40 | A fifth more CPU | Batches and turns of 40 ms, where the rate is the host's own limit, failed two tests: of a cut link, and of yielding to a queue. |
+
+With those long batches, one run each gave `network` 1.080 with a stall of 12 ms, `lossy` 1.135 with 51 ms, `racks` 1.077 and `night-mixed` 0.72.
 
 ## Sparse guests and early verdicts
 
