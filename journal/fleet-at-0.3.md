@@ -25,7 +25,9 @@ Just after 40,000 hosts had joined, a controller had 897 MiB before, and about 6
 **A move waited for the view** before it began. It now begins at the ledger's reply, and is cleared from the controller's own copy of the record. A test moves
 a guest while the view stands still. Letting the source ask for its next move was not built, so that still waits for the view.
 
-## Not mended: the view's lock
+## The view's lock
+
+This was the first diagnosis, and [only part of the cause](handshake-storm.md).
 
 At about 1,500 moves a second, every controller applies 6,000 writes a second under one mutex, which each pause, heartbeat and chore also takes. In the full night a controller
 used 3 cores. Applying was 11 to 14% of that, and waiting for the lock or handing it on 20 to 22%. Workers that block on it also starve the connection to etcd, which is then taken for silent.
