@@ -37,5 +37,7 @@ With it, a late controller gets 100 µs more for each host in place of 20, and s
 | Readers share the view | 36.4, 72.0, 74.6 | 9.4, 21.0, 21.9 | 575,000 in the last |
 | And brief lapses send no host away | 35.4, 43.2 | 8.8, 11.8 | 61,000, 66,000 |
 
+On 32 quiet cores, a swarm of 40,000 then finished for the first time, in 60 s against 0.2.1's 34. Views still lagged, and one source stood idle for 20 s. That was not traced.
+
 The price: in a fleet of 40,000, a controller that is cut off from etcd keeps its hosts' heartbeats for 21 s, and loses its share after 5 s. Hosts' other calls pass it by at once.
 A ledger that is down for longer than that still starts a storm.

@@ -46,8 +46,16 @@ The same example on 8 cores, with 80be80e and 39f454e in turn three times:
 | etcd at rest | 11–16 | 21–30 | 6.1–8.0 | 16–21 |
 | etcd, saturated | 51–65 | 102–111 | 6.6–11 | 21–41 |
 
-The three medians are now alike, but the embedded ledger's is 1.4 to 2.7 ms worse than before. How much of that is the
-handoff, and how much later changes to the copy, was not measured.
+The three medians are now alike, but the embedded ledger's is 1.4 to 2.7 ms worse than before. The moves' own reports place it. These are medians of 60 moves
+of one guest, three times in turn on 8 cores, in ms:
+
+| Build | Blackout | Last pages | Seal | Handoff |
+| --- | --- | --- | --- | --- |
+| 80be80e | 3.2–3.5 | 0.6 | 0.2 | 2.3–2.4 |
+| cdceb11, with this handoff | 3.5–3.6 | 0.4 | 0.3 | 2.6–2.7 |
+| 8f2e615, without LTO | 4.5 | 0.5 | 0.3 | 3.4–3.5 |
+
+So the design costs 0.3 ms, and something later adds 0.8 ms to the same step. Only the last build lacked LTO, so that may be part of it. Which change it is, is not known.
 
 ## What it costs
 
