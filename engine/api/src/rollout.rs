@@ -192,6 +192,10 @@ pub struct RolloutHost {
     pub emptying_at: Option<f64>,
     pub patching_at: Option<f64>,
     pub ended_at: Option<f64>,
+    /// Only in the answer to `begin`: how long a patch that starts now may take. It is 0 for a
+    /// repeat that comes after `until`, and the patch must then not start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patch_left_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]

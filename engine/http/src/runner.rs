@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use stillpoint_api::{Code, Finish, Problem, Result, Rollout, RolloutHost, TurnState};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Client, new_request_id};
 
@@ -34,13 +35,24 @@ pub trait Patcher {
 
 /// Repeats a call for as long as that may help, until `patience` is over.
 async fn insist<T>(patience: Duration, call: impl AsyncFn() -> Result<T>) -> Result<T> {
+    insist_unless(&AtomicBool::new(false), patience, call).await
+}
+
+async fn insist_unless<T>(
+    is_stopped: &AtomicBool,
+    patience: Duration,
+    call: impl AsyncFn() -> Result<T>,
+) -> Result<T> {
     let began = Instant::now();
     loop {
-        match call().await {
-            Err(problem) if problem.retryable && began.elapsed() < patience => {}
+        let problem = match call().await {
+            Err(problem) if problem.retryable && began.elapsed() < patience => problem,
             outcome => return outcome,
-        }
+        };
         sleep(RETRY_AFTER.max(began.elapsed() / 20).min(Duration::from_secs(2))).await;
+        if is_stopped.load(Relaxed) {
+            return Err(problem);
+        }
     }
 }
 
@@ -57,13 +69,19 @@ impl Client {
         let read = async |seen: Option<String>| {
             insist(outage, async || self.rollout_after(id, seen.clone()).await).await
         };
+        let is_stopped = AtomicBool::new(false);
+        let stop = async { (stop.await, is_stopped.store(true, Relaxed)).0 }.fuse();
         let (mut taken, mut turns) = (BTreeSet::new(), FuturesUnordered::new());
         let (mut reading, mut stop) = (Box::pin(read(None)), pin!(stop));
-        let outcome = loop {
+        let mut outcome = loop {
             let rollout = tokio::select! {
                 biased;
                 () = &mut stop => break Ok(()),
-                Some(refused) = turns.next() => {
+                Some(turn) = turns.next() => {
+                    let refused = match turn {
+                        Ok(refused) => refused,
+                        Err(problem) => break Err(problem),
+                    };
                     // It may be ready again later.
                     Option::into_iter(refused).for_each(|name: String| _ = taken.remove(&name));
                     continue;
@@ -79,13 +97,22 @@ impl Client {
             let timeout = Duration::from_secs_f64(rollout.patch_timeout_s);
             for host in rollout.hosts_in(TurnState::Ready) {
                 if patcher.takes_hosts() && taken.insert(host.name.clone()) {
-                    turns.push(self.take_turn(id, host.name.clone(), patcher, timeout));
+                    let name = host.name.clone();
+                    turns.push(self.take_turn(id, name, patcher, timeout, outage, &is_stopped));
                 }
             }
             reading = Box::pin(read(Some(rollout.version)));
         };
-        while turns.next().await.is_some() {}
-        outcome
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut stop => {}
+                turn = turns.next() => match turn {
+                    Some(turn) => outcome = outcome.and(turn.map(drop)),
+                    None => return outcome,
+                },
+            }
+        }
     }
 
     /// Returns the host's name if it was not handed out.
@@ -95,22 +122,42 @@ impl Client {
         name: String,
         patcher: &impl Patcher,
         timeout: Duration,
-    ) -> Option<String> {
+        outage: Duration,
+        is_stopped: &AtomicBool,
+    ) -> Result<Option<String>> {
         let request = new_request_id();
-        match insist(timeout, async || self.begin_patch(id, &name, &request).await).await {
-            Ok(_) => {}
+        let begin = async || {
+            let asked = Instant::now();
+            let left = self.begin_patch(id, &name, &request).await?.patch_left_s;
+            let left = left.map_or(Ok(timeout), Duration::try_from_secs_f64).unwrap_or_default();
+            Ok(asked + left)
+        };
+        let ends = match insist_unless(is_stopped, outage, begin).await {
+            Ok(ends) => ends,
             Err(Problem { code: Code::NotReady | Code::AlreadyExists | Code::TooLate, .. }) => {
-                return Some(name);
+                return Ok(Some(name));
             }
-            refusal => {
-                patcher.ended(&name, &refusal);
-                return None;
+            Err(mut problem) if problem.retryable && is_stopped.load(Relaxed) => {
+                problem.detail += ". It was not patched; if it was handed out, finish it as failed";
+                patcher.ended(&name, &Err(problem));
+                return Ok(None);
             }
-        }
-        let outcome = tokio::time::timeout(timeout, patcher.patch(&name)).await;
-        let said = Finish::new(outcome.unwrap_or(Err("its patch took too long".into())));
+            Err(problem) => {
+                patcher.ended(&name, &Err(problem.clone()));
+                return Err(problem);
+            }
+        };
+        let outcome = if is_stopped.load(Relaxed) {
+            Err("it was not patched, since its runner was stopped".into())
+        } else if ends <= Instant::now() {
+            Err("it was not patched, since its runner heard too late that it was handed out".into())
+        } else {
+            let outcome = timeout_at(ends, patcher.patch(&name)).await;
+            outcome.unwrap_or(Err("its patch took too long".into()))
+        };
+        let said = Finish::new(outcome);
         let answer = insist(timeout, async || self.finish_patch(id, &name, &said).await).await;
         patcher.ended(&name, &answer);
-        None
+        Ok(None)
     }
 }

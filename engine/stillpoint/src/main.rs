@@ -98,6 +98,9 @@ fn main() -> ExitCode {
         };
     }
     stillpoint_os::allow_all_open_files();
+    if daemon::host::wait_for_shutdown_if_asked() {
+        return ExitCode::SUCCESS;
+    }
     let cli = match daemon::settings::complete(Cli::command(), std::env::args_os().collect()) {
         Ok(arguments) => Cli::parse_from(arguments),
         Err(problem) => return exit::report(&problem.into(), false),

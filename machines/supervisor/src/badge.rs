@@ -9,6 +9,8 @@ use stillpoint_machine::Shape;
 /// The first argument of a guest process.
 pub const SUBCOMMAND: &str = "guest-process";
 
+pub(crate) const SOCKET_PREFIX: &str = "stillpoint/guest/";
+
 /// Says whose guest a process is. Later builds must go on reading this form.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Badge {
@@ -64,17 +66,12 @@ impl Badge {
 
     /// The abstract socket on which the guest listens for its next daemon.
     pub fn socket_name(&self) -> String {
-        format!("stillpoint/guest/{:x}", self.socket)
+        format!("{SOCKET_PREFIX}{:x}", self.socket)
     }
 
-    /// Connects to that socket, which cuts off nobody. It never waits.
+    #[cfg(feature = "driver")]
     pub(crate) fn connect(&self) -> io::Result<OwnedFd> {
-        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-        let socket =
-            rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
-        let address = SocketAddrUnix::new_abstract_name(self.socket_name().as_bytes())?;
-        rustix::net::connect(&socket, &address)?;
-        Ok(socket)
+        connect_to(&self.socket_name())
     }
 
     /// The badge of a process of this user, if it is a guest and can be read. For labs and tests: a
@@ -87,4 +84,12 @@ impl Badge {
     pub(crate) fn belongs_to(&self, cluster: &str, host: Option<&str>) -> bool {
         self.cluster == cluster && host.is_none_or(|host| self.host == host)
     }
+}
+
+/// Connects to a guest's socket, which cuts off nobody. It never waits.
+pub(crate) fn connect_to(name: &str) -> io::Result<OwnedFd> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let socket = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+    rustix::net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
+    Ok(socket)
 }

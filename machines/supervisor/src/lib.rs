@@ -28,4 +28,4 @@ pub use driver::ProcessHypervisor;
 pub use marks::MarkFile;
 #[cfg(feature = "driver")]
 pub use runtime_folder::remove_runtime_folders;
-pub use scan::{Found, find_guests, guests_of_other_users, own_guests};
+pub use scan::{Found, all_own_guests, find_guests, guests_of_other_users, own_guests};

@@ -3,12 +3,16 @@
 //! A guest that is overlooked would be called lost. So a process is passed over only if it has ended
 //! or its command line says otherwise, and any other failure is an error.
 
+use std::collections::BTreeSet;
 use std::io::Read;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
 
 use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 
+use crate::badge::{SOCKET_PREFIX, connect_to};
 use crate::{Badge, SUBCOMMAND};
 
 /// A process with a guest's command line.
@@ -30,19 +34,7 @@ impl Found {
 
     /// A set-user-id program can be given any command line, but not made to listen.
     fn listens(&self) -> io::Result<bool> {
-        let socket = match self.badge.connect() {
-            Ok(socket) => socket,
-            Err(error) => {
-                let is_refused = [Errno::CONNREFUSED, Errno::AGAIN].map(Some);
-                return if is_refused.contains(&Errno::from_io_error(&error)) {
-                    Ok(false)
-                } else {
-                    Err(error)
-                };
-            }
-        };
-        let peer = rustix::net::sockopt::socket_peercred(socket)?;
-        Ok((peer.pid.as_raw_pid() as u32, peer.uid.as_raw()) == (self.pid, self.user))
+        Ok(listener_of(&self.badge.socket_name())? == Some((self.pid, self.user)))
     }
 }
 
@@ -89,31 +81,88 @@ fn inspect_of(pid: u32, is_wanted: impl Fn(u32) -> bool) -> io::Result<Option<Fo
 }
 
 /// The guests of this user, or else of all others.
-fn scan(cluster: &str, host: Option<&str>, own: bool) -> io::Result<Vec<Found>> {
-    let (mut guests, mut saw_itself, us) = (Vec::new(), false, this_user());
+fn scan(is_wanted: impl Fn(&Badge) -> bool, own: bool) -> io::Result<Vec<Found>> {
+    let (mut guests, mut saw_itself, mut saw_init) = (Vec::new(), false, false);
+    let us = this_user();
     for entry in fs::read_dir("/proc")? {
         let Some(pid) = entry?.file_name().to_str().and_then(|name| name.parse().ok()) else {
             continue;
         };
         saw_itself |= pid == std::process::id();
+        saw_init |= pid == 1;
         let found = inspect_of(pid, |user| (user == us) == own)?;
-        guests.extend(found.filter(|guest| guest.badge.belongs_to(cluster, host)));
+        guests.extend(found.filter(|guest| is_wanted(&guest.badge)));
     }
     if !saw_itself {
         return Err(io::Error::other("/proc does not list this process, so it may lack others"));
     }
+    // Only `hidepid` keeps init from the list.
+    if own && !saw_init {
+        require_none_hidden()?;
+    }
     Ok(guests)
+}
+
+/// `hidepid` also hides this user's processes that have more capabilities than this one. It does
+/// not hide their sockets.
+fn require_none_hidden() -> io::Result<()> {
+    let sockets = fs::read("/proc/self/net/unix")?;
+    let sockets = String::from_utf8_lossy(&sockets);
+    let names = sockets.lines().filter_map(|line| line.rsplit_once(" @")).map(|(_, name)| name);
+    let names = BTreeSet::from_iter(names.filter(|name| name.starts_with(SOCKET_PREFIX)));
+    for name in names {
+        let Some((pid, user)) = listener_of(name)? else { continue };
+        if user == this_user() && pid != 0 && inspect(pid)?.is_none() && is_alive(pid) {
+            return Err(io::Error::other(format!(
+                "/proc's hidepid hides guest process {pid}, which has capabilities that this \
+                 process lacks; give it those of the daemon that started the guest"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn is_alive(pid: u32) -> bool {
+    Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
+}
+
+/// The pid and user behind a socket. The pid is 0 in another namespace.
+fn listener_of(name: &str) -> io::Result<Option<(u32, u32)>> {
+    let socket = match connect_to(name) {
+        Ok(socket) => socket,
+        Err(error) => {
+            let is_refused = [Errno::CONNREFUSED, Errno::AGAIN].map(Some);
+            return match is_refused.contains(&Errno::from_io_error(&error)) {
+                true => Ok(None),
+                false => Err(error),
+            };
+        }
+    };
+    let (mut peer, mut length) =
+        (libc::ucred { pid: 0, uid: 0, gid: 0 }, size_of::<libc::ucred>() as _);
+    #[allow(unsafe_code)]
+    // SAFETY: `peer` has room for `length` bytes. rustix cannot represent a pid of 0.
+    let got = unsafe {
+        let into = (&raw mut peer).cast();
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, into, &mut length)
+    };
+    if got == 0 { Ok(Some((peer.pid as u32, peer.uid))) } else { Err(io::Error::last_os_error()) }
 }
 
 /// This user's guest processes of a cluster on this machine, or of one host. Frozen ones count.
 pub fn own_guests(cluster: &str, host: Option<&str>) -> io::Result<Vec<Found>> {
-    scan(cluster, host, true)
+    scan(|badge| badge.belongs_to(cluster, host), true)
+}
+
+/// This user's guest processes of any cluster.
+pub fn all_own_guests() -> io::Result<Vec<Found>> {
+    scan(|_| true, true)
 }
 
 /// Other users' processes that act as this host's guests. Each user speaks only for its own.
 pub fn guests_of_other_users(cluster: &str, host: &str) -> io::Result<Vec<Found>> {
     let mut guests = Vec::new();
-    for guest in scan(cluster, Some(host), false)? {
+    for guest in scan(|badge| badge.belongs_to(cluster, Some(host)), false)? {
         if guest.listens()? {
             guests.push(guest);
         }

@@ -62,6 +62,17 @@ pub fn begin(
     Ok(false)
 }
 
+/// The answer to the first try may have been lost long ago, and the turn has run since then.
+fn time_left(rollout: Standing, host: &HostEntry, is_repeat: bool, wall_ms: u64) -> Duration {
+    if is_repeat && rollout.terms.until_ms.is_some_and(|until| wall_ms >= until) {
+        return Duration::ZERO;
+    }
+    let since_ms = host.mark.turn(rollout.id).and_then(|turn| turn.patching_ms).unwrap_or(0);
+    let by_the_wall = Duration::from_millis(wall_ms.saturating_sub(since_ms));
+    let used = host.handed_out.map_or(by_the_wall, |at| at.elapsed());
+    rollout.terms.patch_timeout.saturating_sub(used)
+}
+
 /// `answered` is the boot of a daemon that has answered since the runner spoke.
 pub fn finish(
     edit: &mut Edit,
@@ -142,7 +153,12 @@ impl Controller {
             let detail = format!("{name} has not stored that it is handed out; repeat the request");
             return Err(Problem::unreachable(detail));
         }
-        let host = self.show_turn(id, name)?;
+        let host = {
+            let view = self.store.view();
+            let (rollout, host) = self.turn_named(&view, id, name)?;
+            let left = time_left(rollout, host, is_repeat, self.wall_ms());
+            RolloutHost { patch_left_s: Some(left.as_secs_f64()), ..describe_host(rollout, host) }
+        };
         if host.state != TurnState::Patching {
             return Err(Problem::new(Code::TooLate, format!("{name} is {}", word(&host.state))));
         }

@@ -34,6 +34,7 @@ pub fn describe_host(rollout: Standing, host: &HostEntry) -> RolloutHost {
         emptying_at: turn.map(|turn| seconds(turn.emptying_ms)),
         patching_at: turn.and_then(|turn| turn.patching_ms).map(seconds),
         ended_at: turn.and_then(|turn| turn.ended_ms).map(seconds),
+        patch_left_s: None,
     }
 }
 

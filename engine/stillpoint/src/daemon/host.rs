@@ -15,8 +15,8 @@ use stillpoint_transfer::{Link, Timer};
 
 use super::local::{Local, survey_holds};
 use super::machine::{
-    OnShutdown, RealMachine, hold_up_shutdown, most_of_the_memory, open_folder, own_addresses,
-    spare_threads,
+    OnShutdown, RealMachine, Watch, hold_up_shutdown, most_of_the_memory, open_folder,
+    own_addresses, spare_threads,
 };
 use super::user::require_own_guests;
 use super::vms::VmFlags;
@@ -64,9 +64,6 @@ pub struct Daemon {
     /// What a host with guests does when systemd shuts its machine down
     #[arg(long, value_name = "ACTION", env = "STILLPOINT_ON_SHUTDOWN", default_value = "drain")]
     on_shutdown: OnShutdown,
-    /// Start no daemon, and wait as --on-shutdown says. stillpoint-shutdown.service does this
-    #[arg(long, hide = true)]
-    hold_up_shutdown: bool,
     /// Where guests record when they executed, for a lab's checker
     #[arg(long, value_name = "DIR")]
     witness_dir: Option<PathBuf>,
@@ -79,16 +76,23 @@ pub struct Daemon {
     vms: VmFlags,
 }
 
+/// Does what `stillpoint-shutdown.service` asks with `host --hold-up-shutdown`, and says whether that
+/// was asked. It reads no other argument and no setting, since an error would let the shutdown go on.
+pub fn wait_for_shutdown_if_asked() -> bool {
+    let mut arguments = std::env::args_os().skip(1);
+    let is_asked = arguments.next().is_some_and(|verb| verb == "host")
+        && arguments.any(|flag| flag == "--hold-up-shutdown");
+    if is_asked {
+        let _log = log::start(tracing::Level::INFO, log::Format::Text);
+        hold_up_shutdown();
+    }
+    is_asked
+}
+
 impl Daemon {
     pub fn run(self) -> Result<()> {
         if self.link.0 == Some(Rate(0)) {
             Err(Problem::invalid("--link must be more than 0, or \"unlimited\""))?;
-        }
-        if self.hold_up_shutdown {
-            let _log = log::start(self.node.log_level, self.node.log_format);
-            let cluster = self.node.credentials(&Identity::Host(self.name.clone()))?.cluster_id();
-            hold_up_shutdown(&cluster, &self.name, self.on_shutdown);
-            return Ok(());
         }
         let memory = match self.memory {
             Some(memory) => memory,
@@ -122,6 +126,8 @@ impl Daemon {
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
             .with_cgroup(self.guest_cgroup.clone())
             .with_machine_settings(vm_settings);
+        Watch { cluster: cluster.clone(), host: self.name.clone(), on_shutdown: self.on_shutdown }
+            .leave();
         let is_restart = hypervisor.runtime_folder().read_dir()?.next().is_some();
         let folder =
             open_folder(data_dir.clone(), cluster.clone(), self.name.clone(), is_restart).await?;

@@ -33,6 +33,7 @@ mod recovery;
 mod restarts;
 mod rollout_faults;
 mod rollouts;
+mod runners;
 mod scenarios;
 mod settings;
 mod sick_hosts;

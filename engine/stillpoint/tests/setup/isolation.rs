@@ -26,12 +26,15 @@ for folder in run sys; do mount --rbind $root/$folder /$folder; done
 [ ! -e /etc/machine-id ] || mount --bind $root/machine-id /etc/machine-id
 # Standard input ends with the test, however that ends.
 while read -t 0.05 || [ $? -gt 128 ]; do
-    if [ -e $root/stop ]; then { kill -9 $daemon; wait; } 2>/dev/null || true; rm $root/stop; fi
+    if [ -e $root/stop ]; then { kill -9 $daemon; wait $daemon; } 2>/dev/null || true; rm $root/stop; fi
     if [ -e $root/arguments ]; then
         arguments=$(cat $root/arguments)
         $program host $arguments >>$root/log 2>&1 &
         daemon=$!
         rm $root/arguments
+    fi
+    if [ -e $root/job ]; then
+        (set +e; eval "$(cat $root/job; rm $root/job)"; echo $? >$root/code; mv $root/code $root/ended) >>$root/log 2>&1 &
     fi
 done
 "#;
@@ -69,6 +72,23 @@ impl Machine {
         until("the daemon is started", || !self.file("arguments").exists());
     }
 
+    /// Starts a line of shell on the machine, in which `$program` is Stillpoint.
+    pub fn begin(&self, job: &str) {
+        let _ = fs::remove_file(self.file("ended"));
+        fs::write(self.file("draft"), job).unwrap();
+        fs::rename(self.file("draft"), self.file("job")).unwrap();
+        until("the job has begun", || !self.file("job").exists());
+    }
+
+    /// The last job's, once it has ended.
+    pub fn exit_code(&self) -> Option<i32> {
+        fs::read_to_string(self.file("ended")).ok().map(|code| code.trim().parse().unwrap())
+    }
+
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.file("log")).unwrap()
+    }
+
     pub fn stop_daemon(&self) {
         fs::write(self.file("stop"), "").unwrap();
         until("the daemon has stopped", || !self.file("stop").exists());
@@ -79,7 +99,7 @@ impl Machine {
     }
 
     pub fn wait_for_log(&self, words: &str) {
-        until(words, || fs::read_to_string(self.file("log")).unwrap().contains(words));
+        until(words, || self.log().contains(words));
     }
 }
 

@@ -7,4 +7,5 @@ mod machines;
 mod real_limits;
 mod released;
 mod revoking;
+mod shutdowns;
 mod site;

@@ -1,6 +1,7 @@
 //! `rollout`.
 
 mod describe;
+mod program;
 mod run;
 
 use std::ffi::OsString;
@@ -13,7 +14,8 @@ use stillpoint_api::{Finish, NewRollout, ResumeRollout, RolloutState, Span, Unti
 use stillpoint_http::RolloutList;
 
 use self::describe::{describe, headline, rehearsal, report};
-use self::run::{Patience, Program, run, verdict};
+use self::program::Program;
+use self::run::{Patience, run, verdict};
 use super::drain::Order;
 use super::waiting::start;
 use super::{Narrowing, Session};

@@ -2,20 +2,17 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::ffi::OsString;
 use std::ops::ControlFlow;
-use std::path::PathBuf;
-use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use rustix::process::{Pid, Signal, kill_process_group};
 use stillpoint_api::{Limit, Problem, Rollout, RolloutHost, RolloutState, Span, TurnState};
 use stillpoint_http::Patcher;
 use stillpoint_os::interrupted;
 
 use super::describe::{headline, outcome};
+use super::program::Program;
 use crate::client::Session;
 use crate::client::drain::describe::{blockers, losses};
 use crate::exit::Unfinished;
@@ -32,34 +29,6 @@ pub struct Patience {
     /// its window ends, or else 1m]
     #[arg(long, value_name = "DURATION")]
     wait_blocked: Option<Limit<Span>>,
-}
-
-pub struct Program {
-    path: PathBuf,
-    arguments: Vec<OsString>,
-}
-
-impl Program {
-    /// Before any host is emptied for it, so that a misspelt command fails none.
-    pub fn find(mut words: Vec<OsString>) -> Result<Option<Self>, Problem> {
-        if words.is_empty() {
-            return Ok(None);
-        }
-        let name = words.remove(0);
-        let path = which::which(&name).map_err(|_| {
-            Problem::invalid(format!("{} is not a program that can be run", name.display()))
-        })?;
-        Ok(Some(Self { path, arguments: words }))
-    }
-}
-
-/// Ends a command that has overrun, with all that it started: it must not reboot the host later.
-struct Overrun(Option<Pid>);
-
-impl Drop for Overrun {
-    fn drop(&mut self) {
-        self.0.map(|group| kill_process_group(group, Signal::KILL));
-    }
 }
 
 struct Runner<'a> {
@@ -97,17 +66,7 @@ impl Runner<'_> {
 impl Patcher for Runner<'_> {
     async fn patch(&self, host: &str) -> Result<(), String> {
         let program = self.program.as_ref().expect("a watcher takes no host");
-        let mut command = tokio::process::Command::new(&program.path);
-        command.args(&program.arguments).stdin(Stdio::null()).stdout(std::io::stderr());
-        command.env("STILLPOINT_HOST", host).env("STILLPOINT_ROLLOUT", self.id);
-        // In a group of its own, so that Ctrl-C does not leave a host half patched.
-        let child = command.process_group(0).spawn();
-        let mut child = child.map_err(|cause| format!("its command did not start: {cause}"))?;
-        let mut overrun = Overrun(child.id().and_then(|id| Pid::from_raw(id as i32)));
-        let status =
-            child.wait().await.map_err(|cause| format!("its command was lost: {cause}"))?;
-        overrun.0 = None;
-        status.success().then_some(()).ok_or_else(|| format!("its command ended with {status}"))
+        program.run(self.id, host).await
     }
 
     fn takes_hosts(&self) -> bool {

@@ -20,7 +20,7 @@ use stillpoint_os::Cgroups;
 pub use self::addresses::own_addresses;
 pub use self::folder::open_folder;
 pub use self::reserves::spare_threads;
-pub use self::shutdown::{OnShutdown, hold_up_shutdown};
+pub use self::shutdown::{OnShutdown, Watch, hold_up_shutdown};
 
 const TRIAL_BUDGET: Duration = Duration::from_secs(5);
 

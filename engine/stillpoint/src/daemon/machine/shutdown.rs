@@ -1,13 +1,16 @@
 //! Whether systemd is about to stop the machine, and how guests hold that up.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
 use stillpoint_api::HostProblem;
 use stillpoint_os::read_if_present;
-use stillpoint_supervisor::own_guests;
+use stillpoint_supervisor::{all_own_guests, own_guests};
+use stillpoint_transport::pki::write_private;
 use tracing::{info, warn};
 
 /// systemd-logind keeps it from `shutdown +5` until `shutdown -c`. It is in memory.
@@ -19,11 +22,16 @@ const LATEST: Duration = Duration::from_secs(253_402_300_799);
 /// `stillpoint-shutdown.service` makes it when a shutdown begins, before the daemon is stopped.
 const BEGUN: &str = "/run/stillpoint-shutdown/begun";
 
+/// The daemon leaves its [`Watch`] there, since its settings and key may not be readable later.
+const FOLDER: &str = "/run/stillpoint-shutdown";
+const WATCH: &str = "host.json";
+
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const SAY_EVERY: Duration = Duration::from_secs(30);
 const MAX_NAMED: usize = 10;
 
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum OnShutdown {
     /// Have this host drained, and hold up the shutdown until it is empty
     Drain,
@@ -37,16 +45,47 @@ pub fn has_begun() -> bool {
     Path::new(BEGUN).exists()
 }
 
-/// Returns once no shutdown is under way, or it would end no guest of this host.
-pub fn hold_up_shutdown(cluster: &str, host: &str, policy: OnShutdown) {
-    let next = match policy {
+/// Whose guests a shutdown waits for.
+#[derive(Serialize, Deserialize)]
+pub struct Watch {
+    pub cluster: String,
+    pub host: String,
+    pub on_shutdown: OnShutdown,
+}
+
+impl Watch {
+    /// Only the package's daemon owns the folder, so no lab can take its place.
+    pub fn leave(&self) {
+        let (folder, user) = (Path::new(FOLDER), rustix::process::geteuid().as_raw());
+        if folder.metadata().is_ok_and(|folder| folder.uid() == user)
+            && let Err(error) = write_private(folder, WATCH, serde_json::json!(self).to_string())
+        {
+            let _ = std::fs::remove_file(folder.join(WATCH));
+            warn!(%error, "a shutdown will wait for all of this user's guests");
+        }
+    }
+
+    fn find() -> Option<Self> {
+        serde_json::from_slice(&std::fs::read(Path::new(FOLDER).join(WATCH)).ok()?).ok()
+    }
+}
+
+/// Returns once no shutdown is under way, or it would end no guest. Whatever is unknown makes it wait.
+pub fn hold_up_shutdown() {
+    let watch = Watch::find();
+    let host = watch.as_ref().map_or("this machine", |watch| &watch.host);
+    let next = match watch.as_ref().map_or(OnShutdown::Wait, |watch| watch.on_shutdown) {
         OnShutdown::Drain => "They are being moved; `stillpoint drain list` shows how that goes",
         OnShutdown::Wait => "Move them with `stillpoint drain`",
         OnShutdown::Proceed => return,
     };
+    let count = || match &watch {
+        Some(watch) => own_guests(&watch.cluster, Some(host)),
+        None => all_own_guests(),
+    };
     let mut said: Option<Instant> = None;
-    while has_begun() {
-        let guests = match own_guests(cluster, Some(host)) {
+    while Path::new(BEGUN).try_exists().unwrap_or(true) {
+        let guests = match count() {
             Ok(guests) if guests.is_empty() => return info!("{host} has no guests"),
             Ok(guests) => {
                 let names = guests.iter().take(MAX_NAMED).map(|guest| &*guest.badge.shape.name);

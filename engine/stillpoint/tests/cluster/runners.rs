@@ -1,0 +1,144 @@
+//! A patch runs only inside its host's turn.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use anyhow::ensure;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::sync::Notify;
+
+use crate::harness::*;
+use crate::rollouts::{patch_script, rolling};
+
+async fn word_in(file: &Path) -> String {
+    eventually("the command has begun", async || {
+        let text = std::fs::read_to_string(file)?;
+        ensure!(text.ends_with('\n'));
+        Ok(text.trim().to_owned())
+    })
+    .await
+}
+
+fn is_alive(pid: &str) -> bool {
+    let process = procfs::process::Process::new(pid.parse().unwrap());
+    process.and_then(|it| it.stat()).is_ok_and(|stat| stat.state != 'Z')
+}
+
+#[tokio::test]
+async fn a_patch_that_overruns_is_ended_with_all_that_it_started() {
+    let (lab, dir) = (Lab::start().await, scratch());
+    let body = "(setsid sh -c 'echo $$ > orphan; exec sleep 30' >/dev/null 2>&1 &)
+        timeout 30 sh -c 'echo $$ > step; exec sleep 30' >/dev/null 2>&1; exit";
+    let script = patch_script(dir.path(), body);
+    let line = format!("rollout start {A} --patch-timeout 3s -- {}", script.display());
+    lab.cli(&line).await.assert_fails(1, A);
+    for name in ["orphan", "step"] {
+        let pid = word_in(&dir.path().join(name)).await;
+        assert!(!is_alive(&pid), "the {name} has outlived the patch's timeout");
+    }
+}
+
+#[tokio::test]
+async fn a_patch_goes_on_when_an_interrupt_ends_the_reader_of_its_output() {
+    let (lab, dir) = (Lab::start().await, scratch());
+    let body = "echo > begun; until [ -e go ]; do sleep 0.02; done; seq 100000 && echo > finished";
+    let line = format!("rollout start {A} -- {}", patch_script(dir.path(), body).display());
+    let mut runner = lab.command(&line).spawn().unwrap();
+    word_in(&dir.path().join("begun")).await;
+    kill_process(Pid::from_raw(runner.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
+    drop(runner.stderr.take());
+    std::fs::write(dir.path().join("go"), "").unwrap();
+    patiently("the runner", runner.wait()).await.unwrap();
+    assert!(dir.path().join("finished").exists(), "the patch was cut off");
+}
+
+/// Has the controller die between the look that finds a host ready and the call that takes it.
+struct Unlucky {
+    controller: Pid,
+    has_struck: AtomicBool,
+    struck: Notify,
+    patches: AtomicUsize,
+}
+
+impl Unlucky {
+    fn new(lab: &Lab) -> Self {
+        let controller = Pid::from_raw(lab.node(CONTROLLER).unwrap().pid.unwrap() as i32).unwrap();
+        Self { controller, has_struck: false.into(), struck: Notify::new(), patches: 0.into() }
+    }
+}
+
+impl Patcher for Unlucky {
+    async fn patch(&self, _: &str) -> Result<(), String> {
+        self.patches.fetch_add(1, SeqCst);
+        Ok(())
+    }
+
+    fn look(&self, rollout: &Rollout) -> ControlFlow<()> {
+        if rollout.hosts[0].state == TurnState::Ready && !self.has_struck.swap(true, SeqCst) {
+            kill_process(self.controller, Signal::STOP).unwrap();
+            self.struck.notify_one();
+        }
+        match rollout.state {
+            RolloutState::Running | RolloutState::Blocked => ControlFlow::Continue(()),
+            _ => ControlFlow::Break(()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_runner_takes_a_ready_host_after_an_outage_longer_than_the_patch_timeout() {
+    let lab = Lab::start().await;
+    let id = lab.roll(NewRollout { patch_timeout: Some(unit("3s")), ..rolling(&[A]) }).await;
+    let runner = Unlucky::new(&lab);
+    let outage = async {
+        runner.struck.notified().await;
+        let fault = lab.fault(FaultKind::Kill, CONTROLLER).await;
+        sleep(Duration::from_secs(5)).await;
+        lab.recover(fault).await;
+    };
+    let run = lab.api.run_rollout(&id, &runner, PATIENCE, std::future::pending());
+    tokio::join!(patiently("the runner", run), outage).0.unwrap();
+    assert_eq!(runner.patches.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn no_patch_begins_after_the_runner_is_stopped() {
+    let lab = Lab::start().await;
+    let id = lab.roll(rolling(&[A])).await;
+    let (runner, stop) = (Unlucky::new(&lab), Notify::new());
+    let outage = async {
+        runner.struck.notified().await;
+        let fault = lab.fault(FaultKind::Kill, CONTROLLER).await;
+        stop.notify_one();
+        lab.recover(fault).await;
+    };
+    let run = lab.api.run_rollout(&id, &runner, PATIENCE, stop.notified());
+    tokio::join!(patiently("the runner", run), outage).0.unwrap();
+    assert_eq!(runner.patches.load(SeqCst), 0);
+}
+
+#[tokio::test]
+async fn a_repeated_begin_leaves_only_what_remains_of_the_turn_and_nothing_after_the_window() {
+    let lab = Lab::start().await;
+    let new = NewRollout {
+        patch_timeout: Some(unit("10m")),
+        until: Some(serde_json::from_value("6s".into()).unwrap()),
+        ..rolling(&[A])
+    };
+    let id = lab.roll(new).await;
+    let left = async || -> anyhow::Result<Option<f64>> {
+        let answer = serde_json::to_value(lab.api.begin_patch(&id, A, "lost").await?)?;
+        Ok(answer["patch_left_s"].as_f64())
+    };
+    eventually("it is handed out", async || left().await).await;
+    sleep(A_WHILE).await;
+    let repeated = left().await.unwrap().expect("the answer says how long a patch may take");
+    assert!(repeated <= 600.0 - A_WHILE.as_secs_f64(), "{repeated}");
+    eventually("the window has ended", async || {
+        ensure!(left().await? == Some(0.0));
+        Ok(())
+    })
+    .await;
+}

@@ -1,0 +1,93 @@
+//! A machine does not go down over its guests, whatever keeps them from being seen.
+
+use std::fs;
+
+use crate::isolation::{Machine, until};
+use crate::site::Site;
+
+const WAIT: &str = "$program host --config a/host.toml --hold-up-shutdown";
+
+/// Hides the processes that have a capability from one that has none.
+const HIDDEN: &str = "mount -o remount,hidepid=ptraceable /proc; setpriv --bounding-set=-all";
+
+/// Host a, with a guest, on a machine of its own, and the ordinary host b.
+fn site(on_shutdown: &str) -> (Site, Machine) {
+    let mut site = Site::with_controller();
+    site.join("a", "a");
+    let machine = Machine::boot(&site, "a");
+    fs::create_dir(machine.file("run/stillpoint-shutdown")).unwrap();
+    machine.start(&site, "a", 11, &format!("--memory 1GiB --on-shutdown {on_shutdown}"));
+    site.wait_until_up_at("a", 11);
+    site.join_and_start("b", "@21");
+    site.ok("guest create web --host a --memory 1MiB");
+    (site, machine)
+}
+
+fn shut_down(machine: &Machine, wait: &str) {
+    fs::write(machine.file("run/stillpoint-shutdown/begun"), "").unwrap();
+    machine.begin(wait);
+    until("it waits or ends", || {
+        machine.exit_code().is_some() || machine.log().contains("the shutdown waits")
+    });
+}
+
+fn assert_waits_until_empty(site: &Site, machine: &Machine) {
+    assert_eq!(machine.exit_code(), None, "the shutdown went on over a guest");
+    site.ok("migrate web --to b");
+    until("the shutdown goes on", || machine.exit_code() == Some(0));
+}
+
+#[test]
+fn a_shutdown_waits_although_the_settings_and_the_key_cannot_be_read() {
+    let (site, machine) = site("wait");
+    fs::write(site.path("a/host.toml"), "lable = 1").unwrap();
+    fs::rename(site.path("a/host"), site.path("a/moved")).unwrap();
+    shut_down(&machine, WAIT);
+    assert_waits_until_empty(&site, &machine);
+}
+
+#[test]
+fn a_shutdown_waits_if_the_daemon_has_left_no_word() {
+    let (site, machine) = site("proceed");
+    fs::write(machine.file("run/stillpoint-shutdown/host.json"), "{").unwrap();
+    shut_down(&machine, "$program host --hold-up-shutdown");
+    assert_waits_until_empty(&site, &machine);
+}
+
+#[test]
+fn a_shutdown_goes_on_if_the_running_daemon_was_told_so() {
+    let (_site, machine) = site("proceed");
+    shut_down(&machine, WAIT);
+    assert_eq!(machine.exit_code(), Some(0));
+}
+
+#[test]
+fn a_shutdown_waits_for_guests_that_proc_hides() {
+    let (site, machine) = site("wait");
+    shut_down(&machine, &format!("{HIDDEN} {WAIT}"));
+    assert_waits_until_empty(&site, &machine);
+}
+
+#[test]
+fn a_daemon_does_not_start_while_proc_hides_a_guest() {
+    let (site, machine) = site("wait");
+    machine.stop_daemon();
+    machine.begin(&format!("{HIDDEN} $program host --config a/host.toml --memory 1GiB"));
+    until("the daemon has ended", || {
+        assert_ne!(site.json("guest list")["guests"][0]["lost"], true, "a living guest is lost");
+        machine.exit_code().is_some()
+    });
+    assert!(machine.log().contains("hidepid"), "{}", machine.log());
+
+    machine.start(&site, "a", 11, "--memory 1GiB");
+    site.ok("migrate web --to b");
+}
+
+/// systemd stops units in the reverse of their order.
+#[test]
+fn remote_storage_outlasts_the_wait() {
+    let unit = include_str!("../../../../packaging/systemd/stillpoint-shutdown.service");
+    let mut after =
+        unit.lines().filter_map(|it| it.strip_prefix("After=")).flat_map(|it| it.split(' '));
+    assert!(after.any(|unit| unit == "remote-fs.target"));
+}
