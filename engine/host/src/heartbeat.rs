@@ -86,6 +86,7 @@ impl Host {
     }
 
     pub(crate) fn take_inventory(&self, with_graves: bool) -> Inventory {
+        let is_going_down = Some(self.check_stays_up().is_err());
         let (registry, name) = (self.registry.lock(), &self.config.name);
         let stored = &registry.stored_notes.record;
         let cordon = registry.notes.record.cordon_stamp(name);
@@ -105,6 +106,7 @@ impl Host {
             stored_cordon: cordon.filter(|_| is_stored),
             unstored_cordon: cordon.filter(|_| !is_stored && self.disk_lag() >= DISK_PATIENCE),
             is_unheard: self.unheard_since.lock().is_some_and(|it| it.elapsed() >= UNHEARD_AFTER),
+            is_going_down,
         }
     }
 }

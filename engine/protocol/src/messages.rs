@@ -154,6 +154,9 @@ pub struct Inventory {
     /// Its heartbeats have long gone unanswered, so it cannot report that itself.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unheard: bool,
+    /// Whether a shutdown of its machine is due now. 0.3.0 says so only in its heartbeats.
+    #[serde(default)]
+    pub is_going_down: Option<bool>,
 }
 
 /// One guest process.

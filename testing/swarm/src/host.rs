@@ -230,6 +230,7 @@ impl HostService for LightHost {
             stored_cordon: state.record.cordon_stamp(&self.name),
             unstored_cordon: None,
             is_unheard: false,
+            is_going_down: Some(false),
         })
     }
 

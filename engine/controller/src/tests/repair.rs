@@ -21,6 +21,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         stored_cordon: None,
         unstored_cordon: None,
         is_unheard: false,
+        is_going_down: Some(false),
         snapshots: None,
     }
 }
