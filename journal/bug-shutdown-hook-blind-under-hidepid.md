@@ -12,4 +12,6 @@ proof that it saw them all.
 one's pid and user. A hidden guest of its user is an error, and the wait waits on any error. This also finds guests of
 earlier releases, which a file for each guest or a dropped capability would not.
 
+Guests also give up `CAP_NET_ADMIN` once they have started, so new ones are not hidden in the first place.
+
 **Test.** `setup::shutdowns::a_shutdown_waits_for_guests_that_proc_hides`.

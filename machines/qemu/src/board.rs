@@ -2,14 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Condvar, Mutex};
 use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
 use stillpoint_supervisor::meter::Gauges;
 use stillpoint_supervisor::server::Doorbell;
 
+use crate::editions::Editions;
 use crate::memory::Ram;
 use crate::outgoing::Outgoing;
 use crate::saved::SavedVcpus;
@@ -33,6 +34,9 @@ pub struct Shared {
     pub steps: Arc<AtomicU64>,
     pub ram: Ram,
     pub compares_memory: bool,
+    pub editions: Editions,
+    /// The guest has put itself to sleep in this copy, and QEMU has not woken it since.
+    pub is_asleep: AtomicBool,
 }
 
 #[derive(Default)]
@@ -58,7 +62,12 @@ pub struct Signals {
 }
 
 impl Shared {
-    pub fn new(authority: Authority, ram: Ram, compares_memory: bool) -> io::Result<Self> {
+    pub fn new(
+        authority: Authority,
+        ram: Ram,
+        compares_memory: bool,
+        editions: Editions,
+    ) -> io::Result<Self> {
         let signals = Arc::new(Signals {
             admission: Mutex::new(Admission::Closed),
             is_running: Mutex::new(false),
@@ -75,9 +84,20 @@ impl Shared {
                 observer.gauges.observe(state, admission);
             }
         });
-        let (board, changed, steps) = Default::default();
+        let (board, changed, steps, is_asleep) = Default::default();
         let control_bell = Doorbell::new()?;
-        Ok(Self { control, board, changed, signals, control_bell, steps, ram, compares_memory })
+        Ok(Self {
+            control,
+            board,
+            changed,
+            signals,
+            control_bell,
+            steps,
+            ram,
+            compares_memory,
+            editions,
+            is_asleep,
+        })
     }
 
     pub fn admission(&self) -> Admission {
@@ -97,7 +117,7 @@ impl Shared {
     }
 
     pub fn save_vcpus(&self) -> SavedVcpus {
-        SavedVcpus { steps: self.steps.load(Relaxed) }
+        SavedVcpus { steps: self.steps.load(Relaxed), editions: self.editions.all.clone() }
     }
 
     pub fn load_vcpus(&self, saved: SavedVcpus) {

@@ -13,8 +13,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stillpoint_api::{Accelerator, DiskFormat, Vm, VmDisk};
 
+use crate::editions::{Edition, Editions};
 use crate::files::Access;
-use crate::{confine, files, tap};
+use crate::locks::Use;
+use crate::{confine, files, locks, tap};
 
 /// What a host's operator allows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,7 +45,11 @@ pub struct Opened {
     /// The kernel, disks, network cards and serial port.
     args: Vec<String>,
     files: Vec<(File, Access)>,
-    taps: Vec<OwnedFd>,
+    /// Taps and sealed copies, which are on no file system.
+    pathless: Vec<OwnedFd>,
+    /// The originals of those copies.
+    marked: Vec<File>,
+    pub(crate) editions: Editions,
 }
 
 /// `vm` must have been [completed](Vm::completed). An error is a sentence for the operator.
@@ -56,15 +62,14 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
         accelerator: vm.accelerator.ok_or_else(incomplete)?,
         args: Vec::new(),
         files: Vec::new(),
-        taps: Vec::new(),
+        pathless: Vec::new(),
+        marked: Vec::new(),
+        editions: Editions::default(),
     };
     let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
     for (flag, path) in [("-kernel", &vm.kernel), ("-initrd", &vm.initrd)] {
         let Some(path) = path else { continue };
-        let file =
-            files::open(&policy.folders, path, Access::Read).map_err(|it| naming(path, it))?;
-        let name = opened.keep(file, Access::Read);
-        opened.add(flag, name);
+        opened.add_boot_file(flag, path, id, policy).map_err(|it| naming(path, it))?;
     }
     if let Some(cmdline) = &vm.cmdline {
         opened.add("-append", cmdline);
@@ -83,11 +88,12 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
         let (name, mac) = (format!("nic{index}"), nic.mac.as_ref().ok_or_else(incomplete)?);
         opened.add("-netdev", format!("tap,id={name},fd={},vhost=off", tap.as_raw_fd()));
         opened.add("-device", format!("virtio-net-pci,netdev={name},romfile=,mac={mac}"));
-        opened.taps.push(tap);
+        opened.pathless.push(tap);
     }
     let backend = match &vm.serial_log {
         Some(path) => {
             let file = files::open_log(&policy.folders, path).map_err(|it| naming(path, it))?;
+            locks::mark(&file, id, Use::Log).map_err(|it| naming(path, it))?;
             format!("file,append=on,path={}", opened.keep(file, Access::Write))
         }
         None => "null".into(),
@@ -100,8 +106,8 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
 impl Opened {
     /// A confined QEMU with these devices. It also inherits `others`, under their numbers.
     pub fn command(&self, policy: &Policy, others: &[RawFd]) -> std::io::Result<Command> {
-        let taps = self.taps.iter().map(AsRawFd::as_raw_fd);
-        let inherited = taps.chain(others.iter().copied()).collect();
+        let pathless = self.pathless.iter().map(AsRawFd::as_raw_fd);
+        let inherited = pathless.chain(others.iter().copied()).collect();
         let mut command = confine::qemu(&policy.program, &self.files, inherited)?;
         command.args(&self.args);
         Ok(command)
@@ -116,6 +122,23 @@ impl Opened {
         let name = format!("/proc/self/fd/{}", file.as_raw_fd());
         self.files.push((file, access));
         name
+    }
+
+    fn add_boot_file(
+        &mut self,
+        flag: &str,
+        path: &str,
+        id: u128,
+        policy: &Policy,
+    ) -> std::io::Result<()> {
+        let file = files::open(&policy.folders, path, Access::Read)?;
+        locks::mark(&file, id, Use::Read)?;
+        let copy = files::sealed_copy(&file)?;
+        self.editions.add(Edition::of_content(path, &copy)?, false);
+        self.add(flag, format!("/proc/self/fd/{}", copy.as_raw_fd()));
+        self.pathless.push(copy.into());
+        self.marked.push(file);
+        Ok(())
     }
 
     fn add_disk(
@@ -134,8 +157,17 @@ impl Opened {
             // What a guest writes must not keep it from moving.
             (DiskFormat::Raw, Arrival::Incoming) => {}
         }
-        if access == Access::Write {
-            files::mark(&file, id, arrival)?;
+        let is_incoming = arrival == Arrival::Incoming;
+        let is_sources =
+            locks::mark(&file, id, if disk.read_only { Use::Read } else { Use::Write })?;
+        if is_incoming && !is_sources && !(disk.read_only && locks::is_open_in_a_qemu(&file)?) {
+            return Err(std::io::Error::other(
+                "the guest's source does not have this file open, so it has been replaced, or the \
+                 folder or its locks are not shared",
+            ));
+        }
+        if disk.read_only {
+            self.editions.add(Edition::of_disk(&disk.path, &file)?, is_incoming && is_sources);
         }
         let name = format!("disk{index}");
         let mut node = json!({
@@ -151,7 +183,9 @@ impl Opened {
         }
         self.add("-blockdev", node);
         // A disk that fails stops the guest, which is better than a guest that loses a write.
-        self.add("-device", format!("virtio-blk-pci,drive={name},werror=stop,rerror=stop"));
+        // But no wait makes a read-only disk take one.
+        let werror = if disk.read_only { "report" } else { "stop" };
+        self.add("-device", format!("virtio-blk-pci,drive={name},werror={werror},rerror=stop"));
         Ok(())
     }
 }

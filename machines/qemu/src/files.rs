@@ -1,18 +1,16 @@
-//! Opens a VM's files within the folders that the host allows, and marks its disks as in use.
+//! Opens a VM's files within the folders that the host allows.
 
 use std::fs::File;
-use std::io::{Error, Result};
-use std::os::fd::AsRawFd;
+use std::io::{Error, Read, Result};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use rustix::fs::{
+    MemfdFlags, Mode, OFlags, ResolveFlags, SealFlags, fcntl_add_seals, memfd_create, openat2,
+};
 use rustix::io::Errno;
 
-use crate::definition::Arrival;
-
-/// Marks are locks on single bytes from here on, far from any data and from QEMU's own locks.
-const FIRST_MARK: i64 = 1 << 62;
+const LARGEST_BOOT_FILE: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -26,8 +24,7 @@ pub fn open(folders: &[PathBuf], path: &str, access: Access) -> Result<File> {
 }
 
 pub fn open_log(folders: &[PathBuf], path: &str) -> Result<File> {
-    let file = open_within(folders, path, OFlags::RDWR | OFlags::CREATE, Mode::RUSR | Mode::WUSR)?;
-    if is_locked(&file, FIRST_MARK, 0)? { Err(Error::other("it is a VM's disk")) } else { Ok(file) }
+    open_within(folders, path, OFlags::RDWR | OFlags::CREATE, Mode::RUSR | Mode::WUSR)
 }
 
 fn open_within(folders: &[PathBuf], path: &str, flags: OFlags, mode: Mode) -> Result<File> {
@@ -70,35 +67,14 @@ pub fn check_stands_alone(image: &File) -> Result<()> {
     Err(Error::other(cause))
 }
 
-/// Each copy of a guest locks one byte of its disks, until `disk` is closed. QEMU's own locks will
-/// not do, since it drops them while a guest that has moved stays paused.
-pub fn mark(disk: &File, guest: u128, arrival: Arrival) -> Result<()> {
-    let own = FIRST_MARK + 1 + ((guest as u64 ^ (guest >> 64) as u64) % (1 << 60)) as i64;
-    // Locking comes first, so that two who start at once cannot both miss the other.
-    lock_call(disk, libc::F_OFD_SETLK, libc::F_RDLCK, own, 1)?;
-    if is_locked(disk, FIRST_MARK, own - FIRST_MARK)? || is_locked(disk, own + 1, 0)? {
-        return Err(Error::other("another VM is using it"));
+/// QEMU maps a kernel or an initrd and reads it at each reset, so it gets a copy that cannot change.
+pub fn sealed_copy(mut file: &File) -> Result<File> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let mut copy = File::from(memfd_create("boot-file", flags)?);
+    if std::io::copy(&mut (&mut file).take(LARGEST_BOOT_FILE + 1), &mut copy)? > LARGEST_BOOT_FILE {
+        return Err(Error::other("a kernel or an initrd may have at most 1 GiB"));
     }
-    if arrival == Arrival::Incoming && !is_locked(disk, own, 1)? {
-        return Err(Error::other(
-            "the guest's source does not have this file open, so the folder or its locks are not shared",
-        ));
-    }
-    Ok(())
-}
-
-/// Whether anybody else has a lock in the range. A `length` of 0 means no end.
-fn is_locked(file: &File, start: i64, length: i64) -> Result<bool> {
-    Ok(lock_call(file, libc::F_OFD_GETLK, libc::F_WRLCK, start, length)? != libc::F_UNLCK)
-}
-
-#[allow(unsafe_code)]
-fn lock_call(file: &File, command: i32, kind: i32, l_start: i64, l_len: i64) -> Result<i32> {
-    let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
-    let mut lock = libc::flock { l_type, l_whence, l_start, l_len, l_pid: 0 };
-    // SAFETY: both commands take a `flock`, which outlives the call.
-    match unsafe { libc::fcntl(file.as_raw_fd(), command, &mut lock) } {
-        -1 => Err(Error::last_os_error()),
-        _ => Ok(lock.l_type.into()),
-    }
+    let seals = SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL;
+    fcntl_add_seals(&copy, seals)?;
+    Ok(copy)
 }

@@ -21,7 +21,7 @@ pub struct Qemu {
     pub monitor: UnixStream,
     pub vm: Vm,
     complaints: UnixStream,
-    _opened: Opened,
+    pub(crate) opened: Opened,
 }
 
 /// `settings` are a [`Policy`] as JSON. QEMU is killed when the calling thread ends. An error is a
@@ -38,7 +38,7 @@ pub fn start(
     let opened = definition::open(&vm, shape.id.0, arrival, &policy)?;
     let (child, monitor, complaints) = spawn(shape, &opened, &policy, is_loading)
         .map_err(|cause| format!("cannot start {}: {cause}", policy.program.display()))?;
-    Ok(Qemu { child, monitor, vm, complaints, _opened: opened })
+    Ok(Qemu { child, monitor, vm, complaints, opened })
 }
 
 #[allow(unsafe_code)]

@@ -8,6 +8,7 @@ use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -32,6 +33,11 @@ const NEAR_THE_END_BYTES: u64 = 8 << 20;
 /// The last section of every stream, and the end mark that follows it.
 const LAST_SECTION: &[u8] = b"\x0bglobalstate";
 const TAIL_BYTES: usize = 135;
+/// In that section: the name of QEMU's run state, and whether it has stopped a guest that slept.
+const RUN_STATE_AT: usize = 29;
+const WAS_ASLEEP_AT: usize = RUN_STATE_AT + 33;
+
+pub const MISSED_SLEEP: &str = "the VM fell asleep just as its stream was drained";
 
 #[derive(Clone, Copy)]
 pub enum Errand {
@@ -154,6 +160,9 @@ impl Outgoing {
         let (mut digest, mut count) = (XxHash3_64::new(), 0);
         loop {
             let piece = match (&self.socket).read(&mut buffer) {
+                Ok(0) if is_end(&tail) && shared.is_asleep.load(SeqCst) && !says_asleep(&tail) => {
+                    return Err(MISSED_SLEEP.into());
+                }
                 Ok(0) if is_end(&tail) => return Ok((count, std::hash::Hasher::finish(&digest))),
                 Ok(length @ 1..) => &buffer[..length],
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -197,4 +206,9 @@ fn is_end(tail: &[u8]) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whether the QEMU that loads this end will know that its guest needs a wake.
+fn says_asleep(end: &[u8]) -> bool {
+    end[RUN_STATE_AT..].starts_with(b"suspended\0") || end[WAS_ASLEEP_AT] != 0
 }

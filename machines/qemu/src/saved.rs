@@ -6,6 +6,8 @@ use stillpoint_machine::{MachineError, Result, encoding};
 use stillpoint_runstate::Parcel;
 use stillpoint_supervisor::meter::SavedGauges;
 
+use crate::editions::Edition;
+
 /// What a migration carries.
 #[derive(Serialize, Deserialize)]
 pub struct SavedVm {
@@ -16,9 +18,12 @@ pub struct SavedVm {
 }
 
 /// What a snapshot file keeps too.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedVcpus {
     pub steps: u64,
+    /// The files that the guest reads.
+    #[serde(default)]
+    pub editions: Vec<Edition>,
 }
 
 /// What both ends of a move must find alike.

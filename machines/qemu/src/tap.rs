@@ -29,7 +29,12 @@ pub fn on_bridge(bridge: &str) -> Result<OwnedFd> {
     request.ifr_ifru.ifru_hwaddr = address;
     call(&socket, libc::SIOCSIFHWADDR, &mut request)?;
 
+    // It also takes the lowest MTU.
     let mut joining = request_for(bridge);
+    call(&socket, libc::SIOCGIFMTU, &mut joining)?;
+    request.ifr_ifru = joining.ifr_ifru;
+    call(&socket, libc::SIOCSIFMTU, &mut request)?;
+
     joining.ifr_ifru.ifru_ifindex = index as i32;
     call(&socket, SIOCBRADDIF, &mut joining)?;
     request.ifr_ifru.ifru_flags = (libc::IFF_UP | libc::IFF_BROADCAST | libc::IFF_MULTICAST) as i16;
@@ -50,5 +55,28 @@ fn call(file: impl AsFd, command: libc::Ioctl, request: &mut libc::ifreq) -> Res
     match unsafe { libc::ioctl(file.as_fd().as_raw_fd(), command, request as *mut libc::ifreq) } {
         -1 => Err(Error::last_os_error()),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    #[test]
+    fn a_tap_leaves_its_bridge_its_mtu() {
+        const INSIDE: &str = "STILLPOINT_IN_OWN_NETWORK";
+        let sh = |line: &str| {
+            let output = Command::new("sh").args(["-ec", line]).output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            String::from_utf8(output.stdout).unwrap()
+        };
+        if std::env::var_os(INSIDE).is_none() {
+            let (tests, name) = (std::env::current_exe().unwrap(), "a_tap_leaves_its_bridge");
+            let report = sh(&format!("{INSIDE}=1 unshare --map-root-user --net {tests:?} {name}"));
+            return assert!(report.contains("1 passed"), "{report}");
+        }
+        sh("ip link add br0 type bridge; ip link add up0 mtu 9000 master br0 type veth");
+        let _tap = super::on_bridge("br0").unwrap();
+        assert!(sh("ip link show br0").contains("mtu 9000"), "the bridge's MTU has changed");
     }
 }

@@ -1,11 +1,13 @@
 //! What a host allows real VMs.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use clap::Args;
 use stillpoint_api::{Problem, QemuOffer, Result};
 use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::probe;
+
+const MARKS_ARE_IN: &str = "/dev/shm";
 
 #[derive(Args)]
 pub struct VmFlags {
@@ -33,8 +35,15 @@ impl VmFlags {
             let refuse = |cause: &dyn std::fmt::Display| {
                 Problem::invalid(format!("--vm-folder {}: {cause}", folder.display()))
             };
-            if let Some(own) = private.iter().find(|own| overlap(own, &folder)) {
-                return Err(refuse(&format!("it overlaps the host's own {}", own.display())));
+            let real = resolve(&folder).map_err(|cause| refuse(&cause))?;
+            for own in private {
+                let own = resolve(own).map_err(|cause| refuse(&cause))?;
+                if own.starts_with(&real) || real.starts_with(&own) {
+                    return Err(refuse(&format!("it overlaps the host's own {}", own.display())));
+                }
+            }
+            if Path::new(MARKS_ARE_IN).starts_with(&real) {
+                return Err(refuse(&format!("it holds the host's own folder in {MARKS_ARE_IN}")));
             }
             folders.push(std::path::absolute(&folder).map_err(|cause| refuse(&cause))?);
         }
@@ -49,8 +58,47 @@ impl VmFlags {
     }
 }
 
-/// Shared storage may be mounted only later, so a folder need not exist yet.
-fn overlap(a: &Path, b: &Path) -> bool {
-    let both = a.canonicalize().and_then(|a| Ok((a, b.canonicalize()?)));
-    both.is_ok_and(|(a, b)| a.starts_with(&b) || b.starts_with(&a))
+/// Where a path leads, or will once its folders exist: shared storage may be mounted only later.
+/// A part that cannot be read counts as written, since a host with a sick disk must still start.
+fn resolve(path: &Path) -> std::io::Result<PathBuf> {
+    const MOST_LINKS: usize = 40;
+    let mut path = std::path::absolute(path)?;
+    'links: for _ in 0..MOST_LINKS {
+        let (mut real, mut rest) = (PathBuf::new(), path.components());
+        while let Some(part) = rest.next() {
+            if part == Component::ParentDir {
+                real.pop();
+            } else if let Ok(target) = real.join(part).read_link() {
+                path = real.join(target).join(rest);
+                continue 'links;
+            } else {
+                real.push(part);
+            }
+        }
+        return Ok(real);
+    }
+    Err(rustix::io::Errno::LOOP.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vm_folder_holds_nothing_of_the_hosts_even_before_it_exists() {
+        let root = tempfile::tempdir().unwrap();
+        let path = |name: &str| root.path().join(name);
+        std::fs::create_dir(path("real")).unwrap();
+        std::os::unix::fs::symlink("real", path("link")).unwrap();
+        std::os::unix::fs::symlink("later", path("dangling")).unwrap();
+        let is_refused = |vms: &str, data: &str| {
+            let qemu = Some(path("no-qemu"));
+            let flags = VmFlags { vm_folder: vec![path(vms)], vm_bridge: Vec::new(), qemu };
+            flags.offer(&[&path(data)]).is_err()
+        };
+        assert!(is_refused("real", "real/data") && is_refused("real/vms", "real"));
+        assert!(is_refused("link", "real/a/data") && is_refused("dangling", "later/data"));
+        assert!(is_refused("vms", "absent/../vms/data") && is_refused("/dev/shm", "data"));
+        assert!(!is_refused("real/vms", "real/data"));
+    }
 }

@@ -41,4 +41,5 @@ mod silence;
 mod snapshots;
 mod swarm;
 mod vm_copies;
+mod vm_files;
 mod vms;

@@ -152,6 +152,7 @@ impl server::Backend for Backend {
             Tenure::Arrived(_) => true,
             _ => return Err(Refusal::WrongAttempt.into()),
         };
+        self.shared.editions.require(&vcpus.editions)?;
         let found = self.await_proof()?;
         if found != sent {
             let (expected, found) = match found.memory == sent.memory {

@@ -121,7 +121,10 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
 fn supervise(qemu: &Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<()> {
     let Plan { badge, witness_dir, authority, vcpus, memory, writes_disks } = plan;
     let failed = |cause: io::Error| MachineError::Failed(cause.to_string());
-    let pid = qemu.child.id();
+    let (pid, editions) = (qemu.child.id(), qemu.opened.editions.clone());
+    if matches!(memory, Memory::File(_)) {
+        editions.require(&vcpus.editions)?;
+    }
     let expendable = Expendable::new(pid).map_err(cannot("set QEMU's oom_score_adj"))?;
     let mut qmp = qemu.monitor.try_clone().and_then(Qmp::greet).map_err(failed)?;
     runner::configure(&mut qmp).map_err(failed)?;
@@ -129,7 +132,8 @@ fn supervise(qemu: &Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<
     let generation = authority.state().generation;
     let recorder = witness_dir.map(|dir| Recorder::create(&dir, &badge, generation));
     let recorder = recorder.transpose().map_err(cannot("create its witness file"))?;
-    let shared = Arc::new(Shared::new(authority, ram, qemu.vm.compare_memory).map_err(failed)?);
+    let shared =
+        Arc::new(Shared::new(authority, ram, qemu.vm.compare_memory, editions).map_err(failed)?);
     shared.load_vcpus(vcpus);
     let mut runner = Runner::new(&shared, qmp, recorder);
     let inlet = match memory {

@@ -5,9 +5,12 @@
 //! that left too late: its pause has been refused, and the runner finds the gate open again.
 
 mod sending;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -191,6 +194,7 @@ impl<'a> Runner<'a> {
         while !self.has_reset {
             self.status()?;
         }
+        self.shared.is_asleep.store(false, SeqCst);
         self.qmp.call("set-action", json!({"reboot": "shutdown"}))?;
         Ok(())
     }
@@ -212,10 +216,14 @@ impl<'a> Runner<'a> {
                 }
                 "STOP" => self.stray(None),
                 "SUSPEND" => {
-                    self.sending.iter_mut().for_each(Sending::doubt);
+                    self.shared.is_asleep.store(true, SeqCst);
+                    self.sending.iter_mut().for_each(Sending::note_sleep);
                     self.stray(Some(Deed::Sleep));
                 }
-                "WAKEUP" => self.deeds.retain(|deed| *deed != Deed::Sleep),
+                "WAKEUP" => {
+                    self.shared.is_asleep.store(false, SeqCst);
+                    self.deeds.retain(|deed| *deed != Deed::Sleep);
+                }
                 "GUEST_PANICKED" => self.stray(Some(Deed::Halt(HoldKind::Panic))),
                 "SHUTDOWN" if data["reason"] == "guest-reset" => self.stray(Some(Deed::Reboot)),
                 "SHUTDOWN" if data["guest"] == true => {

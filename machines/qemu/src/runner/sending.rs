@@ -12,7 +12,7 @@ use stillpoint_machine::PAGE_BYTES;
 use stillpoint_supervisor::clock::nanos;
 
 use super::{MIGRATING, MOMENT, Runner};
-use crate::outgoing::{Errand, Outgoing};
+use crate::outgoing::{Errand, MISSED_SLEEP, Outgoing};
 use crate::qmp::Qmp;
 
 /// With so little left of a pass QEMU begins the next, or takes a stopped guest for drained.
@@ -75,8 +75,12 @@ impl Sending {
     }
 
     /// QEMU takes a sleeping guest for stopped when it ends a stream, and for running afterwards.
-    pub fn doubt(&mut self) {
+    /// A stream that is drained has already stored that the guest is awake.
+    pub fn note_sleep(&mut self) {
         self.written_at_resumption = Some(u64::MAX);
+        if self.is_drained() {
+            self.outgoing.fail(MISSED_SLEEP);
+        }
     }
 
     pub fn take_news(&mut self) -> bool {

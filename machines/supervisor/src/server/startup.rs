@@ -8,6 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use stillpoint_machine::Result;
 use stillpoint_priority::Role;
 
@@ -60,9 +61,21 @@ fn run<B: Backend>(badge: &Badge) -> io::Result<()> {
     answer(launched.as_ref().map(|_| Reply::Done).map_err(Clone::clone))?;
     let (backend, listener) = launched.map_err(io::Error::other)?;
     backend.launched();
+    give_up_taps();
     socket.set_nonblocking(true)?;
     serve(backend, listener, socket, inbox);
     Ok(())
+}
+
+/// A guest's taps are made by now. Under `hidepid` the capability would hide it from its own user.
+fn give_up_taps() {
+    // If this fails, a scan still notices that something is hidden.
+    let _ = capabilities(None).and_then(|mut sets| {
+        for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
+            set.remove(CapabilitySet::NET_ADMIN);
+        }
+        set_capabilities(None, sets)
+    });
 }
 
 /// Lets go of all that ties this process to its daemon, and returns the first connection.

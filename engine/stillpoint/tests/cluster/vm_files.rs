@@ -1,0 +1,140 @@
+//! A VM keeps the files that it started with, and no file serves two uses that conflict.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use stillpoint_lab::TestGuest;
+use stillpoint_qemu::probe::leave_out;
+
+use crate::harness::*;
+use crate::vms::status_once;
+
+/// Asks the BIOS to write its second sector, prints `B` on the serial port, and halts.
+const WRITER: &[u8] = b"\x31\xc0\x8e\xc0\xb8\x01\x03\xb9\x02\x00\xba\x80\x00\xbb\x00\x80\xcd\x13\
+    \xb0B\xba\xf8\x03\xee\xf4\xeb\xfd";
+
+async fn lab() -> Option<Lab> {
+    let guest = TestGuest::find(Path::new(PROGRAM));
+    let guest = guest.map_err(|cause| leave_out("a VM's files", &cause)).ok()?;
+    Some(Lab::with(|config| config.test_guest = Some(guest)).await)
+}
+
+fn path(lab: &Lab, name: &str) -> String {
+    lab.log_of_vm("any").with_file_name(name).display().to_string()
+}
+
+/// Renames a new image into place.
+fn publish(lab: &Lab, name: &str, code: &[u8]) -> String {
+    let mut image = vec![0; 1 << 20];
+    image[..code.len()].copy_from_slice(code);
+    image[510..512].copy_from_slice(b"\x55\xaa");
+    fs::write(path(lab, "draft"), image).unwrap();
+    fs::rename(path(lab, "draft"), path(lab, name)).unwrap();
+    path(lab, name)
+}
+
+fn idle_image(lab: &Lab, name: &str) -> String {
+    publish(lab, name, b"\xf4\xeb\xfd")
+}
+
+fn vm(name: &str, memory: &str, vm: Value) -> NewGuest {
+    let (vm, host) = (Some(serde_json::from_value(vm).unwrap()), Some(A.into()));
+    NewGuest { machine: MachineKind::Qemu, vm, host, ..NewGuest::new(name, 1, unit(memory)) }
+}
+
+fn on_disk(name: &str, disk: &str, read_only: bool, log: Option<&str>) -> NewGuest {
+    vm(name, "16MiB", json!({"disks": [{"path": disk, "read_only": read_only}], "serial_log": log}))
+}
+
+async fn try_to_move(lab: &Lab, guest: &str, to: &str) -> Ran {
+    lab.cli(&format!("migrate {guest} --to {to} --max-blackout 20s")).await
+}
+
+#[tokio::test]
+async fn a_vm_is_neither_moved_nor_restored_onto_another_edition_of_its_read_only_disk() {
+    let Some(lab) = lab().await else { return };
+    let base = idle_image(&lab, "base");
+    lab.create(on_disk("g", &base, true, None)).await;
+    try_to_move(&lab, "g", B).await.done();
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    fs::hard_link(&base, path(&lab, "old")).unwrap();
+    publish(&lab, "base", b"\x90\xf4\xeb\xfd");
+    try_to_move(&lab, "g", C).await.assert_fails(1, &base);
+
+    // Another VM's locks on the new edition prove nothing.
+    lab.create(on_disk("newer", &base, true, None)).await;
+    try_to_move(&lab, "g", C).await.assert_fails(1, &base);
+    let twin = || Restore { name: "twin".into(), state: None, request_id: None };
+    let refusal = lab.api.restore(&snapshot.id, twin()).await.unwrap_err();
+    assert!(refusal.detail.contains(&base), "{refusal}");
+
+    fs::rename(path(&lab, "old"), &base).unwrap();
+    lab.api.restore(&snapshot.id, twin()).await.unwrap();
+    try_to_move(&lab, "g", C).await.done();
+}
+
+#[tokio::test]
+async fn a_vm_reboots_from_the_initrd_that_it_started_with_and_moves_to_no_other() {
+    let Some(lab) = lab().await else { return };
+    let (linux, initrd) = (lab.define_vm("g", "").unwrap(), path(&lab, "initrd"));
+    fs::write(&initrd, fs::read(linux.initrd.as_ref().unwrap()).unwrap()).unwrap();
+    lab.create(vm("g", "128MiB", json!(Vm { initrd: Some(initrd.clone()), ..linux }))).await;
+    status_once(&lab, "g", |_| true).await;
+    fs::write(&initrd, "smaller").unwrap();
+    lab.cli("guest reboot g").await.done();
+    tokio::select! {
+        status = status_once(&lab, "g", |now| now.boots == 2) => assert_eq!(status.errors, 0),
+        () = async {
+            while !lab.guest_processes(None).is_empty() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        } => panic!("the reboot has ended the VM"),
+    }
+    try_to_move(&lab, "g", B).await.assert_fails(1, &initrd);
+}
+
+#[tokio::test]
+async fn a_serial_log_is_never_a_disk() {
+    let Some(lab) = lab().await else { return };
+    let [base, log, own] = ["base", "log", "own"].map(|name| idle_image(&lab, name));
+    lab.create(on_disk("g", &base, true, Some(&log))).await;
+    for conflict in [
+        on_disk("scribbler", &own, false, Some(&base)),
+        on_disk("writer", &log, false, None),
+        on_disk("reader", &log, true, None),
+    ] {
+        refused(lab.api.create_guest(conflict).await, Code::NoCapacity);
+    }
+    lab.create(on_disk("alike", &base, true, Some(&log))).await;
+    try_to_move(&lab, "g", B).await.done();
+}
+
+/// QEMU has no locks of its own on a disk after a paused move.
+#[tokio::test]
+async fn a_disk_has_readers_or_one_writer_also_after_a_paused_move() {
+    let Some(lab) = lab().await else { return };
+    for (name, read_only) in [("writer", false), ("reader", true)] {
+        let disk = idle_image(&lab, name);
+        lab.create(on_disk(name, &disk, read_only, None)).await;
+        lab.pause(name).await;
+        try_to_move(&lab, name, B).await.done();
+        lab.assert_tidy().await;
+        let other = lab.api.create_guest(on_disk("other", &disk, !read_only, None)).await;
+        assert!(refused(other, Code::NoCapacity).detail.contains("another VM"));
+    }
+}
+
+#[tokio::test]
+async fn a_write_to_a_read_only_disk_fails_and_the_vm_goes_on() {
+    let Some(lab) = lab().await else { return };
+    let log = path(&lab, "log");
+    lab.create(on_disk("g", &publish(&lab, "base", WRITER), true, Some(&log))).await;
+    eventually("it has gone on", async || {
+        assert!(lab.show("g").await.holds.is_empty(), "the write has stopped the VM");
+        anyhow::ensure!(fs::read(&log)?.ends_with(b"B"));
+        Ok(())
+    })
+    .await;
+}

@@ -1,0 +1,81 @@
+//! Marks a VM's files as in use, with a lock on one byte for each guest and use.
+//!
+//! QEMU's own locks will not do, since it drops them while a guest that has moved stays paused.
+
+use std::fs::File;
+use std::io::{Error, Result};
+use std::os::fd::AsRawFd;
+
+/// The bytes of one use.
+const SPAN: i64 = 1 << 60;
+
+/// Where QEMU says how it uses a disk.
+const QEMUS_BYTES: (i64, i64) = (100, 200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    Log,
+    Write,
+    Read,
+}
+
+impl Use {
+    /// Far from any data. Release 0.3.0 takes any lock from the writers' bytes on for a disk's.
+    fn first_byte(self) -> i64 {
+        match self {
+            Self::Log => 2 * SPAN,
+            Self::Write => 4 * SPAN + 1,
+            Self::Read => 6 * SPAN,
+        }
+    }
+
+    fn conflict(self) -> &'static str {
+        match self {
+            Self::Log => "it is a VM's serial log",
+            Self::Write => "another VM is using it, or this one twice, as a disk to write",
+            Self::Read => "another VM is using it, or this one twice, as a file to read",
+        }
+    }
+}
+
+/// Marks `file` until it is closed. Returns whether another copy of the guest has marked it alike.
+pub fn mark(file: &File, guest: u128, usage: Use) -> Result<bool> {
+    let (first, place) = (usage.first_byte(), (guest as u64 ^ (guest >> 64) as u64) % SPAN as u64);
+    let own = first + place as i64;
+    // Locking comes first, so that two who start at once cannot both miss the other.
+    lock_call(file, libc::F_OFD_SETLK, libc::F_RDLCK, own, 1)?;
+    for other in [Use::Log, Use::Write, Use::Read] {
+        let is_taken = match (other, usage) {
+            (Use::Write, Use::Write) => {
+                is_locked(file, first - 1, own - first + 1)?
+                    || is_locked(file, own + 1, first + SPAN - own)?
+            }
+            _ => other != usage && is_locked(file, other.first_byte(), SPAN)?,
+        };
+        if is_taken {
+            return Err(Error::other(other.conflict()));
+        }
+    }
+    is_locked(file, own, 1)
+}
+
+/// All that shows of a reader that release 0.3.0 started.
+pub fn is_open_in_a_qemu(disk: &File) -> Result<bool> {
+    is_locked(disk, QEMUS_BYTES.0, QEMUS_BYTES.1)
+}
+
+/// Whether anybody else has a lock in the range.
+fn is_locked(file: &File, start: i64, length: i64) -> Result<bool> {
+    Ok(lock_call(file, libc::F_OFD_GETLK, libc::F_WRLCK, start, length)? != libc::F_UNLCK)
+}
+
+#[allow(unsafe_code)]
+fn lock_call(file: &File, command: i32, kind: i32, l_start: i64, l_len: i64) -> Result<i32> {
+    let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
+    let mut lock = libc::flock { l_type, l_whence, l_start, l_len, l_pid: 0 };
+    // SAFETY: both commands take a `flock`, which outlives the call.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &mut lock) } {
+        -1 => Err(Error::last_os_error()),
+        _ => Ok(lock.l_type.into()),
+    }
+}
