@@ -21,6 +21,9 @@ pub struct Request {
     pub caller: Option<String>,
     /// What to do.
     pub command: Command,
+    /// A repeated pause whose hold has ended is refused, instead of getting the first answer.
+    #[serde(default)]
+    pub needs_hold: bool,
 }
 
 impl Request {
@@ -32,6 +35,7 @@ impl Request {
             seen_epoch: None,
             caller: None,
             command,
+            needs_hold: false,
         }
     }
 }
@@ -173,7 +177,7 @@ pub enum Refusal {
     Capturing,
     #[error("the guest has as many holds as it can take")]
     TooManyHolds,
-    #[error("the pause was cancelled before it arrived")]
+    #[error("the pause was cancelled before it arrived, or its hold has ended")]
     Cancelled,
     #[error("the request is older than the guest remembers; it is now at epoch {0}")]
     TooOld(Epoch),

@@ -30,6 +30,7 @@
 mod authority;
 mod command;
 mod control;
+mod digests;
 mod gate;
 mod history;
 mod id;
@@ -39,6 +40,7 @@ mod state;
 pub use authority::{Authority, MAX_HOLDS, Parcel, moves_of, recovered_generation};
 pub use command::{Answer, Command, Order, Refusal, Request};
 pub use control::RunControl;
+pub use digests::DIGESTED_WINDOWS;
 pub use gate::{Admission, Gate, Pass};
 pub use history::{Change, Event, HISTORY_LENGTH, HoldName};
 pub use id::{AttemptId, DeliveryId};

@@ -1,13 +1,14 @@
 //! The memory that keeps a repeated request from acting twice.
 //!
 //! It is a log that only grows at one end, so a migration sends most of it while the guest runs
-//! and only the newest entries in the final pause.
+//! and only the newest entries in the final pause. Of older entries it keeps only digests.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
+use crate::digests::{Digest, Digests, Run};
 use crate::{Answer, AttemptId, Command, DeliveryId, Epoch, Refusal, RunState};
 
 /// How many receipts a guest keeps. A command leaves one, and a withdrawal two.
@@ -41,6 +42,21 @@ impl Key {
     /// Its owner has ended it by the pause's request id.
     pub fn cancelled(hold: Epoch) -> Self {
         Self::of(4, &hold.to_le_bytes())
+    }
+
+    /// Somebody other than its owner has ended it.
+    pub fn broken(hold: Epoch) -> Self {
+        Self::of(5, &hold.to_le_bytes())
+    }
+
+    /// One of very many deliveries that were granted this hold.
+    pub fn granted(hold: Epoch, delivery: DeliveryId) -> Self {
+        Self::of(6, &[&hold.to_le_bytes()[..], &delivery.0.to_le_bytes()].concat())
+    }
+
+    /// Digests are in the order of their keys.
+    fn digest(&self) -> Digest {
+        self.0.as_chunks().0[0]
     }
 }
 
@@ -142,6 +158,11 @@ pub struct ReceiptBatch {
     /// Set if the entries before `first` are forgotten: the epoch of the newest of them.
     horizon: Option<Epoch>,
     entries: Vec<Entry>,
+    /// The digests of what was asked for and has left the window.
+    #[serde(default)]
+    runs: Vec<Run>,
+    #[serde(default)]
+    oblivion: Option<Epoch>,
 }
 
 impl ReceiptBatch {
@@ -160,11 +181,13 @@ pub(crate) struct Receipts {
     newest: BTreeMap<Key, u64>,
     /// The epoch of the newest forgotten entry.
     horizon: Option<Epoch>,
+    digests: Digests,
 }
 
 impl Receipts {
     pub fn new(window: usize) -> Self {
-        Self { window, first: 0, entries: VecDeque::new(), newest: BTreeMap::new(), horizon: None }
+        let (entries, newest, digests) = Default::default();
+        Self { window, first: 0, entries, newest, horizon: None, digests }
     }
 
     fn end(&self) -> u64 {
@@ -175,6 +198,21 @@ impl Receipts {
         let position = self.newest.get(&key)?;
         Some(&self.entries[(position - self.first) as usize].receipt)
             .filter(|receipt| **receipt != Receipt::Void)
+    }
+
+    /// Whether something was filed under `key`, and only its digest is left.
+    pub fn has_faded(&self, key: Key) -> bool {
+        !self.newest.contains_key(&key) && self.digests.has(key.digest())
+    }
+
+    /// For a key that says all by itself.
+    pub fn has_noted(&self, key: Key) -> bool {
+        self.get(key).is_some() || self.has_faded(key)
+    }
+
+    /// Whether all that was filed at `epoch` or later has left at least a digest.
+    pub fn recognise_back_to(&self, epoch: Epoch) -> bool {
+        self.digests.oblivion.is_none_or(|oblivion| oblivion < epoch)
     }
 
     /// Whether everything that was filed at `epoch` or later is still here.
@@ -194,14 +232,26 @@ impl Receipts {
         }
         self.newest.insert(key, self.end());
         self.entries.push_back(Entry { key, epoch, receipt });
+        // The window now holds all that the last run does not.
+        if self.end().is_multiple_of(self.window as u64) {
+            let is_valid =
+                |at: u64| self.entries[(at - self.first) as usize].receipt != Receipt::Void;
+            let keys = self.newest.iter().filter(|(_, position)| is_valid(**position));
+            self.digests.add(Run::new(self.end(), epoch, keys.map(|(key, _)| key.digest())));
+        }
     }
 
     pub fn since(&self, position: u64) -> ReceiptBatch {
         let first = position.clamp(self.first, self.end());
+        let fills_the_gap = |run: &&Run| {
+            position < first.min(run.end) && run.end.saturating_sub(self.window as u64) < first
+        };
         ReceiptBatch {
             first,
             horizon: self.horizon.filter(|_| first == self.first),
             entries: self.entries.range((first - self.first) as usize..).cloned().collect(),
+            runs: self.digests.runs.iter().filter(fills_the_gap).cloned().collect(),
+            oblivion: self.digests.oblivion,
         }
     }
 
@@ -211,7 +261,13 @@ impl Receipts {
             if batch.horizon.is_none() || batch.end() == u64::MAX {
                 return Err(Refusal::WrongAttempt);
             }
-            *self = Self { first: batch.first, horizon: batch.horizon, ..Self::new(self.window) };
+            let mut digests = std::mem::take(&mut self.digests);
+            // A sender of 0.3.0 or earlier has kept nothing of the gap.
+            let oblivion = if batch.runs.is_empty() { batch.horizon } else { batch.oblivion };
+            digests.oblivion = digests.oblivion.max(oblivion);
+            batch.runs.into_iter().for_each(|run| digests.add(run));
+            let (first, horizon) = (batch.first, batch.horizon);
+            *self = Self { first, horizon, digests, ..Self::new(self.window) };
         }
         let known = (self.end() - batch.first) as usize;
         for entry in batch.entries.into_iter().skip(known) {

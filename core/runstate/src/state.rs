@@ -81,6 +81,9 @@ pub struct Hold {
     pub until: Option<Duration>,
     /// The deliveries that were granted this hold. It is withdrawn only when all of them are.
     pub(crate) deliveries: Vec<DeliveryId>,
+    /// Once that list is full, the receipts name the deliveries, and this counts those that stand.
+    #[serde(default)]
+    pub(crate) standing: Option<u32>,
 }
 
 /// An attempt as its two guest processes remember it, which is enough to finish it after every

@@ -229,3 +229,15 @@ fn a_disk_error_outlasts_a_pause_and_ends_by_its_own_resume() {
     guest.submit(&Request::new("second", Command::Resume { epoch: 2 })).unwrap();
     assert_eq!(guest.state().admission(), Admission::Open);
 }
+
+#[test]
+fn only_an_administrator_ends_the_hold_of_a_disk_error() {
+    let mut guest = Guest::new();
+    guest.authority.halted(HoldKind::DiskError).unwrap();
+    let epoch = guest.state().epoch;
+    let resume = Request::new("resume", Command::Resume { epoch });
+    let by_a_job = Request { caller: Some("job".into()), ..resume.clone() };
+    assert_eq!(guest.submit(&by_a_job), Err(Refusal::HeldByAnother(epoch)));
+    guest.submit(&resume).unwrap();
+    assert!(guest.runs());
+}

@@ -149,3 +149,29 @@ fn a_flood_of_refusals_does_not_shut_out_a_caller_who_is_up_to_date() {
     let seen_epoch = Some(guest.state().epoch);
     guest.submit(&Request { seen_epoch, ..Request::new("id", pause(None)) }).unwrap();
 }
+
+#[test]
+fn a_hold_lasts_until_the_last_of_any_number_of_deliveries_is_withdrawn() {
+    for tries in [1, 15, 16, 17, 40] {
+        let mut guest = Guest::new();
+        for delivery in (1..=tries).chain(1..=tries) {
+            assert_eq!(stamp(guest.submit(&delivered("id", delivery, pause(None)))), 1);
+        }
+        guest.migrate();
+        for delivery in (1..=tries + 3).rev() {
+            assert!(!guest.runs(), "{delivery} of {tries} deliveries stand");
+            guest.submit(&delivered("id", delivery, Command::Withdraw)).unwrap();
+            guest.submit(&delivered("id", delivery, Command::Withdraw)).unwrap();
+        }
+        assert!(guest.runs(), "all {tries} deliveries were withdrawn");
+    }
+}
+
+#[test]
+fn a_repeated_pause_is_not_told_of_a_hold_that_another_has_broken() {
+    let mut guest = Guest::new();
+    let request = Request { caller: Some("job".into()), ..Request::new("id", pause(None)) };
+    let hold = stamp(guest.submit(&request));
+    guest.resume(hold).unwrap();
+    assert_eq!(guest.submit(&request), Err(Refusal::Cancelled));
+}

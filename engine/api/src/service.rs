@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use stillpoint_runstate::{Answer, Command};
+use stillpoint_runstate::{Answer, Command, DeliveryId};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::*;
@@ -36,6 +36,10 @@ pub struct CommandCall {
     pub seen_epoch: Option<u64>,
     /// The token's name. `None` may end anybody's hold.
     pub caller: Option<String>,
+    /// Set if the client has named this try, so that it can withdraw it. A pause that is so named
+    /// succeeds only while its hold is in force.
+    #[serde(skip)]
+    pub delivery: Option<DeliveryId>,
     /// It must not act after this.
     #[serde(skip)]
     pub deadline: Option<std::time::Instant>,
@@ -48,6 +52,7 @@ impl CommandCall {
             request_id: request_id.into(),
             seen_epoch: None,
             caller: None,
+            delivery: None,
             deadline: None,
         }
     }

@@ -131,14 +131,46 @@ impl FromStr for Span {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match humantime::parse_duration(text) {
-            Ok(duration) if duration <= LONGEST => Ok(Self(duration)),
-            Ok(_) => Err(format!("{text:?} is longer than the limit of ten years")),
-            Err(_) => Err(format!(
+        match nanoseconds(text) {
+            Some(nanos) if nanos <= LONGEST.as_nanos() => {
+                Ok(Self(Duration::from_nanos(nanos as u64)))
+            }
+            Some(_) => Err(format!("{text:?} is longer than the limit of ten years")),
+            None => Err(format!(
                 "{text:?} is not a duration; write a number and a unit, such as \"250ms\""
             )),
         }
     }
+}
+
+/// Sums the terms here, since `humantime` panics on some sums. It is asked only for the units.
+fn nanoseconds(text: &str) -> Option<u128> {
+    let (mut rest, mut sum) = (text.trim(), 0u128);
+    if rest == "0" {
+        return Some(0);
+    }
+    loop {
+        let (number, after) = split_while(rest, |c| c.is_ascii_digit() || c == '.');
+        let (unit, after) = split_while(after.trim_start(), char::is_alphabetic);
+        // It could mean minutes or months.
+        if matches!(unit, "" | "M") {
+            return None;
+        }
+        let scale = humantime::parse_duration(&format!("1{unit}")).ok()?.as_nanos();
+        let (whole, fraction) = number.split_once('.').unwrap_or((number, "0"));
+        let places = 10u128.checked_pow(fraction.len().try_into().ok()?)?;
+        let part = fraction.parse::<u128>().ok()?.checked_mul(scale)? / places;
+        let whole = whole.parse::<u128>().ok()?.saturating_mul(scale);
+        sum = sum.saturating_add(whole).saturating_add(part);
+        rest = after.trim_start();
+        if rest.is_empty() {
+            return Some(sum);
+        }
+    }
+}
+
+fn split_while(text: &str, belongs: impl Fn(char) -> bool) -> (&str, &str) {
+    text.split_at(text.find(|c| !belongs(c)).unwrap_or(text.len()))
 }
 
 impl fmt::Display for Span {
@@ -200,5 +232,26 @@ mod tests {
         assert_eq!("10Gbps".parse(), Ok(Rate(1_250_000_000)));
         // Each could mean two things.
         assert!("200G".parse::<Size>().is_err() && "10GBps".parse::<Rate>().is_err());
+    }
+
+    #[test]
+    fn a_capital_m_is_not_taken_for_months() {
+        assert!("30M".parse::<Span>().is_err());
+    }
+
+    #[test]
+    fn a_duration_reads_back_as_it_is_written_and_no_sum_overflows() {
+        for nanos in [0, 1, 1_500_000, 90_061_001_001_001, LONGEST.as_nanos() as u64 - 1] {
+            let span = Span(Duration::from_nanos(nanos));
+            assert_eq!(span.to_string().parse(), Ok(span));
+        }
+        for text in ["90s", "1m30s", " 1 min 30 sec ", "1.5m", "0.025h"] {
+            assert_eq!(text.parse(), Ok(Span(Duration::from_secs(90))), "{text}");
+        }
+        let huge = "9".repeat(60) + "y";
+        let wrong = ["", "5", "s", "-1s", "1..5s", "1s 5", "1x", "11y", &huge];
+        for text in wrong.into_iter().chain(["18446744073709551615s 1000000000ns"]) {
+            assert!(text.parse::<Span>().is_err(), "{text}");
+        }
     }
 }

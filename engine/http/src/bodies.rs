@@ -27,7 +27,7 @@ macro_rules! command {
             /// A repeat under the same id gets the first answer. By default a new one is made.
             pub request_id: Option<String>,
             /// An epoch that the guest had reached before this request was first sent. With it, a
-            /// repeat that is older than the guest remembers is refused as `too_old`.
+            /// repeat is refused as `too_old` even if the guest no longer recognises its id.
             pub seen_epoch: Option<u64>,
         }
     };
@@ -41,6 +41,10 @@ command! {
         pub ttl: Limit<Span>,
         /// The caller's name for itself. By default, its token's name.
         pub holder: Option<String>,
+        /// A new name for each try of the request, by which `resume` can withdraw that try alone.
+        /// With it, a repeat whose hold has ended is refused. The Rust client sets it by itself.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub try_id: Option<String>,
     }
 }
 
@@ -60,6 +64,9 @@ command! {
         pub epoch: Option<u64>,
         /// Also cancels a pause that is still in transit.
         pub pause_request_id: Option<String>,
+        /// With `pause_request_id`: withdraws only this try. The hold stays if another was granted it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub try_id: Option<String>,
         /// The pause's `guest_id`, so that a guest which has since taken the name is left alone.
         pub guest_id: Option<String>,
     }
@@ -81,7 +88,7 @@ command! {
 
 impl Pause {
     pub fn lasting(ttl: Limit<Span>) -> Self {
-        Self { ttl, holder: None, request_id: None, seen_epoch: None }
+        Self { ttl, holder: None, try_id: None, request_id: None, seen_epoch: None }
     }
 }
 

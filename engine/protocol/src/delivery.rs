@@ -65,7 +65,7 @@ impl Courier {
         deadline: Instant,
     ) -> Result<Answer> {
         let deadline = call.deadline.map_or(deadline, |own| deadline.min(own.into()));
-        let CommandCall { command, request_id: id, seen_epoch, caller, .. } = call;
+        let CommandCall { command, request_id: id, seen_epoch, caller, delivery, .. } = call;
         let is_pause = matches!(command, Command::Pause { .. });
         if is_pause {
             self.traffic.check_pause(&guest)?;
@@ -76,9 +76,11 @@ impl Courier {
         }
         // Without a stamp, a delivery that is delayed past the guest's memory could act twice.
         let stamp = seen_epoch.or(self.stamps.lock().get(&guest).copied()).unwrap_or(0);
-        let delivery = DeliveryId(self.entropy.draw());
+        let needs_hold = is_pause && delivery.is_some();
+        let delivery = delivery.unwrap_or_else(|| DeliveryId(self.entropy.draw()));
         let under_way = self.traffic.enter(guest);
-        let mut request = Request { id, delivery, seen_epoch: Some(stamp), caller, command };
+        let mut request =
+            Request { id, delivery, seen_epoch: Some(stamp), caller, command, needs_hold };
         let mut outcome = route.deliver(guest, &request, deadline).await;
         if let (None, Err(Problem { code: Code::TooOld, epoch: Some(epoch), .. })) =
             (seen_epoch, &outcome)

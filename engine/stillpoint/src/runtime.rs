@@ -41,12 +41,15 @@ pub fn on_two_runtimes<T, F: Future<Output = Result<T>>>(
 }
 
 /// Ends the process if any thread panics while `task` runs. A host daemon that lacks a task or a worker
-/// could hang for ever, while one that ends is replaced, and its guests run on.
+/// could hang for ever, while one that ends is replaced, and its guests run on. A panic that
+/// costs only one client its call ends nothing more, or any client could keep the daemon down.
 pub async fn exiting_on_panic<T>(task: impl Future<Output = T>) -> T {
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!("{panic}");
-        crate::daemon::log::flush();
-        std::process::exit(101);
+        if !stillpoint_http::is_panic_confined() {
+            crate::daemon::log::flush();
+            std::process::exit(101);
+        }
     }));
     let outcome = task.await;
     drop(std::panic::take_hook());
@@ -85,4 +88,27 @@ fn run<T>(builder: &mut Builder, task: impl Future<Output = Result<T>>) -> Resul
     // A stuck disk or name lookup must not keep the process from ending.
     runtime.shutdown_background();
     outcome
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The hook is the whole process's, so this runs itself again in one of its own.
+    #[tokio::test]
+    async fn a_panic_ends_the_daemon_unless_it_is_inside_a_request() {
+        if let Ok(place) = std::env::var("PANIC_IN") {
+            let work = async { panic!("on purpose") };
+            let task = match &*place {
+                "request" => tokio::spawn(stillpoint_http::confine_panics(work)),
+                _ => tokio::spawn(work),
+            };
+            return assert!(exiting_on_panic(task).await.is_err());
+        }
+        for (place, code) in [("request", 0), ("daemon", 101)] {
+            let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+            again.arg("a_panic_ends_the_daemon").env("PANIC_IN", place);
+            assert_eq!(again.output().unwrap().status.code(), Some(code), "{place}");
+        }
+    }
 }

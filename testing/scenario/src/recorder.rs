@@ -117,7 +117,7 @@ impl Recorder {
         Ok(())
     }
 
-    /// The client withdraws a pause whose outcome is unknown, so do not retry one: follow it with
+    /// The client withdraws a try whose outcome is unknown. Follow it with
     /// [`cancel_pause`](Self::cancel_pause) to put the end of its hold on record.
     pub async fn pause(&self, guest: &str, request: &str, ttl: Option<Duration>) -> Result<Paused> {
         let pause =

@@ -2,6 +2,7 @@
 
 use std::thread::available_parallelism;
 
+use stillpoint_runstate::RECEIPT_WINDOW;
 use stillpoint_sim::model::authority::Caller::{self, *};
 use stillpoint_sim::model::{Findings, authority, explore, handoff};
 
@@ -15,7 +16,8 @@ fn assert_clean(findings: Findings) {
 }
 
 fn check_authority(callers: [Caller; 2], crashes: u8) {
-    let bounds = authority::Bounds { callers: callers.into(), reboots: 1, crashes, repeats: 1 };
+    let (callers, window) = (callers.into(), RECEIPT_WINDOW);
+    let bounds = authority::Bounds { callers, reboots: 1, crashes, repeats: 1, window };
     assert_clean(explore(bounds, threads()));
 }
 
@@ -32,6 +34,19 @@ fn authority_with_a_sleeper_and_a_hold_that_lapses() {
 #[test]
 fn authority_with_an_operator_and_a_withdrawal() {
     check_authority([Operator, Withdrawer], 0);
+}
+
+#[test]
+fn authority_with_a_sleeper_and_a_pause_that_is_run_again() {
+    check_authority([Sleeper, Rerunner], 0);
+}
+
+#[test]
+fn authority_that_keeps_one_receipt_whole() {
+    for callers in [vec![Sleeper, Lessee], vec![Operator, Rerunner]] {
+        let bounds = authority::Bounds { callers, reboots: 1, crashes: 0, repeats: 1, window: 1 };
+        assert_clean(explore(bounds, threads()));
+    }
 }
 
 fn check_handoff(change: impl FnOnce(&mut handoff::Bounds)) {

@@ -401,8 +401,7 @@ async fn keep_pausing(api: &Client, drained: &[u32], pauses: &mut JoinSet<(f64, 
             rand::random_range(..GUESTS.len()),
         );
         pauses.spawn(async move {
-            let pause =
-                Pause { ttl: Limit(None), holder: None, request_id: None, seen_epoch: None };
+            let pause = Pause::lasting(Limit(None));
             let granted = api.pause(&guest, pause).await.is_ok();
             (due.elapsed().as_secs_f64() * 1e3, granted)
         });

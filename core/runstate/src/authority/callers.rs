@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use super::{Authority, MAX_HOLDS};
 use crate::receipts::{Key, Receipt, fingerprint};
-use crate::{Answer, Change, Command, Epoch, Hold, HoldKind, Refusal, Request};
+use crate::{Answer, Change, Command, DeliveryId, Epoch, Hold, HoldKind, Refusal, Request};
 
-/// A pause that is retried more often than this can no longer be withdrawn, only resumed.
-const MAX_DELIVERIES: usize = 16;
+/// How many deliveries a hold lists. Release 0.3.0 withdraws no hold whose list is full.
+const LISTED_DELIVERIES: usize = 16;
 
 impl Authority {
     /// Whether every vCPU must be out of guest code before [`submit`](Self::submit) is called.
@@ -52,6 +52,10 @@ impl Authority {
         if is_pause && self.receipts.get(Key::withdrawn(request.delivery)).is_some() {
             return Some(Err(Refusal::Cancelled));
         }
+        let too_old = Some(Err(Refusal::TooOld(self.state.epoch)));
+        if is_pause && self.receipts.has_faded(Key::withdrawn(request.delivery)) {
+            return too_old;
+        }
         if let Some(Receipt::Answered { fingerprint: first, outcome }) =
             self.receipts.get(Key::request(&request.id))
         {
@@ -61,6 +65,9 @@ impl Authority {
                     if self.has_lapsed(*epoch) =>
                 {
                     Err(Refusal::HoldLapsed(*epoch))
+                }
+                Ok(Answer::Held { epoch, .. }) if self.would_mislead(request, *epoch) => {
+                    Err(Refusal::Cancelled)
                 }
                 _ => outcome.clone(),
             });
@@ -73,8 +80,31 @@ impl Authority {
             let held = Answer::Held { epoch: hold.epoch, was_executing: false };
             return Some(if is_pause { Ok(held) } else { Err(Refusal::RequestIdReused) });
         }
-        let too_old = request.seen_epoch.is_some_and(|seen| !self.receipts.reach_back_to(seen));
-        too_old.then_some(Err(Refusal::TooOld(self.state.epoch)))
+        let may_be_forgotten = |seen| {
+            // Had it acted, the hold would be gone.
+            !self.receipts.reach_back_to(seen)
+                && !self.state.holds.iter().any(|hold| hold.is_ended_by(&request.command))
+        };
+        too_old.filter(|_| {
+            self.receipts.has_faded(Key::request(&request.id))
+                || request.seen_epoch.is_some_and(may_be_forgotten)
+        })
+    }
+
+    /// Whether the first answer to a pause would be taken for a hold that is gone.
+    fn would_mislead(&self, request: &Request, hold: Epoch) -> bool {
+        !self.state.holds.iter().any(|live| live.epoch == hold)
+            && (request.needs_hold || self.receipts.has_noted(Key::broken(hold)))
+    }
+
+    /// `stale_epoch` also says that no earlier try of this request has acted.
+    fn unless_forgotten(&self, refusal: Refusal) -> Refusal {
+        match refusal {
+            Refusal::StaleEpoch(epoch) if !self.receipts.recognise_back_to(epoch) => {
+                Refusal::TooOld(self.state.epoch)
+            }
+            refusal => refusal,
+        }
     }
 
     fn execute(&mut self, request: &Request) -> Result<Answer, Refusal> {
@@ -91,11 +121,11 @@ impl Authority {
             }
             Command::Renew { epoch, ttl } => self.renew(*epoch, *ttl),
             Command::Resume { epoch } => {
-                self.end_hold(|hold| hold.is_pause_at(*epoch) || hold.is_disk_error_at(*epoch))
-                    .ok_or_else(|| self.no_such_hold(*epoch))?;
+                self.end_hold_for(request)
+                    .ok_or_else(|| self.unless_forgotten(self.no_such_hold(*epoch)))?;
                 Ok(self.released())
             }
-            Command::CancelPause { request_id } => self.cancel_pause(request_id, &request.caller),
+            Command::CancelPause { request_id } => self.cancel_pause(request_id, request),
             Command::Withdraw => Ok(self.withdraw(request)),
             Command::Suspend => {
                 if let Some(epoch) = self.state.suspended_at {
@@ -109,7 +139,7 @@ impl Authority {
                 self.state
                     .suspended_at
                     .take_if(|suspended_at| suspended_at == epoch)
-                    .ok_or(Refusal::StaleEpoch(*epoch))?;
+                    .ok_or_else(|| self.unless_forgotten(Refusal::StaleEpoch(*epoch)))?;
                 self.record(Change::Woken);
                 Ok(self.released())
             }
@@ -128,62 +158,104 @@ impl Authority {
         let until = self.expiry(ttl);
         match self.state.holds.iter_mut().find(|hold| hold.is_pause_at(epoch)) {
             Some(hold) => hold.until = until,
-            None => return Err(self.no_such_hold(epoch)),
+            None => return Err(self.unless_forgotten(self.no_such_hold(epoch))),
         }
         self.next_epoch();
         Ok(Answer::Accepted { epoch })
     }
 
+    fn end_hold_for(&mut self, request: &Request) -> Option<Hold> {
+        let hold = self.end_hold(|hold| hold.is_ended_by(&request.command))?;
+        if hold.owner != request.caller {
+            self.file(Key::broken(hold.epoch), Receipt::Noted);
+        }
+        Some(hold)
+    }
+
     /// A job takes success to mean that its hold has lasted, so a hold that ended in any other way
     /// is refused as a resume by its epoch would be.
-    fn cancel_pause(&mut self, request_id: &str, by: &Option<String>) -> Result<Answer, Refusal> {
-        if let Some(hold) = self.end_hold(|hold| hold.is_pause_of(request_id)) {
-            if hold.owner == *by {
+    fn cancel_pause(&mut self, pause: &str, request: &Request) -> Result<Answer, Refusal> {
+        if let Some(hold) = self.end_hold_for(request) {
+            if hold.owner == request.caller {
                 self.file(Key::cancelled(hold.epoch), Receipt::Noted);
             }
             return Ok(self.released());
         }
-        match self.receipts.get(Key::request(request_id)) {
+        match self.receipts.get(Key::request(pause)) {
             Some(Receipt::Answered { outcome: Ok(Answer::Held { epoch, .. }), .. })
-                if self.receipts.get(Key::cancelled(*epoch)).is_none() =>
+                if !self.receipts.has_noted(Key::cancelled(*epoch)) =>
             {
                 return Err(self.no_such_hold(*epoch));
             }
             Some(_) => {}
-            None => self.remember(request_id, &Command::Withdraw, Err(Refusal::Cancelled)),
+            None if self.receipts.has_faded(Key::request(pause)) => {
+                return Err(Refusal::TooOld(self.state.epoch));
+            }
+            None => self.remember(pause, &Command::Withdraw, Err(Refusal::Cancelled)),
         }
         Ok(self.released())
     }
 
+    /// Once a hold has ended, only its receipt links it to its request.
+    pub(super) fn keep_receipt_of(&mut self, ended: &Hold) {
+        if let Some(id) = ended.request_id.as_deref().filter(|_| ended.kind == HoldKind::Pause)
+            && self.receipts.get(Key::request(id)).is_none()
+        {
+            let held = Answer::Held { epoch: ended.epoch, was_executing: false };
+            self.remember(id, &Command::Pause { ttl: None, holder: String::new() }, Ok(held));
+        }
+    }
+
     fn withdraw(&mut self, request: &Request) -> Answer {
-        if self.receipts.get(Key::withdrawn(request.delivery)).is_some() {
+        if self.receipts.has_noted(Key::withdrawn(request.delivery)) {
             return self.released();
         }
         self.file(Key::withdrawn(request.delivery), Receipt::Noted);
-        if let Some(hold) = self.pause_of(&request.id)
-            && hold.deliveries.len() < MAX_DELIVERIES
-        {
-            hold.deliveries.retain(|delivery| *delivery != request.delivery);
-            if hold.deliveries.is_empty() {
-                self.end_hold(|hold| hold.is_pause_of(&request.id));
-                // Nobody was given this answer, so a retry needs a hold of its own.
-                self.file(Key::request(&request.id), Receipt::Void);
-            }
+        if self.remove_delivery(&request.id, request.delivery) == Some(0) {
+            self.end_hold(|hold| hold.is_pause_of(&request.id));
+            // Nobody was given this answer, so a retry needs a hold of its own.
+            self.file(Key::request(&request.id), Receipt::Void);
         }
         self.released()
     }
 
-    fn add_delivery(&mut self, request: &Request) {
-        if let Some(hold) = self.pause_of(&request.id)
-            && hold.deliveries.len() < MAX_DELIVERIES
-            && !hold.deliveries.contains(&request.delivery)
-        {
-            hold.deliveries.push(request.delivery);
+    /// Returns how many still stand.
+    fn remove_delivery(&mut self, pause: &str, delivery: DeliveryId) -> Option<usize> {
+        let hold = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(pause))?;
+        if hold.deliveries.len() < LISTED_DELIVERIES {
+            hold.deliveries.retain(|listed| *listed != delivery);
+            return Some(hold.deliveries.len());
         }
+        let standing = hold.standing.as_mut()?;
+        if self.receipts.has_noted(Key::granted(hold.epoch, delivery)) {
+            *standing = standing.saturating_sub(1);
+        }
+        Some(*standing as usize)
     }
 
-    fn pause_of(&mut self, request_id: &str) -> Option<&mut Hold> {
-        self.state.holds.iter_mut().find(|hold| hold.is_pause_of(request_id))
+    fn add_delivery(&mut self, request: &Request) {
+        let Some(hold) = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(&request.id))
+        else {
+            return;
+        };
+        let (epoch, delivery) = (hold.epoch, request.delivery);
+        let mut unlisted = Vec::new();
+        if let Some(standing) = &mut hold.standing {
+            if !self.receipts.has_noted(Key::granted(epoch, delivery)) {
+                *standing = standing.saturating_add(1);
+                unlisted.push(delivery);
+            }
+        } else if hold.deliveries.len() < LISTED_DELIVERIES && !hold.deliveries.contains(&delivery)
+        {
+            hold.deliveries.push(delivery);
+            if hold.deliveries.len() == LISTED_DELIVERIES {
+                hold.standing = Some(LISTED_DELIVERIES as u32);
+                unlisted.clone_from(&hold.deliveries);
+            }
+        }
+        for delivery in unlisted {
+            self.file(Key::granted(epoch, delivery), Receipt::Noted);
+        }
     }
 
     fn remember(&mut self, id: &str, command: &Command, outcome: Result<Answer, Refusal>) {
@@ -214,11 +286,18 @@ impl Hold {
     /// Whether `request` would end or renew this hold, without being its owner's.
     fn is_anothers_in(&self, request: &Request) -> bool {
         let named = match &request.command {
-            Command::Resume { epoch } | Command::Renew { epoch, .. } => self.is_pause_at(*epoch),
-            Command::CancelPause { request_id } => self.is_pause_of(request_id),
-            _ => false,
+            Command::Renew { epoch, .. } => self.is_pause_at(*epoch),
+            command => self.is_ended_by(command),
         };
         named && request.caller.is_some() && request.caller != self.owner
+    }
+
+    fn is_ended_by(&self, command: &Command) -> bool {
+        match command {
+            Command::Resume { epoch } => self.is_pause_at(*epoch) || self.is_disk_error_at(*epoch),
+            Command::CancelPause { request_id } => self.is_pause_of(request_id),
+            _ => false,
+        }
     }
 
     fn is_pause_at(&self, epoch: Epoch) -> bool {

@@ -148,6 +148,7 @@ impl Authority {
             since: self.state.clock,
             until: None,
             deliveries: Vec::new(),
+            standing: None,
         });
         (Answer::Held { epoch, was_executing }, hold)
     }
@@ -163,6 +164,7 @@ impl Authority {
     ) -> Option<Hold> {
         let hold = self.state.holds.remove(self.state.holds.iter().position(chosen)?);
         self.record(how(HoldName::from(&hold)));
+        self.keep_receipt_of(&hold);
         Some(hold)
     }
 
@@ -174,7 +176,7 @@ impl Authority {
     }
 
     fn has_lapsed(&self, hold: Epoch) -> bool {
-        self.receipts.get(Key::lapsed(hold)).is_some()
+        self.receipts.has_noted(Key::lapsed(hold))
     }
 
     /// Why no hold with this stamp can be ended or renewed.

@@ -12,7 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::Traffic;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::ClientConfig;
 use super::backlog::Backlog;
@@ -41,35 +41,51 @@ impl Servers {
     }
 
     pub async fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
-        let body = self
-            .race(call, |server, deadline| async move {
-                server.read(server.send(call, deadline).await?).await
-            })
-            .await?;
-        serde_json::from_slice(&body)
-            .map_err(|cause| Problem::unreachable(format!("the reply is malformed: {cause}")))
+        parse(&self.race(call.pace, |server, deadline| server.fetch(call, deadline)).await?)
+    }
+
+    /// Like `call`, but a final refusal that is not `decisive` is taken to the other servers too.
+    pub async fn ask_each<T: DeserializeOwned>(
+        &self,
+        call: &Call,
+        decisive: fn(&Problem) -> bool,
+    ) -> Result<T> {
+        let mut refusal = match self.call(call).await {
+            Err(problem) if !problem.retryable && !decisive(&problem) => problem,
+            outcome => return outcome,
+        };
+        for server in &self.servers {
+            let deadline = Instant::now() + call.pace.limit();
+            match timeout_at(deadline, server.fetch(call, deadline)).await {
+                Ok(Ok(body)) => return parse(&body),
+                Ok(Err(Failure::Refused(problem))) if decisive(&problem) => return Err(problem),
+                Ok(Err(Failure::Refused(problem))) if problem.retryable => refusal = problem,
+                _ => {}
+            }
+        }
+        Err(refusal)
     }
 
     /// Like `call`, but leaves the body to be read.
     pub async fn open(&self, call: &Call) -> Result<Response<Incoming>> {
-        self.race(call, |server, deadline| server.send(call, deadline)).await
+        self.race(call.pace, |server, deadline| server.send(call, deadline)).await
     }
 
     /// Each server gets one trip, and a second if its connection broke, so the loop ends even
     /// before the deadline. Trips overlap only while a server is silent to everybody, so a server
     /// that is merely busy does not have its load doubled.
-    async fn race<'a, T, F>(
+    pub async fn race<'a, T, F>(
         &'a self,
-        call: &Call,
+        pace: Pace,
         trip: impl Fn(&'a Server, Instant) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let _under_way = (call.pace == Pace::Command).then(|| self.backlog.enter());
-        let deadline = Instant::now() + call.pace.limit();
-        let halfway = deadline - call.pace.limit() / 2;
-        let patience = call.pace.patience();
+        let _under_way = (pace == Pace::Command).then(|| self.backlog.enter());
+        let deadline = Instant::now() + pace.limit();
+        let halfway = deadline - pace.limit() / 2;
+        let patience = pace.patience();
         let start = |(server, is_second): (&'a Server, bool)| {
             let outcome = trip(server, deadline);
             async move { (server, is_second, outcome.await) }
@@ -112,7 +128,7 @@ impl Servers {
                         }
                     }
                     () = sleep_until(deadline) => {
-                        let limit = call.pace.limit();
+                        let limit = pace.limit();
                         let silence = format!("{} did not answer within {limit:?}", newest.url);
                         return Err(weightier(refusal, Problem::unreachable(silence)));
                     }
@@ -135,6 +151,11 @@ impl Servers {
         trusted.rotate_left(turn);
         shunned.into_iter().chain(trusted)
     }
+}
+
+pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body)
+        .map_err(|cause| Problem::unreachable(format!("the reply is malformed: {cause}")))
 }
 
 /// Whether every other server would get the same refusal from the guest.

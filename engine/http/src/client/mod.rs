@@ -2,6 +2,8 @@
 
 mod backlog;
 mod failover;
+mod link;
+mod pause;
 mod placement;
 mod rollouts;
 mod server;
@@ -9,6 +11,7 @@ mod withdrawal;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
@@ -27,6 +30,7 @@ use stillpoint_handoff::GuestId;
 
 use self::failover::Servers;
 use self::server::{Call, Pace};
+pub use self::withdrawal::Unconfirmed;
 use self::withdrawal::Withdrawals;
 use crate::*;
 
@@ -228,10 +232,11 @@ impl Client {
         self.post(Pace::Ordinary, path("guests", guest, "/meter/restart"), &once).await
     }
 
-    /// If the outcome is unknown, or this future is dropped, the pause is withdrawn by its request
-    /// id in the background: see [`Client::withdrawn`]. That id is then spent, so the refusal is
-    /// not `retryable`. While this process, the guest or the way to all guests is behind with many
-    /// commands, it is refused unsent.
+    /// If the outcome is unknown, or this future is dropped, what this call may have done is
+    /// withdrawn in the background: see [`Client::withdrawn`]. Under a request id of your own it
+    /// can be made again at any time: it then succeeds only with a hold in force, and never ends
+    /// one that an earlier call was given. While this process, the guest or the way to all guests
+    /// is behind with many commands, it is refused unsent.
     pub async fn pause(&self, guest: &str, pause: Pause) -> Result<Paused> {
         // A caller that retries at once must not keep its thread from the commands that are behind.
         tokio::task::consume_budget().await;
@@ -240,17 +245,17 @@ impl Client {
         self.pause_however_far_behind(guest, pause).await
     }
 
-    /// For testing a server's own limits.
-    #[doc(hidden)]
-    pub async fn pause_however_far_behind(&self, guest: &str, mut pause: Pause) -> Result<Paused> {
-        let unsettled = self.withdrawals.watch(guest, stamp(&mut pause.request_id))?;
-        unsettled.settle(self.command(guest, "/pause", &pause).await)
+    /// Returns once no withdrawal is under way, which takes as long as a guest stays out of reach.
+    /// It names the pauses whose withdrawal was refused, and that may so have left a hold.
+    pub async fn withdrawn(&self) -> Vec<Unconfirmed> {
+        self.withdrawals.none_under_way().await;
+        self.withdrawals.take_unconfirmed()
     }
 
-    /// Returns once no withdrawal is owed. That takes as long as a guest stays out of reach, so
-    /// bound the wait.
-    pub async fn withdrawn(&self) {
-        self.withdrawals.all_confirmed().await;
+    /// The same, but after `limit` it also names those still under way.
+    pub async fn withdrawn_within(&self, limit: Duration) -> Vec<Unconfirmed> {
+        _ = tokio::time::timeout(limit, self.withdrawals.none_under_way()).await;
+        self.withdrawals.take_unconfirmed()
     }
 
     pub async fn renew(&self, guest: &str, mut renew: Renew) -> Result<Accepted> {

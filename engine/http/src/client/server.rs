@@ -1,6 +1,5 @@
 //! One trip to one server.
 
-use std::error::Error;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -9,29 +8,16 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response, StatusCode, Uri};
-use hyper_rustls::{HttpsConnectorBuilder, MaybeHttpsStream};
-use hyper_util::client::legacy::{self, connect::HttpConnector};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use serde::Serialize;
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_protocol::{COMMAND_BUDGET, PeerClock};
-use tokio::net::TcpStream;
+use stillpoint_protocol::COMMAND_BUDGET;
 use tokio::time::Instant;
-use tower::BoxError;
-use tower::timeout::Timeout;
-use tower::util::BoxCloneSyncService;
 
-use crate::clock::{CLOCK, DEADLINE, LATEST_ARRIVAL, Time};
+use super::link::{Link, root_cause};
 
-const CONNECT_WITHIN: Duration = Duration::from_secs(5);
-/// Pings find a frozen server under a lengthy call.
-const PING_EVERY: Duration = Duration::from_secs(2);
-const PING_WITHIN: Duration = Duration::from_secs(10);
 /// How long a server that failed or fell silent is tried last.
 const SHUN_FOR: Duration = Duration::from_secs(5);
-/// How long a connection is kept idle, and the reading of its server's clock with it.
-const IDLE_FOR: Duration = Duration::from_secs(60);
 
 /// How long a call may take.
 #[derive(Clone, Copy, PartialEq)]
@@ -94,44 +80,17 @@ pub enum Failure {
     Broken(Problem),
 }
 
-type Dialer = BoxCloneSyncService<Uri, MaybeHttpsStream<TokioIo<TcpStream>>, BoxError>;
-
-struct Connection {
-    client: legacy::Client<Dialer, Full<Bytes>>,
-    /// The id of the server's clock, and what is known of it.
-    clock: Mutex<Option<(u64, PeerClock)>>,
-}
-
-impl Connection {
-    fn time_at(&self, instant: Instant) -> Time {
-        match self.clock.lock().filter(|(_, clock)| clock.age() < IDLE_FOR) {
-            Some((id, clock)) => Time { clock: Some(id), since_start: clock.at(instant) },
-            None => Time { clock: None, since_start: instant - Instant::now() },
-        }
-    }
-
-    fn hear(&self, response: &Response<Incoming>) {
-        if let Ok(Some(Time { clock: Some(id), since_start })) = Time::of(response.headers(), CLOCK)
-        {
-            match &mut *self.clock.lock() {
-                Some((known, clock)) if *known == id => clock.hear(since_start),
-                other => *other = Some((id, PeerClock::new(since_start))),
-            }
-        }
-    }
-}
-
 pub struct Server {
     pub url: String,
     authorization: HeaderValue,
     /// Commands have HTTP/2 connections of their own, so that none waits behind a long list. One
     /// connection is one task at each end, and so no faster than a core.
-    commands: [Connection; 4],
+    commands: [Link; 4],
     turn: AtomicUsize,
     /// Asks for as many bytes at a time as its reader and the path need. The usual 2 MiB would fill
     /// a slow link's queue, however slowly they are read.
-    relayed: Connection,
-    others: Connection,
+    relayed: Link,
+    others: Link,
     standing: Mutex<Standing>,
 }
 
@@ -143,20 +102,20 @@ struct Standing {
 
 impl Server {
     pub fn new(url: &str, tls: &rustls::ClientConfig, token: &str) -> Result<Self> {
-        let is_origin = |uri: Uri| uri.scheme_str() == Some("https") && uri.path() == "/";
-        if !url.parse().is_ok_and(is_origin) {
+        let is_origin = |uri: &Uri| uri.scheme_str() == Some("https") && uri.path() == "/";
+        let Some(origin) = url.parse().ok().filter(is_origin) else {
             return Err(Problem::invalid(format!("{url:?} is not like \"https://HOST:PORT\"")));
-        }
+        };
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
             .map_err(|_| Problem::invalid("the token has characters that no token has"))?;
         authorization.set_sensitive(true);
         Ok(Self {
             url: url.trim_end_matches('/').into(),
             authorization,
-            commands: std::array::from_fn(|_| connection(tls, false)),
+            commands: std::array::from_fn(|_| Link::new(&origin, tls, false)),
             turn: AtomicUsize::new(0),
-            relayed: connection(tls, true),
-            others: connection(tls, false),
+            relayed: Link::new(&origin, tls, true),
+            others: Link::new(&origin, tls, false),
             standing: Mutex::default(),
         })
     }
@@ -176,7 +135,7 @@ impl Server {
 
     async fn request(
         &self,
-        connection: &Connection,
+        link: &Link,
         call: &Call,
         deadline: Instant,
     ) -> Result<Response<Incoming>, Failure> {
@@ -185,16 +144,14 @@ impl Server {
             .uri(format!("{}{}", self.url, call.path))
             .header(AUTHORIZATION, &self.authorization)
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
-            .header(DEADLINE, connection.time_at(deadline.min(Instant::now() + LATEST_ARRIVAL)))
             .body(Full::new(call.body.clone()))
             .map_err(|cause| Failure::Refused(Problem::invalid(cause)))?;
-        let response = connection.client.request(request).await.map_err(|error| {
-            // It may be another run of the server that answers next.
-            *connection.clock.lock() = None;
-            Failure::Broken(Problem { unsent: error.is_connect(), ..self.broken(&error) })
-        })?;
-        connection.hear(&response);
-        Ok(response)
+        link.send(request, deadline).await.map_err(|cause| self.broken(cause))
+    }
+
+    /// Returns the body of a successful response.
+    pub async fn fetch(&self, call: &Call, deadline: Instant) -> Result<Bytes, Failure> {
+        self.read(self.send(call, deadline).await?).await
     }
 
     /// Returns a successful response, with its body still to be read.
@@ -203,17 +160,17 @@ impl Server {
         call: &Call,
         deadline: Instant,
     ) -> Result<Response<Incoming>, Failure> {
-        let connection = match call.pace {
+        let link = match call.pace {
             Pace::Command => {
                 &self.commands[self.turn.fetch_add(1, Ordering::Relaxed) % self.commands.len()]
             }
             Pace::Relayed => &self.relayed,
             Pace::Ordinary | Pace::Lengthy => &self.others,
         };
-        let mut response = self.request(connection, call, deadline).await?;
+        let mut response = self.request(link, call, deadline).await?;
         // It was late, or only seemed so for want of the reading that has now come.
         if response.status() == StatusCode::REQUEST_TIMEOUT {
-            response = self.request(connection, call, deadline).await?;
+            response = self.request(link, call, deadline).await?;
         }
         let status = response.status();
         if status.is_success() {
@@ -230,37 +187,13 @@ impl Server {
         Err(Failure::Refused(problem))
     }
 
-    pub async fn read(&self, response: Response<Incoming>) -> Result<Bytes, Failure> {
+    async fn read(&self, response: Response<Incoming>) -> Result<Bytes, Failure> {
         let body = response.into_body().collect().await;
-        Ok(body.map_err(|error| Failure::Broken(self.broken(&error)))?.to_bytes())
+        Ok(body.map_err(|error| self.broken(Problem::unreachable(root_cause(&error))))?.to_bytes())
     }
 
-    fn broken(&self, error: &(dyn Error + 'static)) -> Problem {
+    fn broken(&self, cause: Problem) -> Failure {
         self.shun();
-        let cause = std::iter::successors(Some(error), |&error| error.source()).last();
-        Problem::unreachable(format!("cannot reach {}: {}", self.url, cause.unwrap_or(error)))
+        Failure::Broken(Problem { detail: format!("cannot reach {}: {cause}", self.url), ..cause })
     }
-}
-
-fn connection(tls: &rustls::ClientConfig, adapts_window: bool) -> Connection {
-    let mut tcp = HttpConnector::new();
-    tcp.enforce_http(false);
-    tcp.set_nodelay(true);
-    let https = HttpsConnectorBuilder::new()
-        .with_tls_config(tls.clone())
-        .https_only()
-        .enable_http2()
-        .wrap_connector(tcp);
-    let client = legacy::Client::builder(TokioExecutor::new())
-        .http2_only(true)
-        .http2_adaptive_window(adapts_window)
-        .timer(TokioTimer::new())
-        .pool_timer(TokioTimer::new())
-        .pool_idle_timeout(IDLE_FOR)
-        .http2_keep_alive_interval(PING_EVERY)
-        .http2_keep_alive_timeout(PING_WITHIN)
-        // A server that thaws answers all the calls that were given up meanwhile.
-        .http2_max_local_error_reset_streams(None)
-        .build(Dialer::new(Timeout::new(https, CONNECT_WITHIN)));
-    Connection { client, clock: Mutex::default() }
 }

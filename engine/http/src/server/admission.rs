@@ -9,16 +9,19 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use percent_encoding::percent_decode_str;
 use stillpoint_api::{Code, Concern, Problem, Size, revoked_token};
 
-use super::connections::Visitor;
 use super::exchange::Refusal;
+use super::inputs::Inputs;
 use super::lobby::Lobby;
+use super::panics::confine_panics;
 use super::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
+use super::strangers::Visitor;
 use super::turnstile::Turnstile;
-use super::{Api, Shared, Side};
+use super::{Api, Side};
 use crate::access::{Claims, Scope};
 use crate::clock::CLOCK;
 
@@ -43,12 +46,16 @@ impl Door {
     }
 }
 
-pub async fn admit(State(api): Shared, request: Request, next: Next) -> Response {
+pub async fn admit(
+    State((api, inputs)): State<(Arc<Api>, Arc<Inputs>)>,
+    request: Request,
+    next: Next,
+) -> Response {
     let began = Instant::now();
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("", MatchedPath::as_str);
     let method = request.method().clone();
-    let mut response = screen_and_serve(&api, route, request, next).await.into_response();
+    let mut response = screen_and_serve(&api, &inputs, route, request, next).await.into_response();
     let refusal = response.extensions().get().copied();
     // A command that has used up its time is answered at once.
     if refusal == Some(Code::Overloaded) && began.elapsed() < PROMPT {
@@ -61,6 +68,7 @@ pub async fn admit(State(api): Shared, request: Request, next: Next) -> Response
 
 async fn screen_and_serve(
     api: &Arc<Api>,
+    inputs: &Inputs,
     route: &str,
     request: Request,
     next: Next,
@@ -81,6 +89,7 @@ async fn screen_and_serve(
         }
         Err(refusal) => return Err(refusal),
     };
+    inputs.check(route, &parts, &body)?;
     let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
     match &api.side {
@@ -99,10 +108,10 @@ async fn screen_and_serve(
     tokio::task::yield_now().await;
     api.lanes.keep_up(policy.lane, yielded.elapsed())?;
     // In a task of its own the call runs to its end even if the client leaves.
-    let call = tokio::spawn(async move {
+    let call = tokio::spawn(confine_panics(async move {
         let _room = room;
-        next.run(Request::from_parts(parts, body)).await
-    });
+        next.run(Request::from_parts(parts, body.into())).await
+    }));
     call.await.map_err(|_| Problem::unreachable("the server failed while serving the call").into())
 }
 
@@ -129,10 +138,11 @@ fn check_head(parts: &Parts) -> Result<(), Refusal> {
 
 async fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims>, Problem> {
     let visitor = Visitor::of(parts);
-    if visitor.is_guessing() {
+    if !visitor.is_welcome() {
         api.door.refusals.pass().await;
     }
-    let claims = visitor.screen(|| authenticate(api, &parts.headers))?;
+    let claims = authenticate(api, &parts.headers)?;
+    visitor.welcome();
     if claims.scope < needed {
         let held = claims.scope;
         let detail = format!("this call needs a token of scope {needed}, and this one has {held}");
@@ -145,7 +155,7 @@ async fn authorize(api: &Api, parts: &Parts, needed: Scope) -> Result<Arc<Claims
     Ok(claims)
 }
 
-fn authenticate(api: &Api, headers: &HeaderMap) -> Result<Arc<Claims>, Problem> {
+pub fn authenticate(api: &Api, headers: &HeaderMap) -> Result<Arc<Claims>, Problem> {
     let claims = api.checker.check(bearer_token(headers)?)?;
     if api.guests.is_revoked(&claims.id) {
         return Err(revoked_token());
@@ -161,7 +171,7 @@ fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {
     }
 }
 
-async fn read_body(api: &Api, body: &mut Body, limit: usize) -> Result<Body, Refusal> {
+async fn read_body(api: &Api, body: &mut Body, limit: usize) -> Result<Bytes, Refusal> {
     let too_large = || {
         let detail = format!("the body is larger than the limit of {}", Size(limit as u64));
         Refusal::invalid_as(StatusCode::PAYLOAD_TOO_LARGE, detail)
@@ -175,7 +185,7 @@ async fn read_body(api: &Api, body: &mut Body, limit: usize) -> Result<Body, Ref
     let whole = tokio::time::timeout(BODY_WITHIN, Limited::new(body, limit).collect());
     let crowded = || Problem::new(Code::Overloaded, "too many bodies are arriving slowly");
     match lobby.wait(whole).await.ok_or_else(crowded)? {
-        Ok(Ok(whole)) => Ok(whole.to_bytes().into()),
+        Ok(Ok(whole)) => Ok(whole.to_bytes()),
         Ok(Err(cause)) if cause.is::<LengthLimitError>() => Err(too_large()),
         Ok(Err(cause)) => Err(Problem::invalid(format!("the body broke off: {cause}")).into()),
         Err(_) => Err(Refusal::invalid_as(

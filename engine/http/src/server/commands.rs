@@ -4,12 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use stillpoint_api::{Code, CommandCall, GuestCall, GuestReply, Limit, Problem, Result, Span};
 use stillpoint_handoff::GuestId;
-use stillpoint_runstate::{Answer, Command};
+use stillpoint_runstate::{Answer, Command, DeliveryId};
 use tracing::warn;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -36,8 +37,9 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 /// Answers within 2 s. From then until the hold ends, no vCPU steps and no memory changes.
 #[utoipa::path(post, path = "/v1/guests/{guest}/pause", request_body = Pause,
     responses((status = OK, body = Paused)))]
-async fn pause(caller: Caller, Name(guest): Name, Body(pause): Body<Pause>) -> Reply<Paused> {
+async fn pause(mut caller: Caller, Name(guest): Name, Body(pause): Body<Pause>) -> Reply<Paused> {
     let holder = label("holder", pause.holder.unwrap_or_else(|| caller.claims.name.clone()))?;
+    caller.try_id = pause.try_id.map(|id| label("try_id", id)).transpose()?;
     let command = Command::Pause { ttl: ttl(pause.ttl)?, holder };
     caller.command(&guest, command, pause.request_id, pause.seen_epoch).await?.paused()
 }
@@ -55,13 +57,26 @@ async fn renew(caller: Caller, Name(guest): Name, Body(renew): Body<Renew>) -> R
 /// The guest runs when its last hold has ended, unless it is suspended.
 #[utoipa::path(post, path = "/v1/guests/{guest}/resume", request_body = Resume,
     responses((status = OK, body = Released)))]
-async fn resume(caller: Caller, Name(guest): Name, Body(resume): Body<Resume>) -> Reply<Released> {
-    let command = match (resume.epoch, resume.pause_request_id) {
-        (Some(epoch), None) => Command::Resume { epoch },
-        (None, Some(id)) => Command::CancelPause { request_id: label("pause_request_id", id)? },
+async fn resume(
+    mut caller: Caller,
+    Name(guest): Name,
+    Body(resume): Body<Resume>,
+) -> Reply<Released> {
+    let pause = resume.pause_request_id.map(|id| label("pause_request_id", id)).transpose()?;
+    caller.try_id = resume.try_id.map(|id| label("try_id", id)).transpose()?;
+    let guest = addressee(guest, resume.guest_id)?;
+    let command = match (resume.epoch, pause, &caller.try_id) {
+        (Some(epoch), None, None) => Command::Resume { epoch },
+        (None, Some(request_id), None) => Command::CancelPause { request_id },
+        // A withdrawal goes under the pause's own request id.
+        (None, Some(pause), Some(_)) => {
+            let request_id = request_id(resume.request_id)?;
+            let answered = caller.command(&guest, Command::Withdraw, Some(pause), None).await?;
+            return Answered { request_id, ..answered }.released();
+        }
+        (_, None, Some(_)) => return Err(Problem::invalid("try_id needs pause_request_id").into()),
         _ => return Err(Problem::invalid("give either epoch or pause_request_id").into()),
     };
-    let guest = addressee(guest, resume.guest_id)?;
     caller.command(&guest, command, resume.request_id, resume.seen_epoch).await?.released()
 }
 
@@ -111,6 +126,12 @@ fn addressee(in_path: String, guest_id: Option<String>) -> Result<String> {
     }
 }
 
+/// The token's name is among `names`, so that no caller can withdraw another's try.
+fn delivery(names: [&String; 3]) -> DeliveryId {
+    let hash = digest(&SHA256, &serde_json::to_vec(&names).expect("they are strings"));
+    DeliveryId(u128::from_le_bytes(hash.as_ref().as_chunks().0[0]))
+}
+
 struct Answered {
     answer: Answer,
     guest_id: String,
@@ -122,6 +143,7 @@ struct Caller {
     api: Arc<Api>,
     claims: Arc<Claims>,
     due: Due,
+    try_id: Option<String>,
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {
@@ -130,7 +152,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Infallible> {
         let claims = parts.extensions.remove().expect("admission has checked the token");
         let due = parts.extensions.remove().expect("admission has checked the deadline");
-        Ok(Self { api: api.clone(), claims, due })
+        Ok(Self { api: api.clone(), claims, due, try_id: None })
     }
 }
 
@@ -146,7 +168,8 @@ impl Caller {
         let Claims { id: token, name, scope, .. } = &*self.claims;
         let (caller, deadline) = (Some(name.clone()), Some(self.due.0));
         let request_id = request_id(given_id)?;
-        let call = CommandCall { command, request_id, seen_epoch, caller, deadline };
+        let delivery = self.try_id.as_ref().map(|try_id| delivery([name, &request_id, try_id]));
+        let call = CommandCall { command, request_id, seen_epoch, caller, delivery, deadline };
         match self.send(guest, call.clone()).await {
             Err(problem) if problem.code == Code::Forbidden && *scope == Scope::Admin => {
                 let command = &call.command;

@@ -7,8 +7,8 @@ use axum::http::{HeaderValue, StatusCode};
 use stillpoint_api::Problem;
 use stillpoint_protocol::COMMAND_BUDGET;
 
-use super::connections::Visitor;
 use super::exchange::Refusal;
+use super::strangers::Visitor;
 use crate::clock::{DEADLINE, Time};
 
 pub struct Clock {

@@ -72,7 +72,15 @@ fn invalid(what: &str, cause: impl Display) -> Refusal {
     Problem::invalid(format!("{what}: {:.MAX_CAUSE_CHARS$}", cause.to_string())).into()
 }
 
-/// A JSON object, whatever the content type says. No body at all stands for `{}`.
+/// No body at all stands for `{}`.
+pub fn json_of(body: &[u8]) -> &[u8] {
+    match body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii() {
+        b"" | b"null" => b"{}",
+        json => json,
+    }
+}
+
+/// A JSON object, whatever the content type says.
 pub struct Body<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
@@ -81,11 +89,10 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
         let bad = |cause: &dyn Display| invalid("bad body", cause);
         let bytes = Bytes::from_request(request, state).await.map_err(|cause| bad(&cause))?;
-        let json = match bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii() {
-            b"" | b"null" => b"{}",
-            json @ [b'{', ..] => json,
-            _ => return Err(bad(&"it is not a JSON object")),
-        };
+        let json = json_of(&bytes);
+        if !json.starts_with(b"{") {
+            return Err(bad(&"it is not a JSON object"));
+        }
         let mut reader = serde_json::Deserializer::from_slice(json);
         let value = serde_path_to_error::deserialize(&mut reader).map_err(|cause| bad(&cause))?;
         reader.end().map_err(|cause| bad(&cause))?;

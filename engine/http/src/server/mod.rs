@@ -12,17 +12,20 @@ mod fleet;
 mod guests;
 mod handoffs;
 mod health;
+mod inputs;
 mod joining;
 mod lanes;
 mod lobby;
 mod metrics;
 mod page;
+mod panics;
 mod placement;
 mod policy;
 mod relay;
 mod rollouts;
 mod snapshots;
 mod spec;
+mod strangers;
 mod tokens;
 mod turnstile;
 
@@ -43,6 +46,7 @@ use self::exchange::Refusal;
 pub use self::joining::Registrar;
 use self::lanes::Lanes;
 pub use self::metrics::{Metrics, Reading};
+pub use self::panics::{confine_panics, is_panic_confined};
 use self::relay::Relay;
 pub use self::spec::openapi;
 use crate::access::{Checker, Signer};
@@ -123,17 +127,20 @@ impl Api {
 
     /// Serves HTTP/1.1 and HTTP/2 until it is dropped.
     pub async fn serve(self, listener: TcpListener, tls: rustls::ServerConfig) {
-        connections::serve(listener, tls, self.into_router()).await;
+        let api = Arc::new(self);
+        connections::serve(listener, tls, api.clone().into_router(), api).await;
     }
 
-    fn into_router(self) -> Router {
-        let api = Arc::new(self);
-        let guarded = Router::from(guarded_routes())
+    fn into_router(self: Arc<Self>) -> Router {
+        let api = self;
+        let (guarded, document) = guarded_routes().split_for_parts();
+        let admission = (api.clone(), Arc::new(inputs::Inputs::of(&document)));
+        let guarded = guarded
             .fallback(no_such_route)
             .method_not_allowed_fallback(no_such_method)
             // Admission has read the body already, within its route's own limit.
             .layer(axum::extract::DefaultBodyLimit::disable())
-            .layer(middleware::from_fn_with_state(api.clone(), admission::admit));
+            .layer(middleware::from_fn_with_state(admission, admission::admit));
         let mut open = Router::from(health::routes());
         if let Side::Controller(_) = api.side {
             open = open.merge(page::routes());

@@ -39,13 +39,14 @@ async fn a_pause_at_a_frozen_server_is_refused_in_time_and_cancelled_after_the_t
     let rig = Rig::start().await;
     let (frozen, address) = listener().await;
     let client = rig.client_of(&[address]);
-    let pause = Pause { request_id: Some("late".into()), ..forever() };
     let began = Instant::now();
-    let problem = client.pause("vm", pause.clone()).await.unwrap_err();
+    let problem = client.pause("vm", forever()).await.unwrap_err();
     assert!(began.elapsed() < PROMISE);
     assert!(problem.outcome_unknown() && !problem.retryable, "{problem:?}");
+    let late = client.withdrawn_within(Duration::ZERO).await.remove(0);
+    let pause = Pause { request_id: Some(late.request_id), ..forever() };
     rig.serve_on(frozen);
-    client.withdrawn().await;
+    assert_eq!(client.withdrawn().await, []);
     assert_eq!(rig.client().pause("vm", pause).await.unwrap_err().code, Code::TooLate);
     assert_eq!(rig.guest.holds(), 0);
 }

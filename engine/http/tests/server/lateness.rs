@@ -1,8 +1,9 @@
 //! Requests that are held up on their way.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures_util::poll;
 use stillpoint_http::{Plain, Resume};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -74,5 +75,25 @@ async fn any_client_can_give_a_deadline() {
     let clock = now.split_once(':').unwrap().0;
     for in_time in ["+60000".into(), format!("{clock}:{}", u64::MAX), "1:0".into()] {
         assert_eq!(reboot_by(&in_time).await.status, 200);
+    }
+}
+
+#[tokio::test]
+async fn the_time_spent_connecting_is_not_added_to_a_deadline() {
+    let rig = Rig::start().await;
+    // A busy machine may make a try too late to arrive at all.
+    while rig.guest.deadline.lock().is_none() {
+        let (stalled, address) = listener().await;
+        let client = rig.client_of(&[address]);
+        let mut reboot = Box::pin(client.reboot("vm", Plain::default()));
+        assert!(poll!(&mut reboot).is_pending());
+        let gives_up_by = Instant::now() + Duration::from_millis(1450);
+        let thaw = async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            rig.serve_on(stalled);
+        };
+        drop(tokio::join!(reboot, thaw));
+        let deadline = *rig.guest.deadline.lock();
+        assert!(deadline <= Some(gives_up_by), "it may act after its client has given up");
     }
 }

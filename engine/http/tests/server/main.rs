@@ -5,5 +5,7 @@ mod failover;
 mod lateness;
 mod limits;
 mod refusals;
+mod reruns;
 mod rig;
+mod strangers;
 mod tokens;

@@ -16,6 +16,7 @@ async fn bad_input_is_named_and_changes_nothing() {
         ("pause", r#"{"ttl": "1s", "ttl": "2s"}"#, "duplicate field `ttl`"),
         ("pause", r#"{"ttl": 5}"#, "ttl: invalid type"),
         ("pause", r#"{"ttl": "5"}"#, "not a duration"),
+        ("pause", r#"{"ttl": "18446744073709551615s 1000000000ns"}"#, "ten years"),
         ("pause", r#"{"ttl": "0s"}"#, "at least 1ms"),
         ("pause", &long("holder"), "holder is 1 to 128 bytes, not 130"),
         ("pause", &long("request_id"), "request_id is 1 to 128 bytes"),
@@ -71,4 +72,29 @@ async fn a_resume_with_a_guest_id_never_hits_another_guest_of_that_name() {
     assert_eq!(rig.guest.holds(), 1);
     let released = rig.call("POST /v1/guests/vm/resume", &resume(GUEST_ID)).await;
     assert_eq!(released.json["state"], "running");
+}
+
+#[tokio::test]
+async fn a_route_that_takes_no_query_or_no_body_refuses_one() {
+    let rig = Rig::start().await;
+    for call in ["POST /v1/guests/vm/suspend", "POST /v1/drains", "DELETE /v1/guests/vm"] {
+        let reply = rig.call(&format!("{call}?dry_run=true"), "").await;
+        reply.assert_problem(400, "invalid", "dry_run");
+    }
+    rig.call("GET /v1/tokens?name=a", "").await.assert_problem(400, "invalid", "takes no query");
+    for call in ["DELETE /v1/guests/vm", "GET /v1/guests/vm/meter", "GET /v1/hosts"] {
+        let reply = rig.call(call, r#"{"guest_id": "other"}"#).await;
+        reply.assert_problem(400, "invalid", "takes no body");
+    }
+    assert_eq!(rig.guest.arrived.load(std::sync::atomic::Ordering::SeqCst), 0);
+    for keyless in ["", "null", " { } "] {
+        assert_eq!(rig.call("GET /v1/guests/vm/meter?", keyless).await.status, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_panic_costs_only_its_own_call() {
+    let rig = Rig::start().await;
+    rig.call("GET /v1/guests/cursed/meter", "").await.assert_problem(503, "unreachable", "failed");
+    assert_eq!(rig.call("GET /v1/guests/vm/meter", "").await.status, 200);
 }

@@ -16,7 +16,7 @@ use stillpoint_api::{
 use stillpoint_http::access::{Claims, Scope, Signer};
 use stillpoint_http::{Api, Client, ClientConfig, HostSide, Pause, Reading};
 use stillpoint_protocol::Identity;
-use stillpoint_runstate::Request;
+use stillpoint_runstate::{DeliveryId, Request};
 use stillpoint_transport::pki::{Authority, CA_FILE, Credentials};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -26,11 +26,14 @@ use tokio_rustls::client::TlsStream;
 
 pub const GUEST_ID: &str = "000000000000000000000000000000ab";
 
-/// The guest `vm`. Calls to `slow` reach it too, but only while `gate` is open.
+/// The guest `vm`. Calls to `slow` reach it too, but only while `gate` is open. Those to `mute`
+/// reach it at once, and are answered only then.
 pub struct OneGuest {
     authority: Mutex<stillpoint_runstate::Authority>,
     pub gate: watch::Sender<bool>,
     pub arrived: AtomicUsize,
+    /// Of the latest command.
+    pub deadline: Mutex<Option<Instant>>,
 }
 
 impl OneGuest {
@@ -48,18 +51,29 @@ impl GuestService for OneGuest {
     async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
         self.arrived.fetch_add(1, Ordering::SeqCst);
         match guest {
-            "vm" | GUEST_ID => {}
+            "vm" | "mute" | GUEST_ID => {}
             "slow" => drop(self.gate.subscribe().wait_for(|open| *open).await),
+            "cursed" if stillpoint_http::is_panic_confined() => panic!("on purpose"),
+            // It takes a pause, and leaves before it answers.
+            "leaving" if self.holds() == 0 => {}
             "sealed" => return Err(stillpoint_runstate::Refusal::SwitchingOver.into()),
             _ => return Err(Problem::new(Code::NotHere, "no such guest")),
         }
-        let GuestCall::Command(CommandCall { command, request_id, caller, .. }) = call else {
+        let GuestCall::Command(call) = call else {
             return Ok(GuestReply::Meter(Value::Null));
         };
-        let answer = self
-            .authority
-            .lock()
-            .submit(&Request { caller, ..Request::new(request_id, command) })?;
+        let CommandCall { command, request_id, caller, delivery, deadline, .. } = call;
+        *self.deadline.lock() = deadline;
+        let request = Request {
+            caller,
+            needs_hold: delivery.is_some(),
+            delivery: delivery.unwrap_or_else(|| DeliveryId(rand::random())),
+            ..Request::new(request_id, command)
+        };
+        let answer = self.authority.lock().submit(&request)?;
+        if matches!(guest, "mute" | "leaving") {
+            drop(self.gate.subscribe().wait_for(|open| *open).await);
+        }
         Ok(GuestReply::Answer { guest_id: GUEST_ID.into(), answer })
     }
 
@@ -131,6 +145,7 @@ impl Rig {
             authority: Mutex::new(stillpoint_runstate::Authority::owner()),
             gate: watch::Sender::new(false),
             arrived: AtomicUsize::new(0),
+            deadline: Mutex::default(),
         });
         let (listener, address) = listener().await;
         let rig = Self { guest, signer: Signer::generate(), address, credentials, dir };

@@ -165,8 +165,11 @@ async fn a_repeat_after_a_move_gets_the_first_answer_and_does_not_act_again() {
     let guest = lab.create(creation.clone()).await;
     let migration = NewMigration { request_id: id("move"), ..moving("g", B) };
 
+    let pause = async || lab.api.pause("g", Pause { request_id: id("pause"), ..forever() }).await;
+    let paused = pause().await.unwrap();
+    assert_eq!(pause().await.unwrap(), paused);
+
     let commands = async || {
-        let paused = lab.api.pause("g", Pause { request_id: id("pause"), ..forever() }).await?;
         let resume = Resume { request_id: id("resume"), ..Resume::of(&paused) };
         let resumed = lab.api.resume("g", resume).await?;
         let suspended = lab.api.suspend("g", plain("suspend")).await?;
@@ -176,10 +179,12 @@ async fn a_repeat_after_a_move_gets_the_first_answer_and_does_not_act_again() {
         let snapshot = lab.api.take_snapshot("g", Once { request_id: id("snapshot") }).await?;
         let moved = lab.api.migrate(migration.clone()).await?.id;
         lab.assert_commits(&moved).await;
-        Ok::<_, Problem>((paused, resumed, suspended, woken, rebooted, snapshot, moved))
+        Ok::<_, Problem>((resumed, suspended, woken, rebooted, snapshot, moved))
     };
     let first = commands().await.unwrap();
     assert_eq!(commands().await.unwrap(), first);
+    // Its first answer would now be taken for a hold.
+    refused(pause().await, Code::TooLate);
     assert_eq!(lab.create(creation).await.id, guest.id);
 
     let now = lab.assert_at("g", B, GuestState::Running).await;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use stateright::{Model, Property};
 use stillpoint_runstate::{
-    Admission, Answer, AttemptId, Authority, Command, DeliveryId, Epoch, HoldKind, Order, Refusal,
-    Request, Tenure, Ticket,
+    Admission, Answer, AttemptId, Authority, Command, DeliveryId, Epoch, HoldKind, Order,
+    RECEIPT_WINDOW, Refusal, Request, Tenure, Ticket,
 };
 
 const ATTEMPT: AttemptId = AttemptId(1);
@@ -27,6 +27,9 @@ pub struct Bounds {
     /// Repeats of an earlier request, and used resumes or wakes sent again under a new id.
     #[arg(long, default_value_t = 0)]
     pub repeats: u8,
+    /// How many receipts the guest keeps whole.
+    #[arg(long, default_value_t = RECEIPT_WINDOW)]
+    pub window: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -37,6 +40,8 @@ pub enum Caller {
     Lessee,
     /// Pauses, and withdraws that delivery. The two may arrive in either order.
     Withdrawer,
+    /// Pauses and resumes. Another try of that pause loses its answer and is withdrawn, at any time.
+    Rerunner,
     /// Suspends and wakes.
     Sleeper,
     Snapshot,
@@ -48,6 +53,8 @@ pub enum Action {
     Release(usize),
     RepeatStop(usize),
     LateRelease(usize),
+    LostTry(usize),
+    WithdrawTry(usize),
     Reboot,
     RunReset,
     TimePasses,
@@ -79,6 +86,8 @@ pub struct World {
     reboots_left: u8,
     crashes_left: u8,
     repeats_left: u8,
+    /// The window of receipts is small enough to fill.
+    forgets: bool,
     /// An answer was one that the rules forbid.
     wrong_answer: bool,
 }
@@ -87,12 +96,18 @@ impl Caller {
     fn stop(self, who: usize) -> Request {
         let pause = |ttl| Command::Pause { ttl, holder: String::new() };
         let command = match self {
-            Self::Operator | Self::Withdrawer => pause(None),
+            Self::Operator | Self::Withdrawer | Self::Rerunner => pause(None),
             Self::Lessee => pause(Some(TTL)),
             Self::Sleeper => Command::Suspend,
             Self::Snapshot => Command::Snapshot { host: String::new() },
         };
-        Request { delivery: DeliveryId(who as u128), ..Request::new(who.to_string(), command) }
+        let (delivery, needs_hold) = (DeliveryId(who as u128), self == Self::Rerunner);
+        Request { delivery, needs_hold, ..Request::new(who.to_string(), command) }
+    }
+
+    fn lost_try(self, who: usize) -> Option<Request> {
+        let delivery = DeliveryId(!(who as u128));
+        (self == Self::Rerunner).then(|| Request { delivery, ..self.stop(who) })
     }
 
     fn release(self, who: usize, epoch: Epoch, id: &str) -> Request {
@@ -130,6 +145,11 @@ impl World {
             Action::LateRelease(who) => {
                 let Told::Released(epoch) = self.told[who] else { return None };
                 self.repeat(&callers[who].release(who, epoch, "late"))?;
+            }
+            Action::LostTry(who) => drop(self.current().submit(&callers[who].lost_try(who)?)),
+            Action::WithdrawTry(who) => {
+                let request = Request { command: Command::Withdraw, ..callers[who].lost_try(who)? };
+                self.current().submit(&request).ok()?;
             }
             Action::Reboot => {
                 self.reboots_left = self.reboots_left.checked_sub(1)?;
@@ -189,7 +209,11 @@ impl World {
     fn stop(&mut self, caller: Caller, who: usize) -> Option<()> {
         (self.told[who] == Told::Nothing).then_some(())?;
         let answer = self.current().submit(&caller.stop(who)).ok()?;
-        self.told[who] = Told::Stopped(self.stamp(answer));
+        self.told[who] = Told::Stopped(match answer {
+            // Its lost try may have taken the hold, before others took theirs.
+            Answer::Held { epoch, .. } if caller == Caller::Rerunner => epoch,
+            answer => self.stamp(answer),
+        });
         Some(())
     }
 
@@ -216,8 +240,12 @@ impl World {
 
     fn repeat(&mut self, request: &Request) -> Option<()> {
         self.repeats_left = self.repeats_left.checked_sub(1)?;
-        let before = self.current().state().clone();
+        let mut before = self.current().state().clone();
         drop(self.current().submit(request));
+        // A refusal's receipt takes an epoch if it fills the window.
+        if self.forgets {
+            before.epoch = self.current().state().epoch;
+        }
         self.wrong_answer |= *self.current().state() != before;
         Some(())
     }
@@ -235,7 +263,8 @@ impl World {
     /// Whether the guest runs again, with no reboot lost, once the attempt ends with `verdict` and
     /// each caller has released its own stop.
     fn ends_well(mut self, callers: &[Caller], verdict: &[Action]) -> bool {
-        let releases = (0..callers.len()).map(Action::Release);
+        let releases =
+            (0..callers.len()).flat_map(|who| [Action::Release(who), Action::WithdrawTry(who)]);
         for action in verdict.iter().copied().chain(releases).chain([Action::RunReset]) {
             self.apply(callers, action);
         }
@@ -249,10 +278,10 @@ impl Model for Bounds {
 
     fn init_states(&self) -> Vec<World> {
         let ticket = Ticket { attempt: ATTEMPT, from: "a".into(), to: "b".into(), generation: 0 };
-        let mut source = Authority::owner();
+        let mut source = Authority::owner().with_receipt_window(self.window);
         source.order(&Order::Begin(ticket.clone())).expect("a new guest can leave");
         vec![World {
-            copies: [source, Authority::incoming(ticket)],
+            copies: [source, Authority::incoming(ticket).with_receipt_window(self.window)],
             told: vec![Told::Nothing; self.callers.len()],
             final_pause: None,
             reset_owed: false,
@@ -260,6 +289,7 @@ impl Model for Bounds {
             reboots_left: self.reboots,
             crashes_left: self.crashes,
             repeats_left: self.repeats,
+            forgets: self.window < RECEIPT_WINDOW,
             wrong_answer: false,
         }]
     }
@@ -268,6 +298,7 @@ impl Model for Bounds {
         use Action::*;
         for who in 0..self.callers.len() {
             actions.extend([Stop(who), Release(who), RepeatStop(who), LateRelease(who)]);
+            actions.extend([LostTry(who), WithdrawTry(who)]);
         }
         actions.extend([Reboot, RunReset, TimePasses, EngineDies, FinalPause, Seal, Commit, Abort]);
     }

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use stillpoint_api::{Limit, Problem, Span};
 use stillpoint_http::{Client, Pause, Paused, Renew, Resume, new_request_id};
 use stillpoint_os::interrupted;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Target;
 use crate::client::Session;
@@ -44,15 +44,16 @@ impl Command {
         let ttl = ttl.unwrap_or(Limit((!command.is_empty()).then_some(DEFAULT_TTL)));
         // Caught from here on, so that no signal can leave a hold that nobody was told of.
         let interruption = interrupted();
-        let request_id = repeatable.request_id.unwrap_or_else(new_request_id);
-        let pause = Pause { holder, request_id: Some(request_id.clone()), ..Pause::lasting(ttl) };
-        let paused = match session.client.pause(&guest, pause).await {
+        let pause = Pause { holder, request_id: repeatable.request_id, ..Pause::lasting(ttl) };
+        let paused = match session.client.pause(&guest, pause.clone()).await {
             Ok(paused) => paused,
             Err(problem) => {
-                if timeout(WITHDRAW_WITHIN, session.client.withdrawn()).await.is_err() {
+                if let Some(left) = session.client.withdrawn_within(WITHDRAW_WITHIN).await.first() {
+                    let even = pause.request_id.map_or("", |_| ", not even an earlier run's");
                     note(Tame(format!(
-                        "The withdrawal is not confirmed. To make sure that no hold is left: \
-                         stillpoint guest resume {guest} --pause-request-id {request_id}"
+                        "The withdrawal is not confirmed. To make sure that no hold is left{even}: \
+                         stillpoint guest resume {guest} --pause-request-id {}",
+                        left.request_id
                     )));
                 }
                 return Err(problem.into());

@@ -1,0 +1,112 @@
+//! Sends a pause, and has what it may have done taken back unless its caller is told of a hold.
+//!
+//! Under a request id of the caller's choosing, an earlier call may have been given the hold, and a
+//! later one may want it. So each trip names itself, and only those tries are withdrawn.
+
+use parking_lot::Mutex;
+use stillpoint_api::{Code, Problem, Result};
+use tokio::time::Instant;
+
+use super::failover::parse;
+use super::server::{Call, Failure, Pace, Server};
+use super::withdrawal::Withdrawal;
+use super::{Client, path};
+use crate::{Pause, Paused, new_request_id};
+
+/// A pause in transit. What is left in `open` is withdrawn on drop.
+struct Unsettled<'a> {
+    client: &'a Client,
+    guest: &'a str,
+    request_id: String,
+    /// Nobody else knows the request id, so the whole request can be taken back.
+    is_new: bool,
+    /// The trips that may have acted, each with its try id if it had one.
+    open: Mutex<Vec<Option<String>>>,
+}
+
+impl Client {
+    /// For testing a server's own limits.
+    #[doc(hidden)]
+    pub async fn pause_however_far_behind(&self, guest: &str, mut pause: Pause) -> Result<Paused> {
+        self.withdrawals.check_room(guest)?;
+        let (is_new, request_id) =
+            (pause.request_id.is_none(), super::stamp(&mut pause.request_id));
+        let unsettled =
+            Unsettled { client: self, guest, request_id, is_new, open: Mutex::default() };
+        let under_way = self.servers.traffic.enter(guest.into());
+        let trip = |server, deadline| unsettled.trip(server, &pause, deadline);
+        let outcome = self.servers.race(Pace::Command, trip).await.and_then(|body| parse(&body));
+        under_way.finish(&outcome);
+        unsettled.settle(outcome)
+    }
+}
+
+impl Unsettled<'_> {
+    async fn trip(
+        &self,
+        server: &Server,
+        pause: &Pause,
+        deadline: Instant,
+    ) -> Result<bytes::Bytes, Failure> {
+        let send = async |try_id: Option<String>| {
+            let pause = Pause { try_id: try_id.clone(), ..pause.clone() };
+            let call = Call::post(Pace::Command, path("guests", self.guest, "/pause"), &pause);
+            self.open.lock().push(try_id.clone());
+            let outcome = server.fetch(&call, deadline).await;
+            if let Err(Failure::Refused(problem) | Failure::Broken(problem)) = &outcome
+                && !problem.outcome_unknown()
+            {
+                let open = &mut *self.open.lock();
+                open.iter().position(|it| *it == try_id).map(|place| open.remove(place));
+            }
+            outcome
+        };
+        match send((!self.is_new).then(new_request_id)).await {
+            // A server of 0.3.0.
+            Err(Failure::Refused(Problem { code: Code::Invalid, detail, .. }))
+                if detail.contains("unknown field `try_id`") =>
+            {
+                send(None).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn settle(&self, outcome: Result<Paused>) -> Result<Paused> {
+        let id = &self.request_id;
+        match outcome {
+            Err(problem) if problem.outcome_unknown() => {
+                let sequel = if self.is_new {
+                    format!("the pause {id} is being withdrawn")
+                } else if self.open.lock().contains(&None) {
+                    format!(
+                        "this server cannot withdraw one try, so repeat or resume the pause {id}"
+                    )
+                } else {
+                    format!("this try of the pause {id} is being withdrawn")
+                };
+                let (detail, retryable) = (format!("{problem}; {sequel}"), !self.is_new);
+                Err(Problem { detail, retryable, ..problem })
+            }
+            outcome => {
+                self.open.lock().clear();
+                outcome
+            }
+        }
+    }
+}
+
+impl Drop for Unsettled<'_> {
+    fn drop(&mut self) {
+        let (withdrawals, open) = (&self.client.withdrawals, self.open.get_mut());
+        open.dedup();
+        for try_id in open.drain(..) {
+            let request_id = self.request_id.clone();
+            if self.is_new || try_id.is_some() {
+                withdrawals.send(self.guest, Withdrawal { request_id, try_id });
+            } else {
+                withdrawals.give_up(self.guest, request_id);
+            }
+        }
+    }
+}
