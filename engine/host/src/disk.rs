@@ -63,8 +63,8 @@ pub(crate) const PARTIAL: &str = ".partial";
 /// One long flush would hold up a ledger on the same disk, and with it other guests' blackouts.
 const FLUSH_EVERY: usize = 4 << 20;
 
-/// A disk that hangs takes no more threads than this.
-const MAX_CALLS: usize = 64;
+/// A disk that hangs takes no more threads than this: half of those that a host keeps back.
+const MAX_CALLS: usize = 16;
 
 /// Each call runs on a thread of its own, so a disk that hangs holds up only those who need it.
 pub struct FileDisk {
@@ -269,6 +269,22 @@ impl Drop for Draft {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_disk_that_hangs_leaves_half_of_a_hosts_reserve_of_threads() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, hang) =
+            (FileDisk::new(folder.path()).unwrap(), Arc::new(std::sync::RwLock::new(())));
+        disk.open();
+        let _hung = hang.write().unwrap();
+        let start = || {
+            let hang = hang.clone();
+            tokio::task::unconstrained(disk.calls.start(move || Ok(hang.read().is_ok())))
+                .now_or_never()
+        };
+        let threads = std::iter::from_fn(start).take(100).count();
+        assert!((1..=16).contains(&threads), "it has taken {threads} threads");
+    }
 
     #[tokio::test]
     async fn a_file_appears_whole_or_not_at_all() {

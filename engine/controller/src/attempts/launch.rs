@@ -62,7 +62,7 @@ impl Controller {
             time_left: Duration::ZERO,
             max_blackout: terms.max_blackout,
             min_progress: view.rules.of(record.attempt.guest.id).min_progress,
-            link_bytes_s: source.link_bytes_s().into_iter().chain(destination.link_bytes_s()).min(),
+            link_bytes_s: view.path_bytes_s(source, destination),
             shares_link: terms.shares_link,
         };
         let (controller, id) = (self.shared(), record.ticket().attempt);

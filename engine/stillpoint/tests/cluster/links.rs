@@ -142,3 +142,16 @@ async fn a_guest_whose_reboots_outrun_the_link_is_slowed_and_moves() {
     lab.move_to("g", B).await;
     lab.assert_at("g", B, GuestState::Running).await;
 }
+
+#[tokio::test]
+async fn a_copy_keeps_to_the_uplink_that_it_crosses() {
+    let lab = Lab::start().await;
+    for line in [format!("host set {A} --label rack=r0"), format!("host set {B} --label rack=r1")] {
+        lab.cli(&line).await.done();
+    }
+    lab.cli("rack set r0 --uplink 20Mbit").await.done();
+    lab.create(full("g", "8MiB")).await;
+    let (moved, took) = timed(lab.move_to("g", B)).await;
+    let bits_s = moved.progress.sent_bytes as f64 * 8.0 / took.as_secs_f64();
+    assert!(bits_s <= 21e6, "it sent {bits_s} bits a second");
+}
