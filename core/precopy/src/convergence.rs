@@ -29,6 +29,8 @@ const SHRINKING: f64 = 0.75;
 const ALLOWANCE: f64 = 0.35;
 /// The blackout limit must have room for this many times the last pages' time, in case of bad luck.
 const SENDING_MARGIN: f64 = 1.5;
+/// The advised limit has room for this much more, since the next copy will not end on the same rest.
+const ADVICE_MARGIN: f64 = 0.5;
 /// One each for the last pages, the saved state and the go, and a tenth for jitter.
 const ROUND_TRIPS: f64 = 3.3;
 /// How long rounds may fail to shrink under the strongest dirty limit.
@@ -234,7 +236,7 @@ impl Convergence {
         let patient_rounds = if is_slowest { 2 } else { 3 };
         if is_last || (self.stuck.0 >= patient_rounds && self.stuck.1 >= PATIENCE_S) {
             let give_up = if self.is_spared() { Next::TooFast } else { Next::GiveUp };
-            return give_up(Duration::from_secs_f64(needed));
+            return give_up(Duration::from_secs_f64(needed + ADVICE_MARGIN * sending));
         }
         self.rounds_asked += 1;
         Next::AnotherRound

@@ -34,6 +34,8 @@ pub struct Guest {
     pub dirty_limit: AtomicOption,
     /// When that limit will have allowed the pages of the last reset.
     pub resets_paid_at_ns: AtomicOption,
+    /// The blackout limit of the latest move, if its daemon has said it.
+    pub max_blackout_ns: AtomicOption,
     pub intake: Intake,
     /// Only until an incoming copy is verified, for it may then be the last.
     pub expendable: Mutex<Option<Expendable>>,
@@ -67,6 +69,11 @@ impl Intake {
 }
 
 impl Guest {
+    pub fn longest_reset_wait(&self) -> std::time::Duration {
+        const USUAL_BLACKOUT_NS: u64 = 300_000_000;
+        std::time::Duration::from_nanos(self.max_blackout_ns.get().unwrap_or(USUAL_BLACKOUT_NS) / 2)
+    }
+
     /// Fills a new guest's memory. It has no threads yet.
     pub fn new(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Self> {
         let shape = badge.shape.clone();
@@ -110,6 +117,7 @@ impl Guest {
                 .map(|(index, steps)| Vcpu::new(index, shape.vcpus, steps))
                 .collect(),
             resets_paid_at_ns: AtomicOption::default(),
+            max_blackout_ns: AtomicOption::default(),
             dirty_limit: AtomicOption::default(),
             expendable: Mutex::new(program.get().is_none().then_some(expendable)),
             intake: Intake { open: program.get().is_none().into(), writers: RwLock::new(()) },

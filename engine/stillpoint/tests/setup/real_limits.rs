@@ -140,3 +140,41 @@ fn a_host_keeps_back_threads_and_starts_with_none_to_spare() {
     until("a is flagged", || site.host("a")["problems"][0]["code"] == "few_threads");
     site.ok("drain a");
 }
+
+/// The limit never shows a thread as taken, which is how it is until a guest has started its own.
+// Known issue: guests-arriving-together-use-up-the-thread-reserve.
+#[test]
+#[should_panic(expected = "it was not refused")]
+fn guests_that_arrive_together_leave_the_host_its_reserve_of_threads() {
+    let (site, machine) = site(1 << 20, "--memory 1TiB");
+    fs::write(machine.file("sys/fs/cgroup/pids.max"), "133").unwrap();
+    // Guests then start only once the gate is open.
+    machine.begin("cat $program >$root/real; chmod +x $root/real");
+    let gate = machine.file("gate");
+    let script = format!(
+        "#!/bin/sh\n[ $1 != guest-process ] || until [ -e {gate:?} ]; do touch {gate:?}.reached; sleep 0.02; done\nexec {:?} \"$@\"\n",
+        machine.file("real")
+    );
+    until("the program is copied", || machine.exit_code().is_some());
+    fs::write(machine.file("gated"), script).unwrap();
+    machine.begin("chmod +x $root/gated; mount --bind $root/gated $program");
+    until("the program is gated", || machine.exit_code() == Some(0));
+
+    let create = |name: &str| {
+        site.command(&format!("guest create {name} --host a --memory 1MiB --vcpus 64"))
+    };
+    let mut first = create("first").spawn().unwrap();
+    until("the first is starting", || machine.file("gate.reached").exists());
+    let mut second = create("second").stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let began = std::time::Instant::now();
+    until("the second is refused, or has had its time", || {
+        second.try_wait().unwrap().is_some() || began.elapsed().as_secs() >= 5
+    });
+    fs::write(gate, "").unwrap();
+    first.wait().unwrap();
+    let refusal = second.wait_with_output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&refusal.stderr).contains("threads"),
+        "it was not refused: {refusal:?}"
+    );
+}

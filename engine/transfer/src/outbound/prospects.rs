@@ -14,8 +14,11 @@ use crate::error::{Result, TransferError, ask};
 const BEYOND_THE_LIMIT: f64 = 1.5;
 /// The same for a measured path, which others may yet leave, and how long it must have been measured.
 const BEYOND_THE_PATH: (f64, Duration) = (4.0, Duration::from_secs(2));
-/// For the later rounds, in the deadline that is advised.
-const DEADLINE_MARGIN: f64 = 1.5;
+/// How many first rounds the advised deadline has room for: for an idle guest, and for one that
+/// spoils just too little to be slowed. Both leave the time that is kept for the handoff.
+const DEADLINE_MARGIN: (f64, f64) = (1.5, 3.5);
+/// The share of the path's rate from which a guest's writes cost that much.
+const BUSY_SHARE: f64 = 0.6;
 
 pub(super) struct Prospects {
     began: Instant,
@@ -64,7 +67,7 @@ impl Prospects {
 
     /// Whether the time allowed is enough for the first round alone.
     pub fn check_deadline(&self, shared: &Shared) -> Result<()> {
-        let limit = shared.limit();
+        let (limit, dirty_bytes_s) = (shared.limit(), shared.progress.lock().dirty_bytes_s);
         let state = shared.state.lock();
         // Without a count, the rest may be zeros.
         let Some((pages, path_bytes_s)) = state.filled_pages.zip(state.carried.bytes_s()) else {
@@ -81,9 +84,10 @@ impl Prospects {
         if limit.is_some_and(|limit| is_beyond(limit, BEYOND_THE_LIMIT))
             || state.carried.time() >= measured_for && is_beyond(path_bytes_s, margin)
         {
-            let rest = Duration::from_secs_f64(
-                DEADLINE_MARGIN * waiting * page_bytes / path_bytes_s.max(1) as f64,
-            );
+            let (rate, (idle, busy)) = (path_bytes_s.max(1) as f64, DEADLINE_MARGIN);
+            let spoiled = dirty_bytes_s as f64 * page_bytes / PAGE_BYTES as f64 / rate;
+            let rounds = idle + (busy - idle) * (spoiled / BUSY_SHARE).min(1.0);
+            let rest = Duration::from_secs_f64(rounds * waiting * page_bytes / rate);
             let (left_bytes, needed) =
                 (waiting as u64 * PAGE_BYTES as u64, self.began.elapsed() + rest);
             return Err(TransferError::TooSlow { left_bytes, path_bytes_s, needed });

@@ -28,6 +28,7 @@ struct Inner {
     log: Vec<u8>,
     pages_stored: u64,
     store_delay: Duration,
+    most_lanes: Option<usize>,
 }
 
 struct MemoryLane {
@@ -79,6 +80,11 @@ impl MemoryMachine {
     /// How many pages lanes have written, repeats included.
     pub fn pages_stored(&self) -> u64 {
         self.inner.lock().pages_stored
+    }
+
+    /// Makes it refuse further lanes while it has so many, as one that is short of threads does.
+    pub fn limit_lanes(&self, most: usize) {
+        self.inner.lock().most_lanes = Some(most);
     }
 
     /// Makes each later write of a lane wait this long before it takes effect.
@@ -235,6 +241,9 @@ impl Pages for MemoryMachine {
     }
 
     async fn open_lane(&self) -> Result<Box<dyn Lane>> {
+        if self.inner.lock().most_lanes.is_some_and(|most| Arc::strong_count(&self.inner) > most) {
+            return Err(MachineError::Failed("it cannot start a lane's thread".into()));
+        }
         let buffer = vec![0; LANE_PAGES * PAGE_BYTES];
         Ok(Box::new(MemoryLane { inner: self.inner.clone(), buffer }))
     }

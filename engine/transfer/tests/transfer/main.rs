@@ -3,6 +3,7 @@
 mod bound;
 mod copying;
 mod faults;
+mod limits;
 mod malformed;
 mod rig;
 mod sharing;

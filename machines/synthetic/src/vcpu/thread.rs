@@ -81,8 +81,10 @@ pub fn run(guest: &Guest, index: usize) {
 
 impl Thread<'_> {
     /// A reset cannot wait between two pages. So under a dirty limit, the next waits for them all.
+    /// That stops every vCPU, so it is bounded.
     fn owes_for_a_reset(&self) -> bool {
         self.guest.dirty_limit.get().is_some()
+            && self.reset_waited < self.guest.longest_reset_wait()
             && self.guest.resets_paid_at_ns.get() > Some(monotonic_ns())
     }
 

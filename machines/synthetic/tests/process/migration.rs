@@ -144,6 +144,22 @@ async fn the_dirty_limit_slows_only_writes_to_clean_pages_and_ends_with_the_atte
 }
 
 #[tokio::test]
+async fn a_dirty_limit_keeps_no_reboot_waiting_for_long() {
+    let rig = Rig::new();
+    let guest = rig.busy().await;
+    let _attempt = rig.begin(&guest).await;
+    // Under this limit no reset's pages are ever paid for.
+    guest.pages().unwrap().limit_dirtying(Some(0)).await.unwrap();
+    for reboots in 1..=3 {
+        guest.pages().unwrap().take_dirty().await.unwrap();
+        submit(&guest, Command::Reboot).await.unwrap();
+        let reset = until("it has reset", async || meter(&guest, false).await.reboots == reboots);
+        let waited = tokio::time::timeout(std::time::Duration::from_secs(5), reset).await;
+        assert!(waited.is_ok(), "the reboot keeps every vCPU stopped");
+    }
+}
+
+#[tokio::test]
 async fn a_frozen_source_takes_its_guest_back_when_its_daemon_dies() {
     let mut rig = Rig::new();
     let attempt = rig.begin(&rig.busy().await).await;
