@@ -30,7 +30,7 @@ const ALLOWANCE: f64 = 0.35;
 /// The blackout limit must have room for this many times the last pages' time, in case of bad luck.
 const SENDING_MARGIN: f64 = 1.5;
 /// The advised limit has room for this much more, since the next copy will not end on the same rest.
-const ADVICE_MARGIN: f64 = 0.5;
+const ADVICE_MARGIN: f64 = 0.25;
 /// One each for the last pages, the saved state and the go, and a tenth for jitter.
 const ROUND_TRIPS: f64 = 3.3;
 /// How long rounds may fail to shrink under the strongest dirty limit.
