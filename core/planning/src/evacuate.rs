@@ -157,6 +157,9 @@ impl Fleet {
                 return Ok(self.adopt(host, steps));
             }
         }
+        if homeless.iter().any(|guest| self.is_shut_out(*guest, terms)) {
+            return Err(refusals);
+        }
         match self.search(&[host], terms, Goal::FewMoves) {
             Ok(Some((steps, _))) => return Ok(self.adopt(host, steps)),
             Ok(None) => refusals.iter_mut().for_each(Refusal::note_proof),

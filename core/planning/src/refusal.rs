@@ -49,6 +49,14 @@ fn closeness(breach: &Breach) -> u8 {
 }
 
 impl Fleet {
+    /// Whether its group has a member in every domain. None of them can then leave its own.
+    pub(crate) fn is_shut_out(&self, guest: usize, terms: &Terms) -> bool {
+        let open = self.by_room.iter().map(|(.., host)| *host);
+        open.filter(|host| self.is_allowed(*host, terms)).all(|host| {
+            matches!(self.check(guest, host), Err(Breach::Spread { .. } | Breach::NoDomain { .. }))
+        })
+    }
+
     /// For guests of `host` that found no place beside its others.
     pub(crate) fn explain(&self, host: usize, homeless: &[usize], terms: &Terms) -> Vec<Refusal> {
         let allowed = || {

@@ -1,7 +1,7 @@
 //! Tries every schedule of single moves, in a fleet that is small enough.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use crate::choice::Terms;
 use crate::evacuate::Step;
@@ -9,7 +9,11 @@ use crate::fleet::Fleet;
 
 pub(crate) const MAX_HOSTS: usize = 8;
 const MAX_GUESTS: usize = 64;
-const MAX_ARRANGEMENTS: usize = 20_000;
+
+/// In a search for few moves: the arrangements that are kept, which bounds its memory, and the moves
+/// that are tried, which bounds its time.
+const MAX_ARRANGEMENTS: usize = 40_000;
+const MAX_TRIES: usize = 500_000;
 
 /// The states of a schedule that are looked at, or wait for it, times the guests in each.
 const MAX_EFFORT: usize = 1_000_000;
@@ -38,6 +42,15 @@ struct Scene {
     guests: Vec<usize>,
     /// Guests that are alike can take each other's places.
     kinds: Vec<u8>,
+}
+
+impl Scene {
+    /// The same for arrangements that differ only in guests that are alike.
+    fn arrangement(&self, node: &Node) -> Vec<(u8, u8)> {
+        let mut all = Vec::from_iter(self.kinds.iter().copied().zip(node.places.iter().copied()));
+        all.sort_unstable();
+        all
+    }
 }
 
 #[derive(Clone, Default)]
@@ -127,6 +140,7 @@ impl Fleet {
         goal: Goal,
     ) -> Result<Option<(Moves, u64)>, TooLarge> {
         let (mut seen, mut nodes) = (BTreeSet::new(), vec![start]);
+        let (mut fewest, mut tries) = (BTreeMap::new(), 0);
         let mut frontier = BinaryHeap::from([Reverse((0, Reverse(0), 0))]);
         while let Some(Reverse((.., at))) = frontier.pop() {
             let node = &nodes[at];
@@ -134,21 +148,37 @@ impl Fleet {
                 let path = std::iter::successors(Some(node), |it| Some(&nodes[it.parent?]));
                 return Ok(Some((path.filter_map(|it| it.start).collect(), node.spent)));
             }
-            let describe =
-                |(guest, place): (usize, &u8)| (scene.kinds[guest], *place, node.copy_of(guest));
-            let mut canonical: Vec<_> = node.places.iter().enumerate().map(describe).collect();
-            canonical.sort_unstable();
-            let is_too_large = match goal {
-                Goal::FewMoves => seen.len() > MAX_ARRANGEMENTS,
-                _ => (seen.len() + frontier.len()) * node.places.len() > MAX_EFFORT,
-            };
-            if !seen.insert((canonical, node.calm)) {
-                continue;
-            } else if is_too_large {
-                return Err(TooLarge);
+            if goal == Goal::FewMoves {
+                if fewest.get(&scene.arrangement(node)).is_some_and(|it| *it < node.spent) {
+                    continue;
+                } else if nodes.len() > MAX_ARRANGEMENTS || tries > MAX_TRIES {
+                    return Err(TooLarge);
+                }
+                // So that it is not looked at again, by however short a way.
+                fewest.insert(scene.arrangement(node), 0);
+            } else {
+                let describe = |(guest, place): (usize, &u8)| {
+                    (scene.kinds[guest], *place, node.copy_of(guest))
+                };
+                let mut canonical: Vec<_> = node.places.iter().enumerate().map(describe).collect();
+                canonical.sort_unstable();
+                let is_too_large = (seen.len() + frontier.len()) * node.places.len() > MAX_EFFORT;
+                if !seen.insert((canonical, node.calm)) {
+                    continue;
+                } else if is_too_large {
+                    return Err(TooLarge);
+                }
             }
             let node = Node { parent: Some(at), start: None, ..node.clone() };
             for next in self.successors(scene, node, goal) {
+                if goal == Goal::FewMoves {
+                    tries += 1;
+                    let known = fewest.entry(scene.arrangement(&next)).or_insert(u64::MAX);
+                    if *known <= next.spent {
+                        continue;
+                    }
+                    *known = next.spent;
+                }
                 let left = self.least_left(scene, &next, goal);
                 let rank = match goal {
                     Goal::FewMoves => next.spent + 2 * left,

@@ -107,8 +107,13 @@ impl Until {
             let time = jiff::civil::Time::strptime("%H:%M", text)
                 .or_else(|_| jiff::civil::Time::strptime("%H:%M:%S", text))?;
             let today = now.to_zoned(zone.clone()).date();
-            let on = |day: jiff::civil::Date| zone.to_timestamp(day.to_datetime(time));
-            if on(today)? > now { on(today) } else { on(today.tomorrow()?) }
+            let on = |day: jiff::civil::Date| zone.to_ambiguous_timestamp(day.to_datetime(time));
+            // The hour in which the clocks go back comes twice.
+            let both = [on(today).compatible()?, on(today).later()?];
+            match both.into_iter().find(|time| *time > now) {
+                Some(time) => Ok(time),
+                None => on(today.tomorrow()?).compatible(),
+            }
         };
         match text.parse().or_else(|_| next()) {
             Ok(time) => Ok(time.as_millisecond().max(0) as u64),
@@ -282,5 +287,17 @@ mod tests {
         assert_eq!(at_22_utc("6h", 3), Ok(28 * HOUR));
         assert_eq!(at_22_utc("1970-01-02T06:00:00+01:00", 3), Ok(29 * HOUR));
         assert!(at_22_utc("25:00", 0).is_err() && at_22_utc("1970-01-02T06:00", 0).is_err());
+    }
+
+    #[test]
+    fn a_time_in_the_hour_that_is_repeated_comes_twice() {
+        let minutes_from = |now: &str| {
+            let now = now.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64;
+            let zone = TimeZone::posix("EST5EDT,M3.2.0,M11.1.0").unwrap();
+            (Until::Text("01:45".into()).resolve(now, zone).unwrap() - now) / 60_000
+        };
+        assert_eq!(minutes_from("2030-11-03T01:10-04:00"), 35);
+        assert_eq!(minutes_from("2030-11-03T01:10-05:00"), 35);
+        assert_eq!(minutes_from("2030-11-03T01:50-05:00"), 24 * 60 - 5);
     }
 }

@@ -144,7 +144,8 @@ impl Controller {
             // A turn may outlast its rollout's cancel.
             let turns = host.mark.cordons.iter().filter(|cordon| host.mark.is_for_a_turn(cordon));
             let all = host.drains.keys().copied().chain(turns.filter_map(|cordon| cordon.drain));
-            all.for_each(|id| self.attend_drain(view, id));
+            let watchers = host.lost.iter().flat_map(|id| &view.guests[id].drains).copied();
+            all.chain(watchers).for_each(|id| self.attend_drain(view, id));
         }
     }
 

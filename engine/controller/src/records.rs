@@ -103,6 +103,9 @@ pub struct GuestRecord {
     /// A stand-in's, to boot it afresh with. None for the default, and if the ledger never saw it.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_workload")]
     pub workload: Option<Arc<Workload>>,
+    /// The drains that have moved it or whose host it has left, and must name it if it is lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub drains: BTreeSet<DrainId>,
 }
 
 /// Skips a later release's fields. A workload refuses them, unless it is flattened.
@@ -128,15 +131,15 @@ impl GuestRecord {
             was_lost: false,
             inferred_in: None,
             workload: None,
+            drains: BTreeSet::new(),
         }
     }
 
-    /// For a record that is made from a host's report, which has none.
+    /// For a record that is made from a host's report, which has no workload and names no drains.
     pub fn with_workload_from(self, view: &View) -> Self {
-        Self {
-            workload: view.guests.get(&self.facts.id).and_then(|it| it.workload.clone()),
-            ..self
-        }
+        let Some(old) = view.guests.get(&self.facts.id) else { return self };
+        let drains = crate::drains::losses::watchers(view, old, &self.host);
+        Self { workload: old.workload.clone(), drains, ..self }
     }
 }
 

@@ -51,6 +51,17 @@ impl Served {
         self.0.is_empty()
     }
 
+    /// Whether `other` has served the last of these too.
+    pub fn is_behind(&self, other: &Self) -> bool {
+        self.0.last().is_none_or(|last| other.0.contains(last))
+    }
+
+    pub fn add_earlier(&mut self, earlier: &Self) {
+        self.0.retain(|request| !earlier.0.contains(request));
+        self.0.splice(..0, earlier.0.iter().copied());
+        self.0.drain(..self.0.len().saturating_sub(Self::REMEMBERED));
+    }
+
     /// None for a repeat.
     pub fn and(&self, request: u64) -> Option<Self> {
         let kept = &self.0[self.0.len().saturating_sub(Self::REMEMBERED - 1)..];

@@ -76,19 +76,19 @@ impl FleetService for Controller {
     }
 
     async fn start_drain(&self, drain: NewDrain, caller: &str) -> Result<Drain> {
-        self.admitted(self.order_drain(drain, caller)).await
+        self.admitted(self.confirmed(self.order_drain(drain, caller))).await
     }
 
     async fn drain(&self, id: &str) -> Result<Drain> {
-        self.admitted(self.show_drain(id)).await
+        self.admitted(self.confirmed(self.show_drain(id))).await
     }
 
     async fn cancel_drain(&self, id: &str) -> Result<Drain> {
-        self.admitted(self.call_off_drain(id)).await
+        self.admitted(self.confirmed(self.call_off_drain(id))).await
     }
 
     async fn drains(&self, filter: Filter) -> Result<Page<Drain>> {
-        self.admitted(self.list_drains(filter)).await
+        self.admitted(self.confirmed(self.list_drains(filter))).await
     }
 
     async fn hosts(&self, filter: Filter) -> Result<Page<Host>> {
@@ -96,19 +96,20 @@ impl FleetService for Controller {
     }
 
     async fn cordon(&self, host: &str, new: NewCordon, caller: &str) -> Result<Cordoned> {
-        self.admitted(self.take_cordon(host, new, caller)).await
+        self.admitted(self.confirmed(self.take_cordon(host, new, caller))).await
     }
 
     async fn uncordon(&self, host: &str, which: Uncordon, caller: &str) -> Result<Host> {
-        self.admitted(self.end_cordons(host, which, caller)).await
+        self.admitted(self.confirmed(self.end_cordons(host, which, caller))).await
     }
 
     async fn host(&self, host: &str) -> Result<Host> {
-        self.admitted(async { self.caught_up().await.and_then(|()| self.show_host(host)) }).await
+        let show = async { self.caught_up().await.and_then(|()| self.show_host(host)) };
+        self.admitted(self.confirmed(show)).await
     }
 
     async fn change_host(&self, host: &str, change: HostChange) -> Result<Host> {
-        self.admitted(self.set_host(host, change)).await
+        self.admitted(self.confirmed(self.set_host(host, change))).await
     }
 
     async fn change_rack(&self, rack: &str, change: RackChange) -> Result<Rack> {
@@ -120,7 +121,7 @@ impl FleetService for Controller {
     }
 
     async fn excuse(&self, host: &str) -> Result<Host> {
-        self.admitted(self.excuse_host(host)).await
+        self.admitted(self.confirmed(self.excuse_host(host))).await
     }
 
     async fn retire(&self, host: &str) -> Result<Retirement> {

@@ -131,7 +131,10 @@ impl Controller {
             }
             check_known(edit.view, host)?;
             let settings = Settings { served, ..changed_settings(host, &change)? };
-            mark::amend(edit, host, self.wall_ms(), |mark| mark.settings = settings);
+            mark::amend(edit, host, self.wall_ms(), |mark| {
+                mark.settings = settings;
+                mark.settings.note_request(&change, mark.stamp);
+            });
             Ok(())
         };
         self.transact_for_client(write).await?;

@@ -8,6 +8,7 @@ use crate::Controller;
 use crate::chores::Alarm;
 use crate::key::Key;
 use crate::record::raise_floor;
+use crate::rollouts::record::Turn;
 use crate::store::Edit;
 
 /// Hashed to pick the controller that trims.
@@ -55,8 +56,15 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
     for (id, drain) in view.ended_drains() {
         let due = drain.written + keep;
         if due > now || edit.is_full() {
-            next = Some(due);
+            next = Some(next.map_or(due, |next: Instant| next.min(due)));
             break;
+        }
+        // Its runner has yet to say how a patch went.
+        let is_out =
+            |name: &String| view.hosts[name].mark.turn(id).is_some_and(Turn::is_handed_out);
+        if drain.hosts.iter().any(is_out) {
+            next = Some(now + REST);
+            continue;
         }
         trimmed = trimmed.max(drain.version);
         edit.delete(Key::Drain(id));

@@ -1,7 +1,7 @@
 //! The signed record: what hosts carry, so that a ledger that forgets can be given it back.
 //!
 //! Controllers sign each entry, and of two versions the higher wins. A host reads only its own
-//! entry's `cordoned`, `link` and `ancestors`, its guests' rules, and the subjects of revocations.
+//! entry's `cordoned`, `link` and ancestors, its guests' rules, and the subjects of revocations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,15 +48,63 @@ pub struct Entry {
     /// In a host's entry: the latest stamps that it was written over, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ancestors: Vec<u64>,
+    #[serde(default, skip_serializing_if = "Lineage::is_empty")]
+    pub lineage: Lineage,
+}
+
+/// Ancestors' stamps, each with a part of its digest, since a ledger that forgets may give out a
+/// stamp again. 0.3.0 keeps none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage(BTreeSet<(u64, u32)>);
+
+impl Lineage {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn add(&mut self, label: Label) {
+        self.0.extend(
+            (label.version.stamp > 0).then_some((label.version.stamp, label.digest as u32)),
+        );
+    }
+
+    pub fn add_all(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    pub fn retain(&mut self, stamps: &[u64]) {
+        self.0.retain(|(stamp, _)| stamps.contains(stamp));
+    }
+
+    fn digests(&self, stamp: u64) -> BTreeSet<u32> {
+        self.0.range((stamp, 0)..=(stamp, u32::MAX)).map(|(_, digest)| *digest).collect()
+    }
+
+    /// Whether the two know different entries by this stamp.
+    pub fn differs_at(&self, other: &Self, stamp: u64) -> bool {
+        let (own, other) = (self.digests(stamp), other.digests(stamp));
+        !own.is_empty() && !other.is_empty() && own.is_disjoint(&other)
+    }
 }
 
 impl Entry {
-    /// Whether it outranks `other`, but comes from a ledger that had forgotten that one.
-    pub fn forks_from(&self, other: Version) -> bool {
-        let spans = |oldest: &u64| (*oldest..self.version.stamp).contains(&other.stamp);
-        self.version.rank == other.rank
-            && self.ancestors.first().is_some_and(spans)
-            && !self.ancestors.contains(&other.stamp)
+    /// Whether it may come from a ledger that did not know `other`.
+    pub fn has_missed(&self, other: Label) -> bool {
+        let (stamp, mut named) = (other.version.stamp, Lineage::default());
+        named.add(other);
+        match stamp {
+            0 => false,
+            _ if self.ancestors.contains(&stamp) => self.lineage.differs_at(&named, stamp),
+            _ if stamp == self.version.stamp => self.label().digest != other.digest,
+            _ => self.ancestors.first().is_some_and(|oldest| *oldest <= stamp),
+        }
+    }
+
+    /// Whether it would take the place of `other`, which it has missed.
+    pub fn forks_from(&self, other: Label) -> bool {
+        self.version.rank == other.version.rank
+            && self.version >= other.version
+            && self.has_missed(other)
     }
 
     pub fn label(&self) -> Label {
@@ -281,8 +329,8 @@ impl Carried {
         let Some(entry) = signed.unverified() else { return };
         // A fork may lack a cordon that a job relies on, so a controller must merge the two first.
         let is_own = own == Some(&entry.subject);
-        let stays = |held: Version| held > entry.version || is_own && entry.forks_from(held);
-        if self.entries.get(&entry.subject).is_some_and(|held| stays(held.label.version)) {
+        let stays = |held: Label| held.version > entry.version || is_own && entry.forks_from(held);
+        if self.entries.get(&entry.subject).is_some_and(|held| stays(held.label)) {
             return;
         }
         self.remove(&entry.subject);

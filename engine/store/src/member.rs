@@ -7,6 +7,8 @@ pub struct Member {
     /// The DNS names and IP addresses of its machine, without ports or brackets. A name is followed
     /// by what it resolves to.
     pub addresses: Vec<String>,
+    /// A name of it could not be looked up, so `addresses` may lack those of its machine.
+    pub is_unresolved: bool,
     /// False while it catches up as a learner.
     pub is_voter: bool,
     /// It votes, holds the same store as the others, and has just served a linearizable read.
@@ -40,6 +42,7 @@ mod tests {
         let member = |(number, is_serving): (usize, &bool)| Member {
             name: number.to_string(),
             addresses: Vec::new(),
+            is_unresolved: false,
             is_voter: true,
             is_serving: *is_serving,
         };

@@ -13,13 +13,14 @@ use super::{losses, overlap};
 use crate::Controller;
 use crate::attempts::check_times;
 use crate::hosts::cordons::{check_reason, check_room};
-use crate::key::Key;
+use crate::hosts::shutdown;
+use crate::key::{Key, hash_with};
 use crate::paging::{split_cursor, wanted_state};
 use crate::placement::Selector;
 use crate::record::Subject;
 use crate::records::{DrainId, DrainRecord, Ending};
 use crate::request::{FreshId, reused};
-use crate::view::View;
+use crate::view::{HostEntry, View};
 
 /// An order is one value in the ledger, and travels whole to the hosts that carry it.
 const MAX_ORDER_BYTES: usize = 900 << 10;
@@ -45,20 +46,41 @@ fn terms(new: &NewDrain) -> DrainRecord {
         per_host: new.per_host,
         per_destination: new.per_destination,
         max_hosts_at_once: new.max_hosts_at_once,
+        selection: Some(selection(new)),
         prefer: Selector::new(&new.prefer),
         avoid: Selector::new(&new.avoid),
         ..DrainRecord::default()
     }
 }
 
-/// Labels are not compared, since the hosts that have them change.
-pub fn is_repeat(first: &DrainRecord, new: &NewDrain) -> bool {
-    let listed: BTreeSet<_> = first.hosts.iter().collect();
+fn selection(new: &NewDrain) -> u64 {
+    let labels = new.labels.iter().map(|(key, value)| format!("{key}={value}"));
+    let words = BTreeSet::from_iter(new.hosts.iter().cloned().chain(labels));
+    words.iter().fold(0, |so_far, word| hash_with(so_far, word))
+}
+
+fn labelled<'v>(view: &'v View, new: &NewDrain) -> impl Iterator<Item = &'v String> {
+    let has_all = |host: &&HostEntry| {
+        !host.mark.retired && new.labels.iter().all(|(key, value)| host.has_label(key, value))
+    };
+    let hosts = view.hosts.values().take_while(|_| !new.labels.is_empty());
+    hosts.filter(has_all).map(|host| &host.name)
+}
+
+/// The labels are compared, and not the hosts that have them, which change.
+pub fn is_repeat(view: &View, first: &DrainRecord, new: &NewDrain) -> bool {
+    let has_same_hosts = match first.selection {
+        Some(first) => first == selection(new),
+        None => {
+            let listed: BTreeSet<_> = first.hosts.iter().collect();
+            new.hosts.iter().chain(labelled(view, new)).all(|name| listed.contains(name))
+        }
+    };
     let limits = |it: &DrainRecord| {
         let counts = [it.max_in_flight, it.per_host, it.per_destination, it.max_hosts_at_once];
         (counts, it.deadline, it.max_blackout, it.prefer.clone(), it.avoid.clone())
     };
-    new.hosts.iter().all(|name| listed.contains(name)) && limits(first) == limits(&terms(new))
+    has_same_hosts && limits(first) == limits(&terms(new))
 }
 
 pub fn check_count(view: &View, order: &DrainRecord) -> Result<()> {
@@ -92,7 +114,7 @@ impl Controller {
         let recorded = self.transact_for_client(|edit| {
             let view = edit.view;
             if let Some((id, first)) = view.drains.range(fresh.siblings(DrainId)).next() {
-                let is_repeat = first.rollout.is_none() && is_repeat(first, &new);
+                let is_repeat = first.rollout.is_none() && is_repeat(view, first, &new);
                 return if is_repeat { Ok((*id, first.hosts.clone())) } else { Err(reused()) };
             }
             let (id, order) = (DrainId(fresh.value), self.draft(view, &new, caller)?);
@@ -135,6 +157,9 @@ impl Controller {
 
     fn draft(&self, view: &View, new: &NewDrain, caller: &str) -> Result<DrainRecord> {
         let order = self.resolve(view, new, caller)?;
+        if let Some(own) = shutdown::take_over(view, &order) {
+            return Ok(own);
+        }
         Ok(DrainRecord { follows: overlap::must_follow(view, &order)?, ..order })
     }
 
@@ -151,11 +176,11 @@ impl Controller {
         }
         let mut hosts = new.hosts.clone();
         if !new.labels.is_empty() {
-            let labelled = view.hosts.values().filter(|host| {
-                !host.mark.retired
-                    && new.labels.iter().all(|(key, value)| host.has_label(key, value))
-            });
-            hosts.extend(labelled.map(|host| host.name.clone()));
+            // A host's own labels come only from its daemon.
+            if let Some(name) = view.unanswered().find(|it| view.hosts[*it].record.is_none()) {
+                view.all_answered(format_args!("{name} may have the labels {:?}", new.labels))?;
+            }
+            hosts.extend(labelled(view, new).cloned());
             if hosts.len() == new.hosts.len() {
                 let detail = format!("no host has the labels {:?}", new.labels);
                 return Err(view.all_answered(&detail)?.not_found(detail));
@@ -164,18 +189,19 @@ impl Controller {
         let mut seen = BTreeSet::new();
         hosts.retain(|name| seen.insert(name.clone()));
         hosts.iter().try_for_each(|name| check_room(view, &view.hosts[name]))?;
-        let lost_before = losses::lost_before(view, &hosts);
-        let words = hosts.iter().chain(&new.prefer).chain(&new.avoid);
-        if words.map(|word| word.len() + 8).sum::<usize>() + lost_before.len() * 40
+        let (owner, wall_ms) = (Some(caller.to_owned()), self.wall_ms());
+        let (stamp, ordered_ms) = (view.next_stamp(wall_ms), Some(wall_ms));
+        let mut order = DrainRecord { stamp, version: stamp, ordered_ms, owner, hosts, ..terms };
+        losses::note_earlier(view, &mut order);
+        let words = order.hosts.iter().chain(&new.prefer).chain(&new.avoid);
+        if words.map(|word| word.len() + 8).sum::<usize>() + order.lost_generations.len() * 56
             > MAX_ORDER_BYTES
         {
             return Err(Problem::invalid(
                 "the drain's lists are longer than 900 KiB; split it, or use labels",
             ));
         }
-        let stamp = view.next_stamp(self.wall_ms());
-        let (owner, lost_before) = (Some(caller.to_owned()), Some(lost_before));
-        Ok(DrainRecord { stamp, version: stamp, owner, hosts, lost_before, ..terms })
+        Ok(order)
     }
 
     fn drain_named<'a>(&self, view: &'a View, id: &str) -> Result<(DrainId, &'a DrainRecord)> {

@@ -1,21 +1,46 @@
 //! The guests that were lost during a drain: on its hosts, on their way, or where it had put them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_api::Blocker;
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::{AttemptId, GuestId};
 
 use super::record::Loss;
-use crate::records::{AttemptRecord, DrainId, DrainRecord, GuestRecord};
-use crate::view::{Stored, View};
+use crate::records::{AttemptRecord, DrainId, DrainRecord, GuestRecord, Life};
+use crate::view::{HostEntry, Stored, View};
 
 /// A record's losses may fill it up to this, which leaves a transaction room for the rest.
 const MAX_RECORD_BYTES: usize = 940 << 10;
 const MAX_LOSS_BYTES: usize = 256;
 
-/// What a new drain of these hosts must not count as its own losses.
-pub fn lost_before(view: &View, hosts: &[String]) -> BTreeSet<GuestId> {
-    hosts.iter().flat_map(|name| &view.hosts[name].lost).copied().collect()
+/// Notes in a new order the losses that are not its own.
+pub fn note_earlier(view: &View, order: &mut DrainRecord) {
+    let lost = order.hosts.iter().flat_map(|name| &view.hosts[name].lost);
+    let lost: BTreeSet<GuestId> = lost.copied().collect();
+    order.lost_generations = lost.iter().map(|id| view.guests[id].generation).collect();
+    order.lost_before = Some(lost);
+}
+
+/// Whether the drain answers for the guests that are on the host now.
+fn watches(id: DrainId, order: &DrainRecord, host: &HostEntry) -> bool {
+    match order.rollout {
+        Some(_) => host.drains.contains_key(&id) && !host.mark.is_done_in(id),
+        None => host.is_drained_by(id),
+    }
+}
+
+/// The running drains that answer for the guest once it is on `to`. Its record keeps them, since
+/// its attempts are trimmed, and no clock can tell which of those a drain has met.
+pub fn watchers(view: &View, old: &GuestRecord, to: &str) -> BTreeSet<DrainId> {
+    let mut drains = old.drains.clone();
+    if let Some(from) =
+        view.hosts.get(&old.host).filter(|it| it.name != to && old.life != Life::Lost)
+    {
+        drains.extend(from.drains.keys().filter(|id| watches(**id, &view.drains[id], from)));
+        drains.extend(view.open_attempts(old.facts.id).filter_map(|record| record.drain()));
+    }
+    drains.retain(|id| view.drains.get(id).is_some_and(|order| order.ended.is_none()));
+    drains
 }
 
 /// The guests that have gone missing while it runs, and that its record does not name yet.
@@ -24,35 +49,40 @@ fn missing<'v>(view: &'v View, id: DrainId, order: &DrainRecord) -> Vec<&'v Stor
         return Vec::new();
     }
     let named: BTreeSet<GuestId> = order.lost.iter().map(|loss| loss.id).collect();
-    let is_old = |guest| order.lost_before.as_ref().is_some_and(|before| before.contains(&guest));
-    let is_drained = |name: &str| {
-        view.host_is(name, |host| match order.rollout {
-            Some(_) => host.drains.contains_key(&id) && !host.mark.is_done_in(id),
-            None => host.is_drained_by(id),
-        })
+    // 0.3.0 recorded no generations.
+    let generations = order.lost_generations.iter().copied().chain(std::iter::repeat(u64::MAX));
+    let earlier: BTreeMap<_, _> = order.lost_before.iter().flatten().zip(generations).collect();
+    let is_new = |guest: &&Stored<GuestRecord>| {
+        !named.contains(&guest.facts.id)
+            && earlier.get(&guest.facts.id).is_none_or(|lost| guest.generation > *lost)
     };
-    let is_concerned = |record: &AttemptRecord| {
+    let is_drained = |name: &str| view.host_is(name, |host| watches(id, order, host));
+    // For a guest whose record was rebuilt, or written by 0.3.0.
+    let is_concerned = |record: &Stored<AttemptRecord>| {
         let lasted_ms = record.elapsed.map(|elapsed| elapsed.as_millis() as u64);
-        let was_open = lasted_ms.is_none_or(|lasted| record.recorded_ms + lasted >= order.stamp);
+        let was_open = lasted_ms.is_none_or(|it| record.recorded_ms + it >= order.began_ms());
         record.drain() == Some(id) || was_open && is_drained(&record.ticket().from)
     };
     let is_ours = |guest: &&Stored<GuestRecord>| {
-        let attempt = view.losses.last_attempt(guest.facts.id);
-        order.lost_before.is_some() && is_drained(&guest.host)
-            || attempt.is_some_and(|attempt| is_concerned(&view.attempts[&attempt]))
+        guest.drains.contains(&id)
+            || order.lost_before.is_some() && is_drained(&guest.host)
+            || view.losses.attempts(guest.facts.id).any(|it| is_concerned(&view.attempts[&it]))
     };
-    let new = view.losses.guests().filter(|guest| !named.contains(guest) && !is_old(*guest));
-    new.map(|guest| &view.guests[&guest]).filter(is_ours).collect()
+    view.losses.guests().map(|guest| &view.guests[&guest]).filter(is_new).filter(is_ours).collect()
 }
 
 /// Those in its record, and those that the view shows while it runs.
 pub fn losses(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
     let new = missing(view, id, order).into_iter().filter(|guest| view.is_lost(guest));
+    let is_counted = |attempt: &AttemptId| {
+        let record = &view.attempts[attempt];
+        record.drain() == Some(id) && record.has_moved()
+    };
     let new = new.map(|guest| Loss {
         id: guest.facts.id,
         name: guest.facts.name.clone(),
         host: guest.host.clone(),
-        attempt: view.losses.last_attempt(guest.facts.id),
+        attempt: view.losses.attempts(guest.facts.id).rfind(is_counted),
     });
     order.lost.iter().cloned().chain(new).collect()
 }

@@ -50,7 +50,7 @@ pub fn must_follow(view: &View, new: &DrainRecord) -> Result<bool> {
 }
 
 /// Whether it has limits that count across its hosts.
-fn is_paced(order: &DrainRecord) -> bool {
+pub fn is_paced(order: &DrainRecord) -> bool {
     order.max_in_flight.is_some() || order.max_hosts_at_once.is_some()
 }
 

@@ -333,7 +333,9 @@ impl Round {
             let plan = view.evacuations.plans.get(&host.name);
             let has_begun = plan.is_some_and(|plan| plan.refused.is_empty());
             let has_turn = view.has_turn(*drain, &host.name);
-            (host.guests.iter().any(stays), !has_begun, !has_turn, view.drains[drain].stamp)
+            let can_wait = !host.is_going_down();
+            let stamp = view.drains[drain].stamp;
+            (can_wait, host.guests.iter().any(stays), !has_begun, !has_turn, stamp)
         });
         // A rollout's drains are many, and have the same terms.
         let (mut terms, mut orders, mut hosts) = (Vec::new(), Vec::new(), Vec::<Entrant>::new());

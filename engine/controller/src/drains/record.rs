@@ -12,15 +12,20 @@ use crate::records::Stamp;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct DrainRecord {
-    /// When it was ordered.
+    /// Its place among all orders.
     pub stamp: Stamp,
-    /// When this record last changed.
+    /// The same, for the last change of this record.
     pub version: Stamp,
     pub ended: Option<Ending>,
+    /// On the wall clock, which stamps may be far ahead of. 0.3.0 recorded neither.
+    pub ordered_ms: Option<u64>,
+    pub ended_ms: Option<u64>,
     /// A token's name. Format 1 recorded none.
     pub owner: Option<String>,
     pub reason: Option<String>,
     pub hosts: Vec<String>,
+    /// A hash of the names and labels by which the request chose them. 0.3.0 recorded none.
+    pub selection: Option<u64>,
     pub deadline: Option<Duration>,
     pub max_blackout: Option<Duration>,
     pub max_in_flight: Option<u32>,
@@ -33,6 +38,8 @@ pub struct DrainRecord {
     pub follows: bool,
     /// Its hosts' guests that were lost before it began. Format 1 did not record them.
     pub lost_before: Option<BTreeSet<GuestId>>,
+    /// Their generations, in that order, since each may be recovered and lost again.
+    pub lost_generations: Vec<u64>,
     /// Kept here, since a lost guest may soon be recovered or deleted.
     pub lost: Vec<Loss>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -51,7 +58,7 @@ pub struct Loss {
     pub id: GuestId,
     pub name: String,
     pub host: String,
-    /// Its last move.
+    /// The last move that the drain has made of it.
     pub attempt: Option<AttemptId>,
 }
 
@@ -59,6 +66,15 @@ pub struct Loss {
 pub type Turns = BTreeSet<String>;
 
 impl DrainRecord {
+    pub fn began_ms(&self) -> u64 {
+        self.ordered_ms.unwrap_or(self.stamp)
+    }
+
+    pub fn elapsed(&self, wall_ms: u64) -> Duration {
+        let until = self.ended.map_or(wall_ms, |_| self.ended_ms.unwrap_or(self.version));
+        Duration::from_millis(until.saturating_sub(self.began_ms()))
+    }
+
     pub fn empties_all_at_once(&self) -> bool {
         self.rollout.is_none() && self.max_hosts_at_once.is_none()
     }

@@ -1,7 +1,5 @@
 //! How a drain stands, read from the view.
 
-use std::time::Duration;
-
 use stillpoint_api::{Blocker, Drain, DrainState, DrainedHost, HostState, LostGuest};
 use stillpoint_handoff::Side;
 use tokio::time::Instant;
@@ -80,7 +78,6 @@ pub fn describe(
             rescued,
         });
     }
-    let until = if order.ended.is_some() { order.version } else { wall_ms };
     let mut drain = Drain {
         id: id.to_string(),
         state: DrainState::Running,
@@ -92,7 +89,7 @@ pub fn describe(
         moved_guests,
         moved_bytes,
         remaining_bytes: 0,
-        elapsed_s: Duration::from_millis(until.saturating_sub(order.stamp)).as_secs_f64(),
+        elapsed_s: order.elapsed(wall_ms).as_secs_f64(),
         time_left_s: None,
     };
     let (mut can_advance, mut sources) = (is_behind, Vec::new());

@@ -75,13 +75,18 @@ impl Controller {
                 Ok(())
             })
         };
-        // Asked afterwards, since the first host can come during the read.
-        let first = page().await?;
-        if !self.may_lack_cordons() {
-            return Ok(first);
-        }
-        self.caught_up().await?;
-        page().await
+        let current = async {
+            // Asked afterwards, since the first host can come during the read.
+            let first = page().await?;
+            if !self.may_lack_cordons() {
+                return Ok(first);
+            }
+            self.caught_up().await?;
+            page().await
+        };
+        let mut page = self.confirmed(current).await?;
+        page.items.retain(|host| host.safe_to_reboot || state != Some("safe_to_reboot"));
+        Ok(page)
     }
 
     pub(crate) async fn stats_of(&self, name: &str) -> Result<HostStats> {

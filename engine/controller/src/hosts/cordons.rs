@@ -105,7 +105,7 @@ impl Request<'_> {
 }
 
 /// Returns the cordon that this request took, now or before. Its id is the request's key and its
-/// stamp, so a repeat finds it among the standing cordons or the ended ones.
+/// time, so a repeat finds it among the standing cordons or the ended ones.
 pub fn take(
     edit: &mut Edit,
     host: &HostEntry,
@@ -122,7 +122,8 @@ pub fn take(
     if let Some(first) = host.mark.cordons.iter().find(|first| siblings.contains(&first.id)) {
         return if first.reason == new.reason { Ok(first.clone()) } else { Err(reused()) };
     }
-    if let Some(ended) = edit.view.receipts.ended_cordon(siblings) {
+    let remembered = host.mark.ended_ids.iter().copied().find(|id| siblings.contains(id));
+    if let Some(ended) = edit.view.receipts.ended_cordon(siblings).or(remembered) {
         return Ok(cordon(ended));
     }
     if host.mark.requests.contains(&request.hash) {
@@ -130,7 +131,7 @@ pub fn take(
     }
     check_room(edit.view, host)?;
     request.amend(edit, host, |mark| {
-        let taken = cordon(CordonId(upper | u128::from(mark.stamp)));
+        let taken = cordon(CordonId(upper | u128::from(request.wall_ms)));
         mark.cordons.push(taken.clone());
         taken
     })

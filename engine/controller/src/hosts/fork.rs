@@ -1,31 +1,48 @@
 //! Merges a host's mark with the one that a ledger wrote after it had forgotten that.
 
+use std::collections::BTreeSet;
+
+use stillpoint_protocol::record::Label;
+
 use super::cordons::{MAX_CORDONS, REMEMBERED_REQUESTS};
-use super::mark::{self, Cordon, Mark, Settings};
+use super::mark::{self, ANCESTORS, Cordon, Mark};
+use crate::records::Stamp;
 use crate::rollouts::record::{Stage, Turn};
 use crate::store::Edit;
 use crate::view::HostEntry;
 
+/// A mark with fewer ancestors lists all that it has.
+const LEAST_ANCESTORS: usize = ANCESTORS - 3;
+
 /// A cordon of either mark stands unless it is known to have ended, and no turn goes back.
-pub fn merge(edit: &mut Edit, host: &HostEntry, forgotten: Mark) {
+pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Label) {
     let receipts = &edit.view.receipts;
-    mark::amend(edit, host, forgotten.stamp, |mark| {
-        mark.ancestors.extend(forgotten.ancestors.into_iter().chain([forgotten.stamp]));
-        mark.ancestors.sort_unstable();
-        mark.ancestors.dedup();
+    forgotten.lineage.add(label);
+    mark::amend(edit, host, forgotten.stamp + 1, |mark| {
+        let parted = last_common(mark, &forgotten);
+        mark.settings.merge(forgotten.settings, parted);
+        mark.lives = mark.lives.max(forgotten.lives);
+        mark.lineage.add_all(forgotten.lineage);
+        merge_ancestors(
+            &mut mark.ancestors,
+            forgotten.ancestors,
+            [host.mark.stamp, forgotten.stamp],
+        );
         mark.requests.retain(|request| !forgotten.requests.contains(request));
         mark.requests.splice(..0, forgotten.requests);
         mark.requests.drain(..mark.requests.len().saturating_sub(REMEMBERED_REQUESTS));
         (mark.lifted, mark.emptied) =
             (mark.lifted.max(forgotten.lifted), mark.emptied.max(forgotten.emptied));
         mark.ledger_members.extend(forgotten.ledger_members);
-        merge_settings(&mut mark.settings, forgotten.settings);
         merge_turns(&mut mark.turns, forgotten.turns);
+        mark.ended_ids.retain(|id| !forgotten.ended_ids.contains(id));
+        mark.ended_ids.splice(..0, forgotten.ended_ids);
         merge_cordons(&mut mark.ended, forgotten.ended);
         merge_cordons(&mut mark.cordons, forgotten.cordons);
 
         let has_ended = |cordon: &&Cordon| {
             mark.ended.iter().any(|ended| ended.id == cordon.id)
+                || mark.ended_ids.contains(&cordon.id)
                 || receipts.ended_cordon(cordon.id..=cordon.id).is_some()
                 || cordon.drain.is_some_and(|id| mark.is_done_in(id))
                 || cordon.is_shared() && cordon.since < mark.lifted
@@ -38,6 +55,26 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, forgotten: Mark) {
         // So that the mark still fits one transaction.
         mark.cordons.iter_mut().skip(MAX_CORDONS).for_each(|cordon| cordon.reason = None);
     });
+}
+
+/// The last mark that both were written over, if their lists reach back to it.
+fn last_common(mark: &Mark, forgotten: &Mark) -> Option<Stamp> {
+    let is_whole = mark.ancestors.len().max(forgotten.ancestors.len()) < LEAST_ANCESTORS;
+    let is_common = |stamp: &Stamp| {
+        (*stamp > 0 || is_whole)
+            && forgotten.ancestors.contains(stamp)
+            && !mark.lineage.differs_at(&forgotten.lineage, *stamp)
+    };
+    mark.ancestors.iter().copied().rfind(is_common)
+}
+
+/// The `parents` stay however old they are, or their holders would refuse the result for ever.
+fn merge_ancestors(ancestors: &mut Vec<Stamp>, forgotten: Vec<Stamp>, parents: [Stamp; 2]) {
+    let all = BTreeSet::from_iter(ancestors.drain(..).chain(forgotten));
+    let gap = (all.len() > LEAST_ANCESTORS).then_some(0);
+    ancestors.extend(BTreeSet::from_iter(
+        all.into_iter().rev().take(LEAST_ANCESTORS).chain(parents).chain(gap),
+    ));
 }
 
 fn merge_cordons(cordons: &mut Vec<Cordon>, forgotten: Vec<Cordon>) {
@@ -66,11 +103,4 @@ fn merge_turns(turns: &mut Vec<Turn>, forgotten: Vec<Turn>) {
         }
     }
     turns.sort_by_key(|turn| turn.emptying_ms);
-}
-
-/// Neither mark says which settings it changed, so the later one's stand if it has any.
-fn merge_settings(settings: &mut Settings, forgotten: Settings) {
-    if settings.is_empty() {
-        *settings = forgotten;
-    }
 }

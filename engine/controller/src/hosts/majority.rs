@@ -7,6 +7,7 @@ use stillpoint_api::Result;
 use stillpoint_store::{Member, keeps_majority};
 use tokio::time::Instant;
 
+use super::cordons::check_known;
 use super::safety;
 use crate::Controller;
 use crate::key::{Key, hash};
@@ -20,13 +21,39 @@ pub fn guard() -> Key {
     Key::name_guard(hash("the ledger's majority"))
 }
 
-/// The names of the members on the host's machine.
-pub fn carried(host: &HostEntry, members: &[Member]) -> BTreeSet<String> {
-    let Some(record) = &host.record else { return BTreeSet::new() };
-    let is_own =
-        |address: &String| record.facts.machine.addresses.contains(&address.to_lowercase());
-    let own = members.iter().filter(|member| member.addresses.iter().any(is_own));
+fn is_on(member: &Member, host: &HostEntry) -> bool {
+    let Some(record) = &host.record else { return false };
+    let own = &record.facts.machine.addresses;
+    member.addresses.iter().any(|address| own.contains(&address.to_lowercase()))
+}
+
+/// Whether the member may be on any machine.
+fn is_astray(view: &View, member: &Member) -> bool {
+    member.is_unresolved && !view.hosts.values().any(|it| !it.mark.retired && is_on(member, it))
+}
+
+/// The names of the members that are, or may be, on the host's machine.
+pub fn carried(view: &View, host: &HostEntry, members: &[Member]) -> BTreeSet<String> {
+    let own = members.iter().filter(|member| is_on(member, host) || is_astray(view, member));
     own.map(|member| member.name.clone()).collect()
+}
+
+/// Why the member may go down at any moment with this host, if it may.
+fn threat(view: &View, member: &Member, host: &HostEntry) -> Option<String> {
+    let (name, is_here) = (&host.name, is_on(member, host));
+    let was_safe = host.mark.cordons.iter().any(|cordon| cordon.found_safe);
+    if host.mark.ledger_members.contains(&member.name) || is_here && was_safe {
+        Some(format!("is on {name}, which was called safe to reboot and is still cordoned"))
+    } else if is_here && host.is_going_down() {
+        Some(format!("is on {name}, where a shutdown is due"))
+    } else if (is_here || host.record.is_none())
+        && view.awaits(name)
+        && check_known(view, host).is_err()
+    {
+        Some(format!("may be on {name}, whose cordons are not known since the ledger started"))
+    } else {
+        None
+    }
 }
 
 /// Why the ledger cannot spare the `own` members of this host now.
@@ -39,24 +66,23 @@ pub fn obstacle(
     if own.is_empty() {
         return None;
     }
-    let may_be_down = |host: &&HostEntry| {
-        !host.mark.ledger_members.is_empty() && host.name != name && !host.mark.retired
+    let threat_to = |member: &Member| {
+        let mut others = view.hosts.values().filter(|it| it.name != name && !it.mark.retired);
+        others.find_map(|host| threat(view, member, host))
     };
-    let others: Vec<&HostEntry> = view.hosts.values().filter(may_be_down).collect();
-    let host_of =
-        |it: &Member| others.iter().find(|host| host.mark.ledger_members.contains(&it.name));
-    if keeps_majority(members, |member| own.contains(&member.name) || host_of(member).is_some()) {
+    if keeps_majority(members, |member| own.contains(&member.name) || threat_to(member).is_some()) {
         return None;
     }
-    let cause = |member: &Member| match host_of(member) {
-        Some(host) => Some(format!(
-            "; {} is on {}, which was called safe to reboot and is still cordoned",
-            member.name, host.name
-        )),
-        None => (!member.is_serving).then(|| format!("; {} does not serve", member.name)),
+    let cause = |member: &Member| {
+        let cause = match own.contains(&member.name) {
+            true => is_astray(view, member).then(|| {
+                format!("may be on any machine, since {} cannot be looked up", member.addresses[0])
+            }),
+            false => threat_to(member).or((!member.is_serving).then(|| "does not serve".into())),
+        };
+        Some(format!("; {} {}", member.name, cause?))
     };
-    let causes: String =
-        members.iter().filter(|it| !own.contains(&it.name)).filter_map(cause).collect();
+    let causes: String = members.iter().filter_map(cause).collect();
     let own = Vec::from_iter(own.iter().map(String::as_str)).join(" and ");
     Some(format!("the ledger would have no majority without {own}, on this machine{causes}"))
 }
@@ -69,13 +95,11 @@ impl Controller {
         name: &str,
         asked: Instant,
     ) -> Option<Result<Vec<Member>>> {
-        {
-            let view = self.store.view();
-            view.hosts.get(name).filter(|host| safety::is_in_question(&view, host))?;
-        }
+        self.store.view().hosts.get(name).filter(|host| safety::may_be_safe(host))?;
         let listed = self.store.members(|listed| listed + LIST_LIFETIME >= asked).await;
         let carries_none = |members: &Vec<Member>| {
-            self.store.view().host_is(name, |host| carried(host, members).is_empty())
+            let view = self.store.view();
+            view.host_is(name, |host| carried(&view, host, members).is_empty())
         };
         Some(match listed {
             Ok(members) if !carries_none(&members) => {
@@ -83,5 +107,12 @@ impl Controller {
             }
             listed => listed,
         })
+    }
+
+    /// Whether a host that is safe as one without members has got one since.
+    pub(super) async fn has_got_a_member(&self, name: &str) -> bool {
+        let Some(Ok(members)) = self.members_for(name, Instant::now()).await else { return false };
+        let view = self.store.view();
+        view.host_is(name, |host| carried(&view, host, &members) != host.mark.ledger_members)
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use stillpoint_api::{LabelChange, Limit, Rate};
+use stillpoint_protocol::record::Lineage;
 
+pub use super::host_settings::Settings;
 use crate::key::Key;
 use crate::records::{DrainId, DrainRecord, Stamp};
-use crate::request::Served;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
@@ -15,8 +15,11 @@ use crate::view::{HostEntry, View};
 /// may get such a drain back as running, and must not cordon the host for it again.
 const SPARE_ENDED: usize = 16;
 
-/// How many writes a ledger that has forgotten a mark may make before the host can no longer tell.
-const ANCESTORS: usize = 32;
+/// Plain cordons that are remembered after their end.
+const ENDED_IDS: usize = 16;
+
+/// A host that has missed more writes than this takes the next for a fork, which is then merged.
+pub const ANCESTORS: usize = 32;
 
 stillpoint_runstate::opaque_id! {
     /// Names a cordon among those of its host. A drain's has the drain's id.
@@ -28,9 +31,12 @@ stillpoint_runstate::opaque_id! {
 pub struct Mark {
     /// Rises with every write.
     pub stamp: Stamp,
-    /// The latest stamps that it was written over, oldest first.
+    /// The latest stamps that it was written over, oldest first. Once some have been left out, the
+    /// first is zero, so that a host takes it for a fork of any older mark that is not listed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub ancestors: Vec<Stamp>,
+    #[serde(skip_serializing_if = "Lineage::is_empty")]
+    pub lineage: Lineage,
     pub retired: bool,
     /// How often a new machine has taken the name after a retirement.
     pub lives: u64,
@@ -39,6 +45,9 @@ pub struct Mark {
     /// Drains' cordons that were ended, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub ended: Vec<Cordon>,
+    /// The same for the last few others, for a ledger that has lost its receipts.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub ended_ids: Vec<CordonId>,
     /// Its parts in rollouts, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub turns: Vec<crate::rollouts::record::Turn>,
@@ -56,23 +65,6 @@ pub struct Mark {
     pub settings: Settings,
 }
 
-/// What the API has set. Each overrides what the host's daemon says.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Settings {
-    pub link: Option<Limit<Rate>>,
-    /// None hides one of the daemon's.
-    pub labels: LabelChange,
-    pub vcpus: Option<u32>,
-    pub served: Served,
-}
-
-impl Settings {
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cordon {
     pub id: CordonId,
@@ -80,7 +72,8 @@ pub struct Cordon {
     pub owner: Option<String>,
     pub reason: Option<String>,
     pub drain: Option<DrainId>,
-    pub since: Stamp,
+    /// On the wall clock. That of format 1 has a stamp here.
+    pub since: u64,
     /// Whether the host has been called safe to reboot under it.
     pub found_safe: bool,
 }
@@ -107,13 +100,13 @@ impl<'de> Deserialize<'de> for Mark {
 }
 
 impl Cordon {
-    pub fn new(id: CordonId, since: Stamp) -> Self {
+    pub fn new(id: CordonId, since: u64) -> Self {
         Self { id, owner: None, reason: None, drain: None, since, found_safe: false }
     }
 
     pub fn of_drain(id: DrainId, order: &DrainRecord) -> Self {
         let (owner, reason) = (order.owner.clone(), order.reason.clone());
-        Self { owner, reason, drain: Some(id), ..Self::new(CordonId(id.0), order.stamp) }
+        Self { owner, reason, drain: Some(id), ..Self::new(CordonId(id.0), order.began_ms()) }
     }
 
     /// Whether it is the one cordon of format 1.
@@ -154,6 +147,8 @@ impl Mark {
                 (self.lifted, self.emptied) = (self.stamp, emptied);
             } else if cordon.drain.is_some() {
                 self.ended.push(Cordon { reason: None, ..cordon });
+            } else {
+                self.ended_ids.push(cordon.id);
             }
         }
         if !self.cordons.iter().any(|cordon| cordon.found_safe) {
@@ -184,8 +179,14 @@ pub fn amend<T>(
     let mut mark = Mark { stamp: edit.view.next_stamp(wall_ms), ..host.mark.clone() };
     mark.cordons.extend(unwritten_cordons(edit.view, host));
     mark.ancestors.push(host.mark.stamp);
+    mark.lineage.add(edit.view.record.own(&host.name).label);
     let result = change(&mut mark);
-    mark.ancestors.drain(..mark.ancestors.len().saturating_sub(ANCESTORS));
+    mark.settings.note_changes(&host.mark.settings, mark.stamp);
+    if mark.ancestors.len() > ANCESTORS {
+        mark.ancestors.splice(..=mark.ancestors.len() - ANCESTORS, [0]);
+    }
+    mark.lineage.retain(&mark.ancestors);
+    mark.ended_ids.drain(..mark.ended_ids.len().saturating_sub(ENDED_IDS));
     let old: Vec<Cordon> =
         mark.ended.drain(..mark.ended.len().saturating_sub(SPARE_ENDED)).collect();
     let runs = |cordon: &Cordon| cordon.drain.is_some_and(|id| host.drains.contains_key(&id));

@@ -5,8 +5,10 @@
 
 mod api;
 mod audit;
+mod confirm;
 pub(crate) mod cordons;
 pub(crate) mod fork;
+mod host_settings;
 pub(crate) mod machine;
 pub(crate) mod majority;
 pub(crate) mod mark;
@@ -18,7 +20,7 @@ pub(crate) mod repair;
 pub(crate) mod rescues;
 mod retire;
 pub(crate) mod safety;
-mod shutdown;
+pub(crate) mod shutdown;
 mod tend;
 
 pub use presence::{Presence, heartbeat_interval};

@@ -32,6 +32,7 @@ pub struct Presence {
     /// Of its part of the signed record.
     pub digests: Option<Digests>,
     pub oldest_hold: Option<OldestHold>,
+    pub last_word: super::confirm::LastWord,
     pub wants_audit: bool,
     pub wants_record: bool,
     /// Whether its last heartbeat disagreed with the ledger.

@@ -37,6 +37,11 @@ impl HostEntry {
         own.cloned().chain(self.second_machines()).chain(second_copies)
     }
 
+    /// As of its last heartbeat.
+    pub fn is_going_down(&self) -> bool {
+        self.problems().any(|problem| problem.code == "shutdown_due")
+    }
+
     /// If not, it is never safe to reboot, since its name also stands for the other's guests.
     pub fn is_one_machine(&self) -> bool {
         self.second_machines().next().is_none()

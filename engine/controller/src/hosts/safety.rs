@@ -1,5 +1,7 @@
 //! Calls a host safe to reboot, or says why an empty one is not.
 
+use std::time::Duration;
+
 use stillpoint_api::Result;
 use stillpoint_protocol::Inventory;
 use stillpoint_store::Member;
@@ -14,14 +16,19 @@ use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
 /// A host that has not taken in its cordon by then blocks its drain.
-const TELLING_MS: u64 = 6000;
+const TELLING: Duration = Duration::from_secs(6);
 
 /// Whether an inventory may change what is said of the host.
+pub fn may_be_safe(host: &HostEntry) -> bool {
+    host.is_usable() && host.mark.is_cordoned() && host.is_vacant()
+}
+
+/// Whether it needs audits all the time, to find that out.
 pub fn is_in_question(view: &View, host: &HostEntry) -> bool {
     let is_settled = host.is_safe_to_reboot(view.incarnation)
         && host.mark.cordons.iter().all(|cordon| cordon.found_safe)
         && host.mark.ledger_members.is_empty();
-    host.is_usable() && host.mark.is_cordoned() && host.is_vacant() && !is_settled
+    may_be_safe(host) && !is_settled
 }
 
 impl Controller {
@@ -29,8 +36,7 @@ impl Controller {
     /// or else on another host's.
     pub(super) async fn lasting_cordon(&self, name: &str, inventory: &Inventory) -> Option<Stamp> {
         let is_needed = |stamp: &Stamp| {
-            let view = self.store.view();
-            view.host_is(name, |host| host.mark.stamp == *stamp && is_in_question(&view, host))
+            self.store.view().host_is(name, |host| host.mark.stamp == *stamp && may_be_safe(host))
         };
         let Some(stamp) = inventory.unstored_cordon.filter(is_needed) else {
             return inventory.stored_cordon;
@@ -50,8 +56,8 @@ pub fn judge(
     wall_ms: u64,
 ) {
     let (view, name) = (edit.view, evidence.host);
-    let Some(host) = view.hosts.get(name).filter(|host| is_in_question(view, host)) else { return };
-    let own = members.as_ref().map(|all| majority::carried(host, all)).unwrap_or_default();
+    let Some(host) = view.hosts.get(name).filter(|host| may_be_safe(host)) else { return };
+    let own = members.as_ref().map(|all| majority::carried(view, host, all)).unwrap_or_default();
     let mut keys =
         vec![Key::Host(name.into()), Key::Mark(name.into()), Key::HostGuard(name.into())];
     keys.extend((!own.is_empty()).then(majority::guard));
@@ -67,7 +73,7 @@ pub fn judge(
     // A host that is safe goes on refusing guests, so a later mark changes nothing in that.
     let is_told = told == Some(host.mark.stamp);
     let is_shut = is_told || host.is_safe_to_reboot(view.incarnation);
-    if !is_shut && wall_ms < host.mark.stamp + TELLING_MS {
+    if !is_shut && host.age_of_mark() < TELLING {
         return;
     }
     let of_host = match members {
@@ -105,7 +111,7 @@ pub fn judge(
 }
 
 /// What the host still has, although the ledger knows of nothing there.
-fn leftover(inventory: &Inventory) -> Option<(String, String)> {
+pub(super) fn leftover(inventory: &Inventory) -> Option<(String, String)> {
     let process = inventory.copies.first().map(|copy| {
         (copy.guest.name.clone(), "a process of this guest has not answered or ended".to_owned())
     });

@@ -39,6 +39,9 @@ impl Controller {
         let mut pause = FIRST_PAUSE;
         while let Some(need) = self.need_of(name) {
             match need {
+                Need::ListenUntil(_) if Box::pin(self.has_got_a_member(name)).await => {
+                    self.with_presence(name, |presence| presence.wants_audit = true);
+                }
                 Need::ListenUntil(due) => {
                     pause = FIRST_PAUSE;
                     alarm.sleep_until(due).await;

@@ -40,7 +40,7 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String
         Some(Subject::Rules(guest)) if view.has_outlived(guest, host) => false,
         Some(it) => view.record.get(&it).is_none_or(|known| {
             let is_own = matches!(&it, Subject::Host(name) if name == host);
-            label.version > known.label.version || is_own && known.entry.forks_from(label.version)
+            label.version > known.label.version || is_own && known.entry.forks_from(**label)
         }),
     };
     labels.iter().filter(is_news).map(|(subject, _)| subject.clone()).collect()

@@ -31,8 +31,8 @@ pub struct Item {
 impl Item {
     pub fn new(subject: &Subject, version: Version, value: &[u8], cordoned: bool) -> Arc<Self> {
         let value = String::from_utf8_lossy(value).into_owned();
-        let (subject, ancestors) = (subject.to_string(), Vec::new());
-        Self::of(Entry { subject, version, value, cordoned, link: None, ancestors })
+        let (subject, ancestors, lineage) = (subject.to_string(), Vec::new(), Default::default());
+        Self::of(Entry { subject, version, value, cordoned, link: None, ancestors, lineage })
     }
 
     fn of(entry: Entry) -> Arc<Self> {
@@ -237,7 +237,8 @@ impl View {
                     if let Some(item) = record.ring.get_mut(&place) {
                         let (link, ancestors) =
                             (host.mark.settings.link, host.mark.ancestors.clone());
-                        *item = Item::of(Entry { link, ancestors, ..item.entry.clone() });
+                        let lineage = host.mark.lineage.clone();
+                        *item = Item::of(Entry { link, ancestors, lineage, ..item.entry.clone() });
                     }
                 }
                 record.ring.entry(place).or_insert_with(|| Item::unmarked(name));

@@ -8,6 +8,7 @@ use crate::hosts::fork;
 use crate::key::Key;
 use crate::records::{DrainRecord, Mark, RackRecord, RulesRecord};
 use crate::store::Edit;
+use crate::view::View;
 
 /// Leaves room in a transaction's MiB for the largest entry.
 const BATCH_BYTES: usize = 64 << 10;
@@ -16,15 +17,27 @@ fn parse<T: DeserializeOwned>(entry: &Entry) -> Option<T> {
     serde_json::from_str(&entry.value).ok()
 }
 
+/// Whether two entries of a host must be merged, since the higher one has missed the other.
+fn is_fork(view: &View, subject: &Subject, entry: &Entry) -> bool {
+    let known = view.record.get(subject).filter(|_| matches!(subject, Subject::Host(_)));
+    known.is_some_and(|known| {
+        // A retirement stands whatever it has missed.
+        let is_in_service = [entry.version, known.label.version].iter().all(|it| it.rank % 2 == 0);
+        match entry.version > known.label.version {
+            true if is_in_service => entry.has_missed(known.label),
+            true => entry.forks_from(known.label),
+            false => known.entry.forks_from(entry.label()),
+        }
+    })
+}
+
 /// Adds those of the verified `entries` that are news, until the edit is full.
 pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     let view = edit.view;
-    let is_fork = |subject: &Subject, entry: &Entry| {
-        view.record.get(subject).is_some_and(|known| known.entry.forks_from(entry.version))
-    };
     let is_news = |(subject, entry): &(Subject, &Entry)| {
         let known = view.record.get(subject);
-        known.is_none_or(|known| entry.version > known.label.version) || is_fork(subject, entry)
+        known.is_none_or(|known| entry.version > known.label.version)
+            || is_fork(view, subject, entry)
     };
     let subjects = entries.iter().filter_map(|it| Some((Subject::parse(&it.subject)?, it)));
     let mut news: Vec<_> = subjects.filter(is_news).collect();
@@ -47,11 +60,11 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     let mut bytes = 0;
     for (subject, entry) in news {
         if let Subject::Host(name) = &subject
-            && is_fork(&subject, entry)
+            && is_fork(view, &subject, entry)
             && let Some(forgotten) = parse(entry)
         {
             if !edit.is_full() {
-                fork::merge(edit, &view.hosts[name], forgotten);
+                fork::merge(edit, &view.hosts[name], forgotten, entry.label());
             }
             return edit.close();
         }

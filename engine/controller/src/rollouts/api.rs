@@ -147,9 +147,14 @@ impl Controller {
         }
         let recorded = self.transact_for_client(|edit| {
             if let Some((id, first)) = edit.view.drains.range(fresh.siblings(DrainId)).next() {
-                let limits = |it: &record::Rollout| (it.max_hosts_down, it.patch_timeout);
+                let limits =
+                    |it: &record::Rollout| (it.max_hosts_down, it.max_emptying, it.patch_timeout);
                 let is_same = first.rollout.as_ref().is_some_and(|it| limits(it) == limits(&terms));
-                return if is_same && is_repeat(first, &drain) { Ok(*id) } else { Err(reused()) };
+                return if is_same && is_repeat(edit.view, first, &drain) {
+                    Ok(*id)
+                } else {
+                    Err(reused())
+                };
             }
             let (id, order) = (DrainId(fresh.value), draft(edit.view)?);
             check_count(edit.view, &order)?;
@@ -170,7 +175,7 @@ impl Controller {
         loop {
             let mut news = pin!(self.rollout_news.notified());
             news.as_mut().enable();
-            let rollout = self.report_rollout(id)?;
+            let rollout = self.confirmed(async { self.report_rollout(id) }).await?;
             if seen.as_ref() != Some(&rollout.version) || Instant::now() >= deadline {
                 return Ok(rollout);
             }
@@ -227,7 +232,7 @@ impl Controller {
 #[async_trait]
 impl RolloutService for Controller {
     async fn start_rollout(&self, new: NewRollout, caller: &str) -> Result<Rollout> {
-        self.admitted(self.order_rollout(new, caller)).await
+        self.admitted(self.confirmed(self.order_rollout(new, caller))).await
     }
 
     async fn rollout(&self, id: &str, seen: Seen) -> Result<Rollout> {
@@ -235,11 +240,11 @@ impl RolloutService for Controller {
     }
 
     async fn rollouts(&self, filter: Filter) -> Result<Page<Rollout>> {
-        self.admitted(self.list_rollouts(filter)).await
+        self.admitted(self.confirmed(self.list_rollouts(filter))).await
     }
 
     async fn steer_rollout(&self, id: &str, order: RolloutOrder, request: &str) -> Result<Rollout> {
-        self.admitted(self.order_about(id, order, request)).await
+        self.admitted(self.confirmed(self.order_about(id, order, request))).await
     }
 
     async fn begin_patch(&self, id: &str, host: &str, request: &str) -> Result<RolloutHost> {

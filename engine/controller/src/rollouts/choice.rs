@@ -24,12 +24,33 @@ pub struct Question {
     pub within: Duration,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Choice {
     pub chosen: Vec<String>,
     pub refused: BTreeMap<String, Vec<Blocker>>,
     /// How many of those could be emptied, but not within the window.
     pub too_slow: usize,
+}
+
+/// The last choices that found no host, by their fingerprints, with the time that they had.
+#[derive(Default)]
+pub struct Memo(Vec<(u64, Duration, Choice)>);
+
+impl Memo {
+    /// One among the first hosts, and one among all.
+    const KEPT: usize = 2;
+
+    fn recall(&self, fingerprint: u64, within: Duration) -> Option<Choice> {
+        let same = self.0.iter().find(|(it, time, _)| *it == fingerprint && within <= *time);
+        same.map(|(.., choice)| choice.clone())
+    }
+
+    fn note(&mut self, fingerprint: u64, within: Duration, choice: &Choice) {
+        if choice.chosen.is_empty() {
+            self.0.insert(0, (fingerprint, within, choice.clone()));
+            self.0.truncate(Self::KEPT);
+        }
+    }
 }
 
 /// A wave ends when the first of its hosts has returned.
@@ -52,18 +73,24 @@ fn waves(turns: &[Turn], patch_time: Duration, name: impl Fn(usize) -> String) -
 }
 
 impl Controller {
-    pub(super) fn choose(&self, id: DrainId, question: &Question) -> Choice {
+    pub(super) fn choose(&self, id: DrainId, question: &Question, memo: &mut Memo) -> Choice {
         let all = &question.waiting[..];
         let first = &all[..all.len().min(question.vacancies + SPARE_CANDIDATES)];
-        match self.choose_among(id, first, question) {
+        match self.choose_among(id, first, question, memo) {
             choice if choice.chosen.is_empty() && first.len() < all.len() => {
-                self.choose_among(id, all, question)
+                self.choose_among(id, all, question, memo)
             }
             choice => choice,
         }
     }
 
-    fn choose_among(&self, id: DrainId, names: &[String], question: &Question) -> Choice {
+    fn choose_among(
+        &self,
+        id: DrainId,
+        names: &[String],
+        question: &Question,
+        memo: &mut Memo,
+    ) -> Choice {
         let mut choice = Choice::default();
         let (mut model, terms, unplanned) = {
             let view = self.store.view();
@@ -79,6 +106,10 @@ impl Controller {
             let unplanned: Vec<_> = unplanned.iter().filter_map(|name| model.index(name)).collect();
             (model, terms, unplanned)
         };
+        let fingerprint = model.fingerprint((names, &terms, &unplanned));
+        if let Some(same) = memo.recall(fingerprint, question.within) {
+            return same;
+        }
         // Hosts that have a turn already come first for the room.
         model.fleet.evacuate(&Vec::from_iter(unplanned.into_iter().map(|host| (host, &terms))));
         let mut waiting: Vec<usize> = names.iter().filter_map(|name| model.index(name)).collect();
@@ -108,6 +139,7 @@ impl Controller {
             };
             choice.refused.extend(refused.iter().map(blockers));
         }
+        memo.note(fingerprint, question.within, &choice);
         choice
     }
 
@@ -140,7 +172,7 @@ impl Controller {
             reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));
         }
         let window =
-            terms.until_ms.map(|end| Duration::from_millis(end.saturating_sub(order.stamp)));
+            terms.until_ms.map(|end| Duration::from_millis(end.saturating_sub(order.began_ms())));
         let in_time = night.turns.iter().filter(|it| window.is_none_or(|end| it.emptied <= end));
         (reply.state, reply.detail) = match in_time.count() {
             _ if night.turns.len() < hosts.len() || !reply.blockers.is_empty() => {

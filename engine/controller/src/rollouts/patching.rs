@@ -12,6 +12,7 @@ use super::standing::Standing;
 use super::turns;
 use crate::Controller;
 use crate::hosts::cordons::check_reason;
+use crate::hosts::heartbeat_interval;
 use crate::hosts::machine::is_from_another;
 use crate::key::hash;
 use crate::record::Subject;
@@ -73,13 +74,19 @@ fn time_left(rollout: Standing, host: &HostEntry, is_repeat: bool, wall_ms: u64)
     rollout.terms.patch_timeout.saturating_sub(used)
 }
 
-/// `answered` is the boot of a daemon that has answered since the runner spoke.
+/// What a daemon has said since the runner spoke.
+#[derive(Clone, Copy)]
+pub struct Answer {
+    boot: u64,
+    is_going_down: Option<bool>,
+}
+
 pub fn finish(
     edit: &mut Edit,
     rollout: Standing,
     host: &HostEntry,
     said: &Finish,
-    answered: Option<u64>,
+    answered: Option<Answer>,
     wall_ms: u64,
 ) -> Result<()> {
     let (id, name) = (rollout.id, &host.name);
@@ -101,9 +108,12 @@ pub fn finish(
             let failure = said.reason.as_deref().unwrap_or("its runner said so");
             turns::fail(edit, id, host, failure, wall_ms);
         }
-        (_, true) if is_back(host, answered) => turns::complete(edit, id, host, wall_ms),
+        (_, true) if is_back(rollout.view, host, turn.stage, answered) => {
+            turns::complete(edit, id, host, wall_ms)
+        }
         (Stage::Failed, true) => {
-            return Err(Problem::new(Code::NotReady, format!("the daemon of {name} is not up")));
+            let detail = format!("the daemon of {name} is not up, or a shutdown is due there");
+            return Err(Problem::new(Code::NotReady, detail));
         }
         (Stage::Returning, true) => {}
         (_, true) => turns::await_return(edit, id, host, wall_ms),
@@ -112,9 +122,16 @@ pub fn finish(
 }
 
 /// Whether the ledger has the daemon that has answered, and no reboot is still to come.
-pub fn is_back(host: &HostEntry, answered: Option<u64>) -> bool {
-    let will_go_down = host.problems().any(|problem| problem.code == "shutdown_due");
-    host.is_usable() && host.boot() == answered && !will_go_down
+fn is_back(view: &View, host: &HostEntry, stage: Stage, answered: Option<Answer>) -> bool {
+    let Some(Answer { boot, is_going_down }) = answered else { return false };
+    // A daemon that does not say gets the time to send a heartbeat, which would.
+    let has_had_time = match stage {
+        Stage::Patching => false,
+        Stage::Returning => host.age_of_mark() >= heartbeat_interval(view) * 3,
+        _ => true,
+    };
+    let stays_up = is_going_down.map_or(has_had_time, |it| !it) && !host.is_going_down();
+    host.is_usable() && host.boot() == Some(boot) && stays_up
 }
 
 impl Controller {
@@ -141,8 +158,14 @@ impl Controller {
         request: &str,
     ) -> Result<RolloutHost> {
         self.caught_up().await?;
+        let is_confirmed =
+            self.show_turn(id, name)?.state == TurnState::Ready && self.confirms(name).await;
         let claimed = self.transact_for_client(|edit| {
             let (rollout, host) = self.turn_named(edit.view, id, name)?;
+            if rollout.state_of(host) == TurnState::Ready && !is_confirmed {
+                let detail = format!("{name} has not confirmed that it is empty and cordoned");
+                return Err(Problem::new(Code::NotReady, detail));
+            }
             begin(edit, rollout, host, hash(request), self.wall_ms())
         });
         let is_repeat = claimed.await?;
@@ -190,7 +213,8 @@ impl Controller {
     pub(crate) async fn welcome(&self, id: DrainId, name: &str) {
         let answered = self.call_daemon(name).await;
         let written = self.store.transact(|edit| {
-            let host = edit.view.hosts.get(name).filter(|host| is_back(host, answered));
+            let is_up = |host: &&HostEntry| is_back(edit.view, host, Stage::Returning, answered);
+            let host = edit.view.hosts.get(name).filter(is_up);
             let is_due =
                 |it: &&HostEntry| it.mark.turn(id).is_some_and(|it| it.stage == Stage::Returning);
             let host = host.filter(is_due);
@@ -213,11 +237,12 @@ impl Controller {
         }
     }
 
-    /// The boot of the host's daemon, if it answers. The ledger takes seconds to miss a dead one.
-    async fn call_daemon(&self, name: &str) -> Option<u64> {
+    /// The ledger takes seconds to miss a dead daemon, or to hear of a shutdown.
+    async fn call_daemon(&self, name: &str) -> Option<Answer> {
         let peer = self.store.view().hosts.get(name).filter(|host| host.is_usable())?.peer()?;
         let found =
             self.host_client(&peer, CALL_BUDGET).inventory(false, Vec::new(), None).await.ok()?;
-        (!is_from_another(&self.store.view(), name, &found, None)).then_some(found.boot)
+        let answer = Answer { boot: found.boot, is_going_down: found.is_going_down };
+        (!is_from_another(&self.store.view(), name, &found, None)).then_some(answer)
     }
 }

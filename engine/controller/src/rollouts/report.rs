@@ -22,6 +22,7 @@ pub fn describe_host(rollout: Standing, host: &HostEntry) -> RolloutHost {
     let (state, turn) = (rollout.state_of(host), host.mark.turn(rollout.id));
     let detail = match (state, turn.map(|turn| turn.stage)) {
         (TurnState::Done, None | Some(Stage::Emptying)) if host.mark.retired => Some("retired"),
+        (_, Some(Stage::Returning)) if host.is_going_down() => Some("its reboot is still to come"),
         (_, Some(Stage::Returning)) => Some("its daemon has not come back yet"),
         (TurnState::Failed, _) => turn.and_then(|it| it.failure.as_deref()).or(Some(CORDON_ENDED)),
         _ => None,
@@ -67,7 +68,10 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
     if view.is_gathering() {
         return (true, Vec::new());
     }
-    let (mut can_advance, mut blockers) = (count.patching > 0, doubts(view, id, order));
+    // Its other hosts get the turns that another rollout's patches hold.
+    let awaits_turns = (1..count.waiting).contains(&count.lent);
+    let (mut can_advance, mut blockers) =
+        (count.patching > 0 || awaits_turns, doubts(view, id, order));
     for host in rollout.hosts().filter(|host| host.mark.is_emptying_for(id)) {
         can_advance |= !add_blockers(view, host, &mut blockers);
     }
@@ -90,6 +94,13 @@ fn time_left(rollout: Standing, count: Count) -> Option<f64> {
     Some(seconds(mean) * f64::from(waves))
 }
 
+pub fn version(state: RolloutState, hosts: &[RolloutHost]) -> String {
+    let mut version = twox_hash::XxHash3_64::default();
+    state.hash(&mut version);
+    hosts.iter().for_each(|host| host.state.hash(&mut version));
+    format!("{:016x}", version.finish())
+}
+
 pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
     let Standing { view, id, order, terms } = rollout;
     let count = rollout.count();
@@ -110,21 +121,17 @@ pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
         _ => (RolloutState::Blocked, None),
     };
     let hosts: Vec<_> = rollout.hosts().map(|host| describe_host(rollout, host)).collect();
-    let mut version = twox_hash::XxHash3_64::default();
-    state.hash(&mut version);
-    hosts.iter().for_each(|host| host.state.hash(&mut version));
     let lost = losses(view, id, order).into_iter().map(|loss| LostGuest {
         rescued: view.guests.get(&loss.id).and_then(|guest| rescued(view, guest)),
         guest: loss.name,
         guest_id: loss.id.to_string(),
         host: loss.host,
     });
-    let until = if order.ended.is_some() { order.version } else { wall_ms };
     Rollout {
         id: id.to_string(),
         state,
         detail,
-        version: format!("{:016x}", version.finish()),
+        version: version(state, &hosts),
         dry_run: false,
         max_hosts_down: terms.max_hosts_down,
         max_failures: terms.max_failures,
@@ -135,8 +142,8 @@ pub fn describe(rollout: Standing, wall_ms: u64) -> Rollout {
         lost: lost.collect(),
         in_flight: view.in_flight.get(&id).map_or(0, |attempts| attempts.len() as u32),
         moved_guests: view.moved.get(&id).map_or(0, |(guests, _)| *guests),
-        since: seconds(order.stamp),
-        elapsed_s: seconds(until.saturating_sub(order.stamp)),
+        since: seconds(order.began_ms()),
+        elapsed_s: order.elapsed(wall_ms).as_secs_f64(),
         time_left_s: time_left(rollout, count).filter(|_| state != RolloutState::Cancelled),
         waves: Vec::new(),
     }

@@ -60,12 +60,14 @@ pub struct Count {
     pub failed_and_down: u32,
     /// Those of `waiting` that may have had a turn which the ledger has forgotten.
     pub unheard: u32,
+    /// Those of `waiting` and `done` that another rollout has handed out, even a cancelled one.
+    pub lent: u32,
 }
 
 impl Count {
     /// The hosts that may really be out of service.
     pub fn out(self) -> u32 {
-        self.patching + self.failed_and_down + self.unheard
+        self.patching + self.failed_and_down + self.unheard + self.lent
     }
 
     pub fn down(self) -> u32 {
@@ -118,14 +120,19 @@ impl<'v> Standing<'v> {
     pub fn count(self) -> Count {
         let mut count = Count::default();
         for host in self.hosts() {
+            let is_lent = !host.mark.retired && host.mark.other_patcher(self.id).is_some();
             match self.state_of(host) {
                 TurnState::Waiting => {
                     count.waiting += 1;
-                    count.unheard += u32::from(is_unheard(host));
+                    count.lent += u32::from(is_lent);
+                    count.unheard += u32::from(is_unheard(host) && !is_lent);
                 }
                 TurnState::Emptying | TurnState::Ready => count.emptying += 1,
                 TurnState::Patching => count.patching += 1,
-                TurnState::Done => count.done += 1,
+                TurnState::Done => {
+                    count.done += 1;
+                    count.lent += u32::from(is_lent);
+                }
                 TurnState::Failed => {
                     let is_down = host.mark.cordon_for_turn(self.id).is_some();
                     count.failed += 1;

@@ -8,7 +8,7 @@ use stillpoint_api::{Blocker, Result, Span, TurnState};
 use stillpoint_protocol::spawn;
 use tokio::time::{Instant, sleep};
 
-use super::choice::{Choice, Question};
+use super::choice::{Choice, Memo, Question};
 use super::record::{Obstacles, Rollout, Stage, Stop, Turn};
 use super::report::{CORDON_ENDED, ending};
 use super::standing::{Count, Standing};
@@ -60,6 +60,7 @@ pub struct Tender {
     refused: BTreeMap<String, Vec<Blocker>>,
     /// How the rollout stood at the last choice that filled no turn, and when to choose again.
     fruitless: Option<(Count, Instant)>,
+    memo: Memo,
     /// The hosts whose marks this look has changed.
     changed: BTreeSet<String>,
     /// The hosts that were handed out at the last look.
@@ -275,7 +276,7 @@ impl Controller {
             (rollout.and_then(|it| tender.question(it, self.wall_ms())), view.hosts.len() as u32)
         };
         let Some(question) = question else { return Ok(()) };
-        let Choice { chosen, refused, too_slow } = self.choose(id, &question);
+        let Choice { chosen, refused, too_slow } = self.choose(id, &question, &mut tender.memo);
         let rest = CHOICE_REST + CHOICE_REST_PER_HOST * fleet;
         tender.fruitless = chosen.is_empty().then(|| (question.count, Instant::now() + rest));
         tender.refused.extend(refused);

@@ -42,7 +42,7 @@ pub fn start(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: u64)
             failure: None,
         });
         let cordon = Cordon::of_drain(rollout.id, rollout.order);
-        mark.cordons.push(Cordon { since: mark.stamp, ..cordon });
+        mark.cordons.push(Cordon { since: wall_ms, ..cordon });
     });
 }
 
@@ -121,6 +121,8 @@ pub fn update(
     let lost = losses::to_record(view, id, order);
     if ended.is_some() || terms != *rollout.terms || lost.len() > order.lost.len() {
         let (version, rollout) = (view.next_stamp(wall_ms), Some(terms));
-        edit.put(Key::Drain(id), &DrainRecord { ended, version, lost, rollout, ..order.clone() });
+        let ended_ms = ended.map(|_| wall_ms);
+        let order = DrainRecord { ended, ended_ms, version, lost, rollout, ..order.clone() };
+        edit.put(Key::Drain(id), &order);
     }
 }

@@ -69,6 +69,11 @@ impl Store {
         self.was_confirmed_within(CURRENT_FOR)
     }
 
+    pub fn has_been_current_since(&self, then: Instant) -> bool {
+        let freshness = self.freshness.lock();
+        freshness.is_within(CURRENT_FOR) && freshness.recovered.is_none_or(|it| it < then)
+    }
+
     /// Current, and not just now and then, but for lapses that are shorter than `brief`.
     pub fn is_steady_but_for(&self, brief: Duration) -> bool {
         let (freshness, limit) = (self.freshness.lock(), CURRENT_FOR + brief);

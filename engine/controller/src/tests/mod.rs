@@ -3,7 +3,10 @@
 mod attempts;
 mod cordons;
 mod drains;
+mod losses;
 mod machines;
+mod majority;
+mod marks;
 mod pace;
 mod placement;
 mod record;

@@ -16,18 +16,18 @@ impl Fleet {
         Self::new(&Vec::from_iter(names.iter().map(|name| (name.as_str(), 8))))
     }
 
-    fn share(&self, host: &str) -> Vec<Entry> {
+    pub fn share(&self, host: &str) -> Vec<Entry> {
         self.view.share(host).map(|item| item.entry.clone()).collect()
     }
 
-    fn restore(&mut self, entries: &[Entry]) {
+    pub fn restore(&mut self, entries: &[Entry]) {
         while self.edit(|edit| {
             restore(edit, entries);
             edit.is_full()
         }) {}
     }
 
-    fn change_mark(&mut self, host: &str, wall_ms: u64, change: impl FnOnce(&mut Mark)) {
+    pub fn change_mark(&mut self, host: &str, wall_ms: u64, change: impl FnOnce(&mut Mark)) {
         self.edit(|edit| amend(edit, &edit.view.hosts[host], wall_ms, change));
     }
 

@@ -1,6 +1,7 @@
 //! Everything that the ledger says about one host, with running totals.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stillpoint_api::{HostState, Labels, RACK, merged};
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation};
@@ -20,6 +21,8 @@ pub struct HostEntry {
     /// Whether `record` was put right in the view's incarnation.
     pub audited: bool,
     pub mark: Mark,
+    /// When this controller first saw `mark`.
+    pub(super) marked: Option<tokio::time::Instant>,
     /// When this controller saw a rollout hand it out, if it did.
     pub handed_out: Option<tokio::time::Instant>,
     /// None if `mark` changes none of the daemon's.
@@ -167,7 +170,11 @@ impl HostEntry {
             Some(turn) if self.mark.is_emptying_for(turn.rollout) => Some(now),
             _ => handed_out.and(self.handed_out),
         };
-        self.mark = new;
+        (self.mark, self.marked) = (new, Some(now));
+    }
+
+    pub fn age_of_mark(&self) -> Duration {
+        self.marked.map_or(Duration::ZERO, |marked| marked.elapsed())
     }
 
     /// Whether a rollout has yet to give it a turn.

@@ -1,4 +1,4 @@
-//! The lost guests, and what finds each one's last move.
+//! The lost guests, and what finds each one's moves.
 
 use std::collections::BTreeSet;
 
@@ -19,9 +19,10 @@ impl Losses {
         self.guests.iter().copied()
     }
 
-    pub fn last_attempt(&self, guest: GuestId) -> Option<AttemptId> {
+    /// Oldest first.
+    pub fn attempts(&self, guest: GuestId) -> impl DoubleEndedIterator<Item = AttemptId> {
         let all = (guest, 0, 0, AttemptId(0))..=(guest, u64::MAX, u64::MAX, AttemptId(u128::MAX));
-        self.attempts.range(all).next_back().map(|(.., id)| *id)
+        self.attempts.range(all).map(|(.., id)| *id)
     }
 
     pub(super) fn count_guest(&mut self, guest: GuestId, add: bool) {

@@ -55,3 +55,31 @@ async fn the_later_word_on_a_cordon_wins_even_if_the_clock_went_back_and_the_led
     lab.create(small("g")).await;
     assert!(!lab.host(A).await.cordoned && lab.host(B).await.cordoned);
 }
+
+#[tokio::test]
+async fn a_clock_that_was_once_ahead_leaves_later_windows_and_times_alone() {
+    let lab = start().await;
+    set_clock(&lab, CONTROLLER, 24 * HOUR);
+    lab.api.cordon(C).await.unwrap();
+    lab.api.uncordon(C).await.unwrap();
+    set_clock(&lab, CONTROLLER, 0);
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let is_now = |time: f64| (now() - time).abs() < HOUR as f64;
+
+    let line = "rollout start host-1 host-2 --until 1h --patch-time 1s --dry-run --json";
+    let rehearsed = lab.cli(line).await.json();
+    assert_eq!(rehearsed["state"], "done", "{rehearsed}");
+    assert!(is_now(rehearsed["since"].as_f64().unwrap()), "{rehearsed}");
+
+    lab.create(NewGuest { pinned: true, ..small("g") }).await;
+    let id = lab.drain(&[A]).await;
+    let began = now();
+    sleep(A_WHILE).await;
+    let lasted = now() - began;
+    lab.api.cancel_drain(&id).await.unwrap();
+    let elapsed_s = lab.api.drain(&id).await.unwrap().elapsed_s;
+    assert!((lasted - 0.002..HOUR as f64).contains(&elapsed_s), "{elapsed_s} s of {lasted}");
+    lab.api.cordon(A).await.unwrap();
+    let cordons = lab.host(A).await.cordons;
+    assert!(cordons.iter().all(|cordon| is_now(cordon.since)), "{cordons:?}");
+}

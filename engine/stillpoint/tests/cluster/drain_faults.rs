@@ -199,3 +199,44 @@ async fn only_as_many_members_are_safe_to_reboot_as_the_ledger_can_spare() {
     lab.fault(FaultKind::Kill, &member_on(&first)).await;
     wait_for(&lab, &id, 0, "does not serve").await;
 }
+
+async fn with_racks(racks: &[(&str, &str)]) -> Lab {
+    let lab = Lab::start().await;
+    for (host, rack) in racks {
+        lab.cli(&format!("host set {host} --label rack={rack}")).await.done();
+    }
+    lab
+}
+
+#[tokio::test]
+async fn a_request_id_that_has_drained_one_rack_is_refused_for_another() {
+    let lab = with_racks(&[(A, "r0"), (B, "r1")]).await;
+    let of_rack = |rack: &str| NewDrain {
+        labels: [("rack".into(), rack.into())].into(),
+        request_id: Some("tonight".into()),
+        ..NewDrain::default()
+    };
+    let first = lab.api.start_drain(of_rack("r0")).await.unwrap();
+    refused(lab.api.start_drain(of_rack("r1")).await, Code::Invalid);
+    lab.cli("host set host-1 --label rack=r0").await.done();
+    assert_eq!(lab.api.start_drain(of_rack("r0")).await.unwrap().id, first.id);
+}
+
+#[tokio::test]
+async fn no_hosts_are_chosen_by_label_while_one_whose_labels_are_unknown_is_awaited() {
+    let lab = with_racks(&[(A, "r1")]).await;
+    let down = lab.fault(FaultKind::Kill, B).await;
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    let by_name = NewDrain { dry_run: true, ..order(&[A]) };
+    eventually("it has gathered", async || Ok(lab.api.start_drain(by_name.clone()).await?)).await;
+    let by_label =
+        NewDrain { labels: [("rack".into(), "r1".into())].into(), ..NewDrain::default() };
+    let (drain, rollout) = tokio::join!(
+        lab.api.start_drain(by_label.clone()),
+        lab.api.start_rollout(by_label.clone().into())
+    );
+    assert!(refused(drain, Code::Unreachable).detail.contains(B));
+    refused(rollout, Code::Unreachable);
+    lab.recover(down).await;
+    eventually("it has answered", async || Ok(lab.api.start_drain(by_label.clone()).await?)).await;
+}

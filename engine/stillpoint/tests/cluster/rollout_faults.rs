@@ -175,3 +175,18 @@ async fn a_rollout_names_the_guests_of_a_host_that_died_waiting() {
     assert_eq!(rollout.lost.len(), 2);
     lab.cli(&format!("rollout report {id}")).await.assert_fails(1, "guests were lost");
 }
+
+#[tokio::test]
+async fn a_rollout_counts_the_hosts_that_a_cancelled_one_is_still_patching() {
+    let lab = Lab::start().await;
+    let first = lab.roll(rolling(&[A, B])).await;
+    let rebooting = lab.take_next(&first).await;
+    lab.api.cancel_rollout(&first).await.unwrap();
+    let second = lab.roll(rolling(&[A, B])).await;
+    let waiting = lab.until_rollout(&second, |it| !it.blockers.is_empty()).await;
+    assert_eq!(lab.cordoned().await.unwrap(), [&*rebooting]);
+    assert_eq!(waiting.state, RolloutState::Running);
+    lab.api.finish_patch(&first, &rebooting, &ok()).await.unwrap();
+    lab.patch_next(&second).await;
+    lab.patch_next(&second).await;
+}

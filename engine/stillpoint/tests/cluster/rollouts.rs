@@ -317,3 +317,22 @@ async fn the_commands_of_the_patch_night_page_work() {
     assert_eq!(patched, Vec::from_iter((0..6).map(stillpoint_lab::host_name)));
     assert!(lab.cordoned().await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn the_drain_script_of_the_patch_night_page_fails_if_a_patch_does() {
+    let lab = Lab::with(|config| config.racks = 3.try_into().ok()).await;
+    let page = include_str!("../../../../docs/patch-night.md");
+    let section = page.split("\n## Drains\n").nth(1).unwrap();
+    let script = section.split("```sh\n").nth(1).unwrap().split("```").next().unwrap();
+    let dir = scratch();
+    patch_script(dir.path(), "exit 1");
+    let folder = Path::new(PROGRAM).parent().unwrap().display();
+    let mut shell = tokio::process::Command::new("bash");
+    shell.args(["-c", script]).current_dir(dir.path()).kill_on_drop(true);
+    shell.env("PATH", format!("{folder}:{}", std::env::var("PATH").unwrap()));
+    shell.env("STILLPOINT_CONFIG", lab.lab_file());
+    let output = patiently("the script", shell.output()).await.unwrap();
+    assert_eq!(ran_in(dir.path()), [C]);
+    assert!(!output.status.success(), "it hides a failed patch: {output:?}");
+    assert_eq!(lab.cordoned().await.unwrap(), [C]);
+}

@@ -1,6 +1,7 @@
 //! Tests on clusters that are formed as an operator forms them.
 
 mod adoption;
+mod going_down;
 mod isolation;
 mod joining;
 mod machines;

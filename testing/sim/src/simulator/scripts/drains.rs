@@ -96,3 +96,38 @@ fn a_ledger_that_goes_back_unnoticed_ends_no_cordon_by_writing_to_the_old_mark()
         assert!(host.safe_to_reboot);
     });
 }
+
+#[test]
+fn a_ledger_that_goes_back_unnoticed_to_an_ended_cordon_calls_no_host_with_a_guest_safe() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let order = NewDrain { hosts: vec![B.into()], ..NewDrain::default() };
+        let start = |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+        let id = scene.operator.ask("drain", start).await.unwrap().id;
+        let is_safe = async || {
+            let id = id.clone();
+            let drain = scene.operator.ask("drain", |api| async move { api.drain(&id).await });
+            let host = scene.operator.ask("host", |api| async move { api.host(B).await });
+            let (drain, host) = tokio::join!(biased; drain, host);
+            [drain.unwrap().hosts[0].safe_to_reboot, host.unwrap().safe_to_reboot]
+        };
+        sleep(ms(2000)).await;
+        assert_eq!(is_safe().await, [true; 2]);
+        let old = scene.fleet.store.memory.backup();
+        let end = |api: Arc<dyn FleetService>| async move {
+            api.uncordon(B, Uncordon::default(), OWNER).await
+        };
+        scene.operator.ask("uncordon", end).await.unwrap();
+        let moved = scene.start(move_to(B)).await;
+        assert_eq!(scene.outcome_of(&moved).await, Outcome::Committed);
+        sleep(ms(2000)).await;
+
+        for host in [A, B, "h2"] {
+            scene.cut(Some(host), None, ms(1500)).await;
+        }
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        sleep(ms(300)).await;
+        assert_eq!(is_safe().await, [false; 2], "a host with a guest is called safe");
+    });
+}

@@ -1,0 +1,95 @@
+//! Which hosts that carry the ledger's members are safe to reboot together.
+
+use stillpoint_api::HostProblem;
+use stillpoint_store::Member;
+
+use super::*;
+use crate::hosts::repair::Evidence;
+use crate::hosts::safety;
+use crate::recovery::{Stage, set_stage};
+
+/// Each host's one address is its name.
+fn fleet() -> Fleet {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8), ("c", 8), ("d", 8)]);
+    for name in ["a", "b", "c", "d"] {
+        fleet.change_record(name, |record| {
+            (record.facts.machine.boot, record.facts.machine.addresses) = (1, [name.into()].into())
+        });
+    }
+    fleet.edit(|edit| set_stage(edit, Stage::Gathered));
+    fleet
+}
+
+/// One on each of these machines. The name of one on `?` cannot be looked up.
+fn members(machines: [&str; 3]) -> Vec<Member> {
+    let member = |(number, machine): (usize, &str)| Member {
+        name: format!("m{number}"),
+        addresses: vec![machine.into()],
+        is_unresolved: machine == "?",
+        is_voter: true,
+        is_serving: true,
+    };
+    machines.into_iter().enumerate().map(member).collect()
+}
+
+impl Fleet {
+    fn change_record(&mut self, name: &str, change: impl FnOnce(&mut HostRecord)) {
+        let mut record = self.host(name).record.as_ref().unwrap().record.clone();
+        change(&mut record);
+        self.edit(|edit| edit.put(Key::Host(name.into()), &record));
+    }
+
+    /// Drains the host if need be, audits it twice, and says whether it is safe then.
+    fn spares(&mut self, name: &str, machines: [&str; 3]) -> bool {
+        if !self.host(name).is_cordoned() {
+            self.drain(&[name], DrainRecord::default());
+        }
+        for _ in 0..2 {
+            let evidence = Evidence {
+                attempts: &[],
+                arrived: &[],
+                host: name,
+                inventory: &super::repair::holding(Vec::new()),
+                incarnation: NOW,
+                revision: self.view.revision,
+                asked: Instant::now(),
+                barred: &[],
+            };
+            let told = Some(self.host(name).mark.stamp);
+            self.edit(|edit| safety::judge(edit, &evidence, told, &Ok(members(machines)), 0));
+        }
+        self.host(name).is_safe_to_reboot(NOW)
+    }
+}
+
+#[test]
+fn a_member_whose_name_cannot_be_looked_up_may_be_on_any_host() {
+    assert_eq!(["a", "b"].map(|name| fleet().spares(name, ["?"; 3])), [false; 2]);
+    let mut fleet = fleet();
+    let spared = ["a", "c", "d"].map(|name| fleet.spares(name, ["a", "b", "?"]));
+    assert_eq!(spared, [false, true, true]);
+}
+
+#[test]
+fn a_host_that_was_called_safe_counts_with_the_member_that_it_has_got_since() {
+    let mut fleet = fleet();
+    assert!(fleet.spares("d", ["a", "b", "c"]));
+    assert!(!fleet.spares("a", ["a", "b", "d"]));
+    assert!(fleet.spares("d", ["a", "b", "d"]));
+}
+
+#[test]
+fn a_safe_host_that_gets_a_member_is_judged_again() {
+    let mut fleet = fleet();
+    assert!(fleet.spares("a", ["a", "b", "c"]) && fleet.spares("d", ["a", "b", "c"]));
+    assert!(!fleet.spares("d", ["a", "b", "d"]));
+}
+
+#[test]
+fn a_member_counts_as_down_while_a_shutdown_of_its_machine_is_due() {
+    let mut fleet = fleet();
+    let due = HostProblem::new("shutdown_due", "a reboot is scheduled");
+    fleet.change_record("b", |record| record.facts.problems.push(due));
+    assert!(!fleet.spares("a", ["a", "b", "c"]));
+    assert!(fleet.spares("b", ["a", "b", "c"]));
+}

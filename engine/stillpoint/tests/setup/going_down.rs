@@ -1,0 +1,63 @@
+//! Machines that are about to go down, during drains and rollouts.
+
+use std::fs;
+
+use crate::isolation::{Machine, until};
+use crate::site::Site;
+
+/// Host a on a machine of its own, and the ordinary hosts b and c.
+fn site() -> (Site, Machine) {
+    let mut site = Site::with_controller();
+    site.join("a", "a");
+    let machine = Machine::boot(&site, "a");
+    machine.start(&site, "a", 11, "");
+    site.wait_until_up_at("a", 11);
+    site.join_and_start("b", "@21");
+    site.join_and_start("c", "@22");
+    (site, machine)
+}
+
+fn begin_shutdown(machine: &Machine) {
+    let begun = machine.file("run/stillpoint-shutdown/begun");
+    fs::create_dir_all(begun.parent().unwrap()).unwrap();
+    fs::write(&begun, "").unwrap();
+}
+
+#[test]
+fn a_host_that_shuts_down_does_not_wait_for_its_turn_in_a_drain() {
+    let (site, machine) = site();
+    site.ok("guest create resident --host a --memory 1MiB");
+    site.ok("guest create slow --host b --memory 16MiB --write-rate 0B/s");
+    site.ok("host set b --link 1Mbit");
+    site.ok("drain b a --max-hosts-at-once 1 --detach");
+    begin_shutdown(&machine);
+    until("it is empty", || site.json("guest show resident")["host"] == "c");
+    assert_eq!(site.json("guest show slow")["host"], "b");
+}
+
+#[test]
+fn a_host_that_shuts_down_sends_its_guests_to_an_avoided_host_rather_than_lose_them() {
+    let (site, machine) = site();
+    site.ok("guest create resident --host a --memory 1MiB");
+    site.ok("drain a --avoid b --avoid c --detach");
+    begin_shutdown(&machine);
+    until("it is empty", || site.json("guest show resident")["host"] != "a");
+}
+
+#[tokio::test]
+async fn a_host_is_not_done_while_the_reboot_that_its_patch_has_scheduled_is_to_come() {
+    let (site, machine) = site();
+    let config = stillpoint_http::ClientConfig::load(&site.path("first/client.json")).unwrap();
+    let api = stillpoint_http::Client::new(&config).unwrap();
+    let id = site.ok("rollout start a --detach");
+    let state = || site.json(&format!("rollout show {id}"))["hosts"][0]["state"].clone();
+    until("it is ready", || state() == "ready");
+    api.begin_patch(&id, "a", "patch").await.unwrap();
+
+    let schedule = machine.file("run/systemd/shutdown/scheduled");
+    fs::write(&schedule, "USEC=1800000000000000\nMODE=reboot\n").unwrap();
+    site.ok(&format!("rollout finish {id} a --ok"));
+    assert_eq!(state(), "patching");
+    fs::remove_file(schedule).unwrap();
+    until("it is done", || state() == "done");
+}
