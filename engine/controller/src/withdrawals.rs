@@ -1,10 +1,13 @@
 //! Carries commands to hosts, and keeps the withdrawals of failed pauses in the ledger. Every
-//! controller sends each of them, since the one that stored it may die or stay cut off.
+//! controller sends each of them, since the one that stored it may die or stay cut off. It also
+//! keeps its own on its disk, in case it dies before the ledger has them.
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::Deliver;
+use stillpoint_protocol::{Deliver, Shelf};
 use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use tokio::time::Instant;
 
@@ -52,6 +55,11 @@ impl Deliver for Controller {
 }
 
 impl Controller {
+    /// Call it once, before any client is served.
+    pub fn keep_withdrawals_on(&self, shelf: Arc<dyn Shelf>) {
+        self.courier.keep_withdrawals_on(&self.shared(), shelf);
+    }
+
     pub(crate) fn take_up_withdrawal(&self, view: &View, key: (GuestId, DeliveryId)) {
         if let Some(stored) = view.withdrawals.get(&key) {
             self.courier.take_up(&self.shared(), key.0, stored.record.clone());

@@ -103,7 +103,8 @@ impl Deliver for Host {
     ) -> Result<Answer> {
         let may_have_acted = AtomicBool::default();
         let outcome = match self.submit_noting(guest, request, deadline, &may_have_acted).await {
-            Err(left) if left.moved_to.is_some() && request.command == Command::Withdraw => {
+            // It may have gone on elsewhere without this host having heard.
+            Err(left) if left.code == Code::NotHere && request.command == Command::Withdraw => {
                 self.uplink.call(|to| Box::pin(to.withdraw(guest, request.clone()))).await
             }
             // What it did has gone with the guest. A controller asks there, but a client may not.

@@ -43,6 +43,7 @@ use crate::registry::Registry;
 use crate::runtime_files::RuntimeFiles;
 use crate::snapshots::SnapshotStore;
 pub use crate::uplink::Uplink;
+pub use crate::withdrawals::DiskShelf;
 
 pub struct HostConfig {
     pub name: String,

@@ -7,12 +7,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use stillpoint_handoff::GuestId;
+use stillpoint_protocol::Shelf;
 use stillpoint_runstate::{DeliveryId, Request};
 use tokio::time::sleep;
 use tracing::warn;
 
-use crate::Host;
+use crate::{Disk, Host};
 
 const SUFFIX: &str = ".withdrawal";
 const MAX_BYTES: usize = 64 << 10;
@@ -32,9 +34,8 @@ impl Host {
         guest: GuestId,
         request: &Request,
     ) -> io::Result<()> {
-        let file = file_of(guest, request.delivery);
-        let _ = self.runtime_files.write(&file, request);
-        self.disk.write(&file, serde_json::to_vec(request)?).await
+        let _ = self.runtime_files.write(&file_of(guest, request.delivery), request);
+        self.shelf().put(guest, request).await
     }
 
     /// One that the disk never took is not erased later.
@@ -48,10 +49,7 @@ impl Host {
         delivery: DeliveryId,
     ) -> io::Result<()> {
         self.note_withdrawn(guest, delivery);
-        match self.disk.remove(&file_of(guest, delivery)).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome,
-        }
+        self.shelf().remove(guest, delivery).await
     }
 
     /// Takes up what the last daemon still owed.
@@ -63,24 +61,46 @@ impl Host {
                 self.courier.take_up(&self, guest, request);
             }
         }
-        let Err(error) = self.read_withdrawals().await else { return };
-        warn!(%error, "cannot read the withdrawals on the disk, and keeps trying");
-        while self.read_withdrawals().await.is_err() {
-            sleep(READ_AGAIN_AFTER).await;
+        self.shelf().read_all(&|guest, request| self.courier.take_up(&self, guest, request)).await;
+    }
+
+    fn shelf(&self) -> DiskShelf {
+        DiskShelf(self.disk.clone())
+    }
+}
+
+/// Withdrawals as files. A controller keeps its own this way too.
+pub struct DiskShelf(pub Arc<dyn Disk>);
+
+#[async_trait]
+impl Shelf for DiskShelf {
+    async fn put(&self, guest: GuestId, withdrawal: &Request) -> io::Result<()> {
+        self.0.write(&file_of(guest, withdrawal.delivery), serde_json::to_vec(withdrawal)?).await
+    }
+
+    async fn remove(&self, guest: GuestId, delivery: DeliveryId) -> io::Result<()> {
+        match self.0.remove(&file_of(guest, delivery)).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
         }
     }
 
-    async fn read_withdrawals(self: &Arc<Self>) -> io::Result<()> {
+    async fn read_all(&self, found: &(dyn Fn(GuestId, Request) + Sync)) {
+        let Err(error) = self.read_once(found).await else { return };
+        warn!(%error, "cannot read the withdrawals on the disk, and keeps trying");
+        while self.read_once(found).await.is_err() {
+            sleep(READ_AGAIN_AFTER).await;
+        }
+    }
+}
+
+impl DiskShelf {
+    async fn read_once(&self, found: &(dyn Fn(GuestId, Request) + Sync)) -> io::Result<()> {
         let mut outcome = Ok(());
-        for (file, _) in self.disk.list().await? {
+        for (file, _) in self.0.list().await? {
             let Some(guest) = guest_in(&file) else { continue };
-            match self
-                .disk
-                .read(&file, 0, MAX_BYTES)
-                .await
-                .map(|json| serde_json::from_slice(&json))
-            {
-                Ok(Ok(request)) => self.courier.take_up(self, guest, request),
+            match self.0.read(&file, 0, MAX_BYTES).await.map(|json| serde_json::from_slice(&json)) {
+                Ok(Ok(request)) => found(guest, request),
                 Ok(Err(error)) => warn!(file, %error, "ignoring a damaged withdrawal"),
                 Err(error) => outcome = Err(error),
             }

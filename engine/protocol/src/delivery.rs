@@ -3,6 +3,7 @@
 mod withdrawals;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +41,18 @@ pub trait Deliver: Send + Sync + 'static {
 
     /// Succeeds also if it is not there.
     async fn erase_withdrawal(&self, guest: GuestId, delivery: DeliveryId) -> Result<()>;
+}
+
+/// A daemon's own disk, for when what [`Deliver::store_withdrawal`] writes to is out of reach.
+#[async_trait]
+pub trait Shelf: Send + Sync + 'static {
+    async fn put(&self, guest: GuestId, withdrawal: &Request) -> io::Result<()>;
+
+    /// Succeeds also if it is not there.
+    async fn remove(&self, guest: GuestId, delivery: DeliveryId) -> io::Result<()>;
+
+    /// Gives `found` each one, perhaps more than once, and returns when all have been read.
+    async fn read_all(&self, found: &(dyn Fn(GuestId, Request) + Sync));
 }
 
 pub struct Courier {
@@ -109,6 +122,11 @@ impl Courier {
         self.withdrawals.take_up(route, guest, stored);
     }
 
+    /// Takes up the withdrawals on `shelf`, and puts each later one there too. Call it at most once.
+    pub fn keep_withdrawals_on<D: Deliver>(&self, route: &Arc<D>, shelf: Arc<dyn Shelf>) {
+        self.withdrawals.keep_on(route, shelf);
+    }
+
     async fn withdraw<D: Deliver>(
         &self,
         route: &Arc<D>,
@@ -125,7 +143,7 @@ impl Courier {
             }
         } else if problem.retryable && !problem.unsent {
             // A passing refusal leaves no receipt, so a repeated message could still take a hold.
-            self.withdrawals.send(route, guest, request);
+            _ = self.withdrawals.send(route, guest, request);
         }
     }
 }

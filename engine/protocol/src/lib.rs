@@ -18,7 +18,7 @@ mod task;
 mod traffic;
 
 pub use attempts::{Mandate, Report, Statement};
-pub use delivery::{COMMAND_BUDGET, Courier, Deliver};
+pub use delivery::{COMMAND_BUDGET, Courier, Deliver, Shelf};
 pub use entropy::Entropy;
 pub use machine::MachineFacts;
 pub use messages::*;

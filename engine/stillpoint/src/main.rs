@@ -106,7 +106,8 @@ fn main() -> ExitCode {
         Err(problem) => return exit::report(&problem.into(), false),
     };
     let json = cli.json;
-    cli.run().unwrap_or_else(|error| exit::report(&error, json))
+    let outcome = cli.run().and_then(|code| terminal::check_printed().map(|()| code));
+    outcome.unwrap_or_else(|error| exit::report(&error, json))
 }
 
 impl Cli {

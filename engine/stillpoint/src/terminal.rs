@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display};
 use std::io::{self, Write};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -25,9 +26,20 @@ impl<T: Display> Display for Tame<T> {
     }
 }
 
-/// Unlike `println!`, this survives a closed pipe, so a hold is still released afterwards.
+static UNWRITTEN: OnceLock<io::Error> = OnceLock::new();
+
+/// Unlike `println!`, this survives any failure, so a hold is still released afterwards.
 pub fn print(text: impl Display) {
-    _ = writeln!(io::stdout(), "{text}");
+    match writeln!(io::stdout(), "{text}") {
+        // A reader such as `head` has had all that it wanted.
+        Err(cause) if cause.kind() != io::ErrorKind::BrokenPipe => drop(UNWRITTEN.set(cause)),
+        _ => {}
+    }
+}
+
+/// Fails if anything could not be printed.
+pub fn check_printed() -> anyhow::Result<()> {
+    UNWRITTEN.get().map_or(Ok(()), |cause| Err(anyhow::anyhow!("cannot write the result: {cause}")))
 }
 
 pub fn note(text: impl Display) {

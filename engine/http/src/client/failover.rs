@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::ClientConfig;
 use super::backlog::Backlog;
 use super::server::{Call, Failure, Pace, Server};
+use crate::Deleted;
 
 pub struct Servers {
     servers: Vec<Server>,
@@ -66,6 +67,23 @@ impl Servers {
         Err(refusal)
     }
 
+    /// Succeeds also if the thing is gone, and another trip of this call may have deleted it.
+    pub async fn delete(&self, call: &Call) -> Result<()> {
+        let unsettled = &AtomicUsize::new(0);
+        let outcome = self.race(call.pace, |server, deadline| async move {
+            unsettled.fetch_add(1, Ordering::Relaxed);
+            server.fetch(call, deadline).await.inspect_err(|failure| {
+                unsettled.fetch_sub((!failure.may_have_acted()).into(), Ordering::Relaxed);
+            })
+        });
+        match outcome.await {
+            Err(gone) if gone.code == Code::NotFound && unsettled.load(Ordering::Relaxed) > 0 => {
+                Ok(())
+            }
+            outcome => parse::<Deleted>(&outcome?).map(drop),
+        }
+    }
+
     /// Like `call`, but leaves the body to be read.
     pub async fn open(&self, call: &Call) -> Result<Response<Incoming>> {
         self.race(call.pace, |server, deadline| server.send(call, deadline)).await
@@ -102,9 +120,8 @@ impl Servers {
                         let problem = match outcome {
                             Ok(answer) => return Ok(answer),
                             Err(Failure::Refused(problem)) if !problem.retryable => {
-                                let open = (!trips.is_empty()).then(|| {
-                                    Problem::unreachable(format!("{problem}; one server is silent"))
-                                });
+                                let silence = || Problem::unreachable("one server is silent");
+                                let open = (!trips.is_empty()).then(silence);
                                 return Err(weightier(open.or(refusal), problem));
                             }
                             Err(Failure::Refused(problem)) => {
@@ -163,17 +180,21 @@ fn is_the_guests(problem: &Problem) -> bool {
     matches!(problem.code, Code::SwitchingOver | Code::VcpuUnresponsive)
 }
 
-/// Which of two refusals of one call to report. Once a trip's outcome is unknown, only the word of
-/// whoever keeps the request ids can say that the call did nothing.
-fn weightier(earlier: Option<Problem>, later: Problem) -> Problem {
+/// Which of two refusals of one request to report. Once a try's outcome is unknown, only a refusal
+/// that every try must get can say that it did nothing.
+pub fn weightier(earlier: Option<Problem>, later: Problem) -> Problem {
+    use Code::*;
     let settles = !later.retryable
-        && !matches!(
+        && matches!(
             later.code,
-            Code::NotHere | Code::TooOld | Code::Unauthorized | Code::Forbidden | Code::Failed
+            StaleEpoch | HoldLapsed | Suspended | TooLate | NotFound | Lost | Invalid
         );
     match earlier {
-        Some(earlier) if earlier.outcome_unknown() && !settles => earlier,
-        Some(earlier) if later.unsent => earlier,
+        Some(earlier) if earlier.outcome_unknown() && !later.retryable && !settles => {
+            let detail = format!("{earlier}; that try may still act, though another got: {later}");
+            Problem { detail, ..earlier }
+        }
+        Some(earlier) if earlier.outcome_unknown() && !settles || later.unsent => earlier,
         _ => later,
     }
 }

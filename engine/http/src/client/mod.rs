@@ -29,6 +29,7 @@ use stillpoint_api::{
 use stillpoint_handoff::GuestId;
 
 use self::failover::Servers;
+pub use self::failover::weightier;
 use self::server::{Call, Pace};
 pub use self::withdrawal::Unconfirmed;
 use self::withdrawal::Withdrawals;
@@ -127,7 +128,7 @@ impl Client {
 
     async fn delete(&self, path: String) -> Result<()> {
         let call = Call::bare(Method::DELETE, Pace::Ordinary, path);
-        self.servers.call::<Deleted>(&call).await.map(drop)
+        self.servers.delete(&call).await
     }
 
     async fn list<L: DeserializeOwned + Into<Page<T>>, T>(
@@ -183,7 +184,6 @@ impl Client {
         self.get(Pace::Ordinary, path("guests", guest, "")).await
     }
 
-    /// `not_found` can also mean that an earlier try of this call did it.
     pub async fn delete_guest(&self, guest: &str) -> Result<()> {
         // By id, so that a try which is served late cannot hit a guest that has since taken the name.
         let id = match guest.parse::<GuestId>() {
@@ -310,7 +310,7 @@ impl Client {
 
     /// The snapshot's file, as it arrives.
     pub async fn snapshot_file(&self, id: &str) -> Result<Download> {
-        self.download(Pace::Lengthy, path("snapshots", id, "/file")).await
+        self.download(Pace::File, path("snapshots", id, "/file")).await
     }
 
     /// The daemon's metrics, in Prometheus's text format.
@@ -318,7 +318,6 @@ impl Client {
         self.download(Pace::Ordinary, "/metrics".into()).await
     }
 
-    /// For a client that fetches this file alone: one that is not read would hold up any other.
     pub(crate) async fn snapshot_file_to_relay(&self, id: &str) -> Result<Download> {
         self.download(Pace::Relayed, path("snapshots", id, "/file")).await
     }

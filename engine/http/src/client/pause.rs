@@ -53,9 +53,7 @@ impl Unsettled<'_> {
             let call = Call::post(Pace::Command, path("guests", self.guest, "/pause"), &pause);
             self.open.lock().push(try_id.clone());
             let outcome = server.fetch(&call, deadline).await;
-            if let Err(Failure::Refused(problem) | Failure::Broken(problem)) = &outcome
-                && !problem.outcome_unknown()
-            {
+            if outcome.as_ref().is_err_and(|failure| !failure.may_have_acted()) {
                 let open = &mut *self.open.lock();
                 open.iter().position(|it| *it == try_id).map(|place| open.remove(place));
             }

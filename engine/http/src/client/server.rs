@@ -27,6 +27,8 @@ pub enum Pace {
     Ordinary,
     /// It reads or writes a guest's whole memory.
     Lengthy,
+    /// It fetches a file.
+    File,
     /// It fetches a file that a controller passes on, perhaps slowly.
     Relayed,
 }
@@ -37,7 +39,7 @@ impl Pace {
             // The rest of the promised 2 s is for being woken late on a saturated machine.
             Self::Command => COMMAND_BUDGET + Duration::from_millis(250),
             Self::Ordinary => Duration::from_secs(30),
-            Self::Lengthy | Self::Relayed => Duration::from_secs(3600),
+            Self::Lengthy | Self::File | Self::Relayed => Duration::from_secs(3600),
         }
     }
 
@@ -46,7 +48,7 @@ impl Pace {
         match self {
             Self::Command => Duration::from_millis(400),
             Self::Ordinary => Duration::from_secs(2),
-            Self::Lengthy | Self::Relayed => Duration::from_secs(30),
+            Self::Lengthy | Self::File | Self::Relayed => Duration::from_secs(30),
         }
     }
 }
@@ -80,6 +82,13 @@ pub enum Failure {
     Broken(Problem),
 }
 
+impl Failure {
+    pub fn may_have_acted(&self) -> bool {
+        let (Self::Refused(problem) | Self::Broken(problem)) = self;
+        problem.outcome_unknown()
+    }
+}
+
 pub struct Server {
     pub url: String,
     authorization: HeaderValue,
@@ -87,10 +96,9 @@ pub struct Server {
     /// connection is one task at each end, and so no faster than a core.
     commands: [Link; 4],
     turn: AtomicUsize,
-    /// Asks for as many bytes at a time as its reader and the path need. The usual 2 MiB would fill
-    /// a slow link's queue, however slowly they are read.
-    relayed: Link,
     others: Link,
+    origin: Uri,
+    tls: rustls::ClientConfig,
     standing: Mutex<Standing>,
 }
 
@@ -114,8 +122,9 @@ impl Server {
             authorization,
             commands: std::array::from_fn(|_| Link::new(&origin, tls, false)),
             turn: AtomicUsize::new(0),
-            relayed: Link::new(&origin, tls, true),
             others: Link::new(&origin, tls, false),
+            origin,
+            tls: tls.clone(),
             standing: Mutex::default(),
         })
     }
@@ -164,7 +173,11 @@ impl Server {
             Pace::Command => {
                 &self.commands[self.turn.fetch_add(1, Ordering::Relaxed) % self.commands.len()]
             }
-            Pace::Relayed => &self.relayed,
+            // A file that is not read would hold up all else on its connection. A relayed one asks for
+            // no more bytes at a time than it needs: the usual 2 MiB would fill a slow link's queue.
+            Pace::File | Pace::Relayed => {
+                &Link::new(&self.origin, &self.tls, call.pace == Pace::Relayed)
+            }
             Pace::Ordinary | Pace::Lengthy => &self.others,
         };
         let mut response = self.request(link, call, deadline).await?;

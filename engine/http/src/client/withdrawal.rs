@@ -1,6 +1,6 @@
 //! Takes back pauses whose answers never came.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,8 +33,9 @@ pub struct Withdrawal {
 
 #[derive(Default)]
 struct Debts {
-    /// A guest with an entry has one task.
     owed: HashMap<String, VecDeque<Withdrawal>>,
+    /// The guests with an entry and no task, such as when its runtime has ended.
+    unattended: HashSet<String>,
     /// The latest that no server would take.
     given_up: VecDeque<Unconfirmed>,
 }
@@ -49,7 +50,8 @@ impl Withdrawals {
         Self { servers, debts: watch::Sender::default() }
     }
 
-    pub fn check_room(&self, guest: &str) -> Result<()> {
+    pub fn check_room(self: &Arc<Self>, guest: &str) -> Result<()> {
+        self.attend();
         if self.debts.borrow().owed.get(guest).is_some_and(|owed| owed.len() >= MAX_OWED) {
             let detail = "too many earlier pauses of this guest are still being withdrawn";
             return Err(Problem::new(Code::Overloaded, detail));
@@ -58,16 +60,27 @@ impl Withdrawals {
     }
 
     pub fn send(self: &Arc<Self>, guest: &str, withdrawal: Withdrawal) {
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
-            return self.give_up(guest, withdrawal.request_id);
-        };
-        let mut has_task = false;
-        self.debts.send_modify(|Debts { owed, .. }| {
-            has_task = owed.contains_key(guest);
+        self.debts.send_modify(|Debts { owed, unattended, .. }| {
+            if !owed.contains_key(guest) {
+                unattended.insert(guest.into());
+            }
             owed.entry(guest.into()).or_default().push_back(withdrawal);
         });
-        if !has_task {
-            runtime.spawn(self.clone().keep_withdrawing(guest.into()));
+        self.attend();
+    }
+
+    /// Starts the tasks that are missing, if there is a runtime.
+    fn attend(self: &Arc<Self>) {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        let mut guests = HashSet::new();
+        self.debts.send_if_modified(|debts| {
+            guests = std::mem::take(&mut debts.unattended);
+            false
+        });
+        for guest in guests {
+            runtime.spawn(
+                Attendant { withdrawals: self.clone(), guest: Some(guest) }.keep_withdrawing(),
+            );
         }
     }
 
@@ -80,14 +93,18 @@ impl Withdrawals {
         });
     }
 
-    pub async fn none_under_way(&self) {
-        _ = self.debts.subscribe().wait_for(|debts| debts.owed.is_empty()).await;
+    pub async fn none_under_way(self: &Arc<Self>) {
+        let mut debts = self.debts.subscribe();
+        while !debts.borrow_and_update().owed.is_empty() {
+            self.attend();
+            _ = debts.changed().await;
+        }
     }
 
     /// Those under way, and those given up since the last call.
     pub fn take_unconfirmed(&self) -> Vec<Unconfirmed> {
         let mut all = Vec::new();
-        self.debts.send_modify(|Debts { owed, given_up }| {
+        self.debts.send_modify(|Debts { owed, given_up, .. }| {
             all.extend(given_up.drain(..));
             for (guest, owed) in owed {
                 let ids = owed.iter().map(|withdrawal| withdrawal.request_id.clone());
@@ -96,25 +113,6 @@ impl Withdrawals {
         });
         all.dedup();
         all
-    }
-
-    /// Ends when the guest's list is empty: each final answer shortens it.
-    async fn keep_withdrawing(self: Arc<Self>, guest: String) {
-        let mut next = self.debts.borrow().owed[&guest].front().cloned();
-        while let Some(withdrawal) = next.take() {
-            if !self.is_confirmed(&guest, &withdrawal).await {
-                self.give_up(&guest, withdrawal.request_id);
-            }
-            self.debts.send_modify(|Debts { owed, .. }| {
-                next = owed.get_mut(&guest).and_then(|rest| {
-                    rest.pop_front();
-                    rest.front().cloned()
-                });
-                if next.is_none() {
-                    owed.remove(&guest);
-                }
-            });
-        }
     }
 
     async fn is_confirmed(&self, guest: &str, withdrawal: &Withdrawal) -> bool {
@@ -136,6 +134,41 @@ impl Withdrawals {
             }
             tokio::time::sleep(wait).await;
             wait = LONGEST_WAIT.min(wait * 2);
+        }
+    }
+}
+
+/// The one task that sends a guest's withdrawals.
+struct Attendant {
+    withdrawals: Arc<Withdrawals>,
+    /// Taken when none is left.
+    guest: Option<String>,
+}
+
+impl Attendant {
+    /// Ends when the guest's list is empty: each final answer shortens it.
+    async fn keep_withdrawing(mut self) {
+        let withdrawals = self.withdrawals.clone();
+        while let Some(guest) = self.guest.clone() {
+            let withdrawal = withdrawals.debts.borrow().owed[&guest][0].clone();
+            if !withdrawals.is_confirmed(&guest, &withdrawal).await {
+                withdrawals.give_up(&guest, withdrawal.request_id);
+            }
+            withdrawals.debts.send_modify(|Debts { owed, .. }| {
+                owed.get_mut(&guest).and_then(VecDeque::pop_front);
+                if owed[&guest].is_empty() {
+                    owed.remove(&guest);
+                    self.guest = None;
+                }
+            });
+        }
+    }
+}
+
+impl Drop for Attendant {
+    fn drop(&mut self) {
+        if let Some(guest) = self.guest.take() {
+            self.withdrawals.debts.send_modify(|debts| _ = debts.unattended.insert(guest));
         }
     }
 }

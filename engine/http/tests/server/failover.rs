@@ -7,7 +7,7 @@ use stillpoint_api::Code;
 use stillpoint_http::{Pause, Plain, Resume};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::rig::{Rig, forever, listener, until};
+use crate::rig::{CONTESTED_ID, Rig, forever, listener, until};
 
 const PROMISE: Duration = Duration::from_secs(2);
 
@@ -129,4 +129,36 @@ async fn a_server_that_thaws_does_not_serve_what_was_given_up_meanwhile() {
 
     use_all_connections().await;
     assert_eq!((rig.guest.holds(), rig.guest.epoch()), (0, 0));
+}
+
+#[tokio::test]
+async fn a_refusal_that_nobody_remembers_does_not_settle_a_trip_that_is_still_open() {
+    let rig = Rig::start().await;
+    let client = rig.client_of(&[rig.address, rig.address]);
+    let problem = client.meter::<()>(CONTESTED_ID).await.unwrap_err();
+    assert!(problem.outcome_unknown() && problem.detail.contains("not now"), "{problem:?}");
+    assert_eq!(client.meter::<()>(CONTESTED_ID).await.unwrap_err().code, Code::NoCapacity);
+}
+
+#[tokio::test]
+async fn a_delete_succeeds_if_its_own_unanswered_trip_may_be_why_the_guest_is_gone() {
+    let rig = Rig::start().await;
+    let client = rig.client_of(&[rig.address, rig.address]);
+    client.delete_guest(CONTESTED_ID).await.unwrap();
+    assert_eq!(client.delete_guest(CONTESTED_ID).await.unwrap_err().code, Code::NotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_withdrawal_outlives_the_runtime_that_began_it() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    let job = client.clone();
+    let on_its_own_runtime = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        assert!(runtime.block_on(job.pause("mute", forever())).unwrap_err().outcome_unknown());
+    };
+    tokio::task::spawn_blocking(on_its_own_runtime).await.unwrap();
+    rig.guest.gate.send_replace(true);
+    let left = client.withdrawn_within(Duration::from_secs(20)).await;
+    assert_eq!((left, rig.guest.holds()), (vec![], 0));
 }

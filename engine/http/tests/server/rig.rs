@@ -25,6 +25,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio_rustls::client::TlsStream;
 
 pub const GUEST_ID: &str = "000000000000000000000000000000ab";
+pub const CONTESTED_ID: &str = "000000000000000000000000000000cd";
 
 /// The guest `vm`. Calls to `slow` reach it too, but only while `gate` is open. Those to `mute`
 /// reach it at once, and are answered only then.
@@ -51,6 +52,15 @@ impl GuestService for OneGuest {
     async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
         self.arrived.fetch_add(1, Ordering::SeqCst);
         match guest {
+            // The first call stalls, whether or not it is to act. All others are refused at once.
+            CONTESTED_ID => {
+                if self.arrived.load(Ordering::SeqCst) == 1 {
+                    drop(self.gate.subscribe().wait_for(|open| *open).await);
+                }
+                let is_delete = call == GuestCall::Delete;
+                let code = if is_delete { Code::NotFound } else { Code::NoCapacity };
+                return Err(Problem::new(code, "not now"));
+            }
             "vm" | "mute" | GUEST_ID => {}
             "slow" => drop(self.gate.subscribe().wait_for(|open| *open).await),
             "cursed" if stillpoint_http::is_panic_confined() => panic!("on purpose"),

@@ -1,16 +1,17 @@
 //! The pauses that a daemon has answered with an error, and must still take back.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stillpoint_api::Code;
 use stillpoint_handoff::GuestId;
-use stillpoint_runstate::Request;
-use tokio::sync::oneshot;
+use stillpoint_runstate::{DeliveryId, Request};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{COMMAND_BUDGET, Deliver};
+use super::{COMMAND_BUDGET, Deliver, Shelf};
 use crate::spawn;
 
 /// The most that may wait for one guest. Further pauses are refused unsent.
@@ -19,44 +20,50 @@ const MAX_OWED: usize = 1024;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-/// After a final refusal. A guest that is missing may be found on a host that returns, or be
-/// recovered with its holds.
+/// After `not_found`, since the guest may be found on a host that returns. No other refusal ends a
+/// withdrawal: a lost guest may be recovered with its holds.
 const SEARCH_FOR: Duration = Duration::from_secs(24 * 3600);
 const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 struct Owed {
     request: Request,
     /// Dropped when the guest has confirmed it.
-    _unconfirmed: oneshot::Sender<()>,
+    unconfirmed: watch::Sender<()>,
 }
 
-/// A guest with an entry has one task.
+/// Closes when the guest has confirmed a withdrawal.
+type Confirmed = watch::Receiver<()>;
+
 #[derive(Clone, Default)]
-pub struct Withdrawals(Arc<Mutex<BTreeMap<GuestId, VecDeque<Owed>>>>);
+pub struct Withdrawals {
+    /// A guest with an entry has one task.
+    owed: Arc<Mutex<BTreeMap<GuestId, VecDeque<Owed>>>>,
+    shelf: Arc<OnceLock<Arc<dyn Shelf>>>,
+}
 
 impl Withdrawals {
     pub fn is_full(&self, guest: GuestId) -> bool {
-        self.0.lock().get(&guest).is_some_and(|owed| owed.len() >= MAX_OWED)
+        self.owed.lock().get(&guest).is_some_and(|owed| owed.len() >= MAX_OWED)
     }
 
-    /// Sends it until it is confirmed, which closes the channel. None if it is being sent already.
+    /// Sends it until it is confirmed. An error if it is being sent already.
     pub fn send<D: Deliver>(
         &self,
         route: &Arc<D>,
         guest: GuestId,
         request: Request,
-    ) -> Option<oneshot::Receiver<()>> {
-        let mut all = self.0.lock();
+    ) -> Result<Confirmed, Confirmed> {
+        let mut all = self.owed.lock();
         if !all.contains_key(&guest) {
             spawn(self.clone().keep_sending(route.clone(), guest));
         }
         let owed = all.entry(guest).or_default();
-        if owed.iter().any(|other| other.request.delivery == request.delivery) {
-            return None;
+        if let Some(same) = owed.iter().find(|other| other.request.delivery == request.delivery) {
+            return Err(same.unconfirmed.subscribe());
         }
-        let (_unconfirmed, confirmed) = oneshot::channel();
-        owed.push_back(Owed { request, _unconfirmed });
-        Some(confirmed)
+        let (unconfirmed, confirmed) = watch::channel(());
+        owed.push_back(Owed { request, unconfirmed });
+        Ok(confirmed)
     }
 
     /// Also stores it. The channel closes once it is stored or confirmed.
@@ -68,11 +75,14 @@ impl Withdrawals {
     ) -> oneshot::Receiver<()> {
         let (unstored, safe) = oneshot::channel();
         let (route, confirmed) = (route.clone(), self.send(route, guest, request.clone()));
-        let Some(mut confirmed) = confirmed else { return safe };
+        let Ok(mut confirmed) = confirmed else { return safe };
+        if let Some(shelf) = self.shelf.get().cloned() {
+            spawn(shelve_until(confirmed.clone(), shelf, guest, request.clone()));
+        }
         spawn(async move {
             // A write that fails may land all the same, and is then taken up like another daemon's.
             while route.store_withdrawal(guest, &request).await.is_err() {
-                if timeout(WRITE_AGAIN_AFTER, &mut confirmed).await.is_ok() {
+                if timeout(WRITE_AGAIN_AFTER, confirmed.changed()).await.is_ok() {
                     return;
                 }
             }
@@ -83,9 +93,22 @@ impl Withdrawals {
     }
 
     pub fn take_up<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, stored: Request) {
-        if let Some(confirmed) = self.send(route, guest, stored.clone()) {
+        if let Ok(confirmed) = self.send(route, guest, stored.clone()) {
             spawn(erase_when(confirmed, route.clone(), guest, stored));
         }
+    }
+
+    pub fn keep_on<D: Deliver>(&self, route: &Arc<D>, shelf: Arc<dyn Shelf>) {
+        assert!(self.shelf.set(shelf.clone()).is_ok(), "a daemon has one shelf");
+        let (withdrawals, route) = (self.clone(), route.clone());
+        spawn(async move {
+            let take_up = |guest, stored: Request| {
+                let delivery = stored.delivery;
+                let (Ok(confirmed) | Err(confirmed)) = withdrawals.send(&route, guest, stored);
+                spawn(unshelve_when(confirmed, shelf.clone(), guest, delivery));
+            };
+            shelf.read_all(&take_up).await;
+        });
     }
 
     /// Ends when the guest's list is empty: each confirmation shortens it, and so does each answer
@@ -94,20 +117,19 @@ impl Withdrawals {
         let mut missing_since = None;
         while let Some(request) = self.oldest(guest) {
             let outcome = route.deliver(guest, &request, Instant::now() + COMMAND_BUDGET).await;
-            let is_missing = outcome.as_ref().is_err_and(|problem| !problem.retryable);
+            let is_missing = outcome.as_ref().is_err_and(|problem| problem.code == Code::NotFound);
             missing_since = is_missing.then(|| missing_since.unwrap_or_else(Instant::now));
-            if missing_since.is_some_and(|since| since.elapsed() < SEARCH_FOR) {
-                sleep(SEARCH_AGAIN_AFTER).await;
-            } else if outcome.is_err() && !is_missing {
-                sleep(RETRY_AFTER).await;
-            } else {
-                self.0.lock().get_mut(&guest).and_then(VecDeque::pop_front);
+            let is_gone = missing_since.is_some_and(|since| since.elapsed() >= SEARCH_FOR);
+            match outcome {
+                Err(problem) if problem.retryable => sleep(RETRY_AFTER).await,
+                Err(_) if !is_gone => sleep(SEARCH_AGAIN_AFTER).await,
+                _ => drop(self.owed.lock().get_mut(&guest).and_then(VecDeque::pop_front)),
             }
         }
     }
 
     fn oldest(&self, guest: GuestId) -> Option<Request> {
-        let mut all = self.0.lock();
+        let mut all = self.owed.lock();
         let oldest = all.get(&guest).and_then(VecDeque::front).map(|owed| owed.request.clone());
         if oldest.is_none() {
             all.remove(&guest);
@@ -117,13 +139,38 @@ impl Withdrawals {
 }
 
 async fn erase_when<D: Deliver>(
-    confirmed: oneshot::Receiver<()>,
+    mut confirmed: Confirmed,
     route: Arc<D>,
     guest: GuestId,
     request: Request,
 ) {
-    let _closed = confirmed.await;
+    let _closed = confirmed.changed().await;
     while route.erase_withdrawal(guest, request.delivery).await.is_err() {
         sleep(WRITE_AGAIN_AFTER).await;
     }
+}
+
+async fn shelve_until(
+    mut confirmed: Confirmed,
+    shelf: Arc<dyn Shelf>,
+    guest: GuestId,
+    request: Request,
+) {
+    while shelf.put(guest, &request).await.is_err() {
+        if timeout(WRITE_AGAIN_AFTER, confirmed.changed()).await.is_ok() {
+            break;
+        }
+    }
+    unshelve_when(confirmed, shelf, guest, request.delivery).await;
+}
+
+/// One that stays behind is harmless, and the next daemon removes it.
+async fn unshelve_when(
+    mut confirmed: Confirmed,
+    shelf: Arc<dyn Shelf>,
+    guest: GuestId,
+    delivery: DeliveryId,
+) {
+    let _closed = confirmed.changed().await;
+    _ = shelf.remove(guest, delivery).await;
 }

@@ -9,7 +9,7 @@ use stillpoint_api::{
 };
 use stillpoint_http::{Client, ClientConfig, MigrationList};
 
-use super::waiting::{follow, start};
+use super::waiting::{follow, ride_out, start};
 use super::{Narrowing, Repeatable, Session, or_dash};
 use crate::exit::Unfinished;
 use crate::terminal::{Progress, Table, Tame, bytes, seconds, word};
@@ -73,7 +73,11 @@ impl Migrate {
             self;
         let request_id = repeatable.request_id;
         let new = NewMigration { guest, to, deadline, max_blackout, request_id };
-        let migration = start("migration", session.client.migrate(new)).await?;
+        let call = async |request_id| {
+            session.client.migrate(NewMigration { request_id, ..new.clone() }).await
+        };
+        let migration =
+            start("migration", ride_out(&session.client, new.request_id.clone(), call)).await?;
         if detach {
             session.show(&migration, |migration| migration.id.clone());
             return Ok(());

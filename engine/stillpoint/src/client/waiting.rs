@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use stillpoint_api::Problem;
+use stillpoint_http::{Client, new_request_id, weightier};
 use stillpoint_os::interrupted;
 use tokio::time::{Instant, sleep};
 
@@ -52,7 +53,44 @@ pub async fn unless_interrupted<T, E: Into<anyhow::Error>>(
 /// For the call that starts something, before its id is known.
 pub async fn start<T>(noun: &str, call: impl Future<Output = Result<T, Problem>>) -> Result<T> {
     let hint = format!("The {noun} may have started; to see: stillpoint {noun} list");
+    let call = async {
+        call.await.map_err(|problem| match problem.outcome_unknown() {
+            true => Problem { detail: format!("{problem}\n{hint}"), ..problem },
+            false => problem,
+        })
+    };
     unless_interrupted(call, &hint).await
+}
+
+/// Repeats a call that may have acted, under the same request id, once the cluster answers again.
+pub async fn ride_out<T>(
+    client: &Client,
+    request_id: Option<String>,
+    call: impl AsyncFn(Option<String>) -> Result<T, Problem>,
+) -> Result<T, Problem> {
+    let (request_id, began) = (Some(request_id.unwrap_or_else(new_request_id)), Instant::now());
+    let mut doubt = match call(request_id.clone()).await {
+        Err(problem) if problem.outcome_unknown() => problem,
+        outcome => return outcome,
+    };
+    let is_away = async || client.own_token().await.is_err_and(|problem| problem.retryable);
+    while began.elapsed() < OUTAGE {
+        if is_away().await {
+            sleep(LONGEST_GAP).await;
+            continue;
+        }
+        let latest = match call(request_id.clone()).await {
+            Ok(thing) => return Ok(thing),
+            Err(problem) => problem,
+        };
+        let may_pass = latest.retryable;
+        doubt = weightier(Some(doubt), latest);
+        // If the cluster is there, this is its answer.
+        if !(may_pass && is_away().await) {
+            break;
+        }
+    }
+    Err(doubt)
 }
 
 pub fn how_to_go_on(noun: &str, id: &str) -> String {

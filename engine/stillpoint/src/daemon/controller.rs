@@ -7,6 +7,7 @@ use clap::{Args, value_parser};
 use stillpoint_api::{Problem, Span};
 use stillpoint_controller::{Controller, ControllerConfig, Limits};
 use stillpoint_etcd::{Etcd, EtcdConfig};
+use stillpoint_host::{DiskShelf, FileDisk};
 use stillpoint_http::access::Signer;
 use stillpoint_http::{Api, ControllerSide, Metrics, Registrar};
 use stillpoint_protocol::{Entropy, Identity};
@@ -81,6 +82,9 @@ impl Daemon {
             Arc::new(Entropy::from_os()),
         );
         let controller = decisions.spawn(start).await?;
+        let disk = FileDisk::new(&self.node.data_dir)?;
+        disk.open();
+        controller.keep_withdrawals_on(Arc::new(DiskShelf(Arc::new(disk))));
         let (fleet, own) = (controller.clone(), node.address.clone());
         let controllers = Box::new(move || {
             // Until it has read the ledger, it does not even know of itself.

@@ -66,3 +66,35 @@ async fn a_signal_ends_the_command_and_then_the_hold() {
     finish(holding).await.assert_fails(1, "the hold has ended");
     assert_eq!(lab.show("vm").await.holds, []);
 }
+
+#[tokio::test]
+async fn a_signal_ends_all_that_the_command_has_started_before_the_hold() {
+    let lab = with_guest().await;
+    // The orphan takes its time to end, and then says whether the guest is still held.
+    let orphan = "trap 'sleep 0.3; $0 guest show vm --json; exit' TERM; sleep 20 & echo; wait";
+    let script = r#"(setsid sh -c "$ORPHAN" "$0" &); sleep 20"#;
+    let mut holding = under_hold(&lab, "--ttl 1h", script).env("ORPHAN", orphan).spawn().unwrap();
+    holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    Process::find(holding.id().unwrap()).unwrap().signal(Signal::TERM);
+    let ran = finish(holding).await;
+    ran.assert_fails(1, "the hold has ended");
+    assert_eq!(ran.json()["state"], "paused");
+    assert_eq!(lab.show("vm").await.holds, []);
+}
+
+#[tokio::test]
+async fn an_empty_command_is_bad_usage_and_takes_no_hold() {
+    let lab = with_guest().await;
+    lab.cli("guest pause vm --").await.assert_fails(2, "no command");
+    assert_eq!(lab.show("vm").await.holds, []);
+}
+
+#[tokio::test]
+async fn a_result_that_cannot_be_written_is_a_failure_and_leaves_no_hold() {
+    let lab = with_guest().await;
+    for line in ["guest pause vm", "--json guest list", "token create job --scope read"] {
+        let full = std::fs::File::create("/dev/full").unwrap();
+        run(lab.command(line).stdout(full)).await.assert_fails(1, "cannot write the result");
+    }
+    assert_eq!(lab.show("vm").await.holds, []);
+}

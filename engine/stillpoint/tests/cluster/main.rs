@@ -24,6 +24,7 @@ mod labs;
 mod late_commands;
 mod links;
 mod lost_ledger;
+mod lost_replies;
 mod moves;
 mod network;
 mod oom;

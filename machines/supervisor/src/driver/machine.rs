@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::calls::Calls;
 use super::lane::ProcessLane;
-use super::old_resumes::OldResumes;
+use super::old_resumes;
 use super::pipe::ProcessPipe;
 use super::process::Process;
 use super::room::Reservation;
@@ -40,7 +40,6 @@ pub struct ProcessMachine {
     process: Arc<Process>,
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
-    old_resumes: OldResumes,
     /// Until an incoming copy has arrived.
     pub reservation: Mutex<Option<Reservation>>,
 }
@@ -72,8 +71,8 @@ impl ProcessMachine {
         let (instance, marker) = (badge.socket, Mutex::default());
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
-        let (old_resumes, reservation) = Default::default();
-        Self { shape, instance, marker, process, calls, connection, old_resumes, reservation }
+        let reservation = Default::default();
+        Self { shape, instance, marker, process, calls, connection, reservation }
     }
 
     pub async fn perform(&self, call: Call) -> Result<()> {
@@ -145,8 +144,7 @@ impl Machine for ProcessMachine {
             if self.version().await? != Version::One {
                 return submit(request.clone()).await;
             }
-            let holds = self.status().await?.state.holds;
-            self.old_resumes.cancel(request, request_id, &holds, submit).await
+            old_resumes::cancel(request, request_id, submit).await
         };
         timeout_at(deadline, cancel).await.unwrap_or(Err(MachineError::Silent))
     }

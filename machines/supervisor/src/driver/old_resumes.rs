@@ -1,90 +1,129 @@
 //! A process of version 1 grants a resume by request id even if something else has ended the hold.
-//! Its daemon finds that out, and refuses in its place.
+//! Its daemon resumes by epoch instead, under ids whose receipts tell any later daemon who did it.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use stillpoint_machine::{MachineError, Result};
-use stillpoint_runstate::{Answer, Command, Hold, Refusal, Request};
+use stillpoint_machine::MachineError::Refused;
+use stillpoint_machine::Result;
+use stillpoint_runstate::{Answer, Command, Epoch, Refusal, Request};
 
-const REMEMBERED: usize = 1024;
-
-/// The pauses that their owners have ended by request id. If one is forgotten, a second resume is
-/// refused, which errs on the safe side.
-#[derive(Default)]
-pub struct OldResumes(Mutex<VecDeque<String>>);
-
-impl OldResumes {
-    /// Carries out `request`, which cancels `pause`. `holds` are the guest's, from just now.
-    pub async fn cancel<F: Future<Output = Result<Answer>>>(
-        &self,
-        request: &Request,
-        pause: &str,
-        holds: &[Hold],
-        submit: impl Fn(Request) -> F,
-    ) -> Result<Answer> {
-        match holds.iter().find(|hold| hold.request_id.as_deref() == Some(pause)) {
-            Some(hold) if hold.owner == request.caller => self.remember(pause),
-            Some(_) => {}
-            None if self.0.lock().iter().any(|ended| ended == pause) => {}
-            None => {
-                // Once it is cancelled, a repeat of the pause takes no hold, and tells if it had one.
-                submit(Request { id: format!("{}/first", request.id), ..request.clone() }).await?;
-                let command = Command::Pause { ttl: Some(Duration::ZERO), holder: String::new() };
-                let repeat = Request { id: pause.into(), command, ..request.clone() };
-                match submit(repeat).await {
-                    Ok(Answer::Held { epoch, .. }) => return Err(Refusal::StaleEpoch(epoch).into()),
-                    Ok(_)
-                    | Err(MachineError::Refused(Refusal::Cancelled | Refusal::RequestIdReused)) => {
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-        }
-        submit(request.clone()).await
+/// Carries out `request`, which cancels `pause`.
+pub async fn cancel<F: Future<Output = Result<Answer>>>(
+    request: &Request,
+    pause: &str,
+    submit: impl Fn(Request) -> F,
+) -> Result<Answer> {
+    if let Some(epoch) = hold_of(request, pause, &submit).await? {
+        let resume = |id, caller| {
+            submit(Request { id, caller, command: Command::Resume { epoch }, ..request.clone() })
+        };
+        // An administrator may break the hold, but only this very request then succeeds again.
+        let by_force = || resume(format!("{}/by force", request.id), None);
+        match &request.caller {
+            Some(name) => match resume(format!("{pause}/by {name}"), Some(name.clone())).await {
+                Err(Refused(Refusal::StaleEpoch(_))) => by_force().await?,
+                outcome => outcome?,
+            },
+            None => by_force().await?,
+        };
     }
+    submit(request.clone()).await
+}
 
-    fn remember(&self, pause: &str) {
-        let mut ended = self.0.lock();
-        if ended.len() == REMEMBERED {
-            ended.pop_front();
-        }
-        ended.push_back(pause.into());
+/// The hold that `pause` has or had. If there is none, it never will have one.
+async fn hold_of<F: Future<Output = Result<Answer>>>(
+    request: &Request,
+    pause: &str,
+    submit: impl Fn(Request) -> F,
+) -> Result<Option<Epoch>> {
+    // No token has this name, so it ends no hold.
+    let (id, caller) = (format!("{}/first", request.id), Some(String::new()));
+    match submit(Request { id, caller, ..request.clone() }).await {
+        Err(Refused(Refusal::HeldByAnother(epoch))) => return Ok(Some(epoch)),
+        outcome => outcome?,
+    };
+    // Once it is cancelled, a repeat of the pause takes no hold, and tells if it had one.
+    let command = Command::Pause { ttl: Some(Duration::ZERO), holder: String::new() };
+    match submit(Request { id: pause.into(), command, ..request.clone() }).await {
+        Ok(Answer::Held { epoch, .. }) => Ok(Some(epoch)),
+        Ok(_) | Err(Refused(Refusal::Cancelled | Refusal::RequestIdReused)) => Ok(None),
+        Err(error) => Err(error),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use parking_lot::Mutex;
     use stillpoint_runstate::{Authority, RunState};
 
     use super::*;
 
-    #[tokio::test]
-    async fn only_a_hold_that_something_else_ended_is_refused() {
-        let (resumes, guest) = (OldResumes::default(), Mutex::new(Authority::owner()));
-        let as_version_1 = async |request: Request| match guest.lock().submit(&request) {
-            Err(Refusal::StaleEpoch(epoch)) => {
-                Ok(Answer::Released { epoch, state: RunState::Running, holds_left: 0 })
+    struct OldGuest(Mutex<Authority>);
+
+    fn by(caller: Option<&str>, id: &str, command: Command) -> Request {
+        Request { caller: caller.map(Into::into), ..Request::new(id, command) }
+    }
+
+    impl OldGuest {
+        fn new() -> Self {
+            Self(Mutex::new(Authority::owner()))
+        }
+
+        fn submit(&self, request: &Request) -> Result<Answer> {
+            match (self.0.lock().submit(request), &request.command) {
+                (Err(Refusal::StaleEpoch(epoch)), Command::CancelPause { .. }) => {
+                    Ok(Answer::Released { epoch, state: RunState::Running, holds_left: 0 })
+                }
+                (outcome, _) => Ok(outcome?),
             }
-            outcome => Ok(outcome?),
-        };
-        let cancel = async |id: &str, pause: &str| {
-            let request = Request::new(id, Command::CancelPause { request_id: pause.into() });
-            let holds = guest.lock().state().holds.clone();
-            resumes.cancel(&request, pause, &holds, as_version_1).await
-        };
+        }
+
+        fn pause(&self, id: &str) -> Result<Answer> {
+            self.submit(&by(Some("job"), id, Command::Pause { ttl: None, holder: String::new() }))
+        }
+
+        /// `meanwhile` comes before each of the daemon's calls.
+        async fn cancel_amid(&self, id: &str, pause: &str, meanwhile: impl Fn()) -> Result<Answer> {
+            let request = by(Some("job"), id, Command::CancelPause { request_id: pause.into() });
+            let submit = async |request: Request| {
+                meanwhile();
+                self.submit(&request)
+            };
+            cancel(&request, pause, submit).await
+        }
+
+        async fn cancel(&self, id: &str, pause: &str) -> Result<Answer> {
+            self.cancel_amid(id, pause, || {}).await
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_hold_that_something_else_ended_is_refused_by_any_daemon() {
+        let guest = OldGuest::new();
         for id in ["broken", "whole"] {
-            let pause = Command::Pause { ttl: None, holder: String::new() };
-            guest.lock().submit(&Request::new(id, pause)).unwrap();
+            guest.pause(id).unwrap();
         }
-        guest.lock().submit(&Request::new("break", Command::Resume { epoch: 1 })).unwrap();
+        guest.submit(&by(Some("job"), "break", Command::Resume { epoch: 1 })).unwrap();
         for id in ["a", "a", "b"] {
-            let refusal = cancel(id, "broken").await.unwrap_err();
-            assert!(matches!(refusal, MachineError::Refused(Refusal::StaleEpoch(1))));
-            cancel(&format!("{id}-whole"), "whole").await.unwrap();
-            cancel(&format!("{id}-unsent"), "unsent").await.unwrap();
+            let refusal = guest.cancel(id, "broken").await.unwrap_err();
+            assert!(matches!(refusal, Refused(Refusal::StaleEpoch(1))));
+            guest.cancel(&format!("{id}-whole"), "whole").await.unwrap();
+            guest.cancel(&format!("{id}-unsent"), "unsent").await.unwrap();
         }
-        assert_eq!(guest.lock().state().epoch, 4, "no other hold was taken");
+        assert_eq!(guest.0.lock().state().epoch, 4, "no other hold was taken");
+    }
+
+    #[tokio::test]
+    async fn a_resume_that_races_its_pause_succeeds_and_leaves_no_hold() {
+        for calls_before_the_pause in 0..4 {
+            let (guest, calls) = (OldGuest::new(), Mutex::new(0..));
+            let meanwhile = || {
+                if calls.lock().next() == Some(calls_before_the_pause) {
+                    drop(guest.pause("racing"));
+                }
+            };
+            guest.cancel_amid("resume", "racing", meanwhile).await.unwrap();
+            assert_eq!(guest.0.lock().state().holds, []);
+        }
     }
 }

@@ -13,7 +13,7 @@ use stillpoint_http::DrainList;
 use self::describe::{describe, headline};
 use self::watch::{Patience, watch};
 use super::migration::Limits;
-use super::waiting::start;
+use super::waiting::{ride_out, start};
 use super::{Narrowing, Repeatable, Session};
 use crate::exit::Unfinished;
 use crate::flags::{distinct_labels, label};
@@ -141,7 +141,10 @@ impl Order {
 impl Start {
     async fn run(self, session: &Session) -> Result<()> {
         let new = NewDrain { dry_run: self.dry_run, ..self.order.into_request()? };
-        let drain = start("drain", session.client.start_drain(new)).await?;
+        let call = async |request_id| {
+            session.client.start_drain(NewDrain { request_id, ..new.clone() }).await
+        };
+        let drain = start("drain", ride_out(&session.client, new.request_id.clone(), call)).await?;
         if self.dry_run {
             session.show(&drain, describe);
             if !drain.blockers.is_empty() {

@@ -1,20 +1,22 @@
 //! `guest pause`, which can keep its hold alive around a command.
 
+mod job;
+
 use std::ffi::OsString;
 use std::process::ExitStatus;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use rustix::process::{Pid, Signal, kill_process};
 use stillpoint_api::{Limit, Problem, Span};
 use stillpoint_http::{Client, Pause, Paused, Renew, Resume, new_request_id};
 use stillpoint_os::interrupted;
 use tokio::time::{Instant, sleep};
 
+use self::job::Job;
 use super::Target;
 use crate::client::Session;
-use crate::terminal::{Tame, note};
+use crate::terminal::{Tame, check_printed, note};
 
 /// Around a command: if this process dies, the guest runs again within this long.
 const DEFAULT_TTL: Span = Span(Duration::from_secs(30));
@@ -41,6 +43,10 @@ pub struct Command {
 impl Command {
     pub async fn run(self, session: &Session) -> Result<()> {
         let Self { target: Target { guest, repeatable }, ttl, holder, command } = self;
+        // As from `-- $UNSET`. Taken for a plain pause, it would hold the guest for ever.
+        if command.is_empty() && std::env::args_os().any(|word| word == "--") {
+            return Err(Problem::invalid("there is no command after --").into());
+        }
         let ttl = ttl.unwrap_or(Limit((!command.is_empty()).then_some(DEFAULT_TTL)));
         // Caught from here on, so that no signal can leave a hold that nobody was told of.
         let interruption = interrupted();
@@ -49,7 +55,8 @@ impl Command {
             Ok(paused) => paused,
             Err(problem) => {
                 if let Some(left) = session.client.withdrawn_within(WITHDRAW_WITHIN).await.first() {
-                    let even = pause.request_id.map_or("", |_| ", not even an earlier run's");
+                    let even =
+                        pause.request_id.as_ref().map_or("", |_| ", not even an earlier run's");
                     note(Tame(format!(
                         "The withdrawal is not confirmed. To make sure that no hold is left{even}: \
                          stillpoint guest resume {guest} --pause-request-id {}",
@@ -60,13 +67,18 @@ impl Command {
             }
         };
         let announcement = format!("paused at epoch {}", paused.epoch);
+        let hold = Hold { client: &session.client, paused, ttl };
         if command.is_empty() {
-            session.show(&paused, |_| announcement);
-            return Ok(());
+            session.show(&hold.paused, |_| &announcement);
+            let Err(unwritten) = check_printed() else { return Ok(()) };
+            // Under the caller's request id, an earlier run may rely on the hold.
+            let has_ended = pause.request_id.is_none() && hold.resume().await.is_ok();
+            let fate = if has_ended { "has ended" } else { "may still be in force" };
+            bail!("{unwritten}; the hold at epoch {} {fate}", hold.paused.epoch);
         }
         // Stdout is the command's.
         note(announcement);
-        Hold { client: &session.client, paused, ttl }.around(&command, interruption).await
+        hold.around(&command, interruption).await
     }
 }
 
@@ -93,23 +105,20 @@ impl Hold<'_> {
     }
 
     async fn run(&self, command: &[OsString], interruption: impl Future) -> Result<ExitStatus> {
-        let mut child = tokio::process::Command::new(&command[0])
+        let mut process = std::process::Command::new(&command[0]);
+        process
             .args(&command[1..])
             .env("STILLPOINT_GUEST_ID", &self.paused.guest_id)
-            .env("STILLPOINT_EPOCH", self.paused.epoch.to_string())
-            .spawn()
+            .env("STILLPOINT_EPOCH", self.paused.epoch.to_string());
+        let mut job = Job::start(&mut process)
             .with_context(|| format!("cannot run {}", command[0].display()))?;
         tokio::select! {
-            status = child.wait() => return Ok(status?),
+            // Ctrl-C reaches the command too, and may end it before what it has started.
+            biased;
             _ = interruption => note("interrupted: ending the command, and then the hold"),
+            status = job.status() => return Ok(status?),
         }
-        if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
-            _ = kill_process(pid, Signal::TERM);
-        }
-        tokio::select! {
-            _ = child.wait() => {}
-            () = interrupted() => child.kill().await?,
-        }
+        job.end().await.context("interrupted, and cannot find what the command has started")?;
         Err(anyhow!("interrupted; the hold has ended"))
     }
 

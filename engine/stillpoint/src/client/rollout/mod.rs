@@ -17,7 +17,7 @@ use self::describe::{describe, headline, rehearsal, report};
 use self::program::Program;
 use self::run::{Patience, run, verdict};
 use super::drain::Order;
-use super::waiting::start;
+use super::waiting::{ride_out, start};
 use super::{Narrowing, Session};
 use crate::exit::Unfinished;
 use crate::terminal::{self, word};
@@ -181,7 +181,11 @@ impl Start {
             patch_time: self.patch_time,
             ..self.order.into_request()?.into()
         };
-        let rollout = start("rollout", session.client.start_rollout(new)).await?;
+        let call = async |request_id| {
+            session.client.start_rollout(NewRollout { request_id, ..new.clone() }).await
+        };
+        let rollout =
+            start("rollout", ride_out(&session.client, new.request_id.clone(), call)).await?;
         if self.dry_run {
             session.show(&rollout, rehearsal);
             if rollout.state == RolloutState::Blocked {

@@ -106,3 +106,43 @@ fn a_pause_that_only_a_sealed_copy_has_seen_is_told_where_the_guest_went() {
         assert_eq!(refusal.unwrap_err().moved_to.as_deref(), Some(B));
     });
 }
+
+#[test]
+#[should_panic(expected = "no copy on h0 ever got there")] // The simulated controller has no disk yet.
+fn a_controllers_withdrawal_outlives_it_even_if_the_ledger_never_had_it() {
+    play_on_etcd(|scene| async move {
+        scene.process().freeze_after(is_paused);
+        let strike = async {
+            scene.until_copy(A, is_paused).await;
+            let cut = scene.cut(Some(CONTROLLER), None, ms(12_000)).await;
+            scene.cut(None, Some(CONTROLLER), ms(12_000)).await;
+            scene.fleet.store.troubles.full.fetch_add(1, Relaxed);
+            scene.process().thaw();
+            Some(cut)
+        };
+        let (refusal, cut) = tokio::join!(biased; scene.call(CONTROLLER, pause()), strike);
+        assert!(refusal.unwrap_err().detail.contains("not stored yet"));
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await.await.unwrap();
+        assert!(scene.process().inspect(is_paused));
+        cut.unwrap().await.unwrap();
+        sleep(ms(1000)).await;
+        scene.fleet.store.troubles.full.fetch_sub(1, Relaxed);
+        scene.until_copy(A, runs).await;
+    });
+}
+
+#[test]
+fn a_hosts_withdrawal_follows_a_guest_that_went_on_without_its_source() {
+    play(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::FinalPause, unhurried(B)).await;
+        scene.lose_answer(A, pause(), is_paused, ms(2250)).await;
+        let (sprung, verified) = oneshot::channel();
+        *scene.fleet.storm.trap.lock() = Some((Step::Verified, sprung));
+        drop(reached);
+        let verified = verified.await.unwrap();
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        drop(verified);
+        scene.until_copy(B, is_paused).await;
+        scene.until_copy(B, runs).await;
+    });
+}

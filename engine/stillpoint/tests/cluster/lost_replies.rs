@@ -1,0 +1,112 @@
+//! The CLI and the client, when a reply is lost or left unread.
+
+use std::path::PathBuf;
+
+use futures_util::TryStreamExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::harness::*;
+
+/// Stands in front of the controller. It passes on no reply, and then no connection, until it is
+/// mended. It ends TLS nowhere, so it takes the second flight from the client for a request.
+struct Gap {
+    config: PathBuf,
+    is_broken: watch::Sender<bool>,
+    refused: watch::Receiver<u32>,
+}
+
+impl Gap {
+    async fn before(lab: &Lab) -> Self {
+        let mut config = ClientConfig::load(&lab.lab_file()).unwrap();
+        let server = config.api[0].trim_start_matches("https://").to_owned();
+        let listener = TcpListener::bind((server.rsplit_once(':').unwrap().0, 0)).await.unwrap();
+        config.api = vec![format!("https://{}", listener.local_addr().unwrap())];
+        let path = lab.lab_file().with_file_name("gap.json");
+        std::fs::write(&path, serde_json::to_vec(&config).unwrap()).unwrap();
+        let (is_broken, (count, refused)) = (watch::Sender::new(false), watch::channel(0));
+        let mut breaks = is_broken.subscribe();
+        tokio::spawn(async move {
+            let (near, _) = listener.accept().await.unwrap();
+            let far = TcpStream::connect(&server).await.unwrap();
+            tokio::select! {
+                _ = lose_replies(near, far) => {}
+                _ = breaks.wait_for(|is_broken| *is_broken) => {}
+            }
+            while let Ok((mut near, _)) = listener.accept().await {
+                if *breaks.borrow() {
+                    count.send_modify(|count| *count += 1);
+                    continue;
+                }
+                let mut far = TcpStream::connect(&server).await.unwrap();
+                tokio::spawn(
+                    async move { tokio::io::copy_bidirectional(&mut near, &mut far).await },
+                );
+            }
+        });
+        Self { config: path, is_broken, refused }
+    }
+}
+
+async fn lose_replies(mut near: TcpStream, mut far: TcpStream) -> std::io::Result<()> {
+    let (mut up, mut down) = ([0; 4096], [0; 4096]);
+    let (mut is_greeted, mut has_asked) = (false, false);
+    loop {
+        tokio::select! {
+            length = near.read(&mut up) => {
+                let length @ 1.. = length? else { return Ok(()) };
+                has_asked = is_greeted;
+                far.write_all(&up[..length]).await?;
+            }
+            length = far.read(&mut down) => {
+                let length @ 1.. = length? else { return Ok(()) };
+                is_greeted = true;
+                if !has_asked {
+                    near.write_all(&down[..length]).await?;
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_drain_rides_out_an_outage_that_takes_its_first_answer() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let mut gap = Gap::before(&lab).await;
+    let drains = async || lab.api.drains(Filter::default()).await.unwrap().items.len();
+    let mut command = lab.command("drain host-0");
+    let draining = command.env("STILLPOINT_CONFIG", &gap.config).spawn().unwrap();
+    eventually("it has begun", async || {
+        anyhow::ensure!(drains().await == 1);
+        Ok(())
+    })
+    .await;
+    gap.is_broken.send_replace(true);
+    patiently("the second trip", gap.refused.wait_for(|count| *count > 0)).await.unwrap();
+    gap.is_broken.send_replace(false);
+    assert_eq!(finish(draining).await.done(), "host-0 is safe to reboot");
+    assert_eq!(drains().await, 1);
+}
+
+#[tokio::test]
+async fn files_that_are_not_read_yet_hold_up_no_other_call() {
+    let lab = Lab::start().await;
+    lab.create(full("g", "8MiB")).await;
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    let fetch = async {
+        let mut files = Vec::new();
+        for _ in 0..6 {
+            files.push(lab.api.snapshot_file(&snapshot.id).await?);
+        }
+        // The last is read first, while the others take up all the room that they can.
+        for file in files.into_iter().rev() {
+            let bytes = file.try_fold(0, async |sum, chunk| Ok(sum + chunk.len() as u64)).await?;
+            assert_eq!(bytes, snapshot.file_bytes);
+            lab.api.hosts(Filter::default()).await?;
+        }
+        Ok::<_, Problem>(())
+    };
+    patiently("the fetch", fetch).await.unwrap();
+}
