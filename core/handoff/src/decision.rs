@@ -32,6 +32,9 @@ pub struct Decision {
     /// Both hosts are to end it if they can.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     called_off: bool,
+    /// The one host that may be asked to pledge the outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    arbiter: Option<Side>,
     verdict: Option<Verdict>,
     #[serde(deserialize_with = "read_word")]
     source: Option<Word>,
@@ -55,6 +58,7 @@ impl Decision {
             cleared: false,
             unmarked: false,
             called_off: false,
+            arbiter: None,
             verdict: None,
             source: None,
             destination: None,
@@ -90,7 +94,8 @@ impl Decision {
         let verdict = match self.landed() {
             Some(Landing::Destination) => Verdict::Committed,
             Some(Landing::Source) => Verdict::Aborted,
-            _ if self.never_ran_there() => Verdict::Aborted,
+            _ if word.pledged && side == Side::Source => Verdict::Committed,
+            _ if word.pledged || self.never_ran_there() => Verdict::Aborted,
             _ if self.mark(Side::Source) == Some(Mark::Saved) && !self.unmarked => {
                 Verdict::Committed
             }
@@ -105,22 +110,41 @@ impl Decision {
     /// be given a copy.
     pub fn never_began(&mut self, side: Side) {
         let mark = if side == Side::Source { Mark::Kept } else { Mark::NoTrace };
-        self.hear(side, Word { mark, died: false, finished: true });
+        self.hear(side, Word { finished: true, ..mark.into() });
         self.verdict.get_or_insert(Verdict::Aborted);
     }
 
-    /// The deadline has come, and one host's word must do. The guest may yet land elsewhere: on a
-    /// source whose destination had renounced, or on the destination of a source that dies stopped.
+    /// The deadline has come. One host's word will do if the source can never have the guest back.
     pub fn expire(&mut self) {
-        let verdict = match (self.mark(Side::Source), self.mark(Side::Destination)) {
-            (_, Some(Mark::Revived)) => Verdict::Committed,
-            (Some(Mark::Recalled), _) | (_, Some(Mark::Renounced)) => Verdict::Aborted,
-            (Some(Mark::Given), _) if self.unmarked => return,
-            (Some(Mark::Given), _) => Verdict::Committed,
-            _ if self.source.is_some_and(Word::died_stopped) => Verdict::Aborted,
-            _ => return,
-        };
-        self.verdict.get_or_insert(verdict);
+        let has_died_given = self.source.is_some_and(|it| it.died && it.mark == Mark::Given);
+        if self.mark(Side::Destination) == Some(Mark::Revived) || has_died_given && !self.unmarked {
+            self.verdict.get_or_insert(Verdict::Committed);
+        }
+    }
+
+    /// Whether this host may become the arbiter. There is one at most, or their pledges would
+    /// contradict each other, and another incarnation may have had one. A destination whose source
+    /// has died stopped is not asked, since only it can keep the guest alive.
+    pub fn may_appoint(&self, side: Side, current: Incarnation) -> bool {
+        self.called_off
+            && self.is_undecided()
+            && self.arbiter.is_none()
+            && !self.is_orphan(current)
+            && !self.unmarked
+            && !self.source.is_some_and(Word::died_stopped)
+            && self.word(side).is_some_and(|word| !word.finished && word.mark.can_pledge(side))
+    }
+
+    /// The deadline has come, and this host answers. Its pledge is to give the outcome.
+    pub fn appoint(&mut self, side: Side, current: Incarnation) {
+        if self.may_appoint(side, current) {
+            self.arbiter = Some(side);
+        }
+    }
+
+    /// Whether this host is to be asked for its pledge.
+    pub fn awaits_pledge(&self, side: Side) -> bool {
+        self.verdict.is_none() && self.arbiter == Some(side)
     }
 
     /// Whether the guest went on at neither host, and the attempt waits for [`close`](Self::close).
@@ -141,6 +165,12 @@ impl Decision {
                 (true, false) => Landing::Lost,
                 (false, _) => Landing::Unknown,
             });
+            // Of any other, nobody is left who knows whether the source gave the guest away.
+            let was_never_given = !self.cleared && self.recorder.is_some()
+                || self.source.is_some_and(|it| it.died_stopped() && it.mark != Mark::Given);
+            if is_lost && was_never_given {
+                self.verdict.get_or_insert(Verdict::Aborted);
+            }
         }
     }
 
@@ -161,6 +191,20 @@ impl Decision {
         match side {
             Side::Source => self.source,
             Side::Destination => self.destination,
+        }
+    }
+
+    /// A host's recorded word, if the other may still act on it. `Ran` and `Kept` would end a copy,
+    /// which may be the last by now, so only their host can say them. That is, unless the guest
+    /// `has_gone_on` to a later generation or has been deleted.
+    pub fn word_to_pass_on(&self, side: Side, has_gone_on: bool) -> Option<Word> {
+        let word = self.word(side)?;
+        match word.mark {
+            Mark::Ran | Mark::Kept if has_gone_on => {
+                Some(Word { died: false, finished: true, ..word })
+            }
+            Mark::Ran | Mark::Kept => word.died.then_some(word),
+            _ => Some(word),
         }
     }
 
@@ -241,7 +285,7 @@ fn read_word<'a, D: Deserializer<'a>>(input: D) -> Result<Option<Word>, D::Error
         ShutOut,
         Nothing,
     }
-    let finished = |mark| Word { mark, died: false, finished: true };
+    let finished = |mark: Mark| Word { finished: true, ..mark.into() };
     Ok(Option::deserialize(input)?.map(|stored| match stored {
         Stored::Word(word) => word,
         Stored::Named(Name::Kept) => finished(Mark::Kept),

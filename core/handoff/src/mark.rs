@@ -13,7 +13,7 @@ use crate::Side;
 ///                 └─────► Kept ◄───┘
 ///
 /// destination:  Open ─► Ready ─────────────────────► Ran
-///                 │        └─► Renounced ─► Revived ──┘
+///                 ├────────┴─► Renounced ─► Revived ──┘
 ///                 └─► Dropped ◄───┴─► Saved
 /// ```
 ///
@@ -83,6 +83,14 @@ impl Mark {
         }
     }
 
+    /// Whether a host at this mark can pledge the outcome: a source a commit, a destination an abort.
+    pub fn can_pledge(self, side: Side) -> bool {
+        match side {
+            Side::Source => self == Self::Given,
+            Side::Destination => matches!(self, Self::Open | Self::Renounced),
+        }
+    }
+
     /// Rises along each side's path.
     fn stage(self) -> u8 {
         match self {
@@ -109,7 +117,7 @@ pub trait MarkCell: Send + Sync {
     fn replace(&self, old: Mark, new: Mark) -> bool;
 }
 
-/// What a host says of its own part. It stays safe to act on, however late it arrives.
+/// What a host says of its own part. However late it arrives, it runs no guest twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Word {
     pub mark: Mark,
@@ -120,19 +128,42 @@ pub struct Word {
     /// The host has nothing left to do, and holds no room for the attempt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub finished: bool,
+    /// This host's copy will not run, whatever becomes of the other.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pledged: bool,
 }
 
 impl From<Mark> for Word {
     fn from(mark: Mark) -> Self {
-        Self { mark, died: false, finished: mark == Mark::NoTrace }
+        Self { mark, died: false, finished: mark == Mark::NoTrace, pledged: false }
     }
 }
 
 impl Word {
+    /// The word of a host that has pledged. Such a source is as good as dead to its destination,
+    /// and says so, which makes a destination of version 0.3 obey too.
+    pub fn with_pledge(self, side: Side) -> Self {
+        let pledged = self.mark.can_pledge(side);
+        Self { pledged, died: self.died || pledged && side == Side::Source, ..self }
+    }
+
     /// Whether the source's process died while it was stopped for this attempt. Only that process
     /// could have resumed the guest, so the destination's verified copy is the newest.
     pub fn died_stopped(self) -> bool {
         self.died && matches!(self.mark, Mark::Frozen | Mark::Given | Mark::Recalled)
+    }
+
+    /// Whether the source may be sealed, or about to be. It then sends its state until its process
+    /// has the guest back, even if that process hangs or dies.
+    pub fn may_send_state(self) -> bool {
+        let is_open = self.mark == Mark::Open && !self.died;
+        !self.finished && (is_open || matches!(self.mark, Mark::Frozen | Mark::Recalled))
+    }
+
+    /// Whether the source's process has confirmed that it runs the guest. `Kept` alone does not say
+    /// so: for a process of version 0.2 the daemon marks it, before it gives the order.
+    pub fn has_resumed(self) -> bool {
+        self.mark == Mark::Kept && self.finished && !self.died
     }
 
     /// What is known of a host that said `earlier` and now this, in whichever order it spoke.
@@ -150,6 +181,7 @@ impl Word {
                 mark: self.mark,
                 died: self.died || earlier.died,
                 finished: self.finished || earlier.finished,
+                pledged: self.pledged || earlier.pledged,
             },
             // A host that has lost its marks still finds the file of a save that was overtaken.
             (Self { mark: Mark::Saved, .. }, other) | (other, Self { mark: Mark::Saved, .. })
@@ -183,7 +215,7 @@ mod tests {
         let gone = Word::from(Mark::NoTrace);
         assert_eq!(merged(&[Mark::Ready.into(), gone]), gone);
         assert_eq!(merged(&[Mark::Given.into(), gone]), gone);
-        let ran_and_died = Word { mark: Mark::Ran, died: true, finished: true };
+        let ran_and_died = Word { died: true, finished: true, ..Mark::Ran.into() };
         assert_eq!(merged(&[Mark::Ran.into(), gone]), ran_and_died);
         assert_eq!(merged(&[gone, Mark::Ran.into()]), ran_and_died);
     }

@@ -16,6 +16,9 @@ pub const PATIENCE: Duration = Duration::from_millis(500);
 pub enum Condition {
     /// Its process takes part in the attempt, or may.
     Engaged,
+    /// A destination's copy has had a final pause's pages. If the source dies sealed, they are all
+    /// that is left of the guest's memory.
+    Filled,
     /// A destination's copy has the source's state, and is being checked.
     Verifying,
     Verified,
@@ -38,6 +41,8 @@ pub enum Action {
     Run(Option<Duration>),
     /// Write the copy to a file, check that, and only then swap the mark for [`Mark::Saved`].
     Save,
+    /// The mark is damaged. Swap it for the one that the process's state lets the daemon assume.
+    Restore,
     /// End the process.
     End,
     Done,
@@ -51,13 +56,21 @@ pub struct Part {
     /// The other host's daemon is known to be down, and has said nothing since.
     is_alone: bool,
     is_called_off: bool,
+    is_pledged: bool,
     /// When it stops waiting for the other host.
     limit: Option<Duration>,
 }
 
 impl Part {
     pub fn new(side: Side) -> Self {
-        Self { side, peer: None, is_alone: false, is_called_off: false, limit: None }
+        Self {
+            side,
+            peer: None,
+            is_alone: false,
+            is_called_off: false,
+            is_pledged: false,
+            limit: None,
+        }
     }
 
     /// Takes in the other host's word.
@@ -80,6 +93,20 @@ impl Part {
         self.is_called_off = true;
     }
 
+    pub fn is_called_off(&self) -> bool {
+        self.is_called_off
+    }
+
+    /// Gives up this copy's chance to run, so that an outcome can rest on this host's word alone.
+    /// The mark must [allow it](Mark::can_pledge), and the next daemon must be told too.
+    pub fn pledge(&mut self) {
+        self.is_pledged = true;
+    }
+
+    pub fn is_pledged(&self) -> bool {
+        self.is_pledged
+    }
+
     /// A source whose destination is not ready by then takes the guest back.
     pub fn give_by(&mut self, limit: Duration) {
         self.limit = Some(limit);
@@ -100,6 +127,8 @@ impl Part {
         }
         let is_late = self.is_late(now);
         match (mark, copy, self.side) {
+            (Mark::NoTrace, Condition::Gone, _) => Action::Done,
+            (Mark::NoTrace, ..) => Action::Restore,
             (Mark::Left | Mark::Dropped | Mark::Saved, Condition::Gone, _) => Action::Done,
             (Mark::Left | Mark::Dropped | Mark::Saved, ..) => Action::End,
             (Mark::Kept | Mark::Ran, Condition::Free | Condition::Gone, _) => Action::Done,
@@ -114,6 +143,9 @@ impl Part {
         let peer = self.peer.unwrap_or(Mark::Open.into());
         let gives_up = self.is_called_off || !matches!(peer.mark, Mark::Open | Mark::Ready);
         match mark {
+            Mark::Frozen if copy == Condition::Gone && peer.mark == Mark::Ready => {
+                Action::Mark(Mark::Given)
+            }
             // Its mark stays, and tells the destination whether the guest ran on.
             _ if copy == Condition::Gone => Action::Done,
             Mark::Open if gives_up => Action::Mark(Mark::Kept),
@@ -122,7 +154,9 @@ impl Part {
             Mark::Frozen if peer.mark == Mark::Ready => Action::Mark(Mark::Given),
             Mark::Frozen => Action::Wait(self.limit),
             Mark::Given => match peer.mark {
-                Mark::Renounced | Mark::Dropped => Action::Mark(Mark::Recalled),
+                Mark::Renounced | Mark::Dropped if !self.is_pledged => Action::Mark(Mark::Recalled),
+                Mark::Renounced if !peer.finished => Action::Wait(None),
+                Mark::Renounced | Mark::Dropped => Action::Save,
                 Mark::Ran if !peer.died => Action::Mark(Mark::Left),
                 // The guest may have run on there, so this copy must not.
                 Mark::Ran | Mark::Saved | Mark::NoTrace => Action::Save,
@@ -135,7 +169,6 @@ impl Part {
 
     fn as_destination(&self, copy: Condition, mark: Mark, is_late: bool) -> Action {
         let peer = self.peer.unwrap_or(Mark::Open.into());
-        // A source whose process has died stopped still sends the state, until it has finished.
         let gives_up = self.is_called_off
             || peer.finished
             || !matches!(peer.mark, Mark::Open | Mark::Frozen | Mark::Given);
@@ -143,10 +176,17 @@ impl Part {
         let is_needed = self.is_alone && peer.mark == Mark::Given && !gives_up;
         match (mark, copy) {
             (_, Condition::Gone) => Action::Mark(Mark::Dropped),
+            (Mark::Open, Condition::Verified) if self.is_pledged => Action::Mark(Mark::Renounced),
             (Mark::Open, Condition::Verified) => Action::Mark(Mark::Ready),
+            (Mark::Open, Condition::Filled) if peer.may_send_state() => Action::Wait(None),
+            (Mark::Open, Condition::Filled) => Action::Mark(Mark::Dropped),
             (Mark::Open, Condition::Verifying) => Action::Wait(None),
             (Mark::Open, _) if gives_up || copy == Condition::Broken => Action::Mark(Mark::Dropped),
             (Mark::Open, _) => Action::Wait(None),
+            // Both pledge only for a ledger that has lost writes unnoticed. One of them must yield.
+            (Mark::Renounced, _) if peer.died_stopped() && self.is_pledged && !peer.pledged => {
+                Action::Save
+            }
             (Mark::Ready | Mark::Renounced, _) if peer.died_stopped() => {
                 Action::Mark(Mark::Revived)
             }
@@ -160,7 +200,8 @@ impl Part {
             (Mark::Ready, _) if gives_up => Action::Mark(Mark::Renounced),
             (Mark::Ready, _) => Action::Wait(self.limit),
             (Mark::Renounced, _) => match peer.mark {
-                Mark::Kept if !peer.died => Action::Mark(Mark::Dropped),
+                Mark::Kept if peer.has_resumed() => Action::Mark(Mark::Dropped),
+                Mark::Kept if !peer.died => Action::Wait(None),
                 // The guest may have run on there, so this copy must not.
                 Mark::Kept | Mark::Saved | Mark::NoTrace => Action::Save,
                 _ => Action::Wait(None),

@@ -67,14 +67,14 @@ fn one_whose_source_has_nothing_and_whose_destination_never_ran_is_stranded() {
     }
     let mut presumed = stored(Some("committed"), Some("sealed"), Some("nothing"));
     assert!(!presumed.is_stranded());
-    presumed.hear(Side::Source, Word { mark: Mark::Saved, died: false, finished: true });
+    presumed.hear(Side::Source, Word { finished: true, ..Mark::Saved.into() });
     presumed.close(true);
     assert_eq!(presumed.landed(), Some(Landing::Saved));
 }
 
 #[test]
 fn its_sealed_source_alone_gives_it_no_outcome() {
-    let died = Word { mark: Mark::Given, died: true, finished: true };
+    let died = Word { died: true, finished: true, ..Mark::Given.into() };
     for word in [Mark::Given.into(), died, Mark::Saved.into()] {
         let mut decision = stored(None, None, None);
         decision.hear(Side::Source, word);

@@ -18,7 +18,11 @@ const ATTEMPT: AttemptId = AttemptId(1);
 const START: Duration = Duration::ZERO;
 
 fn died(mark: Mark) -> Word {
-    Word { mark, died: true, finished: true }
+    Word { died: true, finished: true, ..mark.into() }
+}
+
+fn finished(mark: Mark) -> Word {
+    Word { finished: true, ..mark.into() }
 }
 
 fn next(side: Side, mark: Mark, heard: impl Into<Word>) -> Action {
@@ -113,7 +117,7 @@ fn a_whole_copy_ends_only_while_the_guest_lives_on_and_is_else_saved() {
     for (side, waiting, went_on, ended) in
         [(Source, Given, Ran, Left), (Destination, Renounced, Kept, Dropped)]
     {
-        assert_eq!(next(side, waiting, went_on), Action::Mark(ended));
+        assert_eq!(next(side, waiting, finished(went_on)), Action::Mark(ended));
         for word in [died(went_on), Saved.into(), NoTrace.into()] {
             assert_eq!(next(side, waiting, word), Action::Save);
         }
@@ -140,29 +144,52 @@ fn a_controller_aborts_alone_only_what_cannot_have_been_cleared() {
 }
 
 #[test]
-fn at_the_deadline_one_word_gives_an_outcome_but_no_landing() {
+fn at_the_deadline_one_word_gives_an_outcome_only_if_nothing_can_overturn_it() {
+    let pledged = |mark: Mark, side| Word::from(mark).with_pledge(side);
     for (side, word, verdict) in [
-        (Source, Given.into(), Committed),
-        (Source, Recalled.into(), Aborted),
-        (Source, died(Frozen), Aborted),
-        (Destination, Renounced.into(), Aborted),
-        (Destination, Revived.into(), Committed),
+        (Source, Given.into(), None),
+        (Source, pledged(Given, Source), Some(Committed)),
+        (Source, died(Given), Some(Committed)),
+        (Source, Recalled.into(), None),
+        (Source, died(Frozen), None),
+        (Destination, Renounced.into(), None),
+        (Destination, pledged(Renounced, Destination), Some(Aborted)),
+        (Destination, pledged(Open, Destination), Some(Aborted)),
+        (Destination, Revived.into(), Some(Committed)),
     ] {
         let mut decision = cleared();
         decision.hear(side, word);
-        assert_eq!(decision.verdict(), None);
         decision.expire();
-        assert_eq!((decision.verdict(), decision.landed()), (Some(verdict), None));
+        assert_eq!((decision.verdict(), decision.landed()), (verdict, None), "{word:?}");
     }
 }
 
 #[test]
-fn the_first_outcome_stands_and_the_landing_follows_the_marks() {
+fn only_one_host_is_asked_for_a_pledge_and_only_by_the_ledger_that_recorded_the_move() {
     let mut decision = cleared();
+    decision.call_off(NOW);
     decision.hear(Source, Given.into());
-    decision.expire();
-    decision.hear(Source, Kept.into());
-    assert_eq!((decision.verdict(), decision.landed()), (Some(Committed), Some(Landing::Source)));
+    decision.hear(Destination, Renounced.into());
+    assert!(!decision.may_appoint(Source, Incarnation(2)));
+    Side::BOTH.into_iter().for_each(|side| decision.appoint(side, NOW));
+    assert_eq!(Side::BOTH.map(|side| decision.awaits_pledge(side)), [true, false]);
+}
+
+#[test]
+fn a_destination_of_the_last_release_takes_a_pledged_source_for_one_that_died_stopped() {
+    let word = Word { pledged: false, ..Word::from(Given).with_pledge(Source) };
+    assert_eq!(next(Destination, Renounced, word), Action::Mark(Revived));
+}
+
+#[test]
+fn the_first_outcome_stands_and_the_landing_follows_the_marks() {
+    let mut decision = Decision::pending(NOW);
+    decision.call_off(NOW);
+    decision.hear(Destination, Ran.into());
+    assert_eq!(
+        (decision.verdict(), decision.landed()),
+        (Some(Aborted), Some(Landing::Destination))
+    );
 }
 
 #[test]
@@ -188,7 +215,7 @@ fn a_guest_is_not_called_lost_on_the_strength_of_a_missing_clearance() {
 
 #[test]
 fn a_host_that_finds_only_the_file_of_an_overtaken_save_has_finished() {
-    let file = Word { mark: Saved, died: false, finished: true };
+    let file = finished(Saved);
     for mark in [Kept, Ran, Dropped] {
         assert_eq!(file.merged_with(Some(mark.into())), died(mark));
         assert_eq!(Word::from(mark).merged_with(Some(file)), died(mark));
@@ -201,4 +228,10 @@ fn a_destination_that_never_began_gives_an_outcome_but_no_leave_to_resume() {
     decision.never_began(Destination);
     assert_eq!(decision.verdict(), Some(Aborted));
     assert_eq!(next(Source, Given, decision.word(Destination).unwrap()), Action::Save);
+}
+
+/// A daemon marks `Kept` for a process of version 0.2 before that has gone on.
+#[test]
+fn a_whole_copy_outlasts_a_source_that_has_yet_to_confirm_that_it_keeps_the_guest() {
+    assert_eq!(next(Destination, Renounced, Kept), Action::Wait(None));
 }

@@ -124,7 +124,7 @@ impl Host {
     ) -> Result<()> {
         let copies: Vec<_> = machines.into_iter().map(|it| GuestCopy::new(it, None)).collect();
         self.update(|registry| copies.iter().for_each(|copy| registry.add(copy.clone())));
-        self.adopt_marks(marks)?;
+        self.adopt_marks(marks);
         for copy in copies {
             spawn(self.shared().mourn(copy.clone()));
             spawn(self.shared().resume_care(copy));

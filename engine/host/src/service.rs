@@ -19,6 +19,7 @@ use stillpoint_runstate::{Answer, Request};
 use tokio::time::Instant;
 
 use crate::Host;
+use crate::attempt::Demand;
 
 /// How long a client of the host's own API may wait for a turn at capturing.
 const CAPTURE_BUDGET: Duration = Duration::from_secs(20);
@@ -127,7 +128,7 @@ impl PeerService for Host {
             |side: &Side| context.from == Identity::Host(side.host(&attempt.ticket).into());
         let stranger = || Problem::new(Code::Forbidden, "the caller has no part in this attempt");
         let side = Side::BOTH.into_iter().find(is_caller).ok_or_else(stranger)?.other();
-        self.answer(&attempt, side, Some(heard), false, deadline(&context)).await
+        self.answer(&attempt, side, Some(heard), Demand::Word, deadline(&context)).await
     }
 }
 
@@ -254,8 +255,14 @@ impl HostService for Host {
         side: Side,
         heard: Option<Statement>,
         call_off: bool,
+        pledge: Option<bool>,
     ) -> Result<Report> {
-        self.answer(&attempt, side, heard, call_off, deadline(&context)).await
+        let demand = match (call_off, pledge) {
+            (false, _) => Demand::Word,
+            (true, Some(true)) => Demand::Pledge,
+            (true, _) => Demand::CallOff,
+        };
+        self.answer(&attempt, side, heard, demand, deadline(&context)).await
     }
 
     async fn inventory(

@@ -138,8 +138,11 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// The source's figures so far.
     fn progress(attempt: AttemptId) -> Progress;
     /// Passes on the other host's word, and asks for this one's. With `call_off` it ends the attempt
-    /// if that is still its to do. It answers `unreachable` while it cannot tell what it has.
-    fn question(attempt: Attempt, side: Side, heard: Option<Statement>, call_off: bool) -> Report;
+    /// if that is still its to do, and with `pledge` too it pledges the outcome if it can. It answers
+    /// `unreachable` while it cannot tell what it has.
+    fn question(
+        attempt: Attempt, side: Side, heard: Option<Statement>, call_off: bool, pledge: Option<bool>
+    ) -> Report;
 
     /// Everything on the host, now. A copy that exists before this call is received and after it
     /// is answered is in the reply. Guests that are `barred`, and not in it, can no longer be created.

@@ -1,5 +1,6 @@
 //! Where a host keeps the marks of its handoffs.
 
+use std::io;
 use std::path::Path;
 
 use stillpoint_handoff::MarkCell;
@@ -7,7 +8,10 @@ use stillpoint_handoff::MarkCell;
 /// A mark in memory that outlives the daemon and the guest's process, and not the machine.
 pub trait StoredMark: MarkCell {
     /// What the daemon stored beside it.
-    fn label(&self) -> &[u8];
+    fn label(&self) -> Vec<u8>;
+
+    /// Fails unless the next daemon will find this label.
+    fn relabel(&self, label: &[u8]) -> io::Result<()>;
 
     /// Where another process finds it.
     fn path(&self) -> &Path;

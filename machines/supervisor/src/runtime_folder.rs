@@ -9,6 +9,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
 
 const PARENT: &str = "/dev/shm";
@@ -18,7 +19,8 @@ const LOCK_WAIT: Duration = Duration::from_secs(1);
 /// Locked for as long as this value lives. The kernel lets go when the daemon dies.
 pub struct RuntimeFolder {
     path: PathBuf,
-    _lock: File,
+    prefix: String,
+    lock: Mutex<File>,
 }
 
 /// The cluster has a hash of its own, so that the folders of all its hosts can be found.
@@ -80,7 +82,11 @@ impl RuntimeFolder {
                 opened => opened?,
             };
             match lock.try_lock() {
-                Ok(()) => folders.push(Self { path: path.clone(), _lock: lock }),
+                Ok(()) => folders.push(Self {
+                    path: path.clone(),
+                    prefix: prefix.into(),
+                    lock: lock.into(),
+                }),
                 Err(TryLockError::WouldBlock) => return Ok(None),
                 Err(TryLockError::Error(error)) => return Err(error),
             }
@@ -101,6 +107,19 @@ impl RuntimeFolder {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Makes the folder again if it has been removed, unless another daemon or user came first.
+    pub fn remake(&self) -> io::Result<()> {
+        let mut lock = self.lock.lock();
+        if self.path.exists() || !own_folders(&self.prefix)?.is_empty() {
+            return Ok(());
+        }
+        DirBuilder::new().mode(0o700).create(&self.path)?;
+        let folder = File::open(&self.path)?;
+        folder.try_lock()?;
+        *lock = folder;
+        Ok(())
     }
 }
 

@@ -35,9 +35,7 @@ def check_landing(history: History, tally: Tally, migration: str, seen: Sighting
         tally.check(killed or deleted, f"it is {landed}, and nothing killed a copy", seen)
         return
     if move["outcome"] and (move["outcome"] == "committed") != (landed == "destination"):
-        struck = history.struck({move["from"], move["to"]}, *span)
-        forgot = history.ledger_forgot(*span)
-        tally.forbid(not (struck or forgot), "it differs from the outcome without a fault", seen)
+        tally.forbid(not history.ledger_forgot(*span), "it differs from the outcome", seen)
     if shown := history.arrivals.get(migration):
         tally.check(landed == "destination", "the guest arrived all the same", seen, shown)
     elif shown := history.stays.get(migration):

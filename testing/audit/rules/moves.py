@@ -29,14 +29,23 @@ def end_by_deadline(history: History, tally: Tally) -> None:
 
 
 def verdict_may_wait(history: History, first: Sighting, seen: Sighting) -> bool:
-    """For the control plane, or for one of two hosts that are both silent or have lost power."""
+    """For the control plane, or for a silent host if the other cannot pledge the outcome."""
     lately, now = seen.call.sent - RECOVERY_S, seen.call.done
     if history.faults_during(lately, now, ("controller", "ledger")):
         return True
     silenced = [it for it in history.faults_during(lately, now) if it.kind != "cut_path"]
     wiped = [it for it in history.faults_during(history.began(first), now) if it.kind in POWER_CUTS]
     away = {host for fault in silenced + wiped for host in fault.nodes}
-    return {seen.fields["from"], seen.fields["to"]} <= away
+    hosts, span = {seen.fields["from"], seen.fields["to"]}, (history.began(first), now)
+    if hosts <= away:
+        return True
+    # The source died sealed, the ledger may have lost a pledge, or the silent host was asked for one.
+    second = (
+        history.was_killed(seen.fields["guest_id"], *span)
+        or history.faults_during(*span, ("controller", "ledger"))
+        or all(history.struck({host}, *span) for host in hosts)
+    )
+    return bool(second and history.struck(hosts, lately, now))
 
 
 def final_pauses_are_few(history: History, tally: Tally) -> None:
@@ -61,12 +70,10 @@ def outcome_is_true(history: History, tally: Tally) -> None:
         last = decided[-1]
         aborted = last.fields["outcome"] == "aborted"
         tally.forbid(aborted and not last.fields["reason"], "an abort has no reason", last)
-        hosts = {last.fields["from"], last.fields["to"]}
-        # With one host silent at the deadline, the guest may land on the other side.
-        silent = history.struck(hosts, history.began(last), decided[0].call.done)
         if arrival := history.arrivals.get(migration):
-            revived = history.was_killed(last.fields["guest_id"], history.began(last), arrival.done)
-            tally.check(not aborted or (silent and revived), "an aborted copy ran", last, arrival)
+            # An abort also closes a move whose destination has lost the guest, and its marks.
+            gone = last.fields["landed"] == "lost"
+            tally.check(not aborted or gone, "an aborted copy ran", last, arrival)
         for cancel in history.by_subject[migration]:
             if cancel.verb == "cancel" and (cancel.ok or cancel.code == "too_late"):
                 tally.check(cancel.ok == aborted, "a cancel's answer was wrong", cancel, last)

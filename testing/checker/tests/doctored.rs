@@ -275,15 +275,17 @@ fn a_migration_ends_in_time_unless_the_ledger_was_out_of_reach() {
 }
 
 #[test]
-fn after_a_restart_of_the_ledger_a_migration_waits_only_if_both_its_hosts_are_silent() {
+fn after_a_restart_of_the_ledger_a_migration_waits_only_if_one_of_its_hosts_is_silent() {
     let silence = |host| fault(host, Harm::HostDisturbed, 10, Some(16_000));
     let restart = fault("ledger", Harm::LedgerRestarted, 9000, Some(9000));
     let late = || Night::good().undecided_until(20_000).and(restart.clone());
     late().breaks(P2, "after its deadline");
-    for host in ["a", "b", "c"] {
-        late().and(silence(host)).breaks(P2, "after its deadline");
+    late().and(silence("c")).breaks(P2, "after its deadline");
+    for host in ["a", "b"] {
+        late().and(silence(host)).passes();
+        let short = fault(host, Harm::HostDisturbed, 10, Some(14_000));
+        late().and(short).breaks(P2, "after its deadline");
     }
-    late().and(silence("a")).and(silence("b")).passes();
 }
 
 #[test]
@@ -417,8 +419,20 @@ fn a_deadline_waits_while_neither_host_can_say_what_it_did() {
     late().and(cut("a", 10, 16_000)).and(cut("b", 9000, 30_000)).passes();
     late().and(cut("a", 10, 14_000)).and(cut("b", 9000, 30_000)).breaks(P2, "after its deadline");
     late().and(fault("a", Harm::HostDied, 10, Some(20))).and(cut("b", 9000, 30_000)).passes();
-    let killed = fault("a", Harm::ProcessDied, 10, None);
-    late().and(killed).and(cut("b", 9000, 30_000)).breaks(P2, "after its deadline");
+    let killed = |host| fault(host, Harm::ProcessDied, 10, None);
+    late().and(killed("a")).breaks(P2, "after its deadline");
+    late().and(killed("a")).and(cut("b", 9000, 30_000)).passes();
+    late().and(killed("b")).and(cut("a", 9000, 30_000)).breaks(P2, "after its deadline");
+}
+
+#[test]
+fn no_fault_of_a_host_excuses_an_outcome_that_names_the_wrong_side() {
+    for (outcome, landed) in
+        [(Outcome::Committed, Landed::Source), (Outcome::Aborted, Landed::Destination)]
+    {
+        let night = a_move_that_ends(25_000, Some(outcome), Some(landed));
+        night.and(fault("a", Harm::HostDisturbed, 10, Some(30_000))).breaks(P2, "the other side");
+    }
 }
 
 #[test]

@@ -197,8 +197,10 @@ impl HostService for LightHost {
         side: Side,
         heard: Option<Statement>,
         call_off: bool,
+        pledge: Option<bool>,
     ) -> Result<Report> {
         let word = self.answer(attempt.ticket.attempt, heard.map(|heard| heard.word), call_off);
+        let word = if pledge == Some(true) { self.pledge(attempt.ticket.attempt) } else { word };
         let has_guest = self.state.lock().copies.contains_key(&attempt.guest.id);
         Ok(match (word.mark, side) {
             (Mark::NoTrace, Side::Source) if has_guest => Report::finished(Mark::Kept),

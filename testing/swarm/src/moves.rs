@@ -39,7 +39,8 @@ impl LightPart {
     }
 
     fn word(&self) -> Word {
-        Word { mark: self.mark, died: false, finished: self.is_finished }
+        let word = Word { finished: self.is_finished, ..self.mark.into() };
+        if self.rules.is_pledged() { word.with_pledge(self.side) } else { word }
     }
 }
 
@@ -52,7 +53,7 @@ impl LightHost {
         let guest = part.attempt.guest.id;
         while !part.is_finished {
             match part.rules.next(part.copy, part.mark, part.born.elapsed()) {
-                Action::Wait(_) => break,
+                Action::Wait(_) | Action::Restore => break,
                 Action::Mark(mark) => part.mark = mark,
                 Action::Save => part.mark = Mark::Saved,
                 Action::Resume | Action::Run(_) => {
@@ -86,6 +87,14 @@ impl LightHost {
             heard.into_iter().for_each(|word| part.rules.hear(word));
             if call_off {
                 part.rules.call_off();
+            }
+        })
+    }
+
+    pub(crate) fn pledge(&self, id: AttemptId) -> Word {
+        self.learn(id, |part| {
+            if part.mark.can_pledge(part.side) {
+                part.rules.pledge();
             }
         })
     }

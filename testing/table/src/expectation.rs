@@ -99,6 +99,11 @@ impl Expectation {
             Some("the ledger was down")
         } else if self.case.step > Step::Copying && !is_heard(Source) && !is_heard(Destination) {
             Some("both hosts were silent after the clearance")
+        } else if self.case.step >= Step::Sealed
+            && self.has(Source, KillGuest)
+            && !is_heard(Destination)
+        {
+            Some("the source died sealed, and only its silent destination knows what follows")
         } else {
             None
         }

@@ -119,6 +119,14 @@ impl Finding {
             !(stayed && ran_there),
             "it landed on the source, yet ran on the destination".into(),
         );
+        let is_opposite = matches!(
+            (self.outcome, truth),
+            (Some(Outcome::Committed), Landed::Source)
+                | (Some(Outcome::Aborted), Landed::Destination)
+        );
+        // Such a disk can lose a clearance unnoticed.
+        let is_deceived = row.faults().any(|fault| !fault.node.is_host() && fault.kind.forgets());
+        self.require(!is_opposite || is_deceived, "its outcome names the wrong side".into());
         for &told in &seen.landings {
             let died_there = match told {
                 Landed::Source => row.ends_copy_on(Target::Source),

@@ -122,7 +122,7 @@ enum Duty {
         abort_at: Instant,
     },
     Amend(fn(&View, &mut AttemptRecord)),
-    /// Give the hosts this long to answer, and then let one's word do.
+    /// Give the hosts this long to answer, and then have one of them decide.
     Expire(Duration),
     Audit(String, GuestId),
     WaitUntil(Instant),
@@ -159,19 +159,30 @@ impl Controller {
         self.store.transact(amend).await
     }
 
-    /// A recorded word may be old, if the ledger was away or has lost writes. So the hosts are asked
-    /// first, and only one that is silent now goes unheard.
+    /// Asks both hosts, since a recorded word may be old. If that gives no outcome, one that has
+    /// answered is asked to pledge one.
     async fn expire(&self, id: AttemptId, patience: Duration) -> Result<()> {
         let asked_in = self.store.view().incarnation;
         let ask = |side| self.refresh_word(id, side, patience);
         let (source, destination) = tokio::join!(biased; ask(Side::Source), ask(Side::Destination));
-        source.and(destination)?;
+        // An abort comes first, since it takes nothing from a source that is well.
+        let answers = [(Side::Destination, destination?), (Side::Source, source?)];
         let expire = |view: &View, record: &mut AttemptRecord| {
             if view.incarnation == asked_in {
                 record.decision.expire();
+                for (side, _) in answers.into_iter().filter(|(_, has_answered)| *has_answered) {
+                    record.decision.appoint(side, asked_in);
+                }
             }
         };
-        self.amend_known(id, expire).await
+        self.amend_known(id, expire).await?;
+        for (side, _) in answers {
+            let awaits = |it: &Stored<AttemptRecord>| it.decision.awaits_pledge(side);
+            if self.store.view().attempts.get(&id).is_some_and(awaits) {
+                self.refresh_word(id, side, QUESTION_BUDGET).await?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) async fn oversee(&self, id: AttemptId, alarm: &Alarm) {
@@ -184,7 +195,14 @@ impl Controller {
                 }
                 Duty::CallOff(grounds) => self.call_off(id, &grounds).await,
                 Duty::Amend(change) => self.amend_known(id, change).await,
-                Duty::Expire(patience) => self.expire(id, patience).await,
+                Duty::Expire(patience) => {
+                    let expired = self.expire(id, patience).await;
+                    // The only host that could decide may be down, and refuse at once.
+                    if expired.is_ok() && matches!(self.duty(id, &checked), Some(Duty::Expire(_))) {
+                        alarm.sleep(patience).await;
+                    }
+                    expired
+                }
                 Duty::Audit(source, guest) => {
                     self.suspect(&source);
                     let is_found_out = |view: &View| {
@@ -280,7 +298,9 @@ impl Controller {
         }
         let mut expired = record.decision.clone();
         expired.expire();
-        expired.verdict().map(|_| Duty::Expire(patience))
+        let may_appoint = |side| record.decision.may_appoint(side, view.incarnation);
+        (expired.verdict().is_some() || Side::BOTH.into_iter().any(may_appoint))
+            .then_some(Duty::Expire(patience))
     }
 
     fn duty_in_flight(

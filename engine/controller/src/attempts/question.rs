@@ -8,6 +8,7 @@ use stillpoint_protocol::{Attempt, Peer, Report, Statement};
 use tokio::time::Instant;
 
 use super::rules::{amend, cut_short};
+use super::words::word_to_pass_on;
 use crate::Controller;
 use crate::chores::{Alarm, Chore};
 use crate::records::AttemptRecord;
@@ -28,6 +29,7 @@ struct Question {
     attempt: Attempt,
     /// The other host's last word.
     heard: Option<Statement>,
+    wants_pledge: bool,
     has_moved: bool,
     state: HostState,
     peer: Option<Peer>,
@@ -39,7 +41,8 @@ impl Question {
             (HostState::Retired, _) => Ok(Report::finished(Mark::NoTrace)),
             (_, Some(peer)) => {
                 let to = controller.host_client(peer, budget);
-                to.question(self.attempt.clone(), side, self.heard, true).await
+                let pledge = self.wants_pledge.then_some(true);
+                to.question(self.attempt.clone(), side, self.heard, true, pledge).await
             }
             (_, None) => Err(Problem::unsent("the host has not reported")),
         }
@@ -85,20 +88,21 @@ impl Controller {
         }
     }
 
-    /// Asks one host once. It fails only if the host has news, and that cannot be recorded.
+    /// Asks one host once, and returns whether it answered. It fails only if the host has news, and
+    /// that cannot be recorded.
     pub(super) async fn refresh_word(
         &self,
         id: AttemptId,
         side: Side,
         budget: Duration,
-    ) -> Result<()> {
-        let Some(question) = self.next_question(id, side) else { return Ok(()) };
-        let Ok(report) = question.ask(self, side, budget).await else { return Ok(()) };
+    ) -> Result<bool> {
+        let Some(question) = self.next_question(id, side) else { return Ok(false) };
+        let Ok(report) = question.ask(self, side, budget).await else { return Ok(false) };
         let known = self.store.view().attempts.get(&id).and_then(|it| it.decision.word(side));
-        if known == Some(report.statement.word) {
-            return Ok(());
+        if known != Some(report.statement.word) {
+            self.hear(&question.attempt, side, &report).await?;
         }
-        self.hear(&question.attempt, side, &report).await
+        Ok(true)
     }
 
     fn next_question(&self, id: AttemptId, side: Side) -> Option<Question> {
@@ -107,7 +111,8 @@ impl Controller {
         let host = view.hosts.get(record.host(side))?;
         Some(Question {
             attempt: record.attempt.clone(),
-            heard: record.decision.word(side.other()).map(Statement::from),
+            heard: word_to_pass_on(&view, record, side.other()).map(Statement::from),
+            wants_pledge: record.decision.awaits_pledge(side),
             has_moved: record.decision.landed() == Some(Landing::Destination),
             state: host.state(),
             peer: host.peer(),

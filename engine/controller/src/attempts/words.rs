@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result};
-use stillpoint_handoff::{AttemptId, GuestId, Mark, Side};
+use stillpoint_handoff::{AttemptId, GuestId, Mark, Side, Word};
 use stillpoint_protocol::{Attempt, CopyReport, Inventory, Report, Signed, Statement};
 use tokio::time::Instant;
 
@@ -11,7 +11,7 @@ use super::TICKETS;
 use super::rules::amend;
 use crate::Controller;
 use crate::key::Key;
-use crate::records::AttemptRecord;
+use crate::records::{AttemptRecord, Life};
 use crate::view::View;
 
 /// After a move both hosts report at the same moment, often to different controllers. The source's
@@ -21,6 +21,22 @@ const DESTINATION_FIRST: Duration = Duration::from_millis(50);
 fn side_of(host: &str, attempt: &Attempt) -> Result<Side> {
     let side = Side::BOTH.into_iter().find(|side| side.host(&attempt.ticket) == host);
     side.ok_or_else(|| Problem::new(Code::Forbidden, format!("{host} has no part in this attempt")))
+}
+
+/// Whether the word is of an attempt and a guest that have been trimmed. A host of version 0.3 repeats
+/// its report for ever, and this one tells of nothing that its inventory would not.
+fn is_outdated(view: &View, attempt: &Attempt, word: Word) -> bool {
+    let is_unknown = !view.attempts.contains_key(&attempt.ticket.attempt)
+        && !view.guests.contains_key(&attempt.guest.id);
+    is_unknown && view.has_all_answers() && word.finished && !word.died && word.mark != Mark::Saved
+}
+
+/// What the ledger may tell the other host of this one.
+pub(super) fn word_to_pass_on(view: &View, record: &AttemptRecord, side: Side) -> Option<Word> {
+    let there = record.ticket().generation + u64::from(side == Side::Destination);
+    let guest = view.guests.get(&record.attempt.guest.id);
+    let has_gone_on = guest.is_some_and(|it| it.life == Life::Deleted || it.generation > there);
+    record.decision.word_to_pass_on(side, has_gone_on)
 }
 
 impl Controller {
@@ -72,6 +88,9 @@ impl Controller {
         if !self.knows(id).await? && !is_signed() {
             return Err(Problem::new(Code::Forbidden, "no controller has signed this attempt"));
         }
+        if is_outdated(&self.store.view(), attempt, report.statement.word) {
+            return Ok(());
+        }
         if report.statement.word.mark == Mark::Left {
             let is_heard = |view: &View| {
                 view.attempts.get(&id).is_none_or(|it| it.decision.word(side.other()).is_some())
@@ -116,24 +135,33 @@ impl Controller {
         budget: Duration,
     ) -> Result<Report> {
         let side = side_of(host, &attempt)?.other();
-        let recorded = || {
+        let recorded = |read: fn(&View, &AttemptRecord, Side) -> Option<Word>| {
             let view = self.store.view();
             let record = view.attempts.get(&attempt.ticket.attempt);
-            record.filter(|record| record.attempt == attempt).and_then(|it| it.decision.word(side))
+            record.filter(|record| record.attempt == attempt).and_then(|it| read(&view, it, side))
         };
-        if let Some(word) = recorded().filter(|word| word.finished) {
+        if let Some(word) = recorded(word_to_pass_on).filter(|word| word.finished) {
             return Ok(Report::of(word));
         }
-        let peer = self.store.view().hosts.get(side.host(&attempt.ticket)).and_then(|it| it.peer());
-        let peer = peer.ok_or_else(|| Problem::unsent("the other host has not reported"))?;
-        let to = self.host_client(&peer, budget.mul_f64(0.75));
-        match to.question(attempt.clone(), side, Some(statement), false).await {
+        let other = side.host(&attempt.ticket);
+        let is_retired = self.store.view().host_is(other, |it| it.mark.retired);
+        let peer = self.store.view().hosts.get(other).and_then(|it| it.peer());
+        let answer = match peer {
+            _ if is_retired => Ok(Report::finished(Mark::NoTrace)),
+            Some(peer) => {
+                let to = self.host_client(&peer, budget.mul_f64(0.75));
+                to.question(attempt.clone(), side, Some(statement), false, None).await
+            }
+            None => return Err(Problem::unsent("the other host has not reported")),
+        };
+        match answer {
             // What it told the ledger before it lost its marks may let the asker's copy go on.
             Ok(answer) if answer.statement.word.mark == Mark::NoTrace => {
                 self.store.sync().await?;
-                Ok(Report::of(answer.statement.word.merged_with(recorded())))
+                let earlier = recorded(|_, record, side| record.decision.word(side));
+                Ok(Report::of(answer.statement.word.merged_with(earlier)))
             }
-            answer => answer.or_else(|problem| recorded().map(Report::of).ok_or(problem)),
+            answer => answer.or_else(|it| recorded(word_to_pass_on).map(Report::of).ok_or(it)),
         }
     }
 

@@ -54,10 +54,10 @@ fn after_an_abort_the_guest_may_move_again_without_the_destinations_word() {
 #[test]
 fn the_placement_follows_where_the_guest_landed_and_not_the_outcome() {
     let (mut fleet, guest, attempt) = under_way();
-    fleet.decide(&attempt, |decision| {
-        decision.hear(Side::Source, HostMark::Given.into());
-        decision.expire();
-    });
+    // As a controller of version 0.3 decides on the source's word.
+    let stored =
+        r#"{"recorder":null,"verdict":"committed","source":{"mark":"given"},"destination":null}"#;
+    fleet.decide(&attempt, |decision| *decision = serde_json::from_str(stored).unwrap());
     assert_eq!((fleet.placement(guest), free_seats(&fleet)), (("a", 0, Life::Live), 100));
     assert!(!is_movable(&fleet.view, &fleet.view.guests[&guest]));
     fleet.hear(&attempt, Side::Source, HostMark::Kept);
@@ -83,10 +83,8 @@ fn a_commit_of_format_1_that_nobody_acted_on_gives_the_placement_back() {
 #[test]
 fn a_copy_that_goes_on_after_an_abort_is_a_move_of_its_own() {
     let (mut fleet, guest, attempt) = under_way();
-    fleet.decide(&attempt, |decision| {
-        decision.hear(Side::Destination, HostMark::Renounced.into());
-        decision.expire();
-    });
+    // As a ledger does that has lost the clearance unnoticed.
+    fleet.abort(&attempt);
     fleet.hear(&attempt, Side::Destination, HostMark::Ran);
     assert_eq!(fleet.placement(guest), ("b", 1, Life::Live));
     let outcomes = fleet.view.attempts.values().map(|record| record.decision.verdict());

@@ -415,6 +415,7 @@ fn a_move_counts_against_its_drains_limit_until_it_has_an_outcome() {
     assert_eq!(free(&fleet), [0, 1]);
     fleet.abort(&attempt);
     assert_eq!((free(&fleet), fleet.report(drain).in_flight), ([0, 1], 1));
-    fleet.decide(&attempt, Decision::expire);
+    let pledge = stillpoint_handoff::Word::from(HostMark::Given).with_pledge(Side::Source);
+    fleet.decide(&attempt, |it| it.hear(Side::Source, pledge));
     assert_eq!((free(&fleet), fleet.report(drain).in_flight), ([1, 1], 0));
 }

@@ -11,10 +11,10 @@ use stillpoint_machine::{MachineError, Origin};
 use stillpoint_protocol::{CopyReport, Identity, Mandate, PeerClient, Plan, Role, Stream, spawn};
 use stillpoint_runstate::Tenure;
 use stillpoint_transfer::{Inbound, read_greeting};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::warn;
 
-use super::trace::Label;
+use super::label::Label;
 use super::{Failure, Part, Step};
 use crate::Host;
 use crate::registry::Registry;
@@ -24,6 +24,9 @@ const DEADLINE_GRACE: Duration = Duration::from_millis(500);
 
 /// A process that has not checked its copy by then is taken to be frozen, and the move is called off.
 const VERIFY_WITHIN: Duration = Duration::from_secs(2);
+
+/// Longer than an ordinary final pause.
+const STATE_WITHIN: Duration = Duration::from_secs(1);
 
 const LOOK_FOR_SHUTDOWN_EVERY: Duration = Duration::from_millis(250);
 
@@ -151,10 +154,16 @@ impl Host {
         inbound: &Inbound,
         deadline: Instant,
     ) -> Result<(), Failure> {
+        tokio::select! {
+            biased;
+            seen = async { part.share_mark().await?; inbound.final_pause().await } => seen?,
+            () = sleep_until(deadline) => return Err(Failure::Deadline),
+        }
+        part.find(Condition::Filled);
         let saved = tokio::select! {
             biased;
-            saved = async { part.share_mark().await?; inbound.saved().await } => saved?,
-            () = sleep_until(deadline) => return Err(Failure::Deadline),
+            saved = inbound.saved() => saved?,
+            never = self.ask_for_the_state(part) => never,
         };
         part.find(Condition::Verifying);
         let arrived = self.while_needed(part, part.copy.machine.arrive(&saved)).await;
@@ -178,6 +187,13 @@ impl Host {
         Ok(())
     }
 
+    /// Only the source's word lets a filled copy end, so it is asked if its state is slow to come.
+    async fn ask_for_the_state<T>(&self, part: &Part) -> T {
+        let _ = timeout(STATE_WITHIN, part.until(|part| part.is_called_off().then_some(()))).await;
+        self.ask_peer_until(part, |_| false).await;
+        pending().await
+    }
+
     /// Finds out whether an adopted copy had been verified.
     pub(super) async fn examine(&self, part: &Part) {
         let state = self.while_needed(part, self.refresh(&part.copy)).await;
@@ -194,8 +210,7 @@ impl Host {
         part: &Part,
         answer: impl Future<Output = Result<T, MachineError>>,
     ) -> Result<T, MachineError> {
-        let frees_it =
-            |word: Word| matches!((word.mark, word.died), (Mark::Kept, false) | (Mark::Open, true));
+        let frees_it = |word: Word| word.has_resumed() || word.mark == Mark::Open && word.died;
         let until_needless = async {
             sleep(VERIFY_WITHIN).await;
             part.fail(MachineError::Silent.into());

@@ -3,9 +3,12 @@
 //! One task plays each part. It follows the rules of `stillpoint_handoff` (`play`), while it moves
 //! pages (`source`, `destination`) and speaks with the other host and the controllers (`speak`). A
 //! daemon that adopts a copy in mid-attempt has no pages to move, and does the rest (`trace`).
+//! A mark is stored with a `label`, and stays for a while after its part (`forget`).
 
 mod blackout;
 mod destination;
+mod forget;
+mod label;
 mod part;
 mod play;
 mod source;
@@ -19,6 +22,7 @@ use stillpoint_protocol::Attempt;
 use stillpoint_transfer::TransferError;
 
 use self::part::Part;
+pub use self::speak::Demand;
 pub use self::trace::Attempts;
 use crate::Host;
 
@@ -65,6 +69,8 @@ enum Failure {
     Renounced,
     #[error("the host's daemon was restarted")]
     Restarted,
+    #[error("its mark in /dev/shm was damaged")]
+    DamagedMark,
 }
 
 impl Host {

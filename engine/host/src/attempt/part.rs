@@ -1,7 +1,7 @@
 //! A part that is being played: its rules, and what the daemon has learnt for them.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,8 +34,12 @@ pub struct Part {
 
 impl Part {
     pub fn new(trace: Arc<Trace>, copy: &Arc<GuestCopy>, inbound: Option<Arc<Inbound>>) -> Self {
+        let mut rules = rules::Part::new(trace.label.side);
+        if trace.label.is_pledged.load(SeqCst) {
+            rules.pledge();
+        }
         Self {
-            known: Mutex::new((rules::Part::new(trace.label.side), Condition::Engaged)),
+            known: Mutex::new((rules, Condition::Engaged)),
             may_have_saved: (!trace.is_own).into(),
             trace,
             copy: copy.clone(),
@@ -103,6 +107,28 @@ impl Part {
 
     pub fn call_off(&self) {
         self.learn(|rules, _| rules.call_off());
+    }
+
+    pub fn is_called_off(&self) -> bool {
+        self.known.lock().0.is_called_off()
+    }
+
+    /// Does nothing unless the mark allows it, and the next daemon will know of it.
+    pub fn pledge(&self) {
+        let (trace, is_pledged) = (&self.trace, &self.trace.label.is_pledged);
+        self.learn(|rules, _| {
+            if !rules.is_pledged() && self.mark().can_pledge(self.side()) && trace.is_genuine() {
+                is_pledged.store(true, SeqCst);
+                match trace.store_label() {
+                    Ok(()) => rules.pledge(),
+                    Err(_) => is_pledged.store(false, SeqCst),
+                }
+            }
+        });
+    }
+
+    pub fn is_pledged(&self) -> bool {
+        self.known.lock().0.is_pledged()
     }
 
     pub fn fail(&self, failure: Failure) {

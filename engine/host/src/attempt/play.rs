@@ -3,10 +3,11 @@
 use std::future::pending;
 use std::mem::discriminant;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use stillpoint_api::Phase;
+use stillpoint_handoff::copy::assumed_mark;
 use stillpoint_handoff::part::{Action, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side};
 use stillpoint_machine::MachineError;
@@ -15,7 +16,7 @@ use stillpoint_runstate::{Order, Tenure};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
-use super::{Part, Step};
+use super::{Failure, Part, Step};
 use crate::Host;
 use crate::health::Ailment;
 
@@ -117,6 +118,7 @@ impl Host {
                 never = self.look_for_source(part) => never,
             },
             Action::Save => return self.save(part).await,
+            Action::Restore => return self.restore_mark(part).await,
             Action::End => {
                 self.discard(&part.copy).await;
                 return part.find(Condition::Gone);
@@ -139,7 +141,7 @@ impl Host {
         let (machine, id) = (&part.copy.machine, part.id());
         let is_sealed = |tenure| tenure == Tenure::Sealed(part.attempt().ticket.clone());
         if part.mark() == Mark::Recalled || is_sealed(self.refresh(&part.copy).await?.tenure) {
-            part.share_mark().await?;
+            remind_of_mark(part).await?;
             match machine.order(&Order::Unseal(id), COMMAND_BUDGET).await {
                 // It has marked that it keeps the guest, and had not been sealed or has resumed.
                 Err(MachineError::Refused(_)) if part.mark() == Mark::Kept => {}
@@ -155,7 +157,7 @@ impl Host {
         if part.mark() != Mark::Ran {
             self.reached(Step::Committed, part).await;
         }
-        part.share_mark().await?;
+        remind_of_mark(part).await?;
         part.copy.machine.order(&Order::Activate(part.id()), COMMAND_BUDGET).await?;
         if let Some(inbound) = &part.inbound {
             // An earlier daemon may have started it, so only the one that received it knows when.
@@ -163,6 +165,18 @@ impl Host {
             inbound.announce(Ok(Mark::Ran.into()));
         }
         self.refresh(&part.copy).await.map(drop)
+    }
+
+    /// No order is carried out on a damaged mark, so the process's state stays as it is found.
+    async fn restore_mark(&self, part: &Part) {
+        part.fail(Failure::DamagedMark);
+        part.trace.label.is_restored.store(true, SeqCst);
+        let state = self.refresh(&part.copy).await.ok();
+        match state.and_then(|state| assumed_mark(part.side(), &part.attempt().ticket, &state)) {
+            Some(mark) if part.trace.store_label().is_ok() && part.replace(Mark::NoTrace, mark) => {
+            }
+            _ => sleep(SAVE_AGAIN_AFTER).await,
+        }
     }
 
     /// Puts the last whole copy in a file, so that this host can be emptied.
@@ -189,6 +203,14 @@ impl Host {
                 sleep(SAVE_AGAIN_AFTER).await;
             }
         }
+    }
+}
+
+/// A process may still have a mark whose file is gone. If it has none, it refuses the order.
+async fn remind_of_mark(part: &Part) -> Result<(), MachineError> {
+    match part.share_mark().await {
+        Err(MachineError::Failed(_)) => Ok(()),
+        shared => shared,
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::blackout::Blackout;
-use super::trace::Label;
+use super::label::Label;
 use super::{Failure, Part, Step};
 use crate::Host;
 
@@ -28,6 +28,8 @@ const FINAL_PAUSE_TRIES: u32 = 4;
 const SEAL_WITHIN: f64 = 0.75;
 /// A copy's rate falls below this only for want of pages to send.
 const IDLE_BYTES_S: u64 = 64 << 10;
+/// How much longer than a round trip the answer to go may take, and still end this copy.
+const FRESH_FOR: Duration = Duration::from_millis(200);
 
 /// The source's hold on a guest that is about to move. Dropping it lets captures queue again.
 struct FinalPause {
@@ -83,10 +85,10 @@ impl Host {
     }
 
     async fn send_pages(&self, part: &Part, plan: &Plan, to: Peer) {
-        let is_over = |mark| !matches!(mark, Mark::Open | Mark::Frozen | Mark::Given);
+        // A process that is recalled may hang, and die before it has the guest back.
         tokio::select! {
             biased;
-            () = part.until_marked(is_over) => {}
+            () = part.until_marked(Mark::is_final) => {}
             sent = self.send_guest(part, plan, to) => {
                 if let Err(failure) = sent {
                     part.fail(failure);
@@ -234,7 +236,17 @@ impl Host {
             progress.source_checksum = Some(checksum_text(saved.checksum));
         }
         self.reached(Step::Sealed, part).await;
-        outbound.hand_over(&saved).await?;
+        let has_no_use_for_it =
+            |part: &Part| part.peer().is_some_and(|word| word.finished || word.mark != Mark::Open);
+        let until_needless = async {
+            part.until(|part| part.is_called_off().then_some(())).await;
+            self.ask_peer_until(part, has_no_use_for_it).await;
+        };
+        tokio::select! {
+            biased;
+            ready = outbound.hand_over(&saved, |cause| part.fail(cause.into())) => ready?,
+            () = until_needless => return Ok(()),
+        }
         part.trace.progress.lock().destination_checksum = Some(checksum_text(saved.checksum));
         part.hear(Mark::Ready.into(), None);
 
@@ -244,7 +256,12 @@ impl Host {
         }
         self.reached(Step::Given, part).await;
         let go = async {
-            part.hear(outbound.go(word).await?, None);
+            let fresh_until = Instant::now() + FRESH_FOR + outbound.round_trip();
+            let answer = outbound.go(word).await?;
+            // One that a cut has held up may have outlived the guest. The destination is asked anew.
+            if answer.mark != Mark::Ran || Instant::now() <= fresh_until {
+                part.hear(answer, None);
+            }
             Ok::<_, Failure>(())
         };
         let ask = async {

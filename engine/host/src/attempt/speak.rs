@@ -27,6 +27,18 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// An ordinary part ends sooner, and costs the ledger one write.
 const REPORT_AFTER: Duration = Duration::from_millis(50);
 
+/// A ledger that knows the attempt asks by itself. One that has settled it may trim its record, and
+/// its deleted guest's, after a minute: a later report would bring both back.
+const REPORT_FOR: Duration = Duration::from_secs(45);
+
+/// What a question asks of a part. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Demand {
+    Word,
+    CallOff,
+    Pledge,
+}
+
 /// Calls `ask` for ever, less and less often.
 async fn keep_asking<F: Future<Output = ()>>(ask: impl Fn() -> F) {
     let mut pause = ASK_AFTER / 2;
@@ -43,6 +55,8 @@ impl Host {
         let is_in_doubt = |part: &Part| {
             rules::Part::depends_on_peer(part.mark()) && part.condition() != Condition::Gone
         };
+        part.until_marked(|mark| mark != Mark::NoTrace || part.condition() == Condition::Gone)
+            .await;
         if is_in_doubt(part) {
             self.ask_peer_until(part, |part| !is_in_doubt(part)).await;
         }
@@ -113,8 +127,12 @@ impl Host {
     pub(super) fn report_in_background(&self, trace: Arc<Trace>) {
         let host = self.shared();
         spawn(async move {
-            host.report_until_recorded(&trace).await;
-            host.forget_settled().await;
+            let give_up = sleep(REPORT_FOR);
+            tokio::select! {
+                biased;
+                () = give_up => {}
+                _ = host.report_until_recorded(&trace) => {}
+            }
         });
     }
 
@@ -140,12 +158,13 @@ impl Host {
         attempt: &Attempt,
         side: Side,
         heard: Option<Statement>,
-        call_off: bool,
+        demand: Demand,
         deadline: Instant,
     ) -> Result<Report> {
         if side.host(&attempt.ticket) != self.config.name {
             return Err(Problem::invalid(format!("{} is not that side", self.config.name)));
         }
+        let call_off = demand >= Demand::CallOff;
         let unsure =
             |_| Problem::unreachable(format!("a process on {} is silent", self.config.name));
         let found = timeout_at(deadline, self.look_for_trace(attempt, side, call_off)).await;
@@ -166,6 +185,9 @@ impl Host {
             heard.into_iter().for_each(|heard| part.hear(heard.word, heard.running_for));
             if call_off {
                 part.call_off();
+            }
+            if demand == Demand::Pledge {
+                part.pledge();
             }
         }
         Ok(self.report_of(&trace))

@@ -1,49 +1,31 @@
 //! What this host has of each attempt: its mark, which outlives the daemon and the copy, and the
 //! figures, which do not.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, Handoff, Problem, Progress, Result, word};
+use stillpoint_api::{Handoff, Progress, Result, word};
 use stillpoint_handoff::copy::assumed_mark;
 use stillpoint_handoff::part::{self as rules, Action, Condition};
 use stillpoint_handoff::{AttemptId, GuestId, Mark, Side, Word};
 use stillpoint_machine::StoredMark;
-use stillpoint_protocol::{Attempt, Mandate, Peer, Report, Signed, Statement, spawn};
+use stillpoint_protocol::{Attempt, Report, Signed, Statement, spawn};
 use stillpoint_runstate::State;
+use tokio::sync::Notify;
 use tokio::time::Instant;
+use tracing::warn;
 
+use super::forget::KEPT;
+use super::label::Label;
 use super::{Failure, Part};
 use crate::copy::{GuestCopy, facts_of};
 use crate::recent::Recent;
 use crate::registry::Registry;
 use crate::{Host, problem_of};
-
-/// Beyond this many finished attempts, the oldest that the ledger has settled are forgotten.
-const KEPT: usize = 1024;
-const FORGOTTEN_AT_ONCE: usize = 64;
-
-/// What is stored beside a mark. Later builds must go on reading it.
-#[derive(Serialize, Deserialize)]
-pub struct Label {
-    pub attempt: Attempt,
-    /// None for an attempt that began under a build without marks, as is `peer`.
-    pub signed: Option<Signed<Attempt>>,
-    pub side: Side,
-    /// The copy's process.
-    pub instance: u64,
-    pub peer: Option<Peer>,
-}
-
-impl Label {
-    pub fn new(attempt: &Attempt, mandate: Mandate, side: Side, copy: &GuestCopy) -> Self {
-        let (signed, peer) = (Some(mandate.signed), Some(mandate.peer));
-        Self { signed, peer, ..assumed(attempt.clone(), side, copy) }
-    }
-}
 
 pub struct Trace {
     pub label: Label,
@@ -63,6 +45,21 @@ impl Trace {
 
     fn host(&self) -> &str {
         self.label.side.host(&self.label.attempt.ticket)
+    }
+
+    pub fn store_label(&self) -> io::Result<()> {
+        self.cell.relabel(&self.label.to_bytes())
+    }
+
+    /// Whether its mark was made step by step, and not assumed from the copy's state.
+    pub fn is_genuine(&self) -> bool {
+        self.label.signed.is_some() && !self.label.is_restored.load(SeqCst)
+    }
+
+    /// Whether the guest has been stopped in this process for good.
+    fn is_departure(&self) -> bool {
+        self.label.side == Side::Source
+            && !matches!(self.cell.get(), Mark::Open | Mark::Kept | Mark::NoTrace)
     }
 
     /// Keeps the first reason: later ones only echo it.
@@ -89,8 +86,11 @@ pub struct Attempts {
     /// Those in which this host has a part now. It never has both parts of one.
     pub(super) parts: BTreeMap<AttemptId, Arc<Part>>,
     pub(super) traces: BTreeMap<AttemptId, Arc<Trace>>,
-    /// Oldest first.
-    finished: VecDeque<AttemptId>,
+    /// With their serial numbers, so oldest first.
+    pub(super) finished: BTreeSet<(u64, AttemptId)>,
+    last_serial: u64,
+    /// Told whenever more have finished than are kept.
+    pub(super) crowded: Arc<Notify>,
     /// This host has said that it has no trace of these, so it must not begin them.
     barred: Recent<AttemptId, ()>,
 }
@@ -112,9 +112,32 @@ impl Attempts {
 
     pub(super) fn finish(&mut self, trace: &Trace) {
         let id = trace.label.attempt.ticket.attempt;
+        if trace.is_departure() {
+            self.note_departures(|instance| instance == trace.label.instance);
+        }
         trace.cell.finish();
         self.parts.remove(&id);
-        self.finished.push_back(id);
+        self.finished.insert((trace.label.serial, id));
+        if self.finished.len() > KEPT {
+            self.crowded.notify_one();
+        }
+    }
+
+    /// Notes in the earlier marks of these processes that their guest has left, since the mark that
+    /// shows it may be forgotten first.
+    fn note_departures(&self, has_left: impl Fn(u64) -> bool) {
+        for trace in self.traces.values().filter(|trace| has_left(trace.label.instance)) {
+            let had_guest = matches!(trace.cell.get(), Mark::Kept | Mark::Ran);
+            if had_guest && !trace.label.has_gone_on.swap(true, SeqCst) {
+                // If that fails, the next daemon may have a needless copy saved, and ends none.
+                let _ = trace.store_label();
+            }
+        }
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.last_serial += 1;
+        self.last_serial
     }
 
     /// Those that are under way, for a ledger that has forgotten them.
@@ -147,11 +170,12 @@ impl Host {
     pub fn handoffs(&self) -> Vec<Handoff> {
         let traces: Vec<_> = {
             let Attempts { parts, traces, finished, .. } = &self.registry.lock().attempts;
-            parts.keys().chain(finished.iter().rev()).map(|id| traces[id].clone()).collect()
+            let newest = finished.iter().rev().map(|(_, id)| id);
+            parts.keys().chain(newest).map(|id| traces[id].clone()).collect()
         };
         let describe = |trace: Arc<Trace>| {
             let Attempt { guest, ticket } = trace.label.attempt.clone();
-            let Word { mark, died, finished } = self.statement(&trace).word;
+            let Word { mark, died, finished, .. } = self.plain_word(&trace);
             Handoff {
                 migration: ticket.attempt.to_string(),
                 guest: guest.name,
@@ -178,43 +202,65 @@ impl Host {
     pub(super) fn make_mark(
         &self,
         registry: &mut Registry,
-        label: Label,
+        mut label: Label,
         mark: Mark,
     ) -> Result<Arc<Trace>> {
-        let bytes = serde_json::to_vec(&label).expect("a label has only string keys");
-        let cell = self.hypervisor.create_mark(&bytes, mark).map_err(problem_of)?;
+        label.serial = registry.attempts.next_serial();
+        let cell = self.hypervisor.create_mark(&label.to_bytes(), mark).map_err(problem_of)?;
         let trace = Trace::new(label, cell, mark == Mark::Open);
         registry.attempts.traces.insert(trace.label.attempt.ticket.attempt, trace.clone());
         Ok(trace)
     }
 
     /// Takes up the attempts that an earlier daemon left. Its copies have been adopted.
-    pub(crate) fn adopt_marks(&self, marks: Vec<Arc<dyn StoredMark>>) -> Result<()> {
-        for cell in marks {
-            let label: Label = serde_json::from_slice(cell.label()).map_err(|cause| {
-                Problem::new(Code::Failed, format!("a handoff's mark is damaged: {cause}"))
-            })?;
-            let (id, trace) = (label.attempt.ticket.attempt, Trace::new(label, cell, false));
-            self.update(|registry| {
-                registry.attempts.traces.insert(id, trace.clone());
-                match copy_of(registry, &trace.label).cloned() {
-                    _ if trace.cell.is_finished() => registry.attempts.finished.push_back(id),
-                    Some(copy) => self.take_up(registry, trace, &copy),
-                    None => {
-                        let mark = trace.cell.get();
-                        let mut rules = rules::Part::new(trace.label.side);
-                        let next = rules.next(Condition::Gone, mark, Default::default());
-                        if let Action::Mark(new) = next {
-                            trace.cell.replace(mark, new);
-                        }
-                        trace.explain(Failure::Restarted);
-                        registry.attempts.finish(&trace);
-                        self.report_in_background(trace);
-                    }
+    pub(crate) fn adopt_marks(&self, marks: Vec<Arc<dyn StoredMark>>) {
+        let read = |cell: Arc<dyn StoredMark>| match serde_json::from_slice(&cell.label()) {
+            Ok(label) => Some((label, cell)),
+            Err(cause) => {
+                warn!(%cause, "a handoff's mark is damaged, and counts as missing");
+                cell.remove();
+                None
+            }
+        };
+        let marks: Vec<(Label, _)> = marks.into_iter().filter_map(read).collect();
+        self.update(|registry| {
+            let attempts = &mut registry.attempts;
+            attempts.last_serial = marks.iter().map(|(label, _)| label.serial).max().unwrap_or(0);
+            let number = |(mut label, cell): (Label, Arc<dyn StoredMark>)| {
+                if label.serial == 0 {
+                    label.serial = attempts.next_serial();
+                    // Else the next daemon numbers it.
+                    let _ = cell.relabel(&label.to_bytes());
                 }
-            });
+                let trace = Trace::new(label, cell, false);
+                attempts.traces.insert(trace.label.attempt.ticket.attempt, trace.clone());
+                trace
+            };
+            let traces: Vec<_> = marks.into_iter().map(number).collect();
+            let departures = traces.iter().filter(|it| it.cell.is_finished() && it.is_departure());
+            let left: BTreeSet<_> = departures.map(|trace| trace.label.instance).collect();
+            attempts.note_departures(|instance| left.contains(&instance));
+            traces.into_iter().for_each(|trace| self.adopt_trace(registry, trace));
+        });
+        spawn(self.shared().forget_old_marks());
+    }
+
+    fn adopt_trace(&self, registry: &mut Registry, trace: Arc<Trace>) {
+        let label = &trace.label;
+        if trace.cell.is_finished() {
+            registry.attempts.finished.insert((label.serial, label.attempt.ticket.attempt));
+        } else if let Some(copy) = copy_of(registry, label).cloned() {
+            self.take_up(registry, trace, &copy);
+        } else {
+            let mark = trace.cell.get();
+            let next = rules::Part::new(label.side).next(Condition::Gone, mark, Default::default());
+            if let Action::Mark(new) = next {
+                trace.cell.replace(mark, new);
+            }
+            trace.explain(Failure::Restarted);
+            registry.attempts.finish(&trace);
+            self.report_in_background(trace);
         }
-        Ok(())
     }
 
     /// Takes up the attempt in which an adopted copy was caught, if that has no mark.
@@ -230,7 +276,7 @@ impl Host {
         self.update(|registry| {
             let is_new = !registry.attempts.traces.contains_key(&ticket.attempt);
             if let Some(mark) = assumed_mark(side, ticket, state).filter(|_| is_new) {
-                let trace = self.make_mark(registry, assumed(attempt, side, copy), mark)?;
+                let trace = self.make_mark(registry, Label::assumed(attempt, side, copy), mark)?;
                 self.take_up(registry, trace, copy);
             }
             Ok(())
@@ -293,7 +339,7 @@ impl Host {
             let state = copy.state().filter(|state| state.tenure.ticket() != Some(ticket));
             match state.map(|state| assumed_mark(side, ticket, &state)) {
                 Some(Some(mark)) if is_final => {
-                    let label = assumed(attempt.clone(), side, &copy);
+                    let label = Label::assumed(attempt.clone(), side, &copy);
                     let trace = self.make_mark(registry, label, mark)?;
                     registry.attempts.finish(&trace);
                     return Ok(Some(Ok(trace)));
@@ -313,25 +359,38 @@ impl Host {
     }
 
     pub(super) fn statement(&self, trace: &Trace) -> Statement {
+        let label = &trace.label;
+        let part = self.registry.lock().attempts.parts.get(&label.attempt.ticket.attempt).cloned();
+        // Before the mark, which could still change any way until the pledge.
+        let is_pledged = part.map_or_else(|| label.is_pledged.load(SeqCst), |it| it.is_pledged());
+        let word = self.plain_word(trace);
+        let word = if is_pledged { word.with_pledge(label.side) } else { word };
+        Statement { word, running_for: trace.ran_at.get().map(Instant::elapsed) }
+    }
+
+    fn plain_word(&self, trace: &Trace) -> Word {
         let (label, registry) = (&trace.label, self.registry.lock());
+        let parts = &registry.attempts.parts;
         // A mark that is read after the process is known to be dead cannot change under it. The
         // part must know too, since it marks for a process of version 1.
-        let part = registry.attempts.parts.get(&label.attempt.ticket.attempt);
+        let part = parts.get(&label.attempt.ticket.attempt);
         let is_gone = copy_of(&registry, label).is_none()
             && part.is_none_or(|part| part.condition() == Condition::Gone);
         let finished = trace.cell.is_finished();
         let mark = trace.cell.get();
+        if mark == Mark::NoTrace {
+            // It is damaged, and until it is restored this host has nothing to say.
+            return if finished { Mark::NoTrace } else { Mark::Open }.into();
+        }
         let has_gone_on = || {
-            let is_later = |other: &Arc<Trace>| {
-                (other.label.instance, other.label.side) == (label.instance, Side::Source)
-                    && !matches!(other.cell.get(), Mark::Open | Mark::Kept)
+            let is_later = |it: &Arc<Part>| {
+                it.trace.label.instance == label.instance && it.trace.is_departure()
             };
-            registry.notes.departed.get(&label.attempt.guest.id) == Some(&None)
-                || registry.attempts.traces.values().any(is_later)
+            label.has_gone_on.load(SeqCst)
+                || registry.notes.departed.get(&label.attempt.guest.id) == Some(&None)
+                || parts.values().any(is_later)
         };
-        let died = is_gone && mark.is_loss(label.side, has_gone_on);
-        let running_for = trace.ran_at.get().map(Instant::elapsed);
-        Statement { word: Word { mark, died, finished }, running_for }
+        Word { died: is_gone && mark.is_loss(label.side, has_gone_on), finished, ..mark.into() }
     }
 
     pub(super) fn report_of(&self, trace: &Trace) -> Report {
@@ -343,36 +402,9 @@ impl Host {
             never_began_in: None,
         }
     }
-
-    /// Keeps the marks bounded. The other host may still need any that the ledger has not settled.
-    pub(super) async fn forget_settled(&self) {
-        let oldest: Vec<_> = {
-            let finished = &mut self.registry.lock().attempts.finished;
-            if finished.len() < KEPT + FORGOTTEN_AT_ONCE {
-                return;
-            }
-            finished.drain(..FORGOTTEN_AT_ONCE).collect()
-        };
-        let settled = self.uplink.call(|to| Box::pin(to.settled(oldest.clone()))).await;
-        let (settled, registry) = (settled.unwrap_or_default(), &mut *self.registry.lock());
-        for id in oldest {
-            let trace = &registry.attempts.traces[&id];
-            let is_arrival =
-                trace.cell.get() == Mark::Ran && copy_of(registry, &trace.label).is_some();
-            if is_arrival || !settled.contains(&id) {
-                registry.attempts.finished.push_back(id);
-            } else if let Some(trace) = registry.attempts.traces.remove(&id) {
-                trace.cell.remove();
-            }
-        }
-    }
 }
 
-fn assumed(attempt: Attempt, side: Side, copy: &GuestCopy) -> Label {
-    Label { attempt, signed: None, side, instance: copy.machine.instance(), peer: None }
-}
-
-fn copy_of<'a>(registry: &'a Registry, label: &Label) -> Option<&'a Arc<GuestCopy>> {
+pub(super) fn copy_of<'a>(registry: &'a Registry, label: &Label) -> Option<&'a Arc<GuestCopy>> {
     let copies = registry.copies_of(label.attempt.guest.id);
     copies.iter().find(|copy| copy.machine.instance() == label.instance)
 }

@@ -1,5 +1,7 @@
 //! What the hosts decide and tell by themselves, and guests whose process hangs.
 
+mod marks;
+
 use std::time::Duration;
 
 use anyhow::ensure;

@@ -37,6 +37,7 @@ pub struct Inbound {
     fence: RwLock<Fence>,
     inlet: tokio::sync::Mutex<Inlet>,
     gives_up_at: Mutex<Instant>,
+    has_seen_final_pause: watch::Sender<bool>,
     saved: watch::Sender<Option<Saved>>,
     is_ready: watch::Sender<bool>,
     go: watch::Sender<Option<Word>>,
@@ -68,6 +69,7 @@ impl Inbound {
             fence: RwLock::default(),
             inlet: Default::default(),
             gives_up_at: Mutex::new(Instant::now() + TIME_TO_BEGIN + SOURCE_GONE),
+            has_seen_final_pause: watch::Sender::default(),
             saved: watch::Sender::default(),
             is_ready: watch::Sender::default(),
             go: watch::Sender::default(),
@@ -82,25 +84,35 @@ impl Inbound {
         Runner::start(self.link.has_threads(), work).ended().await;
     }
 
-    /// The sealed guest's state. Every page sent before it has landed, and no other can.
-    pub async fn saved(&self) -> Result<Saved> {
-        let mut saved = self.saved.subscribe();
+    /// Returns when the source has held its guest for the last pages, and so may be about to seal it.
+    pub async fn final_pause(&self) -> Result<()> {
+        let mut is_seen = self.has_seen_final_pause.subscribe();
         // Each pass waits for a later time, which only a frame from the source can set.
         loop {
             let gives_up_at = *self.gives_up_at.lock();
-            if gives_up_at <= Instant::now() && saved.borrow().is_none() {
+            if gives_up_at <= Instant::now() && !*is_seen.borrow() {
                 let silence = format!("the source was silent for {SOURCE_GONE:?}");
                 self.end(Err(TransferError::LinkLost(silence)));
             }
             tokio::select! {
                 biased;
                 word = self.last_word() => return Err(word.err().unwrap_or(TransferError::Stopped)),
-                Ok(saved) = saved.wait_for(Option::is_some) => {
-                    return Ok(saved.clone().expect("it was just seen"));
-                }
+                Ok(_) = is_seen.wait_for(|is_seen| *is_seen) => return Ok(()),
                 // The first frame moves the time back, so look again soon enough.
                 () = sleep_until(gives_up_at.min(Instant::now() + SOURCE_GONE)) => {}
             }
+        }
+    }
+
+    /// The sealed guest's state. Every page sent before it has landed, and no other can. After a
+    /// final pause no silence ends the wait, since these pages may be all that is left.
+    pub async fn saved(&self) -> Result<Saved> {
+        let mut saved = self.saved.subscribe();
+        self.final_pause().await?;
+        tokio::select! {
+            biased;
+            word = self.last_word() => Err(word.err().unwrap_or(TransferError::Stopped)),
+            Ok(saved) = saved.wait_for(Option::is_some) => Ok(saved.clone().expect("it was just seen")),
         }
     }
 

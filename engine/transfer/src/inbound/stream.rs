@@ -108,6 +108,9 @@ impl Receiver<'_> {
         loop {
             let (cargo, urgency, blocks) = self.next_cargo().await?;
             cargo.check(self.greeting.pages)?;
+            if urgency == Urgency::FinalPause || matches!(cargo, Cargo::Saved { .. }) {
+                inbound.has_seen_final_pause.send_if_modified(|it| !std::mem::replace(it, true));
+            }
             let on_the_wire = self.measure(&cargo, &blocks)?;
             match &cargo {
                 Cargo::Pages(batch) => {

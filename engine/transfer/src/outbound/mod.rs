@@ -162,16 +162,23 @@ impl Outbound {
         self.rounds.as_ref().map_or(self.max_blackout, |rounds| rounds.prospects.longest_pause)
     }
 
+    /// The shortest that has been seen.
+    pub fn round_trip(&self) -> Duration {
+        self.rounds.as_ref().and_then(|it| it.shared.state.lock().round_trip).unwrap_or_default()
+    }
+
     /// The cursor for [`Machine::seal`].
     pub fn cursor(&self) -> u64 {
         self.rounds.as_ref().map_or(0, |rounds| rounds.cursor)
     }
 
     /// Sends the sealed guest's state, and returns when the destination has verified its copy.
-    pub async fn hand_over(&mut self, saved: &Saved) -> Result<()> {
+    ///
+    /// This may be the only state left, so it outlasts the deadline, and the guest's process. It
+    /// tells `lost` when the link has been down for too long, and goes on trying.
+    pub async fn hand_over(&mut self, saved: &Saved, lost: impl Fn(TransferError)) -> Result<()> {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
-        let told = timeout_at(self.deadline, rounds.hand_over(saved)).await;
-        told.map_err(|_| TransferError::Late("the destination to verify its copy"))??;
+        rounds.hand_over(saved, lost).await?;
         self.rounds = Some(rounds);
         Ok(())
     }

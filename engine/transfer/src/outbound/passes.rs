@@ -12,6 +12,7 @@ use super::PARK_AFTER;
 use super::outlet::{self, Pace};
 use super::rounds::{Clearance, Rounds};
 use crate::error::{Result, TransferError, ask};
+use crate::frame::Cargo;
 
 /// How often the machine is asked how it stands, far from the end and near it.
 const SELDOM: Duration = Duration::from_millis(20);
@@ -106,6 +107,11 @@ async fn open(rounds: &mut Rounds, limit: Duration) -> Result<()> {
 pub(super) async fn finish(rounds: &mut Rounds) -> Result<()> {
     let shared = rounds.shared.clone();
     shared.set_urgency(Urgency::FinalPause);
+    if shared.outlet.reel.lock().is_spent() {
+        // The destination must hear of the final pause before the source seals.
+        shared.state.lock().post(Cargo::Ahead { bytes: 0 }, Default::default());
+        shared.work.notify_one();
+    }
     shared.outlet.hurry();
     rounds
         .wait_until(|state| state.is_round_over() && shared.outlet.reel.lock().is_spent(), false)

@@ -157,15 +157,28 @@ impl Rounds {
         Ok(())
     }
 
-    pub async fn hand_over(&mut self, saved: &Saved) -> Result<()> {
+    /// Each pass follows a lost link and a rest. Only the caller knows when the state is needless.
+    pub async fn hand_over(&mut self, saved: &Saved, lost: impl Fn(TransferError)) -> Result<()> {
         let cargo = Cargo::Saved { bytes: state_length(&saved.bytes)?, checksum: saved.checksum };
-        self.shared.state.lock().post(cargo, saved.bytes.clone().into());
+        {
+            let mut state = self.shared.state.lock();
+            state.is_sealed = true;
+            state.post(cargo, saved.bytes.clone().into());
+        }
         self.shared.work.notify_one();
+        loop {
+            let ready = self.until_verified().await;
+            self.report();
+            let Err(cause @ TransferError::LinkLost(_)) = ready else { return ready };
+            lost(cause);
+            self.streams.insist(&self.shared).await;
+        }
+    }
+
+    async fn until_verified(&mut self) -> Result<()> {
         self.wait_until(|state| state.is_round_over() || state.is_ready, false).await?;
         self.shared.leave_the_link();
-        let ready = self.wait_until(|state| state.is_ready, false).await;
-        self.report();
-        ready
+        self.wait_until(|state| state.is_ready, false).await
     }
 
     pub async fn go(&mut self, word: Word) -> Result<Word> {
@@ -228,7 +241,7 @@ impl Rounds {
                 self.policy.lift_limit();
                 if harvests {
                     self.steer().await?;
-                } else {
+                } else if !shared.state.lock().is_sealed {
                     // The host may have lifted the final pause by now.
                     self.set_limit(None).await?;
                 }

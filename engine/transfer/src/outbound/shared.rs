@@ -64,6 +64,8 @@ pub(super) struct State {
     pub welcomed: usize,
     /// Why a stream of this generation has ended.
     pub failure: Option<TransferError>,
+    /// The guest's state is here, and its pages have landed, so its process is needed no more.
+    pub is_sealed: bool,
     pub is_ready: bool,
     /// The source's go, and whether a stream of this generation has taken it.
     pub go: Option<(Word, bool)>,
@@ -251,6 +253,7 @@ impl State {
             round_trip: None,
             welcomed: 0,
             failure: None,
+            is_sealed: false,
             is_ready: false,
             go: None,
             last_word: None,

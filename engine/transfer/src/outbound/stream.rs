@@ -57,10 +57,13 @@ pub(super) async fn run(shared: &Shared, generation: u32, index: usize) -> Resul
     let claim =
         Claim { owner: 0, urgency: claim.urgency.max(Urgency::Tail), deadline: None, ..claim };
     shared.link.outgoing.admit(claim, &alarm).await;
+    let is_sealed = shared.state.lock().is_sealed;
     let open_lane = async {
         match shared.machine.memory() {
-            Memory::Pages(pages) => pages.open_lane().await.map(Some).map_err(lane_refused),
-            Memory::Stream(_) => Ok(None),
+            Memory::Pages(pages) if !is_sealed => {
+                pages.open_lane().await.map(Some).map_err(lane_refused)
+            }
+            _ => Ok(None),
         }
     };
     let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };

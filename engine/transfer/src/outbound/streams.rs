@@ -37,6 +37,12 @@ impl Streams {
         self.widen(shared);
     }
 
+    /// Opens them again after [`retry`](Self::retry) has given the link up.
+    pub async fn insist(&mut self, shared: &Arc<Shared>) {
+        sleep(LONGEST_BACKOFF).await;
+        self.open(shared);
+    }
+
     /// Opens as many more as the path now needs.
     pub fn widen(&mut self, shared: &Arc<Shared>) {
         let generation = self.generation;
@@ -67,6 +73,7 @@ impl Streams {
             let mut state = shared.state.lock();
             let cause = match state.failure.take() {
                 Some(TransferError::LinkLost(cause)) => cause,
+                Some(TransferError::Machine(cause)) if state.is_sealed => cause.to_string(),
                 other => return Err(other.unwrap_or(TransferError::Stopped)),
             };
             if state.welcomed == opened {

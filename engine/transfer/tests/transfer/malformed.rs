@@ -186,7 +186,9 @@ proptest! {
             let began = Instant::now();
             answer(&rig, &writes.concat()).await;
             assert!(began.elapsed() <= ms(3000));
-            let _ = rig.inbound.saved().await;
+            if rig.inbound.final_pause().await.is_err() {
+                assert!(rig.inbound.saved().await.is_err());
+            }
             assert!(began.elapsed() <= ms(10_000));
         });
     }

@@ -164,7 +164,7 @@ impl Rig {
         outbound.send_last_pages().await?;
         let attempt = self.plan.attempt.ticket.attempt;
         let saved = self.source.seal(attempt, Epoch::default(), outbound.cursor()).await?;
-        outbound.hand_over(&saved).await?;
+        outbound.hand_over(&saved, |cause| panic!("{cause}")).await?;
         assert_eq!(outbound.go(Mark::Given.into()).await?, Mark::Ran.into());
         assert_eq!(self.destination.checksum(), self.source.checksum());
         assert_eq!(self.destination.log(), self.source.log());

@@ -18,7 +18,8 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use stillpoint_handoff::Mark;
@@ -31,6 +32,8 @@ use crate::protocol::Call;
 use crate::runtime_folder::RuntimeFolder;
 use crate::scan::{Found, inspect, own_guests};
 use crate::{Badge, MarkFile, SUBCOMMAND};
+
+const LOOK_AT_FOLDER_EVERY: Duration = Duration::from_secs(2);
 
 /// Runs one host's guests as processes that outlive it.
 pub struct ProcessHypervisor {
@@ -95,6 +98,13 @@ fn failed(action: &str, cause: impl std::fmt::Display) -> MachineError {
     MachineError::Failed(format!("cannot {action}: {cause}"))
 }
 
+/// Cleaners of /dev/shm remove it. The daemon reports the trouble for as long as this fails.
+async fn keep_folder(folder: Weak<RuntimeFolder>) {
+    while folder.upgrade().map(|folder| folder.remake()).is_some() {
+        tokio::time::sleep(LOOK_AT_FOLDER_EVERY).await;
+    }
+}
+
 /// Kills a process whose launch was dropped.
 struct Unfinished(Option<Arc<Process>>);
 
@@ -147,7 +157,8 @@ impl Hypervisor for ProcessHypervisor {
     }
 
     fn create_mark(&self, label: &[u8], mark: Mark) -> Result<Arc<dyn StoredMark>> {
-        let made = MarkFile::create(self.runtime_folder(), rand::random(), label, mark);
+        let create = || MarkFile::create(self.runtime_folder(), rand::random(), label, mark);
+        let made = create().or_else(|_| self.runtime_folder.remake().and_then(|()| create()));
         Ok(Arc::new(made.map_err(|cause| failed("store a handoff's mark", cause))?))
     }
 
@@ -160,6 +171,7 @@ impl Hypervisor for ProcessHypervisor {
     async fn adopt(&self) -> Result<Vec<Arc<dyn Machine>>> {
         let (cluster, host) = (self.cluster.clone(), self.host.clone());
         let lock = Arc::downgrade(&self.runtime_folder);
+        tokio::spawn(keep_folder(lock.clone()));
         let find = move || {
             let mut machines: Vec<Arc<dyn Machine>> = Vec::new();
             for Found { pid, badge, .. } in own_guests(&cluster, Some(&host))? {

@@ -1,4 +1,4 @@
-//! Judges what migrations say of where their guest landed. No fault of the ledger excuses anything.
+//! Judges what migrations say of where their guest landed. No fault of the ledger excuses a false one.
 
 use std::ops::RangeInclusive;
 
@@ -21,9 +21,19 @@ pub fn are_true(record: &Record, world: &World) -> Verdict {
             Promise::P2,
             "migration {id:?} landed on its source, but its copy on {to:?} executed"
         );
-        // Only a host that fell silent can make an outcome differ from what happened.
         let is_disturbed = world.faults_of(from).chain(world.faults_of(to)).next().is_some();
         let (outcome, landed) = (migration.outcome(), migration.landed());
+        let is_opposite = matches!(
+            (outcome, landed),
+            (Some(Outcome::Committed), Some(Landed::Source))
+                | (Some(Outcome::Aborted), Some(Landed::Destination))
+        );
+        // Only a ledger that has lost writes unnoticed can give an outcome that no host obeys.
+        require!(
+            !is_opposite || world.ledger_forgot(),
+            Promise::P2,
+            "migration {id:?} has {outcome:?}, and landed on the other side"
+        );
         let agree = matches!(
             (outcome, landed),
             (_, None)

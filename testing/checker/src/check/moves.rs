@@ -87,6 +87,41 @@ impl World<'_> {
         overlaps.map(|(from, until)| (from, Some(until))).collect()
     }
 
+    /// The spans in which one host was silent, and the other could not be asked to pledge the outcome:
+    /// its source had died, the ledger may have lost a pledge, or the silent one had just been asked.
+    fn waits_for_one(&self, migration: &MigrationLook) -> Vec<(Nanos, Option<Nanos>)> {
+        let MigrationLook { from, to, deadline, .. } = migration;
+        let began = migration.earliest_start();
+        let asked_from = began + deadline - (deadline / 10).min(SECOND);
+        let is_second = |fault: &&&Fault| match fault.harm {
+            Harm::ProcessDied => fault.node == *from && fault.from >= began,
+            Harm::HostDisturbed | Harm::HostDied => false,
+            _ => fault.is_felt_in(began..=NEVER),
+        };
+        let second = self.faults.iter().filter(is_second).map(|fault| fault.from).min();
+        let mut spans = Vec::new();
+        for (host, other) in [(from, to), (to, from)] {
+            for silence in self.faults_of(host).filter(|fault| fault.harm != Harm::ProcessDied) {
+                let was_asked = silence.from > asked_from
+                    && self.faults_of(other).any(|it| it.is_felt_in(asked_from..=silence.from));
+                let since = if was_asked {
+                    Some(asked_from)
+                } else {
+                    second.map(|at| at.max(silence.from))
+                };
+                spans.extend(since.map(|since| (since, silence.until)));
+            }
+        }
+        spans.retain(|(from, until)| until.is_none_or(|it| *from <= it.saturating_add(TAKEOVER)));
+        spans
+    }
+
+    /// The spans in which faults may keep the outcome from the ledger.
+    fn delays(&self, migration: &MigrationLook) -> impl Iterator<Item = (Nanos, Option<Nanos>)> {
+        let of_hosts = [self.silences_of_both(migration), self.waits_for_one(migration)];
+        self.control_spans().chain(of_hosts.concat())
+    }
+
     /// When each fault of that kind on this host began and ended.
     fn harms(&self, host: &str, harm: Harm) -> impl Iterator<Item = (Nanos, Nanos)> {
         let faults = self.faults.iter().filter(move |it| it.harm == harm && it.node == host);
@@ -102,9 +137,8 @@ impl World<'_> {
     }
 
     /// Puts off a decision that is due at `due` for as long as faults may keep it from the ledger.
-    /// So do faults of both its hosts at once.
     fn put_off(&self, migration: &MigrationLook, due: Nanos) -> Nanos {
-        outlast(self.control_spans().chain(self.silences_of_both(migration)), due)
+        outlast(self.delays(migration), due)
     }
 
     fn control_spans(&self) -> impl Iterator<Item = (Nanos, Option<Nanos>)> {
@@ -183,7 +217,7 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
         }
         for look in migration.looks {
             let excused = || {
-                let mut spans = world.control_spans().chain(world.silences_of_both(look));
+                let mut spans = world.delays(look).chain(world.waits_for_one(migration.first));
                 spans.any(|(from, _)| from <= look.during.returned())
             };
             require!(

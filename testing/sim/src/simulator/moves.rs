@@ -16,6 +16,8 @@ pub struct Move {
     pub is_called_kept: bool,
     /// When the ledger had it as cleared and without an outcome.
     pub open_since: Option<Nanos>,
+    /// The ledger has asked this host to pledge that its copy will not run.
+    pledger: [bool; 2],
     copies: [Fate; 2],
 }
 
@@ -41,6 +43,7 @@ impl Move {
             saved: None,
             is_called_kept: false,
             open_since: None,
+            pledger: [false; 2],
             copies: Default::default(),
         }
     }
@@ -53,11 +56,18 @@ impl Move {
         &mut self.copies[side as usize]
     }
 
+    pub fn has_no_trace(&self, side: Side) -> bool {
+        self.copies[side as usize].has_no_trace
+    }
+
     pub fn was_salvaged(&self) -> bool {
         self.copies.iter().any(|copy| copy.was_salvaged)
     }
 
     pub fn note_record(&mut self, decision: &Decision) {
+        for side in Side::BOTH {
+            self.pledger[side as usize] |= decision.awaits_pledge(side);
+        }
         let gave_up =
             matches!(decision.mark(Side::Destination), Some(Mark::Renounced | Mark::Dropped));
         let died = decision.word(Side::Source).is_some_and(Word::died_stopped);
@@ -78,6 +88,9 @@ impl Move {
             }
             (Some(_), true) => "the guest went on in a process that then died",
             (None, true) if own.has_no_trace => "its own host was given up",
+            (None, true) if self.pledger[side as usize] && !other.is_whole => {
+                "it had pledged the outcome, and the other copy died"
+            }
             (None, true) if !other.has_no_trace => {
                 return Err("is saved, though the other host knows that the guest never ran there");
             }

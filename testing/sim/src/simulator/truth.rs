@@ -339,6 +339,17 @@ impl Truth {
         if shown.outcome == Some(Outcome::Committed) && !is_verified {
             self.stage.fail(format_args!("P3: migration {} committed unverified", shown.id));
         }
+        let is_disobeyed = attempt.as_deref().is_some_and(|it| match shown.outcome {
+            Some(Outcome::Committed) => it.went_on == Some(Side::Source),
+            // An abort also closes a move whose destination has lost the guest, and its marks.
+            Some(Outcome::Aborted) => ran_there && !it.has_no_trace(Side::Destination),
+            None => false,
+        });
+        if is_disobeyed {
+            let what =
+                format!("migration {} is {:?}, and went the other way", shown.id, shown.outcome);
+            self.stage.charge(Cost::Mistake(what));
+        }
         let is_true = match shown.landed {
             None => true,
             Some(Landed::Destination) => ran_there,

@@ -43,7 +43,9 @@ impl World {
             }
             Errand::Run => {
                 let ran = self.obey(process, &Order::Activate(seat.id()));
-                Some(ran.map_or(Condition::Broken, |_| Condition::Free))
+                // A daemon stops waiting for this answer when it renounces.
+                let is_withdrawn = self.role(seat).mark == Some(Mark::Renounced);
+                Some(ran.map_or(Condition::Broken, |_| Condition::Free)).filter(|_| !is_withdrawn)
             }
         };
         let part = self.role_mut(seat).part.as_mut().filter(|_| is_awaited);

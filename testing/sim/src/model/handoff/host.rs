@@ -7,7 +7,7 @@ use stillpoint_handoff::part::{Action, Condition, Part};
 use stillpoint_handoff::{Mark, Side, Word};
 use stillpoint_runstate::{Authority, Order, Tenure};
 
-use super::world::{Errand, Playing, Process, Seat, World};
+use super::world::{Attempt, Errand, Playing, Process, Role, Seat, World};
 
 /// After every limit.
 const LATE: Duration = Duration::from_secs(10);
@@ -23,6 +23,9 @@ impl World {
             }
         }
         let role = self.role_mut(seat);
+        if role.is_pledged {
+            rules.pledge();
+        }
         (role.mark, role.process) = (Some(mark), process);
         role.part = Some(Playing { rules, condition, is_own, is_cleared: false, hold: None });
     }
@@ -55,12 +58,18 @@ impl World {
 
     /// Makes the marks that are due, and returns what else is.
     pub fn advance(&mut self, seat: Seat, now: Duration) -> Option<Action> {
+        // Pages and a state on its way are a whole copy too, unless their hosts were given up.
+        let is_needed = self.is_state_due(seat.0) && !self.has_retired(&self.attempts[seat.0]);
         let role = self.role_mut(seat);
         let (part, mark) = (role.part.as_mut()?, role.mark.as_mut()?);
         loop {
             match part.rules.next(part.condition, *mark, now) {
                 Action::Mark(new) => *mark = new,
-                action => return Some(action),
+                action => {
+                    let is_given_up = *mark == Mark::Dropped && part.condition == Condition::Filled;
+                    self.ended_last_copy |= is_needed && is_given_up;
+                    return Some(action);
+                }
             }
         }
     }
@@ -70,7 +79,18 @@ impl World {
         let role = self.role_mut(seat);
         let part = role.part.as_mut()?;
         match (seat.1, role.mark?) {
-            (Side::Destination, Mark::Open) => part.condition = Condition::Broken,
+            (Side::Destination, Mark::Open) if part.condition == Condition::Engaged => {
+                part.condition = Condition::Broken;
+            }
+            (Side::Destination, Mark::Open) => {
+                let frees_it =
+                    |word: Word| word.has_resumed() || word.mark == Mark::Open && word.died;
+                if part.condition == Condition::Verifying && part.rules.peer().is_some_and(frees_it)
+                {
+                    part.condition = Condition::Broken;
+                }
+                part.rules.call_off();
+            }
             (Side::Source, Mark::Open | Mark::Frozen) if !part.rules.is_late(LATE) => {
                 part.rules.call_off();
             }
@@ -96,7 +116,13 @@ impl World {
                 let tenure = self.processes[process].image?.authority.state().tenure.clone();
                 // One that was not checked in time has no mark that says so.
                 let is_whole = seat.1 == Side::Source || self.attempts[seat.0].facts.was_ready;
-                let is_spare = self.role(seat.other()).went_on || self.role(seat).file.is_some();
+                let other = self.role(seat.other());
+                // A process that knows no marks may have been marked for, and still be stopped.
+                let is_stopped = self.processes[other.process].image.is_some_and(|image| {
+                    image.authority.state().tenure == Tenure::Sealed(self.ticket(seat))
+                });
+                let has_gone_on = other.went_on && !(seat.1 == Side::Destination && is_stopped);
+                let is_spare = has_gone_on || self.role(seat).file.is_some();
                 self.ended_last_copy |= tenure.has_right() || is_whole && !is_spare;
                 self.processes[process].kill();
                 self.notice_death(process)
@@ -129,6 +155,11 @@ impl World {
             }
             (Side::Source, None) => self.ask_for_clearance(seat),
             (Side::Source, Some(hold)) => {
+                // The destination answers under the hold. If it has given up, it may not be heard.
+                let to = self.role_mut(seat.other()).part.as_mut();
+                if let Some(to) = to.filter(|it| it.is_own && it.condition == Condition::Engaged) {
+                    to.condition = Condition::Filled;
+                }
                 self.send(seat, Errand::Seal, Some(Order::Seal { attempt: seat.id(), hold }))
             }
             _ if !part.is_own => {
@@ -174,7 +205,8 @@ impl World {
             || self.deleted_on == Some(self.host_of(seat)) || self.seats().any(is_later);
         let mark = role.mark?;
         let died = !self.processes[role.process].is_listed && mark.is_loss(seat.1, has_gone_on);
-        Some(Word { mark, died, finished: role.part.is_none() })
+        let word = Word { died, finished: role.part.is_none(), ..mark.into() };
+        Some(if role.is_pledged { word.with_pledge(seat.1) } else { word })
     }
 
     /// A controller or the other host asks. Returns the answer.
@@ -184,6 +216,14 @@ impl World {
                 part.rules.call_off();
             }
             self.follow_rules(seat);
+            let is_asked = call_off && self.attempts[seat.0].may_pledge[seat.1 as usize];
+            let role = self.role_mut(seat);
+            let may_pledge = is_asked && role.mark.is_some_and(|mark| mark.can_pledge(seat.1));
+            if let Some(part) = role.part.as_mut().filter(|_| may_pledge) {
+                part.rules.pledge();
+                role.is_pledged = true;
+                self.follow_rules(seat);
+            }
             return self.word(seat).expect("it has a mark");
         }
         let assumed = self.assume(seat);
@@ -195,7 +235,7 @@ impl World {
         }
         let unmarked = role.file.map_or(Mark::NoTrace, |_| Mark::Saved);
         let mark = assumed.map_or(unmarked, |(_, mark)| mark);
-        let word = Word { mark, died: false, finished: true };
+        let word = Word { finished: true, ..mark.into() };
         role.said.insert(word);
         role.went_on |= mark == Mark::Kept;
         let is_sure = (seat.1, mark) == (Side::Destination, Mark::NoTrace) && !role.is_forgotten;
@@ -213,9 +253,21 @@ impl World {
         })
     }
 
+    /// The source's daemon has the state of a stopped guest, and the destination can still take it.
+    fn is_state_due(&self, attempt: usize) -> bool {
+        let Attempt { parcel, roles: [source, destination], .. } = &self.attempts[attempt];
+        let is_own = |role: &Role| role.part.as_ref().is_some_and(|part| part.is_own);
+        parcel.is_some()
+            && is_own(source)
+            && !source.mark.is_some_and(Mark::is_final)
+            && is_own(destination)
+            && destination.mark == Some(Mark::Open)
+    }
+
     /// Follows every change, as the daemon does.
     pub fn follow_rules(&mut self, seat: Seat) {
         let action = self.advance(seat, Duration::ZERO);
+        let action = action.filter(|_| seat.1 == Side::Destination || !self.is_state_due(seat.0));
         for is_last in [false, true] {
             let word = self.word(seat);
             let role = self.role_mut(seat);
@@ -251,7 +303,7 @@ impl World {
             let role = self.role_mut(seat);
             role.is_barred = false;
             if loses_power {
-                (role.mark, role.part) = (None, None);
+                (role.mark, role.part, role.is_pledged) = (None, None, false);
             }
             if let (Some(mark), Some(_), process) = (role.mark, &role.part, role.process) {
                 self.begin(seat, process, mark, false);

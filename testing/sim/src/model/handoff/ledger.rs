@@ -2,7 +2,7 @@
 //!
 //! Without a decision, the model's ledger clears and calls off any attempt at any time.
 
-use stillpoint_handoff::{Decision, Incarnation, Mark, Side};
+use stillpoint_handoff::{Decision, Incarnation, Mark, Side, Word};
 
 use super::world::{Attempt, Facts, Seat, World};
 
@@ -30,6 +30,7 @@ impl World {
             boot: self.hosts[to].boot,
             is_prepared: false,
             has_said_never_began: false,
+            may_pledge: [false; 2],
             stream: None,
             parcel: None,
             roles: Default::default(),
@@ -68,11 +69,22 @@ impl World {
     }
 
     pub fn expire(&mut self, attempt: usize) -> Option<()> {
-        let Attempt { decision, facts, .. } = &mut self.attempts[attempt];
-        let decision = decision.as_mut().filter(|it| it.is_over() && it.is_undecided())?;
-        decision.expire();
-        facts.has_expired |= decision.verdict().is_some();
+        let decision = self.attempts[attempt].decision.as_mut();
+        decision.filter(|it| it.is_over() && it.is_undecided()).map(Decision::expire)
+    }
+
+    pub fn appoint(&mut self, seat: Seat) -> Option<()> {
+        let current = self.current();
+        let decision = self.attempts[seat.0].decision.as_mut()?;
+        decision.may_appoint(seat.1, current).then(|| decision.appoint(seat.1, current))?;
+        self.attempts[seat.0].may_pledge[seat.1 as usize] = true;
         Some(())
+    }
+
+    /// What a controller tells the other host, without asking this one.
+    pub fn recorded_word(&self, seat: Seat) -> Option<Word> {
+        let has_gone_on = self.was_recovered || self.deleted_on.is_some();
+        self.attempts[seat.0].decision.as_ref()?.word_to_pass_on(seat.1, has_gone_on)
     }
 
     /// It waits for as long as the source still has the guest.
@@ -110,7 +122,6 @@ impl World {
                 Disk::Empty => Decision::rebuilt(),
                 Disk::Recorded | Disk::Cleared => Decision::pending(recorder),
             };
-            facts.has_expired = false;
             if disk == Disk::Cleared && was_cleared {
                 decision.clear(recorder);
             }

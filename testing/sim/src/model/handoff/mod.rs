@@ -11,11 +11,11 @@ mod world;
 
 use stateright::{Model, Property};
 use stillpoint_handoff::part::Part;
-use stillpoint_handoff::{Mark, Side, Word};
+use stillpoint_handoff::{Decision, Mark, Side, Verdict, Word};
 use stillpoint_runstate::Authority;
 
 use self::ledger::Disk;
-use self::world::{Errand, HOSTS, Process, Role, Seat, Words, World};
+use self::world::{Attempt, Errand, HOSTS, Process, Role, Seat, Words, World};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Bounds {
@@ -55,6 +55,7 @@ pub enum Action {
     LedgerHearsNeverBegan(usize),
     CallOff(usize),
     Expire(usize),
+    Appoint(Seat),
     Close(usize),
     Command(usize),
     LeasePasses,
@@ -101,6 +102,7 @@ impl World {
             Action::LedgerHearsNeverBegan(attempt) => self.hear_never_began(attempt)?,
             Action::CallOff(attempt) => self.call_off(attempt)?,
             Action::Expire(attempt) => self.expire(attempt)?,
+            Action::Appoint(seat) => self.appoint(seat)?,
             Action::Close(attempt) => self.close(attempt)?,
             Action::Command(process) => self.command(process)?,
             Action::LeasePasses => self.let_lease_pass()?,
@@ -164,6 +166,11 @@ impl World {
     /// The daemons make the marks that are due, and a copy that may run outdates every other.
     fn catch_up(&mut self) {
         self.seats().for_each(|seat| self.follow_rules(seat));
+        for Attempt { decision, facts, .. } in &mut self.attempts {
+            let verdict = decision.as_ref().and_then(Decision::verdict);
+            facts.was_committed |= verdict == Some(Verdict::Committed);
+            facts.was_aborted |= verdict == Some(Verdict::Aborted);
+        }
         if self.owner().is_some() {
             let others = self.processes.iter_mut().filter(|process| !process.has_right());
             let parcels = self.attempts.iter_mut().flat_map(|attempt| &mut attempt.parcel);
@@ -220,6 +227,7 @@ impl Model for Bounds {
             }
             if self.ledger {
                 actions.extend(role.said.iter().map(|word| LedgerHears(seat, word)));
+                actions.push(Appoint(seat));
             }
             if self.ledger && seat.1 == Side::Source {
                 actions

@@ -2,7 +2,7 @@
 
 use stateright::Property;
 use stillpoint_handoff::part::Part;
-use stillpoint_handoff::{Decision, Landing, Mark, Verdict};
+use stillpoint_handoff::{Decision, Landing, Mark, Side, Verdict, Word};
 use stillpoint_runstate::{Admission, HoldKind, Tenure};
 
 use super::world::{Attempt, Seat, World};
@@ -44,6 +44,12 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
             Property::sometimes("a saved copy is recovered", |_, it: &World| it.was_recovered),
         ]);
     }
+    if bounds.ledger {
+        all.push(Property::sometimes("a commit is pledged and obeyed", |_, world: &World| {
+            let obeys = |it: &Attempt| it.roles[0].is_pledged && it.facts.was_revived;
+            world.attempts.iter().any(|it| obeys(it) && it.roles[1].went_on)
+        }));
+    }
     if bounds.attempts > 1 {
         all.push(Property::sometimes("the guest moves back", |_, world: &World| {
             world.owner().is_some_and(|at| at > 0 && world.processes[at].host == 0)
@@ -58,8 +64,8 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
                     decision.verdict() != Some(Verdict::Committed) || it.facts.was_verified
                 })
             }),
-            Property::always("an outcome differs from the landing only as documented", |_, it| {
-                World::each_record(it, World::has_honest_outcome)
+            Property::always("an outcome that was shown stays true", |_, world: &World| {
+                world.attempts.iter().all(|it| world.has_true_outcome(it))
             }),
             Property::always("room is freed only once it is unused", |_, world: &World| {
                 world.seats().all(|seat| world.is_room_counted(seat))
@@ -81,7 +87,7 @@ impl World {
         self.attempts.iter().all(|it| it.decision.iter().all(|record| check(self, it, record)))
     }
 
-    fn has_retired(&self, attempt: &Attempt) -> bool {
+    pub fn has_retired(&self, attempt: &Attempt) -> bool {
         attempt.hosts.iter().any(|host| self.hosts[*host].is_retired)
     }
 
@@ -111,15 +117,13 @@ impl World {
         }
     }
 
-    fn has_honest_outcome(&self, attempt: &Attempt, decision: &Decision) -> bool {
+    /// An abort is also what closes a move whose destination has lost the guest, and its marks.
+    fn has_true_outcome(&self, attempt: &Attempt) -> bool {
         let ([source, destination], facts) = (&attempt.roles, attempt.facts);
-        match decision.verdict() {
-            Some(Verdict::Committed) => !source.went_on || facts.has_expired || facts.was_saved,
-            Some(Verdict::Aborted) if destination.went_on => {
-                facts.was_revived || self.lost_writes_unnoticed
-            }
-            _ => true,
-        }
+        let is_gone = destination.mark.is_none() || self.has_retired(attempt);
+        let is_false = facts.was_committed && source.went_on
+            || facts.was_aborted && destination.went_on && !is_gone;
+        !is_false || self.lost_writes_unnoticed
     }
 
     /// A host that the ledger counts as finished has no stopped or empty copy of the attempt.
@@ -142,27 +146,49 @@ impl World {
         }
     }
 
-    /// The deadline comes, and only this host answers. Its process may hang.
+    /// The deadline comes, and only this host answers. A destination's process may hang.
     fn decides_alone(&self, seat: Seat) -> bool {
         let (attempt, role) = (&self.attempts[seat.0], self.role(seat));
-        // The released build's hosts cannot tell whether the copy was verified.
-        let is_excused = role.mark.is_none() || attempt.facts.is_released;
-        if is_excused || attempt.decision.as_ref().is_some_and(|it| it.verdict().is_some()) {
+        let decision = attempt.decision.as_ref().expect("there is a ledger");
+        // No pledge can be had safely: the released build's hosts cannot tell whether the copy was
+        // verified, and the other host may have been asked for its own.
+        let is_excused = role.mark.is_none()
+            || attempt.facts.is_released
+            || decision.is_orphan(self.current())
+            || attempt.may_pledge[seat.1.other() as usize];
+        if is_excused || decision.verdict().is_some() {
             return true;
         }
         let mut world = self.clone();
         world.call_off(seat.0);
-        world.time_out(seat);
-        let word = world.answer(seat, true);
-        let decision = world.attempts[seat.0].decision.as_mut().expect("there is a ledger");
-        decision.hear(seat.1, word);
-        decision.expire();
-        decision.verdict().is_some() || self.has_retired(attempt)
+        for _ in 0..3 {
+            world.time_out(seat);
+            if seat.1 == Side::Source {
+                world.notice_death(role.process);
+                world.attempt_to(Action::Work(seat));
+                world.read_inbox(role.process, false);
+            }
+            let word = world.answer(seat, true);
+            let decision = world.attempts[seat.0].decision.as_mut().expect("there is a ledger");
+            decision.hear(seat.1, word);
+            decision.expire();
+            world.appoint(seat);
+        }
+        let decision = world.attempts[seat.0].decision.as_ref().expect("there is a ledger");
+        // Only the destination knows whether it can keep such a guest alive.
+        let has_died_sealed = decision.word(Side::Source).is_some_and(Word::died_stopped);
+        decision.verdict().is_some() || has_died_sealed || self.has_retired(attempt)
     }
 
     /// Timers fire, and questions are asked and answered, until nothing changes.
     fn settles(&self, bounds: &Bounds) -> bool {
         let mut world = self.clone();
+        // The ledger is the first to be heard.
+        for seat in world.seats() {
+            let (word, part) = (self.recorded_word(seat), &mut world.role_mut(seat.other()).part);
+            part.as_mut().zip(word).into_iter().for_each(|(part, word)| part.rules.hear(word));
+        }
+        world.catch_up();
         for _ in 0..ROUNDS {
             if world.is_settled() {
                 let is_saved = world.attempts.last().is_some_and(|it| it.facts.was_saved);
@@ -196,6 +222,7 @@ impl World {
             role.mark.is_some_and(Part::depends_on_peer)
                 && self.processes[role.process].image.is_some()
                 && !heard.is_some_and(|word| word.mark.is_final())
+                && !self.was_recovered
                 && self.word(seat.other()).is_some_and(|word| word.died && word.mark.is_final())
         };
         self.seats().filter(|seat| seat.0 + 1 == self.attempts.len()).any(is_waiting)

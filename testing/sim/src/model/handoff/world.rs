@@ -103,6 +103,7 @@ pub struct Role {
     pub process: usize,
     pub part: Option<Playing>,
     pub is_barred: bool,
+    pub is_pledged: bool,
     /// That takes 1,024 later attempts on its host, which no prepare or send outlasts.
     pub is_forgotten: bool,
     pub file: Option<Image>,
@@ -114,17 +115,19 @@ pub struct Role {
 
 /// A set of words.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-pub struct Words(u64);
+pub struct Words(u128);
 
 impl Words {
     pub fn insert(&mut self, word: Word) {
-        let bit = word.mark as u32 * 4 + u32::from(word.died) * 2 + u32::from(word.finished);
+        let flags = [word.pledged, word.died, word.finished];
+        let bit = flags.into_iter().fold(word.mark as u32, |bit, flag| bit * 2 + u32::from(flag));
         self.0 |= 1 << bit;
     }
 
     pub fn iter(self) -> impl Iterator<Item = Word> {
-        (0..64).filter(move |bit| self.0 >> bit & 1 == 1).map(|bit| Word {
-            mark: Mark::from_number(bit / 4).unwrap_or(Mark::NoTrace),
+        (0..128).filter(move |bit| self.0 >> bit & 1 == 1).map(|bit| Word {
+            mark: Mark::from_number(bit / 8).unwrap_or(Mark::NoTrace),
+            pledged: bit & 4 != 0,
             died: bit & 2 != 0,
             finished: bit & 1 != 0,
         })
@@ -140,6 +143,8 @@ pub struct Attempt {
     pub is_prepared: bool,
     /// The destination's daemon had run since the recording, and had no trace.
     pub has_said_never_began: bool,
+    /// A question that asks this side for its pledge may be on its way.
+    pub may_pledge: [bool; 2],
     /// The process that has the source's pages.
     pub stream: Option<usize>,
     /// The sealed state, once it is on its way.
@@ -157,8 +162,9 @@ pub struct Facts {
     pub was_ready: bool,
     pub was_saved: bool,
     pub was_revived: bool,
-    /// The outcome was given at the deadline, on one host's word.
-    pub has_expired: bool,
+    /// The outcomes that any incarnation of the ledger has shown.
+    pub was_committed: bool,
+    pub was_aborted: bool,
     /// It began under the released build.
     pub is_released: bool,
 }

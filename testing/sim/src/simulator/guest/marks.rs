@@ -9,7 +9,7 @@ use stillpoint_handoff::{Mark, MarkCell};
 use stillpoint_machine::StoredMark;
 
 pub struct SharedMark {
-    label: Vec<u8>,
+    label: Mutex<Vec<u8>>,
     mark: Mutex<Mark>,
     is_finished: AtomicBool,
     pub is_removed: AtomicBool,
@@ -18,7 +18,7 @@ pub struct SharedMark {
 impl SharedMark {
     pub fn new(label: &[u8], mark: Mark) -> Self {
         let (is_finished, is_removed) = Default::default();
-        Self { label: label.into(), mark: mark.into(), is_finished, is_removed }
+        Self { label: label.to_vec().into(), mark: mark.into(), is_finished, is_removed }
     }
 }
 
@@ -36,8 +36,13 @@ impl MarkCell for SharedMark {
 }
 
 impl StoredMark for SharedMark {
-    fn label(&self) -> &[u8] {
-        &self.label
+    fn label(&self) -> Vec<u8> {
+        self.label.lock().clone()
+    }
+
+    fn relabel(&self, label: &[u8]) -> std::io::Result<()> {
+        *self.label.lock() = label.into();
+        Ok(())
     }
 
     fn path(&self) -> &Path {

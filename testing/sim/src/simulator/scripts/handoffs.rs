@@ -1,5 +1,9 @@
 //! Faults in the switch-over.
 
+mod last_copies;
+mod marks;
+mod outcomes;
+
 use stillpoint_handoff::Mark;
 use stillpoint_runstate::Command;
 
@@ -385,4 +389,17 @@ fn a_move_that_cost_its_guest_lands_lost_though_an_old_disk_lacks_the_moves_befo
         drop(reached);
         assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Lost));
     });
+}
+
+impl Scene {
+    async fn cut_off(&self, host: &str, time: Duration) {
+        self.cut(Some(host), None, time).await;
+        self.cut(None, Some(host), time).await;
+    }
+
+    async fn call_off(&self, id: &str) {
+        let id = id.to_owned();
+        let cancel = |api: Arc<dyn FleetService>| async move { api.cancel_migration(&id).await };
+        let _may_be_undecided = self.operator.ask("cancel", cancel).await;
+    }
 }

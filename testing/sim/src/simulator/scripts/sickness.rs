@@ -42,7 +42,8 @@ impl Scene {
         let stutter = async move {
             while Instant::now() < until {
                 fleet.cut_for(vec![cut.clone()], ms(200)).await;
-                tokio::task::yield_now().await;
+                // After a mere yield, the dice could cut the link again before anything had passed.
+                sleep(ms(1)).await;
             }
         };
         self.begin(stutter).await;

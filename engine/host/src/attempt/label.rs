@@ -1,0 +1,52 @@
+//! What is stored beside a mark. Other builds must be able to read it.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use serde::{Deserialize, Serialize};
+use stillpoint_handoff::Side;
+use stillpoint_protocol::{Attempt, Mandate, Peer, Signed};
+
+use crate::copy::GuestCopy;
+
+#[derive(Serialize, Deserialize)]
+pub struct Label {
+    pub attempt: Attempt,
+    /// None for a mark that was assumed, as is `peer`.
+    pub signed: Option<Signed<Attempt>>,
+    pub side: Side,
+    /// The copy's process.
+    pub instance: u64,
+    pub peer: Option<Peer>,
+    /// Counts this host's marks from 1. Those of version 0.3 have none.
+    #[serde(default)]
+    pub serial: u64,
+    #[serde(default, skip_serializing_if = "is_unset")]
+    pub is_pledged: AtomicBool,
+    /// The mark was damaged, and has been assumed since.
+    #[serde(default, skip_serializing_if = "is_unset")]
+    pub is_restored: AtomicBool,
+    /// The guest has left that process in a later attempt.
+    #[serde(default, skip_serializing_if = "is_unset")]
+    pub has_gone_on: AtomicBool,
+}
+
+fn is_unset(flag: &AtomicBool) -> bool {
+    !flag.load(SeqCst)
+}
+
+impl Label {
+    pub fn new(attempt: &Attempt, mandate: Mandate, side: Side, copy: &GuestCopy) -> Self {
+        let (signed, peer) = (Some(mandate.signed), Some(mandate.peer));
+        Self { signed, peer, ..Self::assumed(attempt.clone(), side, copy) }
+    }
+
+    pub fn assumed(attempt: Attempt, side: Side, copy: &GuestCopy) -> Self {
+        let (signed, peer, serial, is_pledged, is_restored, has_gone_on) = Default::default();
+        let instance = copy.machine.instance();
+        Self { attempt, signed, side, instance, peer, serial, is_pledged, is_restored, has_gone_on }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("a label has only string keys")
+    }
+}

@@ -1,0 +1,93 @@
+//! An outcome that is given while one host is silent stays true.
+
+use super::*;
+
+fn hurried() -> NewMigration {
+    NewMigration { deadline: Some(Span(ms(3000))), ..move_to(B) }
+}
+
+impl Scene {
+    async fn assert_decided_in_time(&self, id: &str, outcome: Outcome) {
+        let decided = self.until_migration(id, |it| it.outcome.is_some()).await;
+        assert_eq!((decided.outcome, decided.landed), (Some(outcome), None));
+        assert!(decided.elapsed_s <= decided.deadline_s, "{decided:?}");
+    }
+}
+
+#[test]
+fn a_destination_that_has_renounced_obeys_a_commit_though_both_daemons_restart() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
+        scene.cut_off(B, ms(8000)).await;
+        drop(reached);
+        scene.assert_decided_in_time(&id, Outcome::Committed).await;
+        for host in [A, B] {
+            scene.fault(Kind::KillHost, host, ms(100)).await;
+        }
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
+    });
+}
+
+#[test]
+fn a_source_obeys_a_commit_by_saving_if_the_other_copy_has_died() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
+        scene.cut_off(B, ms(8000)).await;
+        drop(reached);
+        scene.assert_decided_in_time(&id, Outcome::Committed).await;
+        scene.fault(Kind::KillGuest, B, ms(0)).await;
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Saved));
+    });
+}
+
+#[test]
+fn a_destination_obeys_an_abort_by_saving_if_the_other_copy_has_died() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
+        scene.cut_off(A, ms(8000)).await;
+        drop(reached);
+        scene.assert_decided_in_time(&id, Outcome::Aborted).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Saved));
+    });
+}
+
+#[test]
+fn the_outcome_waits_for_the_destination_of_a_source_that_died_sealed() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, hurried()).await;
+        scene.cut_off(B, ms(8000)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
+    });
+}
+
+#[test]
+fn a_move_that_was_never_cleared_aborts_when_all_three_machines_lose_power() {
+    play(|scene| async move {
+        let (id, _reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(500)).await;
+        for host in [A, B] {
+            scene.fault(Kind::PowerOff, host, ms(500)).await;
+        }
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Lost));
+    });
+}
+
+#[test]
+fn a_report_that_outlasts_the_record_of_its_move_does_not_bring_a_deleted_guest_back() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        scene.fleet.wires.lose_all(r#"{"report":"#, ms(200_000));
+        scene.call_off(&id).await;
+        drop(reached);
+        scene.end_of(&id).await;
+        scene.delete_through(CONTROLLER).await.unwrap();
+        sleep(ms(190_000)).await;
+        assert_eq!(scene.operator.watch().await.unwrap().0, [], "it has not been trimmed");
+        sleep(ms(20_000)).await;
+        let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+        assert_eq!(scene.operator.ask("guests", list).await.unwrap().items, []);
+    });
+}
