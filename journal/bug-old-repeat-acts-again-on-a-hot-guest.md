@@ -12,6 +12,10 @@ resume, wake or renewal whose stamp is that old gets `too_old` and not `stale_ep
 
 **Test.** `core/runstate/tests/old_requests.rs`, and `authority_that_keeps_one_receipt_whole` among the models.
 
+**Under faults.** `lab run` moved one guest over 10 Mbit/s, under 3,000 pauses (held for 150 ms) and 1,000 late resumes
+a second. The source was frozen twice, and the controller frozen twice and killed once. In one run each, the unchanged
+checker found P1 broken on 0.3.0, and all promises kept now, with 1,239 answers of `too_old`.
+
 **Cost.** 256 KiB of memory and of each move for every 32,768 receipts, up to 16 MiB. A command searches up to 64 runs.
 A host of 0.3.0 skips the digests, so a move there loses them, and its guests get them only after a move.
 

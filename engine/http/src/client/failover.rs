@@ -189,8 +189,9 @@ pub fn weightier(earlier: Option<Problem>, later: Problem) -> Problem {
             later.code,
             StaleEpoch | HoldLapsed | Suspended | TooLate | NotFound | Lost | Invalid
         );
+    let is_news = |earlier: &Problem| !later.retryable && !earlier.detail.contains(&later.detail);
     match earlier {
-        Some(earlier) if earlier.outcome_unknown() && !later.retryable && !settles => {
+        Some(earlier) if earlier.outcome_unknown() && !settles && is_news(&earlier) => {
             let detail = format!("{earlier}; that try may still act, though another got: {later}");
             Problem { detail, ..earlier }
         }
