@@ -106,9 +106,13 @@ impl Route {
         Ok(tls)
     }
 
-    async fn secure(&self, protocol: &[u8]) -> Result<TlsStream<TcpStream>> {
+    pub async fn dial(&self) -> io::Result<TcpStream> {
         let turn = rand::random::<u8>().into();
-        let tcp = stillpoint_transport::connect_tcp(self.from, &self.address, turn).await?;
+        stillpoint_transport::connect_tcp(self.from, &self.address, turn).await
+    }
+
+    async fn secure(&self, protocol: &[u8]) -> Result<TlsStream<TcpStream>> {
+        let tcp = self.dial().await?;
         tcp.set_nodelay(true)?;
         rustix::net::sockopt::set_tcp_user_timeout(&tcp, LATEST_ARRIVAL.as_millis() as u32)?;
         Ok(identity::connector(&self.identity, protocol)?.connect(self.name.clone(), tcp).await?)
@@ -162,12 +166,13 @@ impl Connection {
     }
 
     pub async fn health(&self) -> tonic::Result<Health> {
-        let StatusReply { header, leader, raft_term: term, is_learner, .. } =
+        let StatusReply { header, leader, raft_term: term, is_learner, errors, .. } =
             self.call(proto::Status {}).await?;
         Ok(Health {
             is_leader: leader == header.member_id,
             has_leader: leader != 0,
             is_learner,
+            has_alarm: errors.iter().any(|error| error.contains("alarm:")),
             term,
         })
     }
@@ -186,6 +191,8 @@ pub struct Health {
     /// A member that is cut off gives its leader up within an election timeout or two.
     pub has_leader: bool,
     pub is_learner: bool,
+    /// Some member is out of space or corrupt, and etcd refuses some writes or all.
+    pub has_alarm: bool,
     /// Grows with every election.
     pub term: u64,
 }

@@ -33,6 +33,10 @@ pub const WATCH_PATH: &str = "/etcdserverpb.Watch/Watch";
 pub const COMPARE_MOD_REVISION: u32 = 2;
 pub const COMPARE_VALUE: u32 = 3;
 
+/// Values of `Alarm::action` and `Alarm::kind`.
+pub const ALARM_DISARM: u32 = 2;
+pub const ALARM_NO_SPACE: u32 = 1;
+
 messages! {
     Header {
         cluster_id: u64 = [uint64, tag = "1"],
@@ -92,6 +96,7 @@ messages! {
     }
     Compact("KV/Compact" -> ()) {
         revision: u64 = [uint64, tag = "1"],
+        physical: bool = [bool, tag = "2"],
     }
 
     Watch {
@@ -119,7 +124,14 @@ messages! {
         store_bytes: u64 = [uint64, tag = "3"],
         leader: u64 = [uint64, tag = "4"],
         raft_term: u64 = [uint64, tag = "6"],
+        errors: Vec<String> = [string, repeated, tag = "8"],
         is_learner: bool = [bool, tag = "10"],
+    }
+    Defragment("Maintenance/Defragment" -> ()) {}
+    Alarm("Maintenance/Alarm" -> ()) {
+        action: u32 = [uint32, tag = "1"],
+        member_id: u64 = [uint64, tag = "2"],
+        kind: u32 = [uint32, tag = "3"],
     }
 
     HashStore("Maintenance/HashKV" -> StoreHash) {

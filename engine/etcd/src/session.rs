@@ -94,7 +94,9 @@ impl Session {
         let seats = self.seats.borrow();
         let unseated = Some(reasons(&seats)).filter(|reasons| !reasons.is_empty());
         let trouble = best(&seats).and_then(|_| self.leadership.finding()).or(unseated);
-        Condition { members: seats.len(), usable: seats.iter().flatten().count(), trouble }
+        let has_alarm = seats.iter().flatten().any(|seat| seat.health.has_alarm);
+        let usable = seats.iter().flatten().count();
+        Condition { members: seats.len(), usable, has_alarm, trouble }
     }
 
     pub fn seats(&self) -> Vec<Seat> {
@@ -247,7 +249,13 @@ impl Session {
         self.seats.send_if_modified(|seats| {
             let old = std::mem::replace(&mut seats[member], new);
             match (&old, &seats[member]) {
-                (Ok(old), Ok(new)) => old.health != new.health,
+                (Ok(old), Ok(new)) => {
+                    if new.health.has_alarm && !old.health.has_alarm {
+                        let url = &new.connection.url;
+                        tracing::error!("{url}: etcd has raised an alarm: NOSPACE or CORRUPT");
+                    }
+                    old.health != new.health
+                }
                 (Ok(_), Err(error)) => {
                     tracing::warn!("an etcd member cannot serve: {}", reason(error));
                     true

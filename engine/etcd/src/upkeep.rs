@@ -58,7 +58,7 @@ pub(crate) async fn compact(session: &Session, history: Duration) {
         sleep(history).await;
         if let Some(revision) = now.filter(|revision| *revision != compacted) {
             // This fails harmlessly if another controller has gone further.
-            let request = Compact { revision };
+            let request = Compact { revision, physical: false };
             chore(session, async |connection| connection.call(request).await.map_err(failure))
                 .await;
             compacted = revision;

@@ -21,6 +21,8 @@ pub struct Condition {
     /// The replicas that this controller was told of, and those of them that it can use.
     pub members: usize,
     pub usable: usize,
+    /// A replica is out of space or corrupt.
+    pub has_alarm: bool,
     /// What is known to make it slow or unavailable.
     pub trouble: Option<String>,
 }

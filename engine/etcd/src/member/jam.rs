@@ -4,19 +4,28 @@
 //! So the leader stands aside. The rest elect another without it, and it can never win again.
 //! A member that has not served since its start cannot be asked whether it leads, so the others
 //! follow in turn.
+//!
+//! Members that were restored from an earlier membership cannot even run beside one that knows them
+//! as removed. If they are a majority, that one stands aside until they serve.
 
+use std::collections::BTreeMap;
 use std::slice::from_ref;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Member, Plan};
+use super::others::Others;
+use super::{Member, Plan, porch};
 use crate::proto::Status;
 
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 const TURN: Duration = Duration::from_secs(8);
 pub(super) const ASIDE_TIME: Duration = Duration::from_secs(3);
+/// For members that were turned away to start again and elect a leader.
+const MAKING_WAY_TIME: Duration = Duration::from_secs(30);
+/// They say so only between two starts.
+const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
 pub(super) struct Jam {
     /// After how many turns this member stands aside if it does not lead.
@@ -25,6 +34,8 @@ pub(super) struct Jam {
     lasted: Duration,
     looked_at: Option<Instant>,
     revision: Option<u64>,
+    /// When each member last said that it had been turned away.
+    turned_away: BTreeMap<String, Instant>,
 }
 
 impl Jam {
@@ -32,7 +43,18 @@ impl Jam {
         let members = &plan.args.members;
         let rank = members.iter().take_while(|member| member.name != plan.me.name).count();
         let turns = 2 + if has_stood_aside { members.len() } else { rank } as u32;
-        Self { turns, lasted: Duration::ZERO, looked_at: None, revision: None }
+        let turned_away = BTreeMap::new();
+        Self { turns, lasted: Duration::ZERO, looked_at: None, revision: None, turned_away }
+    }
+
+    /// For each check at which no majority serves.
+    pub async fn is_outnumbered(&mut self, plan: &Plan<'_>) -> bool {
+        let ask =
+            async |it: &Member| porch::was_turned_away(plan, it).await.then(|| it.name.clone());
+        let names = join_all(plan.others().map(ask)).await.into_iter().flatten();
+        self.turned_away.extend(names.map(|name| (name, Instant::now())));
+        self.turned_away.retain(|_, when| when.elapsed() < REMEMBERED_FOR);
+        plan.is_majority(self.turned_away.len())
     }
 
     pub fn end(&mut self) {
@@ -56,6 +78,15 @@ impl Jam {
         let leads = status.is_some_and(|status| status.leader == status.header.member_id);
         self.lasted > TURN * if leads { 1 } else { self.turns }
     }
+}
+
+pub(super) async fn until_others_serve(plan: &Plan<'_>) {
+    let served = async {
+        while !matches!(Others::ask(plan).await, Others::Serving(_)) {
+            sleep(ANSWER_TIME).await;
+        }
+    };
+    _ = timeout(MAKING_WAY_TIME, served).await;
 }
 
 /// Whether a majority runs beside this member, and it has loaded its own store.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Plan;
 use super::disk::unless_missing;
+use super::space::QUOTA_BYTES;
 use crate::TLS_FOLDER;
 use crate::proto::linearizable_read;
 
@@ -78,6 +79,7 @@ impl Etcd {
             format!("--initial-advertise-peer-urls={}", plan.me.peer_url),
             format!("--initial-cluster={}", members.join(",")),
             format!("--initial-cluster-state={state}"),
+            format!("--quota-backend-bytes={QUOTA_BYTES}"),
         ]);
         let tls = absolute(plan.args.identity.join(TLS_FOLDER))?;
         for side in ["", "peer-"] {
@@ -97,7 +99,6 @@ impl Etcd {
             // Or etcd takes in no learner while any voter is down. Only members that cannot vote
             // are ever removed, and a learner changes no majority.
             "--strict-reconfig-check=false",
-            "--quota-backend-bytes=8589934592",
             "--enable-grpc-gateway=false",
             "--logger=zap",
             "--log-level=warn",

@@ -2,7 +2,7 @@
 //!
 //! Raft trusts a voter to remember what it has acknowledged, and nothing on a disk shows that it is
 //! an old copy. So if the others can do without this member, it has them begin a new term first,
-//! after which nothing rests on its memory. If they cannot, it starts from its disk at once, and
+//! after which nothing rests on its memory. If they cannot, it starts from its disk, and
 //! tells the controllers that writes may be gone. With no disk, it waits for the others.
 //!
 //! A member gives up its vote only with a disk that has been shown to be of no use, and only while
@@ -14,7 +14,9 @@ mod launch;
 mod lineage;
 mod monitor;
 mod others;
+mod porch;
 mod rejoin;
+mod space;
 mod version;
 
 use std::io::ErrorKind;
@@ -159,6 +161,7 @@ impl Supervisor {
             status = etcd.exit() => Err(status?),
             finding = monitor::watch(plan, jam) => Ok(finding),
             never = serve => never,
+            never = space::tend(plan) => match never {},
         };
         self.has_stood_aside = matches!(ending, Ok(Finding::Jammed));
         self.suspicion = match ending {
@@ -166,6 +169,12 @@ impl Supervisor {
                 tracing::warn!("no majority serves: stopping, to see if the others can alone");
                 etcd.kill().await?;
                 sleep(jam::ASIDE_TIME).await;
+                None
+            }
+            Ok(Finding::Outnumbered) => {
+                tracing::warn!("the others' disks are from an earlier membership: making way");
+                etcd.kill().await?;
+                jam::until_others_serve(plan).await;
                 None
             }
             Ok(Finding::NotListed) => None,
@@ -180,7 +189,16 @@ impl Supervisor {
                 tracing::warn!("etcd ended with {status}");
                 // A signal comes from outside, as when the machine is short of memory.
                 self.failed_starts += u32::from(!has_served && status.code().is_some());
-                sleep(RESTART_AFTER).await;
+                // Unless it is told to stop, etcd ends so only when it hears that it was removed.
+                if status.success() && !has_served {
+                    tracing::warn!(
+                        "another member says that this one was removed, so this disk may be an old \
+                         copy; start all members, and those in the minority will rejoin"
+                    );
+                    porch::say_turned_away(plan).await;
+                } else {
+                    sleep(RESTART_AFTER).await;
+                }
                 (self.failed_starts >= FAILED_STARTS).then_some("etcd cannot start from its disk")
             }
         };
@@ -237,6 +255,10 @@ impl<'a> Plan<'a> {
         let Some(url) = peer_urls.first() else { return false };
         let Ok(route) = Route::new(url, &self.args.identity, None) else { return false };
         route.answers_peers().await
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Member> {
+        self.args.members.iter().filter(|member| member.name != self.me.name)
     }
 
     fn is_majority(&self, members: usize) -> bool {

@@ -28,6 +28,7 @@ const LONGEST_REST: Duration = Duration::from_secs(5);
 const CHECKS_FOR_A_HASH: u32 = 256;
 /// A member that refuses the leader's entries writes nothing. One that is only slow does.
 const STUCK_TIME: Duration = Duration::from_secs(10);
+const CATCH_UP_TIME: Duration = Duration::from_secs(5);
 
 /// Why a running member must stop.
 pub(super) enum Finding {
@@ -36,6 +37,8 @@ pub(super) enum Finding {
     Stuck,
     /// No majority serves, although enough of the others run.
     Jammed,
+    /// A majority would run, if this member did not turn them away.
+    Outnumbered,
 }
 
 /// A connection to this member, if it serves a linearizable read. A learner serves none.
@@ -76,6 +79,7 @@ fn note(plan: &Plan<'_>, lineage: &Lineage) -> Result<()> {
 pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
     let (mut comparisons, mut stillness, mut reporter) = (0u32, None, Reporter::default());
     let (mut pause, mut next_rest) = (HURRY, FIRST_REST);
+    let began = Instant::now();
     loop {
         sleep(std::mem::replace(&mut pause, CHECK_EVERY)).await;
         let (own, others) = tokio::join!(ask_own(plan), Others::ask(plan));
@@ -83,11 +87,14 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
             note(plan, lineage).unwrap_or_else(|error| reporter.say(format_args!("{error:#}")));
         }
         let (was_still, rest) = (stillness.take(), std::mem::replace(&mut next_rest, FIRST_REST));
-        if let Others::Short { serving, .. } = others
+        if let Others::Short { up, serving } = others
             && !plan.is_majority(serving + usize::from(own.is_some()))
         {
             if jam.is_own_turn(plan).await {
                 return Finding::Jammed;
+            }
+            if !plan.is_majority(up) && jam.is_outnumbered(plan).await {
+                return Finding::Outnumbered;
             }
             continue;
         }
@@ -95,7 +102,11 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
         let Others::Serving(others) = others else { continue };
         match (others.seat_of(plan), own) {
             (None, _) => return Finding::NotListed,
-            (Some(me), _) if me.is_learner => {
+            // One that has not applied the log by now may be stuck, as a voter may.
+            (Some(me), _)
+                if me.is_learner
+                    && (!me.client_urls.is_empty() || began.elapsed() < CATCH_UP_TIME) =>
+            {
                 pause = HURRY;
                 // It publishes these once it has applied the log, and the leader checks that too.
                 if !me.client_urls.is_empty()
@@ -104,7 +115,7 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
                     reporter.say(format_args!("waiting to be promoted: {error:#}"));
                 }
             }
-            (Some(_), Some((own, lineage))) => {
+            (Some(me), Some((own, lineage))) if !me.is_learner => {
                 comparisons = comparisons.wrapping_add(1);
                 let is_due = comparisons.is_power_of_two() || comparisons % CHECKS_FOR_A_HASH == 0;
                 let depth = if is_due { Depth::Hashes(&[]) } else { Depth::Revisions };
@@ -117,7 +128,7 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
                 }
                 pause = Duration::ZERO;
             }
-            (Some(me), None) => {
+            (Some(me), _) => {
                 stillness = Stillness::observe(plan, me, &others, was_still).await;
                 if stillness.as_ref().is_some_and(|still| still.since.elapsed() > STUCK_TIME) {
                     return Finding::Stuck;
@@ -133,7 +144,7 @@ async fn holds_another_store(own: &Connection, others: &Majority, depth: Depth<'
     tallies[0].is_some_and(|tally| others.outnumber_the_rest(tally.against))
 }
 
-/// A voter that neither serves nor writes, although it runs and can talk to a majority that serves.
+/// A member that neither serves nor writes, although it runs and can talk to a majority that serves.
 struct Stillness {
     since: Instant,
     last_written: Option<SystemTime>,

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::launch::Bootstrap;
 use super::others::{Majority, Others};
 use super::version::Version;
-use super::{History, Plan, Reporter};
+use super::{History, Plan, Reporter, porch};
 use crate::proto::*;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -16,6 +16,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 const ELECTION_TIME: Duration = Duration::from_secs(4);
 /// For a learner that has just been added to open its port.
 const SECOND_LOOK: Duration = Duration::from_secs(3);
+/// After this long without a packet from the others, a member says so.
+const REACH_TIME: Duration = Duration::from_secs(5);
 
 pub(super) enum Start {
     Founder,
@@ -41,6 +43,7 @@ impl Start {
 /// Returns when the member may start. `fault` is what its disk has been shown to have.
 pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>) -> Result<Start> {
     let (mut asked_since, mut reporter) = (Instant::now(), Reporter::default());
+    let mut is_in_touch = false;
     loop {
         let has_log = plan.disk.has_log()?;
         let is_new = !has_log && plan.history()? == History::NeverRan;
@@ -55,9 +58,16 @@ pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>
                     Err(error) => Err(error),
                     Ok(None) => begin_new_term(&others).await.map(|()| Start::Follower),
                     Ok(Some(reason)) => {
-                        check_may_join(plan, version, &others)?;
-                        reporter.say(format_args!("rejoining as a learner: {reason}"));
-                        become_learner(plan, &others).await.map(Start::Learner)
+                        match is_ahead(plan, &others).await {
+                            Err(error) => Err(error),
+                            Ok(is_ahead) => {
+                                check_may_join(plan, version, &others, is_ahead)?;
+                                reporter.say(format_args!("rejoining as a learner: {reason}"));
+                                // First, or after a power cut it would found a cluster of its own.
+                                plan.note_history(History::Ran)?;
+                                become_learner(plan, &others).await.map(Start::Learner)
+                            }
+                        }
                     }
                 };
                 match admitted {
@@ -67,6 +77,20 @@ pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>
                 asked_since = Instant::now();
             }
             Others::Short { up, .. } if plan.is_majority(up) && asked_since.elapsed() < ELECTION_TIME => {}
+            // No member serves without a majority, and this one is not part of it.
+            Others::Short { serving: 1.., .. } => {
+                reporter.say(format_args!("the others serve, but too few of them answer this one"));
+                asked_since = Instant::now();
+            }
+            Others::Short { up, .. } if (has_log || is_new) && !is_in_touch && !plan.is_majority(up + 1) => {
+                is_in_touch = timeout(REACH_TIME, porch::until_in_touch(plan)).await.is_ok();
+                if !is_in_touch {
+                    reporter.say(format_args!("waiting for the network: too few members' machines answer"));
+                }
+                // They are asked again, since the network may have come only now.
+                asked_since = Instant::now();
+                continue;
+            }
             _ if has_log => return Ok(Start::Needed),
             // etcd itself refuses to found a cluster in which this member has run before.
             _ if is_new => return Ok(Start::Founder),
@@ -91,11 +115,15 @@ async fn unfitness(
         _ if !has_log => Some("its disk is empty"),
         (Some(me), Some(note)) if note.id != me.id => Some("its disk is from another membership"),
         // It could unseat their leader, or acknowledge entries that it skips.
-        (_, Some(note)) if note.term > others.term() || others.disown(note.point).await? => {
-            Some("the others were restored from before its disk")
-        }
+        _ if is_ahead(plan, others).await? => Some("the others were restored from before its disk"),
         _ => None,
     })
+}
+
+/// Whether the member has served at a term or a point that the others have never reached.
+async fn is_ahead(plan: &Plan<'_>, others: &Majority) -> Result<bool> {
+    let Some(note) = plan.disk.note() else { return Ok(false) };
+    Ok(note.term > others.term() || others.disown(note.point).await?)
 }
 
 /// Has the others elect a leader, and commit in its term, while this member is down. Every entry
@@ -123,12 +151,17 @@ fn rival<'m>(plan: &Plan<'_>, others: &'m Majority) -> Option<&'m Member> {
     namesake.or(strangers.next().filter(|_| is_full)).filter(|_| others.seat_of(plan).is_none())
 }
 
-/// No waiting mends these.
-fn check_may_join(plan: &Plan<'_>, version: Version, others: &Majority) -> Result<()> {
+/// No waiting mends these. To a member that `is_ahead`, a rival is its predecessor.
+fn check_may_join(
+    plan: &Plan<'_>,
+    version: Version,
+    others: &Majority,
+    is_ahead: bool,
+) -> Result<()> {
     let versions = others.voters.iter().filter_map(|voter| Version::parse(&voter.status.version));
     versions.min().map_or(Ok(()), |oldest| version.check_can_join(oldest))?;
     match rival(plan, others) {
-        Some(successor) if plan.history()? == History::Served => {
+        Some(successor) if !is_ahead && plan.history()? == History::Served => {
             bail!("this member has been replaced by the one at {}", successor.peer_urls.join(", "))
         }
         _ => Ok(()),

@@ -10,23 +10,23 @@ use stillpoint_store::{Ledger, LedgerSource};
 use crate::cluster::*;
 use crate::suite::put;
 
-async fn write<const N: usize>(cluster: &Cluster<N>, key: &str, value: &str) {
+pub async fn write<const N: usize>(cluster: &Cluster<N>, key: &str, value: &str) {
     let source = Etcd::connect(&cluster.config()).unwrap();
     eventually(async || source.open().await.ok()?.commit(put(key, value)).await.ok()).await;
 }
 
 /// Asks again across a change of the incarnation.
-async fn ask<T>(source: &Etcd, question: impl AsyncFn(&dyn Ledger) -> Option<T>) -> T {
+pub async fn ask<T>(source: &Etcd, question: impl AsyncFn(&dyn Ledger) -> Option<T>) -> T {
     eventually(async || question(&*source.open().await.ok()?).await).await
 }
 
-async fn value(source: &Etcd, key: &str) -> String {
+pub async fn value(source: &Etcd, key: &str) -> String {
     let (entries, _) = ask(source, async |ledger| ledger.range(key).await.ok()).await;
     String::from_utf8_lossy(&entries[0].value).into()
 }
 
 /// Waits until just these serve, and returns how many members vote.
-async fn voters_once_serving(source: &Etcd, names: &[&str]) -> usize {
+pub async fn voters_once_serving(source: &Etcd, names: &[&str]) -> usize {
     ask(source, async |ledger| {
         let members = ledger.members().await.ok()?;
         let serving = members.iter().filter(|member| member.is_serving);
@@ -36,7 +36,7 @@ async fn voters_once_serving(source: &Etcd, names: &[&str]) -> usize {
     .await
 }
 
-async fn ledger_with_a_key<const N: usize>() -> (Cluster<N>, Etcd) {
+pub async fn ledger_with_a_key<const N: usize>() -> (Cluster<N>, Etcd) {
     let cluster = Cluster::of_size().await;
     let source = Etcd::connect(&cluster.config()).unwrap();
     write(&cluster, "key", "the true value").await;
@@ -247,9 +247,8 @@ async fn a_member_is_not_used_while_the_others_are_too_slow_to_compare_it_with()
     .await;
 }
 
-#[tokio::test]
-async fn a_machine_is_replaced_by_one_with_a_new_address() {
-    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+/// Returns a controller that knows the new address. The new member has yet to be started.
+pub fn replace_last_machine(cluster: &mut Cluster) -> Etcd {
     cluster.kill(2);
     let (old, data_dir) = (cluster.members[2].clone(), cluster.scratch("new-data"));
     let identity = cluster.scratch("new-identity");
@@ -262,7 +261,13 @@ async fn a_machine_is_replaced_by_one_with_a_new_address() {
     new.members[2] = format!("m2={},{}", ports[0], ports[1]).parse().unwrap();
     let mut config = cluster.config();
     config.urls[2] = format!("https://{}", ports[0]);
-    let source = Etcd::connect(&config).unwrap();
+    Etcd::connect(&config).unwrap()
+}
+
+#[tokio::test]
+async fn a_machine_is_replaced_by_one_with_a_new_address() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    let source = replace_last_machine(&mut cluster);
     cluster.run(2).await;
     assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2"]).await, 3);
 

@@ -9,7 +9,7 @@ use stillpoint_etcd::TLS_FOLDER;
 use stillpoint_http::ClientConfig;
 use stillpoint_http::access::{Claims, Scope, Signer};
 use stillpoint_protocol::Identity;
-use stillpoint_transport::pki::{Authority, CA_FILE, write_private};
+use stillpoint_transport::pki::{Authority, CA_FILE, CERTIFICATE_FILE, KEY_FILE, write_private};
 
 use super::Outcome;
 use super::folder::*;
@@ -52,15 +52,58 @@ enum NewRole {
 /// What every controller holds.
 struct Keys {
     nodes: Authority,
-    etcd: Authority,
+    etcd: EtcdKeys,
     tokens: Signer,
+}
+
+enum EtcdKeys {
+    Ours(Box<Authority>),
+    /// A client's files for an etcd of the operator's own, and why they are not our authority.
+    Theirs(Vec<(&'static str, Vec<u8>)>, String),
+}
+
+impl EtcdKeys {
+    fn load(dir: &Path) -> Result<Self, Problem> {
+        let cause = match Authority::load(dir) {
+            Ok(authority) => return Ok(Self::Ours(Box::new(authority))),
+            Err(cause) => cause.to_string(),
+        };
+        let read = |file| match std::fs::read(dir.join(file)) {
+            Ok(bytes) => Ok((file, bytes)),
+            Err(error) => Err(Problem::invalid(format!("{}: {error}", dir.join(file).display()))),
+        };
+        let files = [CA_FILE, CERTIFICATE_FILE, KEY_FILE].into_iter().map(read);
+        Ok(Self::Theirs(files.collect::<Result<_, _>>()?, cause))
+    }
+
+    fn save_for_controller(&self, dir: &Path) -> Result<()> {
+        match self {
+            Self::Ours(authority) => {
+                authority.save(dir)?;
+                authority.issue(&Identity::Controller, &[])?.save(dir)?;
+            }
+            Self::Theirs(files, _) => {
+                files.iter().try_for_each(|(file, bytes)| write_private(dir, file, bytes))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn authority(&self) -> Result<&Authority, Problem> {
+        match self {
+            Self::Ours(authority) => Ok(authority),
+            Self::Theirs(_, cause) => Err(Problem::invalid(format!(
+                "no member can be added to an etcd of your own: {cause}"
+            ))),
+        }
+    }
 }
 
 impl Keys {
     fn load(identity: &Path) -> Result<Self, Problem> {
         Ok(Self {
             nodes: Authority::load(identity).map_err(Problem::invalid)?,
-            etcd: Authority::load(&identity.join(TLS_FOLDER)).map_err(Problem::invalid)?,
+            etcd: EtcdKeys::load(&identity.join(TLS_FOLDER))?,
             tokens: Signer::load(identity).map_err(Problem::invalid)?,
         })
     }
@@ -74,8 +117,7 @@ impl Keys {
         let (identity, etcd) = (draft.identity(), draft.identity().join(TLS_FOLDER));
         self.nodes.save(identity)?;
         self.nodes.issue(&Identity::Controller, addresses)?.save(identity)?;
-        self.etcd.save(&etcd)?;
-        self.etcd.issue(&Identity::Controller, &[])?.save(&etcd)?;
+        self.etcd.save_for_controller(&etcd)?;
         self.tokens.save_for_controller(identity)?;
         let mut settings = CONTROLLER.node_settings(&addresses[0]);
         settings.insert("ledger".into(), ledger.into());
@@ -100,6 +142,7 @@ impl Keys {
             return Err(Problem::invalid(detail).into());
         };
         self.etcd
+            .authority()?
             .issue(&Identity::Controller, addresses)?
             .save(&draft.identity().join(TLS_FOLDER))?;
         let members = ledger.iter().enumerate().map(|(number, url)| {
@@ -130,7 +173,7 @@ impl Init {
         }
         let draft = Draft::begin(CONTROLLER, &dir)?;
         let (nodes, tokens) = (Authority::generate()?, Signer::generate());
-        let keys = Keys { nodes, etcd: Authority::generate()?, tokens };
+        let keys = Keys { nodes, etcd: EtcdKeys::Ours(Box::new(Authority::generate()?)), tokens };
         let members: Vec<_> = etcd.iter().map(|member| url(ETCD_MEMBER, member)).collect();
         let ledger = if members.is_empty() { vec!["embedded".into()] } else { members };
         let settings = keys.make_controller(&draft, &addresses, ledger)?;

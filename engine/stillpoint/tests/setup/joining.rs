@@ -117,3 +117,22 @@ fn a_fleet_forms_on_etcd_and_outlives_its_first_controller() {
     site.join_and_start("late", "@42");
     assert!(site.ok("host list").contains("early"));
 }
+
+#[test]
+fn a_new_controller_gets_the_operators_own_files_for_etcd() {
+    const FILES: [&str; 3] = ["ca.pem", "cert.pem", "key.pem"];
+    let site = Site::new();
+    site.ok("init --address @1 --etcd @31 --dir first");
+    site.ok("init --address @9 --dir theirs");
+    let path = |site_name: &str, file| site.path(&format!("{site_name}/controller/etcd/{file}"));
+    for file in FILES {
+        fs::copy(path("theirs", file), path("first", file)).unwrap();
+    }
+    let added = site.output("add controller --address @2 --dir first --out second");
+    assert!(added.status.success(), "{added:?}");
+    for file in FILES {
+        assert_eq!(fs::read(path("second", file)).unwrap(), fs::read(path("first", file)).unwrap());
+    }
+    site.ok("controller --config second/controller.toml --check");
+    site.refused("add etcd-member --address @31 --dir first --out m", 2, "an etcd of your own");
+}

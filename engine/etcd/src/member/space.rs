@@ -1,0 +1,59 @@
+//! Ends the alarm that etcd raises when a member's store meets its quota. etcd never does, and the
+//! file never shrinks by itself.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::time::{sleep, timeout};
+
+use super::Plan;
+use crate::connection::Connection;
+use crate::proto::*;
+
+pub(super) const QUOTA_BYTES: u64 = 8 << 30;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+const MENDING_TIME: Duration = Duration::from_secs(600);
+/// The member serves nothing while it rewrites its store, so tries that do not help grow rarer.
+const LONGEST_REST: Duration = Duration::from_secs(600);
+
+pub(super) async fn tend(plan: &Plan<'_>) -> Infallible {
+    let mut rest = LOOK_EVERY;
+    loop {
+        sleep(rest).await;
+        let connect = async { plan.own_route()?.connect().await };
+        let Ok(connection) = connect.await else { continue };
+        rest = LOOK_EVERY;
+        while let Ok(Ok(status)) = timeout(ANSWER_TIME, connection.call(Status {})).await {
+            if !is_out_of_space(&status) {
+                rest = LOOK_EVERY;
+            } else {
+                tracing::warn!("its store has met its quota: dropping old values");
+                match timeout(MENDING_TIME, mend(&connection, status.header)).await {
+                    Ok(Ok(())) => tracing::info!("its store has room again"),
+                    Ok(Err(error)) => tracing::error!("etcd's space alarm stands: {error:#}"),
+                    Err(_) => tracing::error!("etcd's space alarm stands: etcd does not answer"),
+                }
+                rest = LONGEST_REST.min(rest * 2);
+            }
+            sleep(rest).await;
+        }
+    }
+}
+
+/// Every member lists every member's alarms, as `memberID:7 alarm:NOSPACE`.
+fn is_out_of_space(status: &StatusReply) -> bool {
+    let own = format!("memberID:{} ", status.header.member_id);
+    status.errors.iter().any(|error| error.contains(&own) && error.contains("NOSPACE"))
+}
+
+async fn mend(own: &Connection, Header { member_id, revision, .. }: Header) -> Result<()> {
+    // This fails harmlessly if somebody has gone as far.
+    _ = own.call(Compact { revision, physical: true }).await;
+    own.call(Defragment {}).await?;
+    let bytes = own.call(Status {}).await?.store_bytes;
+    ensure!(bytes < QUOTA_BYTES / 10 * 9, "{bytes} bytes of its store are in use");
+    Ok(own.call(Alarm { action: ALARM_DISARM, member_id, kind: ALARM_NO_SPACE }).await?)
+}

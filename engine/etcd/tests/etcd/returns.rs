@@ -1,0 +1,182 @@
+//! Members that come back at an awkward time, and stores that fill up.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillpoint_etcd::{Etcd, FORMED_FILE};
+use stillpoint_store::{Ledger, LedgerSource, Transaction};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::sleep;
+
+use crate::cluster::*;
+use crate::suite::put;
+use crate::supervisor::*;
+
+const NAMES: [&str; 3] = ["m0", "m1", "m2"];
+
+/// Drops packets until it is opened: the kernel ignores callers of a port whose queue is full.
+struct Gate {
+    port: TcpListener,
+    to: SocketAddr,
+    _queued: TcpStream,
+}
+
+impl Gate {
+    async fn new(at: SocketAddr, to: SocketAddr) -> Self {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(at).unwrap();
+        let port = socket.listen(0).unwrap();
+        Self { port, to, _queued: TcpStream::connect(at).await.unwrap() }
+    }
+
+    async fn open(self) {
+        while let Ok((mut near, _)) = self.port.accept().await {
+            if let Ok(mut far) = TcpStream::connect(self.to).await {
+                tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_member_whose_network_comes_late_costs_no_incarnation() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    voters_once_serving(&source, &NAMES).await;
+    cluster.kill(2);
+    let ports = free_ports(cluster.members[2].listen.ip(), 5);
+    let mut gates = vec![Gate::new(cluster.members[2].peer_listen, ports[4]).await];
+    cluster.members[2].peer_listen = ports[4];
+    for other in [0, 1] {
+        let (client, peer) = (ports[2 * other], ports[2 * other + 1]);
+        gates.push(Gate::new(client, cluster.members[other].listen).await);
+        gates.push(Gate::new(peer, cluster.members[other].peer_listen).await);
+        cluster.members[2].members[other] = format!("m{other}={client},{peer}").parse().unwrap();
+    }
+    voters_once_serving(&source, &["m0", "m1"]).await;
+    let before = open(&source).await.incarnation();
+    let note = cluster.members[2].data_dir.join("served-as");
+    _ = fs::remove_file(&note);
+
+    cluster.supervise(2);
+    sleep(Duration::from_secs(3)).await;
+    gates.into_iter().for_each(|gate| drop(tokio::spawn(gate.open())));
+    voters_once_serving(&source, &NAMES).await;
+    eventually(async || note.exists().then_some(())).await;
+    write(&cluster, "after", "").await;
+    assert_eq!(open(&source).await.incarnation(), before);
+}
+
+#[tokio::test]
+async fn a_new_member_notes_that_it_has_run_before_it_changes_the_membership() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    let source = replace_last_machine(&mut cluster);
+    // It then gets no further than the removal of its predecessor.
+    let obstacle = cluster.members[2].data_dir.join("served-as");
+    fs::create_dir_all(&obstacle).unwrap();
+    cluster.supervise(2);
+    ask(&source, async |ledger| (ledger.members().await.ok()?.len() == 2).then_some(())).await;
+    cluster.kill_all();
+    assert!(cluster.members[2].identity.join(FORMED_FILE).exists(), "it would found a cluster");
+    fs::remove_dir(obstacle).unwrap();
+    [2, 0, 1].into_iter().for_each(|member| cluster.supervise(member));
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+}
+
+#[tokio::test]
+async fn a_learner_that_has_founded_a_cluster_of_its_own_rejoins() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    let source = replace_last_machine(&mut cluster);
+    // It has been added, and its etcd never gets to run.
+    cluster.install(2, "[ $1 = --version ] || kill -STOP $$");
+    cluster.run(2).await;
+    cluster.kill_all();
+    fs::remove_file(cluster.members[2].identity.join(FORMED_FILE)).unwrap();
+    cluster.install(2, "");
+    cluster.run(2).await;
+    (0..2).for_each(|member| cluster.supervise(member));
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+    assert_eq!(value(&source, "key").await, "the true value");
+}
+
+/// Stops all members, and copies the disks of the first two. Returns what puts those back.
+async fn copy_two(cluster: &mut Cluster) -> impl Fn() + use<> {
+    let pair = |it: usize| (cluster.members[it].data_dir.clone(), cluster.scratch(NAMES[it]));
+    let pairs = [0, 1].map(pair);
+    cluster.kill_all();
+    pairs.iter().for_each(|(disk, copy)| copy_folder(disk, copy));
+    cluster.run_all().await;
+    move || pairs.iter().for_each(|(disk, copy)| copy_folder(copy, disk))
+}
+
+#[tokio::test]
+async fn a_new_member_rejoins_others_that_were_restored_from_before_it_came() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    let restore = copy_two(&mut cluster).await;
+    let source = replace_last_machine(&mut cluster);
+    cluster.run(2).await;
+    voters_once_serving(&source, &NAMES).await;
+    let note = cluster.members[2].data_dir.join("served-as");
+    eventually(async || note.exists().then_some(())).await;
+    cluster.kill_all();
+    restore();
+    (0..2).for_each(|member| cluster.supervise(member));
+    voters_once_serving(&source, &["m0", "m1"]).await;
+    cluster.run(2).await;
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+}
+
+#[tokio::test]
+async fn a_member_makes_way_for_two_whose_disks_are_from_an_earlier_membership() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    let restore = copy_two(&mut cluster).await;
+    for member in [0, 1] {
+        cluster.kill(member);
+        fs::remove_dir_all(&cluster.members[member].data_dir).unwrap();
+        cluster.run(member).await;
+        voters_once_serving(&source, &NAMES).await;
+    }
+    (0..2).for_each(|member| cluster.kill(member));
+    restore();
+    (0..2).for_each(|member| cluster.supervise(member));
+    assert_eq!(value(&source, "key").await, "the true value");
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+}
+
+/// Fills the store of a lone member with old values, while its supervisor is away.
+async fn full_store() -> (Cluster<1>, Arc<dyn Ledger>) {
+    let mut cluster = Cluster::<1>::of_size().await;
+    cluster.kill(0);
+    cluster.install(0, "set -- \"$@\" --quota-backend-bytes=4194304");
+    cluster.run_all().await;
+    let ledger = cluster.open().await;
+    write(&cluster, "key", "the true value").await;
+    assert!(!ledger.condition().has_alarm);
+    cluster.retire_supervisor(0);
+    let is_full = |error: stillpoint_store::LedgerError| error.to_string().contains("space");
+    let fill = async || ledger.commit(put("filler", &"x".repeat(200_000))).await.err();
+    eventually(async || is_full(fill().await?).then_some(())).await;
+    (cluster, ledger)
+}
+
+#[tokio::test]
+async fn a_store_that_is_full_of_old_values_is_made_to_take_writes_again() {
+    let (mut cluster, _) = full_store().await;
+    let source = Etcd::connect(&cluster.config()).unwrap();
+    cluster.kill(0);
+    cluster.run(0).await;
+    write(&cluster, "after", "").await;
+    // etcd's alarm lets other writes through.
+    let deletion = || Transaction { conditions: Vec::new(), writes: vec![("filler".into(), None)] };
+    eventually(async || source.open().await.ok()?.commit(deletion()).await.ok()).await;
+    assert_eq!(value(&source, "key").await, "the true value");
+}
+
+#[tokio::test]
+async fn controllers_see_the_alarm_of_a_full_store() {
+    let (_cluster, ledger) = full_store().await;
+    eventually(async || ledger.condition().has_alarm.then_some(())).await;
+}
