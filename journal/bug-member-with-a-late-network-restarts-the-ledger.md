@@ -9,6 +9,8 @@ new incarnation and moves aborted, although the others served throughout.
 it, and then asks again. A refusal counts, or members would wait for each other after a power cut. It also waits while
 any other member serves, since that proves a majority without it.
 
+A first try dialled from any address, and the tester's case still failed: only the member's own address was late.
+
 **Test.** `returns::a_member_whose_network_comes_late_costs_no_incarnation` in `engine/etcd`.
 
 **Cost.** A needed member starts up to 1 s later. One that reaches only a part of a serving majority stays down until it

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Outcome;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Census {
     pub hosts_up: usize,
@@ -31,6 +33,13 @@ pub struct Census {
     pub ledger_members_serving: usize,
     /// Since the ledger last confirmed this controller's view, if it ever has.
     pub ledger_answer_age_s: Option<f64>,
+}
+
+/// What has just become known of a migration's end, for metrics. Each part is told once.
+#[derive(Clone, Copy, Debug)]
+pub struct MigrationEnd {
+    pub outcome: Option<Outcome>,
+    pub blackout_ms: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

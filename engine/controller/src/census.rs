@@ -1,33 +1,33 @@
 //! The fleet in a few figures, from memory alone.
 
-use stillpoint_api::{Census, DrainState, RolloutState};
+use stillpoint_api::{Census, DrainState, OldestHold, RolloutState};
 
 use crate::hosts::heartbeat_interval;
 use crate::rollouts::standing::Standing;
-use crate::view::View;
+use crate::view::{HostEntry, View};
 use crate::{Controller, drains, rollouts};
+
+fn oldest<'a>(holds: impl Iterator<Item = &'a OldestHold>) -> Option<OldestHold> {
+    holds.max_by(|a, b| a.age_s.total_cmp(&b.age_s)).cloned()
+}
 
 impl Controller {
     pub(crate) fn take_census(&self) -> Census {
         let ledger = self.store.condition();
         let view = self.store.view();
-        let (tally, guests, lately) = (view.tally, view.names.len(), heartbeat_interval(&view) * 3);
+        let (tally, guests) = (view.tally, view.names.len());
         let guests_lost = view.losses.guests().filter(|id| view.is_lost(&view.guests[id])).count();
         let controllers = view.members.len();
         let controllers_aside = view.members.values().filter(|member| member.is_aside).count();
         let (drains_blocked, rollouts_stuck) = self.count_stuck(&view);
-        let (free_bytes, fullest_host_bytes) =
-            view.hosts.values().fold((0, 0), |(free, most), host| {
-                (
-                    free + if host.takes_guests() { host.free_bytes() } else { 0 },
-                    host.used_bytes.max(most),
-                )
-            });
+        let room = |host: &HostEntry| if host.takes_guests() { host.free_bytes() } else { 0 };
+        let sizes = view.hosts.values().map(|host| (host.used_bytes, room(host)));
+        let (all_room, (fullest_host_bytes, its_room)) =
+            sizes.fold((0, (0, 0)), |(all, fullest), host| (all + host.1, host.max(fullest)));
+        let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
+        let their_hold = oldest(others.filter_map(|(_, other)| other.oldest_hold.as_ref()));
         drop(view);
-        let presence = self.presence.lock();
-        let holds = presence.values().filter_map(|host| {
-            host.oldest_hold.as_ref().filter(|_| host.heard.is_some_and(|at| at.elapsed() < lately))
-        });
+        let oldest_hold = oldest(their_hold.iter().chain(&self.oldest_own_hold()));
         Census {
             hosts_up: tally.hosts - tally.silent,
             hosts_silent: tally.silent,
@@ -37,15 +37,23 @@ impl Controller {
             in_flight: tally.undecided,
             drains_blocked,
             rollouts_stuck,
-            free_bytes,
+            free_bytes: all_room - its_room,
             fullest_host_bytes,
-            oldest_hold: holds.max_by(|a, b| a.age_s.total_cmp(&b.age_s)).cloned(),
+            oldest_hold,
             controllers,
             controllers_aside,
             ledger_members: ledger.members,
             ledger_members_serving: ledger.usable,
             ledger_answer_age_s: self.store.age().map(|age| age.as_secs_f64()),
         }
+    }
+
+    /// On the hosts that report to this controller.
+    pub(crate) fn oldest_own_hold(&self) -> Option<OldestHold> {
+        let lately = heartbeat_interval(&self.store.view()) * 3;
+        oldest(self.presence.lock().values().filter_map(|host| {
+            host.oldest_hold.as_ref().filter(|_| host.heard.is_some_and(|at| at.elapsed() < lately))
+        }))
     }
 
     /// Returns how many drains, and how many rollouts, wait for an operator.

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use stillpoint_api::Migration;
+use stillpoint_api::MigrationEnd;
 use stillpoint_protocol::SigningKey;
 
 /// Dates records for people to read. No deadline rests on it, so it may jump.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
-pub type MigrationObserver = Arc<dyn Fn(&Migration) + Send + Sync>;
+pub type MigrationObserver = Arc<dyn Fn(&MigrationEnd) + Send + Sync>;
 
 /// Stores the ids of all revoked tokens. It must not block.
 pub type RevocationObserver = Arc<dyn Fn(&BTreeSet<String>) + Send + Sync>;
@@ -25,8 +25,8 @@ pub struct ControllerConfig {
     pub limits: Limits,
     /// How long finished migrations and drains, and deleted guests, are remembered.
     pub keep_finished: Duration,
-    /// Called by one controller when both hosts have confirmed a migration's outcome. It must be
-    /// quick, and must not call the controller.
+    /// Called by the controller that records a migration's outcome, and by the one that records
+    /// that both hosts have finished. It must be quick, and must not call the controller.
     pub on_migration_end: Option<MigrationObserver>,
     /// What `on_revocation` was last given. An empty ledger that no host reaches has nothing else.
     pub revoked: BTreeSet<String>,

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use stillpoint_api::{Migration, MigrationEnd};
 use stillpoint_handoff::{AttemptId, Verdict};
 
 use crate::Controller;
@@ -72,10 +73,14 @@ impl Controller {
                         }
                     }
                     if let Some(observer) = &self.config.on_migration_end
-                        && settled
-                        && self.oversees(view, record)
+                        && (decided || settled)
+                        && self.store.has_just_written(id)
                     {
-                        observer(&describe(view, record));
+                        let Migration { outcome, activated, progress, .. } = describe(view, record);
+                        observer(&MigrationEnd {
+                            outcome: outcome.filter(|_| decided),
+                            blackout_ms: progress.blackout_ms.filter(|_| settled && activated),
+                        });
                     }
                     self.attend_attempt(view, id);
                 }

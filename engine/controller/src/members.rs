@@ -2,7 +2,7 @@
 //!
 //! Each rewrites its own key twice a second. One that has stopped doing so is set aside by the others,
 //! and then deleted. One that is much slower than they are steps aside by itself. A lone controller
-//! has nobody to convince, and writes nothing.
+//! has nobody to convince, and writes nothing unless writes have failed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,12 +95,16 @@ impl Controller {
     }
 
     async fn beat(&self) -> Result<()> {
+        let oldest_hold = self.oldest_own_hold();
+        self.standing.lock().oldest_hold = oldest_hold;
+        // Only a write shows that a ledger takes writes again.
+        let is_refused = self.store.refusing_for().is_some();
         let beat = self.store.transact(|edit| {
             if edit.view.format.as_ref().is_none_or(|format| format.version < FORMAT) {
                 edit.put(Key::Format, &Format { version: FORMAT });
             }
             let is_at_work = self.listing(edit.view).is_some_and(|me| !me.is_aside);
-            if !is_at_work || edit.view.members.len() > 1 {
+            if !is_at_work || is_refused || edit.view.members.len() > 1 {
                 self.sign_in(edit);
             }
             Ok(())
@@ -193,7 +197,8 @@ impl Controller {
                     edit.delete(Key::Member(address.clone()));
                 } else if !member.is_aside && quiet >= MISSED_AFTER + own * 2 {
                     tracing::warn!(controller = address, "taking work from a late controller");
-                    let missed = Member { is_aside: true, was_missed: true, ..member.record };
+                    let missed =
+                        Member { is_aside: true, was_missed: true, ..member.record.clone() };
                     edit.put(Key::Member(address.clone()), &missed);
                 }
             }

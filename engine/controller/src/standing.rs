@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stillpoint_api::OldestHold;
 use tokio::time::Instant;
 
 /// A lag below this costs a drain less than moving hosts would.
@@ -39,10 +40,14 @@ pub struct Member {
     pub is_aside: bool,
     /// Another controller has set it aside, and it has not written since.
     pub was_missed: bool,
+    /// On the hosts that report to it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub oldest_hold: Option<OldestHold>,
 }
 
 #[derive(Default)]
 pub struct Standing {
+    pub oldest_hold: Option<OldestHold>,
     lags: VecDeque<Duration>,
     /// While it is aside: since when it has kept up.
     aside: Option<Instant>,
@@ -57,7 +62,8 @@ impl Standing {
 
     pub fn member(&self, boot: u64) -> Member {
         let lag = self.lags.iter().max().copied().unwrap_or_default();
-        Member { boot, lag, is_aside: self.is_aside(), was_missed: false }
+        let oldest_hold = self.oldest_hold.clone();
+        Member { boot, lag, is_aside: self.is_aside(), was_missed: false, oldest_hold }
     }
 
     pub fn step_aside(&mut self) {

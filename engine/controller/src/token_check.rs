@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures_util::future::select_ok;
 use stillpoint_api::{Concern, Problem, Result, TokenCheck, revoked_token, snapshot_host};
 use tokio::time::{Instant, timeout};
 
@@ -11,6 +12,10 @@ use crate::Controller;
 /// A ledger that has been away for longer is holding no election, and is not waited for.
 const GONE_AFTER: Duration = Duration::from_secs(3);
 const BRIEFLY: Duration = Duration::from_millis(400);
+
+/// How many hosts are asked about a scrape's token, and for how long.
+const SCRAPE_JUDGES: usize = 5;
+const SCRAPE_PATIENCE: Duration = Duration::from_secs(1);
 
 #[async_trait]
 impl TokenCheck for Controller {
@@ -25,6 +30,9 @@ impl TokenCheck for Controller {
         due: std::time::Instant,
     ) -> Result<()> {
         let due = Instant::from(due);
+        if concern == Concern::Metrics {
+            return self.check_scrape(id, due).await;
+        }
         self.store.check_loaded()?;
         if concern == Concern::Fleet {
             if !self.store.was_confirmed_within(GONE_AFTER) {
@@ -48,6 +56,37 @@ const CUT_OFF: &str =
     "this controller cannot get a current answer from the ledger, and so cannot check the token";
 
 impl Controller {
+    /// Metrics are needed most when all else is down, and hold no names. So if neither the ledger nor
+    /// a host can judge the token, the revocations that this controller has heard of do.
+    async fn check_scrape(&self, token: &str, due: Instant) -> Result<()> {
+        if self.store.is_revoked(token) || self.config.revoked.contains(token) {
+            return Err(revoked_token());
+        }
+        if self.store.is_current() && !self.is_behind(&self.store.view()) {
+            return Ok(());
+        }
+        let judges: Vec<_> = {
+            let view = self.store.view();
+            let usable: Vec<_> = view.hosts.values().filter(|it| it.is_usable()).collect();
+            let first = self.entropy.draw::<u32>() as usize % usable.len().max(1);
+            let from_there = usable[first..].iter().chain(&usable[..first]);
+            from_there.filter_map(|host| host.peer()).take(SCRAPE_JUDGES).collect()
+        };
+        let left = SCRAPE_PATIENCE.min(due.saturating_duration_since(Instant::now()) / 2);
+        let ask = |peer| {
+            Box::pin(async move {
+                match self.host_client(peer, left).judge(Some(token.into())).await {
+                    Err(refusal) if refusal.retryable => Err(()),
+                    verdict => Ok(verdict),
+                }
+            })
+        };
+        if judges.is_empty() {
+            return Ok(());
+        }
+        select_ok(judges.iter().map(ask)).await.map_or(Ok(()), |(verdict, _)| verdict)
+    }
+
     /// None if the view names no host that could judge.
     async fn ask_host(
         &self,
@@ -60,12 +99,7 @@ impl Controller {
             let host = match concern {
                 Concern::Guest(name) => self.likeliest_host(&view, name)?,
                 Concern::Snapshot(id) => snapshot_host(id)?,
-                Concern::Metrics => {
-                    let usable: Vec<_> = view.hosts.values().filter(|it| it.is_usable()).collect();
-                    let dice = self.entropy.draw::<u32>() as usize;
-                    &usable[dice.checked_rem(usable.len())?].name
-                }
-                Concern::Fleet => return None,
+                Concern::Metrics | Concern::Fleet => return None,
             };
             view.hosts.get(host).filter(|host| !host.mark.retired)?.peer()?
         };

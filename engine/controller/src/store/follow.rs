@@ -1,14 +1,16 @@
 //! Loads the ledger into the view, and keeps the view up to date.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use stillpoint_api::{Code, Problem};
 use stillpoint_handoff::{AttemptId, GuestId};
-use stillpoint_store::{Change, Ledger, LedgerSource};
+use stillpoint_store::{Change, Ledger, LedgerSource, Transaction};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Store;
+use super::{State, Store};
 use crate::key::Key;
 use crate::records::{FORMAT, Format};
 use crate::view::{Event, View};
@@ -16,6 +18,22 @@ use crate::view::{Event, View};
 const OPEN_BUDGET: Duration = Duration::from_secs(15);
 const LOAD_BUDGET: Duration = Duration::from_secs(120);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// Only an operator mends it, and each try reads the whole ledger.
+const RETRY_MALFORMED_AFTER: Duration = Duration::from_secs(2);
+
+enum Unread {
+    Unavailable(String),
+    /// A view without that record could lack a cordon or a revocation, and its indexes would be wrong.
+    Malformed(String),
+}
+
+fn malformed(key: &Key, cause: serde_json::Error) -> Unread {
+    Unread::Malformed(format!("its record {key} is malformed ({cause}); begin an empty ledger"))
+}
+
+fn unavailable(cause: impl ToString) -> Unread {
+    Unread::Unavailable(cause.to_string())
+}
 
 impl Store {
     /// Runs for ever. `on_events` is told of each change before anyone else can read it. A new view
@@ -26,25 +44,45 @@ impl Store {
         on_events: impl Fn(&View, Vec<Event>),
     ) {
         loop {
-            match load(&*source).await {
-                Ok((ledger, view)) => {
-                    let mut changes = ledger.watch(view.revision);
-                    self.replace(ledger, view, &on_events);
-                    while let Some(Ok(change)) = changes.next().await {
-                        self.apply(change, &on_events);
-                        tokio::task::consume_budget().await;
-                    }
+            let (cause, rest) = match self.follow_once(&*source, &on_events).await {
+                Ok(()) => {
                     tracing::warn!("the ledger's watch ended; reading the ledger again");
+                    continue;
                 }
-                Err(cause) => {
-                    let before = self.state.write().trouble.replace(cause.clone());
-                    if before.as_ref() != Some(&cause) {
-                        tracing::error!(cause, "cannot read the ledger");
-                    }
-                    sleep(RETRY_AFTER).await;
+                Err(Unread::Unavailable(cause)) => (cause, RETRY_AFTER),
+                Err(Unread::Malformed(cause)) => {
+                    self.unload(&mut self.state.write());
+                    (cause, RETRY_MALFORMED_AFTER)
                 }
+            };
+            let before = self.state.write().trouble.replace(cause.clone());
+            if before.as_ref() != Some(&cause) {
+                tracing::error!(cause, "cannot read the ledger");
             }
+            sleep(rest).await;
         }
+    }
+
+    async fn follow_once(
+        &self,
+        source: &dyn LedgerSource,
+        on_events: &impl Fn(&View, Vec<Event>),
+    ) -> Result<(), Unread> {
+        let (ledger, view) = load(source).await?;
+        let mut changes = ledger.watch(view.revision);
+        self.replace(ledger, view, on_events);
+        while let Some(Ok(change)) = changes.next().await {
+            self.apply(change, on_events)?;
+            tokio::task::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// Leaves the controller as it is before it has read the ledger.
+    fn unload(&self, state: &mut State) {
+        self.is_loaded.store(false, Ordering::Release);
+        (state.ledger, state.view) = (None, View::default());
+        *self.freshness.lock() = Default::default();
     }
 
     fn replace(&self, ledger: Arc<dyn Ledger>, view: View, on_events: impl Fn(&View, Vec<Event>)) {
@@ -57,7 +95,9 @@ impl Store {
             }
         }
         (state.ledger, state.trouble) = (Some(ledger), None);
-        *self.revoked.write() = Some(state.view.tokens.revoked.clone());
+        *self.revoked.write() = state.view.tokens.revoked.clone();
+        self.is_loaded.store(true, Ordering::Release);
+        *self.authorship.lock() = Default::default();
         // A reading that began before a write does not have it.
         let (is_same, read) = (old.incarnation == state.view.incarnation, state.view.revision);
         let mut waits = self.waits.lock();
@@ -70,17 +110,22 @@ impl Store {
         drop(old);
     }
 
-    fn apply(&self, change: Change, on_events: impl Fn(&View, Vec<Event>)) {
+    fn apply(&self, change: Change, on_events: impl Fn(&View, Vec<Event>)) -> Result<(), Unread> {
         let (now, mut events) = (Instant::now(), Vec::new());
         let (mut state, mut waits) = (self.state.write(), self.waits.lock());
         state.view.revision = change.revision;
+        self.authorship.lock().begin_change();
         for (key, value) in &change.writes {
             let Some(key) = Key::parse(key) else { continue };
             if let Err(cause) = state.view.apply(&key, value.as_deref(), now, &mut events) {
-                tracing::error!(%key, %cause, "ignoring a malformed record");
+                // Under the same lock, since the view has a part of this transaction.
+                self.unload(&mut state);
+                return Err(malformed(&key, cause));
             }
-            if key == Key::Tokens {
-                *self.revoked.write() = Some(state.view.tokens.revoked.clone());
+            match key {
+                Key::Tokens => *self.revoked.write() = state.view.tokens.revoked.clone(),
+                Key::Attempt(id) => self.authorship.lock().note_seen(id, value.as_deref()),
+                _ => {}
             }
             waits.on_write.remove(&key);
         }
@@ -91,13 +136,25 @@ impl Store {
         }
         drop(waits);
         on_events(&state.view, events);
+        Ok(())
     }
 }
 
-async fn load(source: &dyn LedgerSource) -> Result<(Arc<dyn Ledger>, View), String> {
-    let late = |_| "it did not answer in time".to_owned();
-    let ledger =
-        timeout(OPEN_BUDGET, source.open()).await.map_err(late)?.map_err(|e| e.to_string())?;
+/// A record that cannot be read stops every controller, so none may write one.
+pub(super) fn check_readable(transaction: &Transaction) -> Result<(), Problem> {
+    let values = transaction.writes.iter().filter_map(|(key, value)| Some((key, value.as_ref()?)));
+    for (key, value) in values.filter(|(_, value)| !value.is_empty()) {
+        let Some(key) = Key::parse(key) else { continue };
+        View::default().load(&key, value, 1, Instant::now()).map_err(|cause| {
+            Problem::new(Code::Failed, format!("the record {key} could not be read back: {cause}"))
+        })?;
+    }
+    Ok(())
+}
+
+async fn load(source: &dyn LedgerSource) -> Result<(Arc<dyn Ledger>, View), Unread> {
+    let late = |_| unavailable("it did not answer in time");
+    let ledger = timeout(OPEN_BUDGET, source.open()).await.map_err(late)?.map_err(unavailable)?;
     let view = timeout(LOAD_BUDGET, read(&*ledger)).await.map_err(late)??;
     Ok((ledger, view))
 }
@@ -110,19 +167,17 @@ fn splits() -> Vec<String> {
     attempts.chain(guests).map(|key| key.to_string()).collect()
 }
 
-async fn read(ledger: &dyn Ledger) -> Result<View, String> {
-    let (mut parts, revision) = ledger.scan(splits()).await.map_err(|e| e.to_string())?;
+async fn read(ledger: &dyn Ledger) -> Result<View, Unread> {
+    let (mut parts, revision) = ledger.scan(splits()).await.map_err(unavailable)?;
     let (mut view, now) = (View::new(ledger.incarnation()), Instant::now());
     view.revision = revision;
     while let Some(entries) = parts.next().await {
-        for entry in entries.map_err(|e| e.to_string())? {
+        for entry in entries.map_err(unavailable)? {
             let Some(key) = Key::parse(&entry.key) else { continue };
             if key == Key::Format {
-                check_format(&entry.value)?;
+                check_format(&entry.value).map_err(unavailable)?;
             }
-            if let Err(cause) = view.load(&key, &entry.value, entry.revision, now) {
-                tracing::error!(%key, %cause, "ignoring a malformed record");
-            }
+            view.load(&key, &entry.value, entry.revision, now).map_err(|it| malformed(&key, it))?;
             tokio::task::consume_budget().await;
         }
     }

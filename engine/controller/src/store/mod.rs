@@ -3,20 +3,24 @@
 //! Every decision is a function that reads the view and fills an [`Edit`]. If the view was stale the
 //! ledger refuses the edit, and the function runs again on a newer one.
 
+mod authorship;
 mod edit;
 mod follow;
 mod freshness;
 mod members;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use edit::Edit;
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use serde::Serialize;
 use stillpoint_api::{Problem, Result};
-use stillpoint_handoff::Incarnation;
+use stillpoint_handoff::{AttemptId, Incarnation};
 use stillpoint_store::{Condition, Ledger, LedgerError, Revision, Transaction};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -49,8 +53,13 @@ pub struct Store {
     waits: Mutex<Waits>,
     /// Apart from the rest, so that it can be read under the view.
     freshness: Mutex<freshness::Freshness>,
-    /// The view's, once it is loaded. Every call asks, and need not queue for the view to do so.
-    revoked: RwLock<Option<Arc<BTreeSet<String>>>>,
+    /// Every call asks for these two, and need not queue for the view to do so.
+    is_loaded: AtomicBool,
+    /// Those of the last view that was loaded.
+    revoked: RwLock<Arc<BTreeSet<String>>>,
+    /// When the first write began that has failed since the last one succeeded.
+    refusing_since: Mutex<Option<Instant>>,
+    authorship: Mutex<authorship::Authorship>,
     roster: members::Roster,
     /// Rings whenever claims are released, for the planner, which never waits for one.
     pub released: Alarm,
@@ -107,12 +116,22 @@ impl Store {
     }
 
     pub fn check_loaded(&self) -> Result<()> {
-        let is_loaded = self.revoked.read().is_some();
+        let is_loaded = self.is_loaded.load(Ordering::Acquire);
         if is_loaded { Ok(()) } else { self.state.read().ledger().map(drop) }
     }
 
     pub fn is_revoked(&self, id: &str) -> bool {
-        self.revoked.read().as_ref().is_some_and(|revoked| revoked.contains(id))
+        self.revoked.read().contains(id)
+    }
+
+    /// For how long every write has failed, if the last one did.
+    pub fn refusing_for(&self) -> Option<Duration> {
+        self.refusing_since.lock().map(|since| since.elapsed())
+    }
+
+    /// Whether this controller wrote the attempt's change whose events are being handled.
+    pub fn has_just_written(&self, id: AttemptId) -> bool {
+        self.authorship.lock().is_own(id)
     }
 
     pub fn condition(&self) -> Condition {
@@ -198,6 +217,11 @@ impl Store {
         if let Some(key) = edit.conditions.keys().find(|key| edit.is_claimed(key)).cloned() {
             return Ok((result, Begun::Blocked(enlist(waits.claims.entry(key).or_default()))));
         }
+        for (key, value) in &edit.writes {
+            if let (Key::Attempt(id), Some(value)) = (key, value) {
+                self.authorship.lock().note_sent(*id, value);
+            }
+        }
         let (transaction, sequel) = (edit.transaction(), edit.sequel);
         let claimed: Vec<Key> = edit.writes.into_keys().collect();
         waits.claims.extend(claimed.iter().map(|key| (key.clone(), Waiters::new())));
@@ -237,8 +261,24 @@ impl Store {
             return Ok(false);
         }
         let writes = vec![(key.clone(), Some(edit::encode(record)))];
-        let commit = ledger.commit(Transaction { conditions: vec![(key, revision)], writes });
-        self.bounded(async { Ok(commit.await.map_err(problem)?.is_some()) }).await
+        let transaction = Transaction { conditions: vec![(key, revision)], writes };
+        Ok(self.bounded(self.write(&*ledger, transaction)).await?.is_some())
+    }
+
+    /// The only way to the ledger for a write.
+    async fn write(
+        &self,
+        ledger: &dyn Ledger,
+        transaction: Transaction,
+    ) -> Result<Option<Revision>> {
+        follow::check_readable(&transaction)?;
+        let mut unanswered = Unanswered(self, Some(Instant::now()));
+        let revision = ledger.commit(transaction).await.map_err(problem)?;
+        unanswered.1 = None;
+        if revision.is_some() {
+            *self.refusing_since.lock() = None;
+        }
+        Ok(revision)
     }
 
     /// For work that may not fit one transaction: repeats `build` until it leaves room.
@@ -283,7 +323,7 @@ impl Pending {
     pub async fn commit(mut self, until_seen: bool) -> Result<bool> {
         let (transaction, sequel) = (std::mem::take(&mut self.transaction), self.sequel.take());
         let outcome = self.store.bounded(async {
-            let Some(revision) = self.ledger.commit(transaction).await.map_err(problem)? else {
+            let Some(revision) = self.store.write(&*self.ledger, transaction).await? else {
                 return self.store.sync().await.map(|()| false);
             };
             sequel.into_iter().for_each(|sequel| sequel(revision));
@@ -301,6 +341,17 @@ impl Drop for Pending {
         let claims = &mut self.store.waits.lock().claims;
         self.claimed.iter().for_each(|key| drop(claims.remove(key)));
         self.store.released.ring();
+    }
+}
+
+/// Notes a write as failed, also if its caller gives up on it.
+struct Unanswered<'a>(&'a Store, Option<Instant>);
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        if let Some(began) = self.1 {
+            self.0.refusing_since.lock().get_or_insert(began);
+        }
     }
 }
 

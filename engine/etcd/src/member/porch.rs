@@ -56,7 +56,8 @@ pub(super) async fn until_in_touch(plan: &Plan<'_>) {
 }
 
 async fn is_reachable(plan: &Plan<'_>, member: &Member) -> bool {
-    let Ok(route) = Route::new(&member.peer_url, &plan.args.identity, None) else { return false };
+    // From the address from which the others are asked, which may come up later than another.
+    let Ok(route) = plan.route(&member.peer_url) else { return false };
     match timeout(ANSWER_TIME, route.dial()).await {
         Ok(Err(error)) => error.kind() == ErrorKind::ConnectionRefused,
         answer => answer.is_ok(),

@@ -146,6 +146,11 @@ async fn a_member_makes_way_for_two_whose_disks_are_from_an_earlier_membership()
     assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
 }
 
+/// etcd 3.4 holds no other transaction of the ledger to its quota.
+fn deletion() -> Transaction {
+    Transaction { conditions: Vec::new(), writes: vec![("filler".into(), None)] }
+}
+
 /// Fills the store of a lone member with old values, while its supervisor is away.
 async fn full_store() -> (Cluster<1>, Arc<dyn Ledger>) {
     let mut cluster = Cluster::<1>::of_size().await;
@@ -157,7 +162,10 @@ async fn full_store() -> (Cluster<1>, Arc<dyn Ledger>) {
     assert!(!ledger.condition().has_alarm);
     cluster.retire_supervisor(0);
     let is_full = |error: stillpoint_store::LedgerError| error.to_string().contains("space");
-    let fill = async || ledger.commit(put("filler", &"x".repeat(200_000))).await.err();
+    let fill = async || {
+        _ = ledger.commit(put("filler", &"x".repeat(200_000))).await;
+        ledger.commit(deletion()).await.err()
+    };
     eventually(async || is_full(fill().await?).then_some(())).await;
     (cluster, ledger)
 }
@@ -169,8 +177,6 @@ async fn a_store_that_is_full_of_old_values_is_made_to_take_writes_again() {
     cluster.kill(0);
     cluster.run(0).await;
     write(&cluster, "after", "").await;
-    // etcd's alarm lets other writes through.
-    let deletion = || Transaction { conditions: Vec::new(), writes: vec![("filler".into(), None)] };
     eventually(async || source.open().await.ok()?.commit(deletion()).await.ok()).await;
     assert_eq!(value(&source, "key").await, "the true value");
 }

@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use stillpoint_api::{Census, Code, Migration, OldestHold, Outcome, word};
+use stillpoint_api::{Census, Code, MigrationEnd, OldestHold, Outcome, word};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -49,7 +49,7 @@ impl Reading {
     pub fn oldest_hold(oldest: Option<OldestHold>) -> Self {
         Self {
             name: "oldest_hold_age_seconds",
-            help: "How long the oldest hold has lasted, here or on the hosts that report here",
+            help: "How long the oldest hold has lasted, on this host or in this controller's cluster",
             value: oldest.map_or(0.0, |oldest| oldest.age_s),
         }
     }
@@ -69,7 +69,11 @@ fn readings_of(census: Census) -> Vec<Reading> {
             "Rollouts that are blocked or halted",
             census.rollouts_stuck,
         ),
-        Reading::count("free_bytes", "Room on hosts that take guests", census.free_bytes as usize),
+        Reading::count(
+            "free_bytes",
+            "Room on hosts that take guests, but for the fullest",
+            census.free_bytes as usize,
+        ),
         Reading::count(
             "fullest_host_bytes",
             "The most guest memory on one host",
@@ -109,11 +113,11 @@ impl Default for Metrics {
 }
 
 impl Metrics {
-    pub fn count_migration(&self, ended: &Migration) {
+    pub fn count_migration(&self, ended: &MigrationEnd) {
         if let Some(outcome) = ended.outcome {
             self.migrations.get_or_create(&[("outcome", word(&outcome))]).inc();
         }
-        if let (true, Some(blackout_ms)) = (ended.activated, ended.progress.blackout_ms) {
+        if let Some(blackout_ms) = ended.blackout_ms {
             self.blackouts.observe(blackout_ms / 1e3);
         }
     }

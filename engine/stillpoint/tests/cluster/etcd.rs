@@ -1,5 +1,7 @@
 //! Three etcd members and three controllers, of which any one may fail.
 
+mod monitoring;
+
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
