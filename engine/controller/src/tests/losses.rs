@@ -89,6 +89,7 @@ fn a_guest_that_the_drain_has_placed_is_named_although_an_earlier_move_has_a_lat
     fleet.hear(&earlier, Side::Source, HostMark::Kept);
     fleet.hear(&earlier, Side::Destination, HostMark::Dropped);
     fleet.edit(|edit| amend(edit, &earlier, 0, |it| it.recorded_ms = 30_000)).unwrap();
+    fleet.change_mark("x", 60_000, |_| {});
     let id = fleet.drain_of_a();
     let attempt = fleet.start(guest, "x");
     fleet.complete(&attempt);
