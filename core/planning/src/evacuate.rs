@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::backlog::micros;
 use crate::choice::{Fit, Terms};
 use crate::fleet::{Fleet, Mobility, Standing};
 use crate::refusal::Refusal;
@@ -217,7 +218,8 @@ impl Fleet {
             while self.check(guest, host).is_err() && !aside.is_empty() && *effort > 0 {
                 *effort -= 1;
                 // The smallest that opens the hole, or else the largest.
-                let lack = bytes.saturating_sub(self.hosts[host].free_bytes);
+                let hole = &self.hosts[host];
+                let lack = (bytes + hole.excess_bytes).saturating_sub(hole.free_bytes);
                 let enough = aside.iter().rposition(|other| self.guests[*other].bytes >= lack);
                 let other = aside.remove(enough.unwrap_or(0));
                 match self.choose(other, terms, Fit::Tightest, &[], 0) {
@@ -304,11 +306,9 @@ impl Fleet {
         Plan { host, steps, time, is_schedule: false, freed }
     }
 
-    /// If every page crosses once, with the path to itself. Sums of these do not overflow.
+    /// If every page crosses once, with the path to itself.
     pub(crate) fn micros(&self, step: &Step) -> u64 {
-        let bytes = u128::from(self.guests[step.guest].bytes);
-        let micros = bytes * 1_000_000 / u128::from(self.path_bytes_s(step.from, step.to));
-        micros.clamp(1, 1 << 44) as u64
+        micros(self.guests[step.guest].bytes, self.path_bytes_s(step.from, step.to))
     }
 
     fn release(&mut self, plan: &Plan) {

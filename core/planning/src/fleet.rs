@@ -3,7 +3,9 @@
 use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Add, Sub};
 
+use crate::backlog::Backlog;
 use crate::links::ASSUMED_BYTES_S;
 use crate::rules::{Breach, Labels, Needs, Offer, RACK, Spread, check};
 
@@ -25,6 +27,9 @@ pub struct Host {
     pub free_bytes: u64,
     /// None is no limit.
     pub free_vcpus: Option<u32>,
+    /// By how much it is over a limit. So much must leave before anything is free.
+    pub excess_bytes: u64,
+    pub excess_vcpus: u32,
     pub link_bytes_s: Option<u64>,
     /// What is on its way to it, or planned to be.
     pub inbound_bytes: u64,
@@ -73,6 +78,7 @@ pub struct Fleet {
     /// The same, the idlest link first.
     pub(crate) by_load: BTreeSet<(bool, u64, Reverse<u64>, u32, usize)>,
     labelled: OnceCell<BTreeMap<(String, String), Vec<usize>>>,
+    pub(crate) backlog: Backlog,
 }
 
 #[derive(Clone, Default)]
@@ -158,13 +164,38 @@ impl Fleet {
     pub fn path_bytes_s(&self, from: usize, to: usize) -> u64 {
         let ends = [from, to].into_iter();
         let racks = ends.clone().filter(|_| self.leaves_rack(from, to));
-        let uplinks = racks.filter_map(|host| self.racks[self.rack_of[host]?].uplink_bytes_s);
+        let uplinks = racks.filter_map(|host| Some(self.uplink_of(host)?.1));
         let links = ends.filter_map(|host| self.hosts[host].link_bytes_s);
         links.chain(uplinks).min().unwrap_or(ASSUMED_BYTES_S).max(1)
     }
 
     pub fn set_standing(&mut self, host: usize, standing: Standing) {
         self.change(host, |host| host.standing = standing);
+    }
+
+    /// A move that was under way or planned is over. Its room on `to` had been reserved.
+    pub fn land(&mut self, guest: usize, to: usize) {
+        let Guest { bytes, vcpus, .. } = self.guests[guest];
+        self.change(to, |host| host.give_back(bytes, vcpus));
+        self.shift(guest, to);
+    }
+
+    /// Nothing is on its way any more, and all guests that were moving are free, but those that `stay`.
+    pub fn come_to_rest(&mut self, stay: impl Fn(&Guest) -> bool) {
+        for guest in self.guests.iter_mut().filter(|it| it.mobility == Mobility::Moving) {
+            guest.mobility = if stay(guest) { Mobility::Moving } else { Mobility::Free };
+        }
+        for host in 0..self.hosts.len() {
+            if self.hosts[host].inbound_bytes > 0 {
+                self.change(host, |host| host.inbound_bytes = 0);
+            }
+        }
+    }
+
+    /// The host's rack and the rate of its uplink, if that has one.
+    pub(crate) fn uplink_of(&self, host: usize) -> Option<(usize, u64)> {
+        let rack = self.rack_of[host]?;
+        Some((rack, self.racks[rack].uplink_bytes_s?))
     }
 
     /// The seconds for which the uplink into the rack of `to` would hold up a source's `bytes`.
@@ -255,19 +286,33 @@ impl Fleet {
     }
 }
 
+/// Takes `amount` from `first`, and adds to `rest` what that does not cover.
+fn shift<T: Copy + Ord + Add<Output = T> + Sub<Output = T>>(
+    first: &mut T,
+    rest: &mut T,
+    amount: T,
+) {
+    let covered = amount.min(*first);
+    (*first, *rest) = (*first - covered, *rest + (amount - covered));
+}
+
 impl Host {
     pub(crate) fn is_waiting(&self) -> bool {
         self.standing == Standing::Waiting
     }
 
     pub(crate) fn take(&mut self, bytes: u64, vcpus: u32) {
-        self.free_bytes -= bytes;
-        self.free_vcpus = self.free_vcpus.map(|free| free - vcpus);
+        shift(&mut self.free_bytes, &mut self.excess_bytes, bytes);
+        if let Some(free) = &mut self.free_vcpus {
+            shift(free, &mut self.excess_vcpus, vcpus);
+        }
     }
 
     pub(crate) fn give_back(&mut self, bytes: u64, vcpus: u32) {
-        self.free_bytes += bytes;
-        self.free_vcpus = self.free_vcpus.map(|free| free + vcpus);
+        shift(&mut self.excess_bytes, &mut self.free_bytes, bytes);
+        if let Some(free) = &mut self.free_vcpus {
+            shift(&mut self.excess_vcpus, free, vcpus);
+        }
     }
 
     fn room_key(&self, index: usize) -> (bool, u64, usize) {

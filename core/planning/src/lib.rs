@@ -3,6 +3,7 @@
 //! A caller describes the hosts, and the guests that a plan may move, as a [`Fleet`]. A plan that is
 //! found stays applied to it, so the next one does not count on the same room.
 
+mod backlog;
 mod choice;
 mod evacuate;
 mod fleet;
@@ -13,6 +14,7 @@ mod search;
 mod together;
 mod turns;
 
+pub use backlog::{AtOnce, Backlog};
 pub use choice::Terms;
 pub use evacuate::{Outcome, Plan, Step};
 pub use fleet::{Fleet, Guest, Host, Mobility, Standing};

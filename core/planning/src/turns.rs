@@ -1,7 +1,7 @@
 //! Which waiting host to empty next, and how a whole rollout would go.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::choice::{Fit, Terms};
@@ -17,7 +17,7 @@ const LOOKED_AT: usize = 16;
 
 #[derive(Debug, Default)]
 pub struct Choice {
-    /// It stays applied, and its host closed.
+    /// It stays applied, and its host closed. Its time is that beside the plans before it.
     pub plan: Option<Plan>,
     /// Of the hosts that were looked at. One that waits only for moves under way has no refusals.
     pub refused: Vec<(usize, Vec<Refusal>)>,
@@ -54,9 +54,10 @@ impl Fleet {
             self.set_standing(host, Standing::Closed);
             match self.plan_turn(host, terms, choice.refused.len() < LOOKED_AT) {
                 Ok(plan) => {
-                    match plan.time <= within {
+                    let time = self.time_beside_others(&plan);
+                    match time <= within {
                         true => ranks.push((self.waste(&plan), Reverse(plan.time), number)),
-                        false => choice.too_slow.push((host, plan.time)),
+                        false => choice.too_slow.push((host, time)),
                     }
                     self.withdraw(&plan);
                 }
@@ -71,10 +72,15 @@ impl Fleet {
             self.set_standing(waiting[number], Standing::Closed);
             choice.plan = self.plan_turn(waiting[number], terms, true).ok();
         }
+        if let Some(plan) = &mut choice.plan {
+            plan.time = self.time_beside_others(plan);
+            self.queue(plan);
+        }
         choice
     }
 
-    /// Gives `hosts` their turns, `max_down` at a time. Each returns empty after `patch_time`.
+    /// Gives `hosts` their turns, `max_down` at a time. Each returns empty after `patch_time`, and
+    /// takes guests again unless it was closed to begin with.
     pub fn rehearse(
         mut self,
         hosts: &[usize],
@@ -87,11 +93,16 @@ impl Fleet {
                 self.set_standing(*host, Standing::Waiting);
             }
         }
+        let closed =
+            hosts.iter().copied().filter(|it| self.hosts[*it].standing == Standing::Closed);
+        let closed: BTreeSet<usize> = closed.collect();
+        let max_emptying = self.backlog.at_once.hosts.map_or(usize::MAX, |hosts| hosts as usize);
         let (mut rehearsal, mut waiting) = (Rehearsal::default(), VecDeque::from(hosts.to_vec()));
         // Each host that is down has one event: its plan ends, or it returns.
         let mut events: BTreeMap<(Duration, usize), Option<Plan>> = BTreeMap::new();
+        let mut emptying = 0;
         loop {
-            while events.len() < max_down && !waiting.is_empty() {
+            while events.len() < max_down && emptying < max_emptying && !waiting.is_empty() {
                 let count = if events.is_empty() { waiting.len() } else { LOOKED_AT };
                 let next: Vec<usize> = waiting.iter().copied().take(count).collect();
                 let Choice { plan, refused, .. } = self.next_host(&next, terms, Duration::MAX);
@@ -110,15 +121,18 @@ impl Fleet {
                 let (host, start, moves) = (plan.host, rehearsal.time, plan.steps.len());
                 rehearsal.turns.push(Turn { host, start, emptied: start + plan.time, moves });
                 rehearsal.moves += moves;
+                emptying += 1;
                 events.insert((start + plan.time, host), Some(plan));
             }
             let Some(((time, host), plan)) = events.pop_first() else { return rehearsal };
-            rehearsal.time = time;
+            (rehearsal.time, self.backlog.now) = (time, time);
             match plan {
                 Some(plan) => {
                     self.finish(&plan);
+                    emptying -= 1;
                     events.insert((time.saturating_add(patch_time), host), None);
                 }
+                None if closed.contains(&host) => {}
                 None => self.set_standing(host, Standing::Open),
             }
         }

@@ -112,7 +112,9 @@ impl Controller {
             let Some(now) = plan_now() else { return Ok(()) };
             self.host_client(&to, budget).prepare(now, mandate(&from), boot).await
         };
-        on_a_live_connection(prepare).await.map_err(|problem| {
+        let rules =
+            self.send_rules_ahead(&plan.attempt, &to, deadline.min(Instant::now() + budget));
+        tokio::try_join!(biased; on_a_live_connection(prepare), rules).map_err(|problem| {
             (format!("{} could not take the guest: {problem}", ticket.to), Some(Side::Destination))
         })?;
         let Some(now) = plan_now() else { return Ok(()) };

@@ -30,6 +30,9 @@ pub const DEPTH: u32 = 3;
 const SLOW_BYTES_S: u64 = 125_000_000;
 const LONG_COPY: Duration = Duration::from_millis(250);
 
+/// A guest that has failed before counts as getting on once its next try has lasted this long.
+const GOING_WELL: Duration = Duration::from_secs(1);
+
 pub enum Choice<'v> {
     Move {
         guest: &'v GuestRecord,
@@ -50,6 +53,16 @@ pub struct Hindrances {
     /// Nothing can be started until something changes.
     pub stalled: bool,
     pub retry_at: Option<Instant>,
+}
+
+impl Hindrances {
+    /// `reason` is for the guests that have none of their own.
+    pub fn block_all(&mut self, source: &HostEntry, reason: &str) {
+        for (_, id) in source.guests.iter() {
+            self.blockers.entry(*id).or_insert_with(|| reason.to_owned());
+        }
+        self.stalled = true;
+    }
 }
 
 pub struct Chooser<'a> {
@@ -73,13 +86,21 @@ impl<'a> Chooser<'a> {
             retries.push(setback.map(|setback| setback.retry_at).filter(|due| *due > now));
             let refusal = refused.and_then(|refused| refused.get(&id)).cloned();
             is_refused |= refusal.is_some();
+            let mut tries =
+                view.open_attempts(id).filter(|_| setback.is_some_and(|it| !it.is_hopeless()));
+            let retry = tries.find(|it| it.is_undecided() && !it.decision.is_over());
+            let goes_well_at = retry.map(|record| record.since + GOING_WELL);
+            retries.push(goes_well_at.filter(|due| *due > now));
             let stuck =
                 || stuck::of_guest(view, source, id, now).filter(|_| !is_movable(view, guest));
             let reason = (view.rules.of(id).pinned.then(|| PINNED.to_owned()))
                 .or_else(|| Demand::of(view, &guest.facts).err().map(|doubt| doubt.detail))
                 .or(refusal)
                 .or_else(stuck)
-                .or_else(|| setback?.blocker(now));
+                .or_else(|| stuck::of_peer(view, id, now))
+                .or_else(|| {
+                    setback?.blocker(now).filter(|_| goes_well_at.is_none_or(|at| now < at))
+                });
             found.blockers.extend(reason.map(|reason| (id, reason)));
         }
         found.retry_at = retries.into_iter().flatten().min();
@@ -91,6 +112,9 @@ impl<'a> Chooser<'a> {
     /// The first step whose links are free. A source shares a link only rather than idle.
     pub fn choose(&self, drain: DrainId, source: &'a HostEntry) -> Choice<'a> {
         let (view, order) = (self.view, &self.view.drains[&drain].record);
+        if stuck::of_seats(view, drain, self.now).is_some() {
+            return Choice::Idle;
+        }
         let plan = view.evacuations.plans.get(&source.name).filter(|plan| plan.drain == drain);
         let (mut left, mut moved, mut groups) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (mut otherwise, mut is_full) = (Choice::Idle, self.is_full(drain, source));
@@ -133,6 +157,7 @@ impl<'a> Chooser<'a> {
             && self.setbacks.of(view, step.guest).is_none_or(|setback| setback.retry_at <= now)
             && self.setbacks.rests_until(&step.from, now).is_none()
             && !step.is_under_way(view)
+            && stuck::of_peer(view, step.guest, now).is_none()
             && is_sound(view, self.setbacks, drain, step, now)
     }
 

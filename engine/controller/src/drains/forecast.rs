@@ -40,6 +40,7 @@ pub struct Rehearsal {
 
 impl Rehearsal {
     pub fn new(view: &View, mut model: Model, id: DrainId, order: &DrainRecord) -> Self {
+        model.land_moves(view);
         let sources: Vec<&HostEntry> = order.hosts.iter().map(|name| &view.hosts[name]).collect();
         let (up, down): (Vec<&HostEntry>, Vec<_>) = sources.iter().partition(|host| host.is_up());
         let hosts: Vec<usize> = up.iter().filter_map(|host| model.index(&host.name)).collect();

@@ -17,7 +17,8 @@ mod rations;
 pub(crate) mod record;
 pub(crate) mod report;
 pub(crate) mod setbacks;
-mod stuck;
+mod standstill;
+pub(crate) mod stuck;
 pub(crate) mod tend;
 mod traffic;
 

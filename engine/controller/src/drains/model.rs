@@ -6,14 +6,17 @@ use std::hash::{Hash, Hasher};
 
 use stillpoint_api::{Blocker, Size};
 use stillpoint_handoff::GuestId;
-use stillpoint_planning::{Breach, Fleet, Guest, Host, Mobility, Refusal, Standing, Terms, Why};
+use stillpoint_planning::{
+    AtOnce, Breach, Fleet, Guest, Host, Mobility, Refusal, Standing, Terms, Why,
+};
 use tokio::time::Instant;
 
 use super::setbacks::Setbacks;
+use super::stuck;
 use crate::Controller;
 use crate::attempts::is_movable;
 use crate::placement::Fitness;
-use crate::records::{DrainRecord, GuestRecord, Life};
+use crate::records::{DrainId, DrainRecord, GuestRecord, Life};
 use crate::view::{HostEntry, View};
 
 /// The guests of this many of the emptiest hosts may be moved aside.
@@ -84,6 +87,10 @@ impl Model {
             memory_bytes: host.memory_bytes(),
             free_bytes: host.free_bytes(),
             free_vcpus: host.vcpus().map(|_| host.free_vcpus()),
+            excess_bytes: (host.used_bytes + host.reserved_bytes + host.planned_bytes)
+                .saturating_sub(host.memory_bytes()),
+            excess_vcpus: (host.used_vcpus + host.reserved_vcpus + host.planned_vcpus)
+                .saturating_sub(host.vcpus().unwrap_or(u32::MAX)),
             keeper: keeper(view.keeper_of(host)).unwrap_or(0),
             link_bytes_s: setbacks.pace.link_bytes_s(host, now),
             inbound_bytes: host.planned_bytes
@@ -142,6 +149,41 @@ impl Model {
         model
     }
 
+    /// For a dry run: makes the moves that are under way or planned, but for those that are stuck.
+    pub fn land_moves(&mut self, view: &View) {
+        let now = Instant::now();
+        let is_stuck = |id| {
+            !is_movable(view, &view.guests[&id])
+                && view.open_attempts(id).any(|record| stuck::of_move(view, record, now).is_some())
+        };
+        for guest in 0..self.fleet.guests().len() {
+            let id = self.id(guest);
+            let moves =
+                view.open_attempts(id).filter(|it| it.is_undecided() && !it.decision.is_over());
+            let steps = view.steps_of(id).filter(|(_, step)| !step.is_under_way(view));
+            let stops = moves.map(|it| &it.ticket().to).chain(steps.map(|(_, step)| &step.to));
+            for name in stops.filter(|_| !is_stuck(id)) {
+                self.index(name).into_iter().for_each(|to| self.fleet.land(guest, to));
+            }
+        }
+        self.fleet.come_to_rest(|guest| is_stuck(GuestId(guest.id)));
+    }
+
+    /// Makes later turns share links and seats as this rollout's limits say, also with its plans.
+    pub fn pace_as(&mut self, view: &View, id: DrainId, order: &DrainRecord) {
+        self.fleet.limit(AtOnce {
+            hosts: order.rollout.as_ref().and_then(|terms| terms.max_emptying),
+            moves: order.max_in_flight,
+            per_destination: order.per_destination.or(order.per_host),
+        });
+        let plans = view.evacuations.plans.values().filter(|plan| plan.drain == id);
+        for step in plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view)) {
+            if let Some((from, to)) = self.index(&step.from).zip(self.index(&step.to)) {
+                self.fleet.queue_copy(from, to, view.guests[&step.guest].facts.memory_bytes);
+            }
+        }
+    }
+
     pub fn index(&self, name: &str) -> Option<usize> {
         self.fleet.hosts().binary_search_by(|host| host.name.as_str().cmp(name)).ok()
     }
@@ -166,7 +208,7 @@ impl Model {
     /// The same for the same question.
     pub fn fingerprint(&self, question: impl Hash) -> u64 {
         let mut hasher = self.hasher.clone();
-        (self.fleet.hosts(), self.fleet.guests(), question).hash(&mut hasher);
+        (self.fleet.hosts(), self.fleet.guests(), self.fleet.backlog(), question).hash(&mut hasher);
         hasher.finish()
     }
 

@@ -31,6 +31,9 @@ const MAX_WRITES: usize = 128;
 const BUSY_RETRY: Duration = Duration::from_millis(250);
 const BLOCKED_RETRY: Duration = Duration::from_secs(1);
 
+/// The same for one that has all its attempts. They may never end.
+const FULL_RETRY: Duration = Duration::from_secs(5);
+
 /// Blockers are published only if they last this long. Room is often freed a moment later.
 const DEBOUNCE: Duration = Duration::from_millis(500);
 
@@ -107,6 +110,8 @@ struct Mover {
     timers: BTreeSet<(Instant, String)>,
     timer_of: BTreeMap<String, Instant>,
     blocked_since: BTreeMap<String, Instant>,
+    /// The sources that were at a standstill when they were last looked at.
+    still_since: BTreeMap<String, Instant>,
     rations: Rations,
     outlook: Option<Outlook>,
     /// Those under way, as in `writes_ended`.
@@ -231,6 +236,7 @@ impl Mover {
 
     fn look_at(&mut self, controller: &Controller, edit: &mut Edit, name: &str) -> Next {
         let (view, now) = (edit.view, Instant::now());
+        let still_since = self.still_since.remove(name);
         let Some(source) = view.hosts.get(name).filter(|_| controller.keeps_host(view, name))
         else {
             return Next::Nothing;
@@ -243,6 +249,7 @@ impl Mover {
             return Next::Nothing;
         }
         if edit.is_claimed(&Key::HostGuard(name.to_owned())) {
+            self.still_since.extend(still_since.map(|since| (name.to_owned(), since)));
             return Next::Busy;
         }
         let order = &view.drains[&drain];
@@ -267,13 +274,20 @@ impl Mover {
                 Choice::Busy => Err(Next::Busy),
                 Choice::Idle => Err(Next::LookAt(now + BLOCKED_RETRY)),
             };
-            (choice, chooser.hindrances(source))
+            let mut hindrances = chooser.hindrances(source);
+            hindrances.stalled &= matches!(choice, Err(Next::LookAt(_)));
+            let may_be_still = choice.is_err() && !hindrances.stalled && !view.is_gathering();
+            if let Some(still) = may_be_still.then(|| chooser.standstill(drain, source)).flatten() {
+                let since = still_since.unwrap_or(now);
+                self.still_since.insert(name.to_owned(), since);
+                still.blocker(now - since).inspect(|reason| hindrances.block_all(source, reason));
+            }
+            (choice, hindrances)
         };
         if controller.is_behind(view) {
             hindrances = Hindrances { retry_at: hindrances.retry_at, ..Hindrances::default() };
         }
         let Hindrances { blockers, stalled, retry_at } = hindrances;
-        let stalled = stalled && matches!(choice, Err(Next::LookAt(_)));
         let due = publish(&mut self.blocked_since, edit, name, blockers, stalled);
         let (guest, to) = match choice {
             Ok(step) if has_turn => step,
@@ -284,7 +298,10 @@ impl Mover {
                 }
                 return Next::LookAt(due.into_iter().chain(retry_at).fold(again, Instant::min));
             }
-            Err(Next::Nothing) => return due.map_or(Next::Nothing, Next::LookAt),
+            Err(Next::Nothing) => {
+                let again = now + FULL_RETRY;
+                return Next::LookAt(due.into_iter().chain(retry_at).fold(again, Instant::min));
+            }
             Err(next) => return next,
         };
 

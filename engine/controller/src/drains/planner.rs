@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use stillpoint_handoff::GuestId;
-use stillpoint_planning::{Breach, Mobility, Outcome, Terms};
+use stillpoint_planning::{Mobility, Outcome, Terms};
 use stillpoint_store::Revision;
 use tokio::time::{Instant, sleep};
 
@@ -238,30 +238,18 @@ pub fn is_sound(
     };
     // Its room is held until the last attempt has given back its own.
     let is_outdated = setbacks.outdates(view, step, now) && !step.is_under_way(view);
-    let can_fit = || {
-        let is_leaving =
-            |id: &GuestId| view.steps_of(*id).next().is_some() || is_in_transit(view, *id);
-        let Err(breach) = view.check_now(guest, to) else { return true };
-        match breach {
-            Breach::Memory | Breach::Vcpus => {
-                !to.attempts.is_empty() || to.guests.iter().any(|(_, id)| is_leaving(id))
-            }
-            Breach::Spread { group, .. } => view.places_of(&group).any(|(id, _)| {
-                let plan = |id| view.steps_of(id).next().map(|(host, _)| host);
-                id != step.guest
-                    && (plan(id) == plan(step.guest) || view.open_attempts(id).next().is_some())
-            }),
-            _ => false,
-        }
+    // A host's own drain sets the limits on its guests' moves.
+    let may_send = |from: &HostEntry| match from.drain() {
+        Some(mover) => mover == drain,
+        None => step.scheduled != Some(Purpose::Empties),
     };
-    let is_drained = || view.host_is(&step.from, |host| host.drain() == Some(drain));
     is_in_place
-        && (step.scheduled != Some(Purpose::Empties) || is_drained())
+        && view.host_is(&step.from, may_send)
         && to.takes_guests()
         && !view.drains[&drain].avoid.matches(to)
         && !view.rules.of(step.guest).pinned
         && !is_outdated
-        && can_fit()
+        && view.will_fit(step, to, now)
 }
 
 /// For a mover that will not take a step. The planner may have missed the abort, and think it sound.

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use super::forecast::time_left;
 use super::losses::{doubts, losses};
-use super::stuck;
+use super::stuck::{self, retire_it};
 use crate::hosts::rescues::rescued;
 use crate::records::{DrainId, DrainRecord, Ending};
 use crate::view::{HostEntry, View};
@@ -146,9 +146,7 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
     let mut block = |guest: &str, reason| {
         blockers.push(Blocker { guest: guest.into(), host: name.clone(), reason })
     };
-    let is_silent = |name: &str| view.host_is(name, |host| host.state() == HostState::Silent);
-    let retire_it = |name: &str| format!("{name} is silent; if it is dead for good, retire it");
-    if is_silent(name) {
+    if host.state() == HostState::Silent {
         host.guests.iter().for_each(|(_, id)| block(&view.guests[id].facts.name, retire_it(name)));
         if host.guests.is_empty() {
             block("", retire_it(name));
@@ -175,12 +173,9 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
     let mut stuck = std::collections::BTreeSet::new();
     for record in view.attempts_of(host) {
         let side = if record.ticket().from == *name { Side::Source } else { Side::Destination };
-        let other = record.host(side.other());
-        let needs_other = match record.decision.mark(side) {
-            Some(mark) => stillpoint_handoff::part::Part::depends_on_peer(mark),
-            None => record.is_undecided() && record.decision.is_over(),
-        };
-        if needs_other && is_silent(other) && stuck.insert(record.attempt.guest.id) {
+        if let Some(other) = stuck::awaited(view, record, side)
+            && stuck.insert(record.attempt.guest.id)
+        {
             block(
                 &record.attempt.guest.name,
                 format!("a stopped copy waits for word of its move: {}", retire_it(other)),

@@ -33,6 +33,9 @@ const VAIN_TRIES: u32 = 3;
 const FIRST_REST: Duration = Duration::from_secs(600);
 const LONGEST_REST: Duration = Duration::from_secs(4 * 3600);
 
+/// After so many failures, another try is no longer taken for progress.
+const HOPELESS_FAILURES: u32 = 10;
+
 const REMEMBERED_DESTINATIONS: usize = 4;
 
 pub struct Setback {
@@ -52,6 +55,10 @@ pub struct Setback {
 }
 
 impl Setback {
+    pub fn is_hopeless(&self) -> bool {
+        self.failures >= HOPELESS_FAILURES
+    }
+
     pub fn blocker(&self, now: Instant) -> Option<String> {
         let is_left_alone = self.vain_tries >= VAIN_TRIES;
         let blocks = self.failures >= BLOCKING_FAILURES && now >= self.since + BLOCKING_TIME;

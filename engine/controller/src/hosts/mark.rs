@@ -181,6 +181,9 @@ pub fn amend<T>(
     mark.ancestors.push(host.mark.stamp);
     mark.lineage.add(edit.view.record.own(&host.name).label);
     let result = change(&mut mark);
+    if mark.lives > host.mark.lives {
+        crate::rollouts::turns::keep_done(edit.view, host, &mut mark, wall_ms);
+    }
     mark.settings.note_changes(&host.mark.settings, mark.stamp);
     if mark.ancestors.len() > ANCESTORS {
         mark.ancestors.splice(..=mark.ancestors.len() - ANCESTORS, [0]);

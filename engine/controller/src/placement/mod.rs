@@ -1,6 +1,7 @@
 //! Chooses a host for one guest, as a function of the view. A [`Wish`] finds one with an idle link
 //! and room to spare, without looking at the others. Drains plan whole hosts instead.
 
+mod carried;
 mod machines;
 mod rules;
 mod selector;

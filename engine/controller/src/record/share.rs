@@ -32,7 +32,10 @@ impl View {
             Subject::Rules(id) => self.guests.get(id).filter(|guest| guest.life != Life::Lost),
             _ => None,
         };
-        self.record.carriers_of(subject).chain(home.map(|guest| &*guest.host)).collect()
+        self.record
+            .carriers_of(subject)
+            .chain(home.into_iter().flat_map(|it| self.hosts_of(it)))
+            .collect()
     }
 
     /// Whether rules that `host` carries are of a guest that is known to be gone.

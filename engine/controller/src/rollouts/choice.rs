@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use stillpoint_api::{Blocker, Rollout, RolloutState, TurnState};
 use stillpoint_planning::Turn;
+use tokio::time::Instant;
 
 use super::report::describe;
 use super::standing::{Count, Standing};
 use crate::Controller;
 use crate::drains::model::needs_a_place;
+use crate::drains::stuck;
 use crate::records::{DrainId, DrainRecord};
 use crate::view::HostEntry;
 
@@ -101,7 +103,8 @@ impl Controller {
                     && host.guests.iter().any(|(_, id)| needs_a_place(&view, &view.guests[id]))
             };
             let unplanned = Vec::from_iter(rollout.hosts().filter(lacks_plan).map(|it| &it.name));
-            let model = self.model(&view, names.iter().chain(unplanned.iter().copied()));
+            let mut model = self.model(&view, names.iter().chain(unplanned.iter().copied()));
+            model.pace_as(&view, id, rollout.order);
             let terms = model.terms(&view, rollout.order);
             let unplanned: Vec<_> = unplanned.iter().filter_map(|name| model.index(name)).collect();
             (model, terms, unplanned)
@@ -111,7 +114,8 @@ impl Controller {
             return same;
         }
         // Hosts that have a turn already come first for the room.
-        model.fleet.evacuate(&Vec::from_iter(unplanned.into_iter().map(|host| (host, &terms))));
+        let first = Vec::from_iter(unplanned.into_iter().map(|host| (host, &terms)));
+        model.fleet.evacuate(&first).iter().flatten().for_each(|plan| model.fleet.queue(plan));
         let mut waiting: Vec<usize> = names.iter().filter_map(|name| model.index(name)).collect();
         let (mut refused, mut too_slow) = (Vec::new(), Vec::new());
         while choice.chosen.len() < question.vacancies {
@@ -156,12 +160,19 @@ impl Controller {
             let rollout = Standing { view: &view, id, order, terms };
             let mut reply = describe(rollout, self.wall_ms());
             for host in rollout.hosts().filter(|it| rollout.state_of(it) == TurnState::Waiting) {
-                match rollout.blocker(host) {
-                    Some(blocker) => reply.blockers.push(blocker),
-                    None => able.push(host.name.clone()),
-                }
+                let blockers = rollout.blocker(host).map_or_else(
+                    || stuck::of_host(&view, host, Instant::now()),
+                    |blocker| vec![blocker],
+                );
+                able.extend(blockers.is_empty().then(|| host.name.clone()));
+                reply.blockers.extend(blockers);
             }
-            let model = self.model(&view, &able);
+            let moves = view.open.iter().map(|(_, id)| &view.attempts[id].ticket().from);
+            let steps = view.evacuations.plans.values().flat_map(|plan| &plan.steps);
+            let senders = moves.chain(steps.map(|step| &step.from));
+            let mut model = self.model(&view, able.iter().chain(senders));
+            model.land_moves(&view);
+            model.pace_as(&view, id, order);
             let selection = model.terms(&view, order);
             (reply, model, selection)
         };

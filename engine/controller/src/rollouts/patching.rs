@@ -63,15 +63,21 @@ pub fn begin(
     Ok(false)
 }
 
-/// The answer to the first try may have been lost long ago, and the turn has run since then.
-fn time_left(rollout: Standing, host: &HostEntry, is_repeat: bool, wall_ms: u64) -> Duration {
-    if is_repeat && rollout.terms.until_ms.is_some_and(|until| wall_ms >= until) {
-        return Duration::ZERO;
-    }
-    let since_ms = host.mark.turn(rollout.id).and_then(|turn| turn.patching_ms).unwrap_or(0);
-    let by_the_wall = Duration::from_millis(wall_ms.saturating_sub(since_ms));
-    let used = host.handed_out.map_or(by_the_wall, |at| at.elapsed());
-    rollout.terms.patch_timeout.saturating_sub(used)
+/// The answer to the first try may have been lost long ago, and the turn has run since then. None
+/// if only the controller that keeps the turn's time, and is not this one, can tell.
+fn time_left(
+    rollout: Standing,
+    host: &HostEntry,
+    is_repeat: bool,
+    keeps_time: bool,
+    wall_ms: u64,
+) -> Option<Duration> {
+    let has_ended = is_repeat && rollout.terms.until_ms.is_some_and(|until| wall_ms >= until);
+    let Some(handed_out) = host.handed_out.filter(|_| !has_ended) else {
+        return Some(Duration::ZERO);
+    };
+    let left = rollout.terms.patch_timeout.saturating_sub(handed_out.seen.elapsed());
+    (keeps_time || !handed_out.is_late).then_some(left)
 }
 
 /// What a daemon has said since the runner spoke.
@@ -179,7 +185,13 @@ impl Controller {
         let host = {
             let view = self.store.view();
             let (rollout, host) = self.turn_named(&view, id, name)?;
-            let left = time_left(rollout, host, is_repeat, self.wall_ms());
+            let keeps_time = self.inherits(&view, &rollout.id.to_string());
+            let left = time_left(rollout, host, is_repeat, keeps_time, self.wall_ms());
+            let left = left.ok_or_else(|| {
+                Problem::unreachable(format!(
+                    "this controller did not see {name} handed out; repeat the request at another"
+                ))
+            })?;
             RolloutHost { patch_left_s: Some(left.as_secs_f64()), ..describe_host(rollout, host) }
         };
         if host.state != TurnState::Patching {

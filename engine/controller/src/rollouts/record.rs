@@ -62,6 +62,23 @@ pub struct Obstacles {
 }
 
 impl Turn {
+    pub fn new(rollout: DrainId, wall_ms: u64) -> Self {
+        Self {
+            rollout,
+            stage: Stage::Emptying,
+            emptying_ms: wall_ms,
+            patching_ms: None,
+            ended_ms: None,
+            claim: None,
+            failure: None,
+        }
+    }
+
+    /// Whether it only says that the host was retired before it was handed out.
+    pub fn was_skipped(&self) -> bool {
+        self.stage == Stage::Done && self.ended_ms.is_none()
+    }
+
     pub fn is_handed_out(&self) -> bool {
         matches!(self.stage, Stage::Patching | Stage::Returning)
     }

@@ -20,8 +20,12 @@ fn seconds(milliseconds: u64) -> f64 {
 
 pub fn describe_host(rollout: Standing, host: &HostEntry) -> RolloutHost {
     let (state, turn) = (rollout.state_of(host), host.mark.turn(rollout.id));
+    let was_skipped = turn.is_some_and(|turn| turn.was_skipped());
+    let turn = turn.filter(|_| !was_skipped);
     let detail = match (state, turn.map(|turn| turn.stage)) {
-        (TurnState::Done, None | Some(Stage::Emptying)) if host.mark.retired => Some("retired"),
+        (TurnState::Done, None | Some(Stage::Emptying)) if host.mark.retired || was_skipped => {
+            Some("retired")
+        }
         (_, Some(Stage::Returning)) if host.is_going_down() => Some("its reboot is still to come"),
         (_, Some(Stage::Returning)) => Some("its daemon has not come back yet"),
         (TurnState::Failed, _) => turn.and_then(|it| it.failure.as_deref()).or(Some(CORDON_ENDED)),

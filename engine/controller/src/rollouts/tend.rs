@@ -1,5 +1,6 @@
 //! The chore that looks after a rollout: it gives turns, takes them back, and keeps their time.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -16,11 +17,12 @@ use super::turns;
 use crate::Controller;
 use crate::chores::{Alarm, Chore};
 use crate::drains::report::add_blockers;
+use crate::drains::stuck;
 use crate::key::Key;
 use crate::record::Subject;
 use crate::records::{DrainId, Stamp};
 use crate::store::Edit;
-use crate::view::HostEntry;
+use crate::view::{HostEntry, View};
 
 /// Each look walks the rollout's hosts, so a large one is looked at less often.
 pub const REST_PER_HOST: Duration = Duration::from_micros(20);
@@ -45,6 +47,20 @@ struct Setback {
     until: Instant,
     wait: Duration,
     blockers: Vec<Blocker>,
+    /// The hosts that were down with a member of the ledger, for which it may have waited.
+    members_down: Vec<String>,
+}
+
+impl Setback {
+    /// Whether what it was blocked by may still be so.
+    fn stands(&self, view: &View) -> bool {
+        self.blockers.iter().any(|blocker| !blocker.guest.is_empty())
+            || self.members_down.iter().all(|name| view.host_is(name, has_a_member_down))
+    }
+}
+
+fn has_a_member_down(host: &HostEntry) -> bool {
+    !host.mark.ledger_members.is_empty()
 }
 
 /// What the chore remembers between looks. Losing it costs only time.
@@ -52,8 +68,6 @@ struct Setback {
 pub struct Tender {
     /// Of the order. A resume gives every host a new try.
     version: Stamp,
-    /// How long each patch had lasted at some instant.
-    patches: BTreeMap<String, (Duration, Instant)>,
     stuck_since: BTreeMap<String, Instant>,
     setbacks: BTreeMap<String, Setback>,
     /// Why the hosts that were last looked at got no turn.
@@ -68,15 +82,6 @@ pub struct Tender {
 }
 
 impl Tender {
-    /// The wall clock may jump, so it is read only once, and only for the part of a patch that this
-    /// controller did not see.
-    fn time_patching(&mut self, host: &HostEntry, turn: &Turn, wall_ms: u64) -> Duration {
-        let unseen = Duration::from_millis(wall_ms.saturating_sub(turn.patching_ms.unwrap_or(0)));
-        let first = host.handed_out.map_or((unseen, Instant::now()), |at| (Duration::ZERO, at));
-        let (before, since) = self.patches.entry(host.name.clone()).or_insert(first);
-        *before + since.elapsed()
-    }
-
     /// Ends the turns that must end, and records what follows for the rollout as a whole.
     pub fn review(&mut self, edit: &mut Edit, rollout: Standing, wall_ms: u64) {
         let Standing { id, order, terms, .. } = rollout;
@@ -103,7 +108,7 @@ impl Tender {
             } else if turn.is_handed_out() && host.mark.retired {
                 turns::fail(edit, id, host, "it was retired", wall_ms);
             } else if turn.is_handed_out()
-                && self.time_patching(host, turn, wall_ms) > terms.patch_timeout
+                && host.handed_out.is_some_and(|it| it.seen.elapsed() > terms.patch_timeout)
             {
                 let what = match turn.stage {
                     Stage::Returning => "its daemon did not come back",
@@ -134,10 +139,14 @@ impl Tender {
         if now < since + PATIENCE || host.outbound > 0 {
             return false;
         }
-        let old = self.setbacks.get(name);
+        let old = self.setbacks.get(name).filter(|old| old.stands(rollout.view));
         if old.is_none_or(|old| old.until <= now) {
             let wait = old.map_or(FIRST_WAIT, |old| (old.wait * 2).min(LONGEST_WAIT));
-            self.setbacks.insert(name.clone(), Setback { until: now + wait, wait, blockers });
+            let down = rollout.view.hosts.values().filter(|it| it.name != *name);
+            let members_down =
+                down.filter(|it| has_a_member_down(it)).map(|it| it.name.clone()).collect();
+            self.setbacks
+                .insert(name.clone(), Setback { until: now + wait, wait, blockers, members_down });
         }
         true
     }
@@ -150,8 +159,9 @@ impl Tender {
         before.difference(&self.out).cloned().collect()
     }
 
-    fn setback(&self, host: &HostEntry) -> Option<&Setback> {
-        self.setbacks.get(&host.name).filter(|setback| Instant::now() < setback.until)
+    fn setback(&self, view: &View, host: &HostEntry) -> Option<&Setback> {
+        let setback = self.setbacks.get(&host.name);
+        setback.filter(|setback| Instant::now() < setback.until && setback.stands(view))
     }
 
     /// Whom to choose among, if it is time to. Hosts that were refused before come last.
@@ -162,7 +172,9 @@ impl Tender {
         if !rollout.is_open() || vacancies == 0 || is_repeat {
             return None;
         }
-        let may_go = |host: &&HostEntry| rollout.may_start(host) && self.setback(host).is_none();
+        let may_go = |host: &&HostEntry| {
+            rollout.may_start(host) && self.setback(rollout.view, host).is_none()
+        };
         let mut waiting: Vec<_> =
             rollout.hosts().filter(may_go).map(|it| it.name.clone()).collect();
         waiting.sort_by_key(|name| self.refused.contains_key(name));
@@ -171,20 +183,55 @@ impl Tender {
         Some(Question { count, waiting, vacancies, within })
     }
 
-    fn obstacles(&self, rollout: Standing) -> Obstacles {
-        let waiting = rollout.hosts().filter(|host| rollout.state_of(host) == TurnState::Waiting);
-        let blockers = waiting.flat_map(|host| match rollout.blocker(host) {
-            Some(blocker) => vec![blocker],
-            None => {
-                let setback = self.setback(host).map(|setback| &setback.blockers);
-                setback.or(self.refused.get(&host.name)).cloned().unwrap_or_default()
+    pub fn obstacles(&self, rollout: Standing) -> Obstacles {
+        let (view, now, stalled) = (rollout.view, Instant::now(), OnceCell::new());
+        let blockers_of = |host: &HostEntry| {
+            if let Some(blocker) = rollout.blocker(host) {
+                return vec![blocker];
             }
-        });
-        let blockers: Vec<_> = blockers.take(MAX_BLOCKERS).collect();
+            let setback = self.setback(view, host).map(|setback| &setback.blockers);
+            match setback.or(self.refused.get(&host.name)) {
+                Some(blockers) if !blockers.is_empty() => blockers.clone(),
+                // It was passed over for moves that are under way or planned.
+                Some(_) => {
+                    let planned = stalled.get_or_init(|| stalled_steps(view)).get(&*host.name);
+                    stuck::of_host(view, host, now).into_iter().chain(planned.cloned()).collect()
+                }
+                None => Vec::new(),
+            }
+        };
+        let (mut blockers, mut may_go_soon) = (Vec::new(), false);
+        for host in rollout.hosts().filter(|host| rollout.state_of(host) == TurnState::Waiting) {
+            let own = blockers_of(host);
+            may_go_soon |= own.is_empty();
+            blockers.extend(own.into_iter().take(MAX_BLOCKERS - blockers.len()));
+            if may_go_soon && blockers.len() == MAX_BLOCKERS {
+                break;
+            }
+        }
         let is_stuck = !blockers.is_empty()
+            && !may_go_soon
             && self.fruitless.is_some_and(|(count, _)| count == rollout.count());
         Obstacles { blockers, is_stuck }
     }
+}
+
+/// A blocker for each host at either end of a step whose plan does not get on.
+fn stalled_steps(view: &View) -> BTreeMap<&str, Blocker> {
+    let mut blockers = BTreeMap::new();
+    for (name, plan) in &view.evacuations.plans {
+        let is_stalled = view.host_is(name, |host| host.status.stalled);
+        for step in plan.steps.iter().filter(|step| is_stalled && step.is_pending(view)) {
+            for host in [&step.from, &step.to] {
+                blockers.entry(host.as_str()).or_insert_with(|| Blocker {
+                    guest: view.guests[&step.guest].facts.name.clone(),
+                    host: host.clone(),
+                    reason: format!("it is to move when {name} is emptied, which is blocked"),
+                });
+            }
+        }
+    }
+    blockers
 }
 
 /// Gives turns to the first of the `chosen`, as far as the limits still allow.

@@ -8,7 +8,7 @@ use crate::hosts::mark::{self, Cordon, CordonId};
 use crate::key::Key;
 use crate::records::{DrainId, DrainRecord, Ending, Mark};
 use crate::store::Edit;
-use crate::view::HostEntry;
+use crate::view::{HostEntry, View};
 
 /// Turns that are kept although their rollouts are not known to run. A ledger that forgets may get
 /// such a rollout back as running, and must not hand the host out again.
@@ -32,15 +32,7 @@ pub fn start(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: u64)
         let holds = |turn: &Turn| mark.cordons.iter().any(|it| it.drain == Some(turn.rollout));
         mark.turns.retain(|turn| host.drains.contains_key(&turn.rollout) || holds(turn));
         mark.turns.extend(spare);
-        mark.turns.push(Turn {
-            rollout: rollout.id,
-            stage: Stage::Emptying,
-            emptying_ms: wall_ms,
-            patching_ms: None,
-            ended_ms: None,
-            claim: None,
-            failure: None,
-        });
+        mark.turns.push(Turn::new(rollout.id, wall_ms));
         let cordon = Cordon::of_drain(rollout.id, rollout.order);
         mark.cordons.push(Cordon { since: wall_ms, ..cordon });
     });
@@ -83,6 +75,17 @@ pub fn complete(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
             (turn.stage, turn.failure, turn.ended_ms) = (Stage::Done, None, Some(wall_ms))
         })
     });
+}
+
+/// For a host whose name passes to a new machine. Its retirement had made it done.
+pub fn keep_done(view: &View, host: &HostEntry, mark: &mut Mark, wall_ms: u64) {
+    for id in host.drains.keys().copied().filter(|id| Standing::of(view, *id).is_some()) {
+        if mark.turn(id).is_none_or(|turn| turn.stage == Stage::Emptying) {
+            mark.end(&[CordonId(id.0)], host.emptied());
+            mark.turns.retain(|turn| turn.rollout != id);
+            mark.turns.push(Turn { stage: Stage::Done, ..Turn::new(id, wall_ms) });
+        }
+    }
 }
 
 /// The host, which was never handed out, waits again.

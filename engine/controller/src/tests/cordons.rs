@@ -175,9 +175,10 @@ fn of_two_drains_the_one_that_keeps_the_limits_of_both_moves_the_guests() {
     let within = |seconds| DrainRecord { deadline: Some(Duration::from_secs(seconds)), ..plain() };
     let paced = |hosts| DrainRecord { max_hosts_at_once: Some(hosts), ..plain() };
     let (leads, follows, is_refused) = (Some(false), Some(true), None);
-    let cases: [(_, _, &[&str], _); 11] = [
+    let cases: [(_, _, &[&str], _); 12] = [
         (plain(), plain(), &["a"], leads),
-        (plain(), within(600), &["a"], leads),
+        (plain(), within(60), &["a"], leads),
+        (plain(), within(600), &["a"], follows),
         (plain(), avoiding(), &["a", "c"], leads),
         (avoiding(), plain(), &["a", "c"], follows),
         (within(5), within(600), &["a"], follows),

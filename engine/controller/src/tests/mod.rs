@@ -12,6 +12,7 @@ mod placement;
 mod record;
 mod repair;
 mod small_fleets;
+mod stalls;
 mod vms;
 
 use std::collections::BTreeMap;

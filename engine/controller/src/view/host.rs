@@ -23,8 +23,7 @@ pub struct HostEntry {
     pub mark: Mark,
     /// When this controller first saw `mark`.
     pub(super) marked: Option<tokio::time::Instant>,
-    /// When this controller saw a rollout hand it out, if it did.
-    pub handed_out: Option<tokio::time::Instant>,
+    pub handed_out: Option<HandedOut>,
     /// None if `mark` changes none of the daemon's.
     pub(super) merged_labels: Option<Labels>,
     /// As the view's index has it.
@@ -59,6 +58,15 @@ pub struct HostEntry {
     pub outbound: u32,
     /// The running drains that list it.
     pub drains: BTreeMap<DrainId, Listing>,
+}
+
+/// When this controller learned that a rollout has handed the host out. Wall clocks jump, so the
+/// patch's time counts from here.
+#[derive(Clone, Copy, Debug)]
+pub struct HandedOut {
+    pub seen: tokio::time::Instant,
+    /// The patch had begun some time before.
+    pub is_late: bool,
 }
 
 /// What a host needs of a drain's record.
@@ -166,10 +174,11 @@ impl HostEntry {
 
     pub(super) fn set_mark(&mut self, new: Mark, now: tokio::time::Instant) {
         let handed_out = new.turns.iter().rfind(|turn| turn.is_handed_out());
-        self.handed_out = match handed_out {
-            Some(turn) if self.mark.is_emptying_for(turn.rollout) => Some(now),
-            _ => handed_out.and(self.handed_out),
-        };
+        self.handed_out = handed_out.map(|turn| {
+            let is_late = !self.mark.is_emptying_for(turn.rollout);
+            let was_out = self.mark.turn(turn.rollout).is_some_and(|old| old.is_handed_out());
+            self.handed_out.filter(|_| was_out).unwrap_or(HandedOut { seen: now, is_late })
+        });
         (self.mark, self.marked) = (new, Some(now));
     }
 

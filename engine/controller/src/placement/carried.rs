@@ -1,0 +1,46 @@
+//! The rules that a guest's own host carries.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Result};
+use stillpoint_protocol::record::Offer;
+use stillpoint_protocol::{Attempt, Peer};
+use tokio::time::{Instant, sleep};
+
+use crate::Controller;
+use crate::key::Key;
+use crate::record::Subject;
+use crate::view::View;
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// How long the view may take to catch up.
+const ASKING: Duration = Duration::from_millis(500);
+
+impl Controller {
+    /// Returns once the destination has the guest's rules on disk, so that a ledger which forgets
+    /// them gets them back from wherever the guest lands.
+    pub(crate) async fn send_rules_ahead(
+        &self,
+        attempt: &Attempt,
+        to: &Peer,
+        deadline: Instant,
+    ) -> Result<()> {
+        let id = attempt.ticket.attempt;
+        let rules = || self.store.view().record.get(&Subject::Rules(attempt.guest.id)).cloned();
+        if rules().is_some() {
+            // A view without the attempt would have the host drop them again.
+            let is_seen = |view: &View| view.attempts.get(&id).is_some();
+            self.store.wait_for(Key::Attempt(id), Instant::now() + ASKING, is_seen).await;
+        }
+        while let Some(rules) = rules() {
+            match self.offer(to, &[rules], Offer { durably: true, ..Offer::default() }).await {
+                Err(problem) if problem.code == Code::Unreachable && Instant::now() < deadline => {
+                    sleep(RETRY_AFTER).await
+                }
+                answer => return answer.map(drop),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,228 @@
+//! Plans that the fleet changes under, and drains and rollouts that wait for something.
+
+use std::time::Duration;
+
+use stillpoint_api::{Rules, Spread, TurnState};
+use tokio::time::advance;
+
+use super::*;
+use crate::drains::overlap::must_follow;
+use crate::drains::setbacks::Setbacks;
+use crate::placement::Selector;
+use crate::rollouts::record::Rollout;
+use crate::rollouts::standing::Standing;
+use crate::rollouts::tend::Tender;
+use crate::rollouts::turns;
+
+impl Fleet {
+    fn add_ruled(&mut self, host: &str, gibibytes: u64, rules: Rules) -> GuestId {
+        let id = self.add_guest(host, gibibytes);
+        let record = RulesRecord { stamp: 1, rules, served: Default::default() };
+        self.edit(|edit| edit.put(Key::Rules(id), &record));
+        id
+    }
+
+    /// Makes every move that the drain of `source` will make, and returns their paths.
+    fn empty(&mut self, source: &str) -> Vec<String> {
+        let next = || {
+            let attempt = self.step(source, &Setbacks::default()).ok()?;
+            self.complete(&attempt);
+            Some(format!("{}>{}", attempt.ticket.from, attempt.ticket.to))
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    fn roll(&mut self, hosts: &[&str]) -> DrainId {
+        let terms = Rollout {
+            max_hosts_down: 3,
+            max_emptying: None,
+            max_failures: 0,
+            patch_timeout: Duration::from_secs(3600),
+            until_ms: None,
+            stop: None,
+            requests: Vec::new(),
+        };
+        self.drain(hosts, DrainRecord { rollout: Some(terms), ..DrainRecord::default() })
+    }
+
+    fn rollout(&self, id: DrainId) -> Standing<'_> {
+        Standing::of(&self.view, id).unwrap()
+    }
+
+    fn give_turn(&mut self, id: DrainId, name: &str) {
+        self.edit(|edit| {
+            turns::start(edit, Standing::of(edit.view, id).unwrap(), &edit.view.hosts[name], 0)
+        });
+    }
+
+    fn review(&mut self, id: DrainId, tender: &mut Tender, wall_ms: u64) {
+        self.edit(|edit| tender.review(edit, Standing::of(edit.view, id).unwrap(), wall_ms));
+    }
+
+    fn turn_of(&self, id: DrainId, name: &str) -> TurnState {
+        self.rollout(id).state_of(self.host(name))
+    }
+}
+
+fn member(by: &str) -> Rules {
+    Rules { spread: Some(Spread { group: "web".into(), by: by.into() }), ..Rules::default() }
+}
+
+fn pinned() -> Rules {
+    Rules { pinned: true, ..Rules::default() }
+}
+
+#[test]
+fn a_plan_is_made_again_when_a_new_member_of_a_group_takes_a_place_in_it() {
+    let mut fleet = Fleet::new(&[("a", 16), ("x", 9), ("y", 3), ("z", 3)]);
+    fleet.add_ruled("a", 8, member("host"));
+    let aside = fleet.add_ruled("x", 2, member("host"));
+    fleet.drain(&["a"], DrainRecord::default());
+    assert!(fleet.try_plan(&Setbacks::default()));
+    let planned = fleet.view.steps_of(aside).next().unwrap().1.to.clone();
+    fleet.add_ruled(&planned, 1, member("host"));
+    assert_eq!(fleet.empty("a").len(), 2, "the drain stands still");
+}
+
+#[test]
+fn a_destination_that_loses_room_gives_up_its_steps_although_a_move_to_it_is_open() {
+    let mut fleet = Fleet::new(&[("a", 8), ("dead", 8), ("x", 64), ("y", 8)]);
+    let other = fleet.add_guest("dead", 1);
+    fleet.start(other, "x");
+    fleet.silence("dead");
+    fleet.add_guest("a", 1);
+    let prefer = Selector::new(&["x".into()]);
+    fleet.drain(&["a"], DrainRecord { prefer, ..DrainRecord::default() });
+    assert!(fleet.try_plan(&Setbacks::default()));
+    fleet.change_mark("x", 0, |mark| mark.settings.vcpus = Some(2));
+    assert_eq!(fleet.empty("a"), ["a>y"]);
+}
+
+#[test]
+fn a_guest_is_not_moved_aside_from_a_host_that_another_drain_has_taken() {
+    let mut fleet = Fleet::new(&[("a", 16), ("r1", 4), ("r2", 9), ("s", 4), ("t", 4)]);
+    fleet.add_ruled("a", 8, member("initial"));
+    let aside = fleet.add_ruled("r1", 2, member("initial"));
+    fleet.drain(&["a"], DrainRecord::default());
+    assert!(fleet.try_plan(&Setbacks::default()));
+    let avoided = fleet.view.steps_of(aside).next().unwrap().1.to.clone();
+    let avoid = Selector::new(std::slice::from_ref(&avoided));
+    fleet.drain(&["r1"], DrainRecord { avoid, ..DrainRecord::default() });
+    let moves = [fleet.empty("a"), fleet.empty("r1"), fleet.empty("a")].concat();
+    assert!(!moves.contains(&format!("r1>{avoided}")), "{moves:?}");
+    assert!(fleet.host("a").is_vacant() && fleet.host("r1").is_vacant());
+}
+
+#[test]
+fn a_host_that_is_over_its_vcpu_limit_has_no_room_until_it_is_under_it() {
+    let moves = |vcpus| {
+        let mut fleet = Fleet::new(&[("a", 16), ("x", 16), ("y", 10)]);
+        fleet.add_guest("a", 8);
+        fleet.add_ruled("y", 5, pinned());
+        (0..4).for_each(|_| _ = fleet.add_guest("x", 2));
+        fleet.change_mark("x", 0, |mark| mark.settings.vcpus = Some(vcpus));
+        fleet.drain(&["a"], DrainRecord::default());
+        fleet.empty("a")
+    };
+    assert_eq!(moves(4), [""; 0], "guests were moved in vain");
+    assert_eq!(moves(6), ["x>y", "x>y", "a>x"]);
+}
+
+#[test]
+fn a_second_drain_loosens_no_limit_that_the_first_has_by_default() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8)]);
+    fleet.add_guest("a", 1);
+    fleet.drain(&["a"], DrainRecord::default());
+    let plain = || DrainRecord { hosts: vec!["a".into()], ..DrainRecord::default() };
+    let takes_over = |new| must_follow(&fleet.view, &new).is_ok_and(|follows| !follows);
+    let terms = |blackout_ms, deadline_s, copies| {
+        [
+            DrainRecord { max_blackout: Some(Duration::from_millis(blackout_ms)), ..plain() },
+            DrainRecord { deadline: Some(Duration::from_secs(deadline_s)), ..plain() },
+            DrainRecord { per_host: Some(copies), ..plain() },
+            DrainRecord { per_destination: Some(copies), ..plain() },
+        ]
+    };
+    assert_eq!(terms(301, 81, 2).map(takes_over), [false; 4]);
+    assert_eq!(terms(300, 80, 1).map(takes_over), [true; 4]);
+    assert!(takes_over(plain()));
+    let follows = |new| must_follow(&fleet.view, &new).ok();
+    assert_eq!(terms(301, 81, 3).map(follows), [Some(true), Some(true), Some(true), None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guest_that_has_failed_is_no_blocker_while_its_next_copy_goes_well() {
+    let mut fleet = Fleet::new(&[("a", 8), ("x", 8)]);
+    fleet.add_guest("a", 1);
+    fleet.drain(&["a"], DrainRecord::default());
+    let mut setbacks = Setbacks::default();
+    for failures in 0..12 {
+        let attempt = fleet.step("a", &setbacks).unwrap();
+        advance(Duration::from_secs(4)).await;
+        // A drain whose every try fails must be seen to be blocked in the end.
+        let blockers = fleet.step("a", &setbacks).unwrap_err();
+        assert_eq!(blockers.len(), usize::from(failures >= 10), "after {failures}: {blockers:?}");
+        fleet.hear(&attempt, Side::Source, HostMark::Kept);
+        fleet.hear(&attempt, Side::Destination, HostMark::Dropped);
+        let record = &fleet.view.attempts[&attempt.ticket.attempt];
+        setbacks.note_abort(&fleet.view, record, Instant::now());
+        advance(Duration::from_secs(30)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_waited_for_the_majority_waits_no_longer_once_the_other_is_back() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let (id, mut tender) = (fleet.roll(&["a", "b"]), Tender::default());
+    ["a", "b"].into_iter().for_each(|name| fleet.give_turn(id, name));
+    fleet.change_mark("a", 0, |mark| {
+        (mark.cordons[0].found_safe, mark.ledger_members) = (true, ["m0".into()].into())
+    });
+    fleet.edit(|edit| turns::hand_out(edit, id, &edit.view.hosts["a"], 1, 0));
+    let obstacle = Some((String::new(), "the ledger would have no majority".to_owned()));
+    fleet.edit(|edit| edit.put(Key::Status("b".into()), &Status { obstacle, ..Status::default() }));
+    fleet.review(id, &mut tender, 0);
+    advance(Duration::from_secs(3)).await;
+    fleet.review(id, &mut tender, 0);
+    assert_eq!(fleet.turn_of(id, "b"), TurnState::Waiting);
+    assert_eq!(tender.obstacles(fleet.rollout(id)).blockers.len(), 1);
+
+    fleet.edit(|edit| turns::complete(edit, id, &edit.view.hosts["a"], 0));
+    let blockers = tender.obstacles(fleet.rollout(id)).blockers;
+    assert!(blockers.is_empty(), "a blocker outlives its cause: {blockers:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_that_a_controller_inherits_gets_its_time_whatever_the_wall_clock_says() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let (id, mut tender) = (fleet.roll(&["a"]), Tender::default());
+    fleet.give_turn(id, "a");
+    fleet.edit(|edit| turns::hand_out(edit, id, &edit.view.hosts["a"], 1, 0));
+    let handed_out = fleet.host("a").mark.clone();
+    for mark in [Mark::default(), handed_out] {
+        fleet.edit(|edit| edit.put(Key::Mark("a".into()), &mark));
+    }
+    for state in [TurnState::Patching, TurnState::Patching, TurnState::Failed] {
+        fleet.review(id, &mut tender, 7_200_000);
+        assert_eq!(fleet.turn_of(id, "a"), state);
+        advance(Duration::from_secs(1801)).await;
+    }
+}
+
+#[test]
+fn a_host_that_is_done_by_its_retirement_stays_done_when_a_new_machine_takes_its_name() {
+    let mut fleet = Fleet::new(&[("waiting", 8), ("emptying", 8), ("other", 8)]);
+    let id = fleet.roll(&["waiting", "emptying", "other"]);
+    fleet.give_turn(id, "emptying");
+    for name in ["waiting", "emptying"] {
+        fleet.change_mark(name, 0, |mark| mark.retired = true);
+        let shown = |fleet: &Fleet| {
+            let host = crate::rollouts::report::describe_host(fleet.rollout(id), fleet.host(name));
+            (host.state, host.detail)
+        };
+        assert_eq!(shown(&fleet), (TurnState::Done, Some("retired".into())));
+        fleet.change_mark(name, 0, Mark::reinstate);
+        assert_eq!(shown(&fleet), (TurnState::Done, Some("retired".into())));
+        assert!(!fleet.host(name).is_cordoned());
+    }
+}

@@ -1,0 +1,136 @@
+//! Drains and rollouts that cannot get on say why, and their dry runs say what they will do.
+
+use stillpoint_api::RolloutState::{Blocked, Done, Paused};
+
+use crate::harness::*;
+use crate::rollouts::rolling;
+
+const D: &str = "host-3";
+
+fn on(host: &str, guest: NewGuest) -> NewGuest {
+    NewGuest { host: Some(host.into()), ..guest }
+}
+
+fn names(blockers: &[Blocker], guest: &str, cause: &str) -> bool {
+    blockers.iter().any(|it| it.guest == guest && it.reason.contains(cause))
+}
+
+impl Lab {
+    async fn rehearse(&self, new: NewRollout) -> Rollout {
+        self.api.start_rollout(NewRollout { dry_run: true, ..new }).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_rollout_stays_blocked_by_a_hung_guest_and_goes_on_when_that_does() {
+    let lab = Lab::start().await;
+    lab.create(small("hung")).await;
+    let aim = Aim { guest: Some("hung"), ..Aim::node(A) };
+    let hang = lab.inject_at(FaultKind::FreezeGuest, aim).await.unwrap();
+    // Its host then gets no turn, as after one that it has given back.
+    lab.api
+        .migrate(NewMigration { deadline: Some(unit("1s")), ..moving("hung", B) })
+        .await
+        .unwrap();
+    let id = lab.roll(rolling(&[A])).await;
+    let blocked = lab.until_rollout(&id, |it| it.state == Blocked).await;
+    assert!(names(&blocked.blockers, "hung", "does not answer"), "{blocked:?}");
+    lab.api.cancel_rollout(&id).await.unwrap();
+    assert_eq!(lab.rehearse(rolling(&[A])).await.blockers, blocked.blockers);
+    let id = lab.roll(rolling(&[A])).await;
+    lab.recover(hang).await;
+    lab.patch_next(&id).await;
+}
+
+#[tokio::test]
+async fn a_host_that_waits_for_a_stuck_member_of_a_group_says_so_and_gives_its_turn_back() {
+    let lab = Lab::with(|config| config.hosts = 5).await;
+    let spread = Some(Spread { group: "web".into(), by: "host".into() });
+    for (name, host) in [("web-1", A), ("web-2", C)] {
+        lab.create(on(host, NewGuest { spread: spread.clone(), ..small(name) })).await;
+    }
+    let (_, held) = lab.hold_at(Step::Given, unhurried("web-1", B)).await;
+    let _dead = lab.fault(FaultKind::PowerOff, B).await;
+    drop(held);
+    let id = lab.roll(rolling(&[C, D])).await;
+    assert_eq!(lab.patch_next(&id).await, D);
+    let blocked = lab.until_rollout(&id, |it| it.state == Blocked).await;
+    let is_named = |cause| names(&blocked.blockers, "web-2", cause);
+    assert!(is_named("web-1") && is_named("host-1 is silent"), "{blocked:?}");
+}
+
+#[tokio::test]
+async fn a_drain_is_blocked_while_a_move_that_cannot_end_has_its_only_seat() {
+    let lab = Lab::start().await;
+    lab.create(full("first", "16MiB")).await;
+    lab.create(small("second")).await;
+    let trap = lab.trap(Step::Given, |_| true).unwrap();
+    let line = "drain host-0 --prefer host-1 --max-in-flight 1 --max-blackout 20s --detach";
+    let id = lab.cli(line).await.done().trim().to_owned();
+    let held = patiently("the switch-over", trap.sprung()).await;
+    let dead = lab.fault(FaultKind::PowerOff, B).await;
+    drop(held);
+    let blocked = lab.wait_for_drain(&id, DrainState::Blocked).await;
+    assert!(names(&blocked.blockers, "second", "host-1 is silent"), "{blocked:?}");
+    lab.recover(dead).await;
+    lab.wait_for_drain(&id, DrainState::Done).await;
+}
+
+#[tokio::test]
+async fn a_dry_run_does_not_count_on_a_host_that_somebody_has_cordoned() {
+    let lab = Lab::with(|config| (config.hosts, config.host_memory) = (2, unit("32MiB"))).await;
+    lab.create(small("g")).await;
+    lab.api.cordon(B).await.unwrap();
+    let rehearsed = lab.rehearse(rolling(&[A, B])).await;
+    assert!(
+        rehearsed.state == Blocked && names(&rehearsed.blockers, "g", "no room"),
+        "{rehearsed:?}"
+    );
+    let id = lab.roll(rolling(&[A, B])).await;
+    assert_eq!(lab.patch_next(&id).await, B);
+    assert_eq!(lab.until_rollout(&id, |it| it.state == Blocked).await.blockers, rehearsed.blockers);
+}
+
+#[tokio::test]
+async fn a_dry_run_lets_the_moves_that_are_under_way_land() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let (_, _held) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    for (hosts, moves) in [(&[A][..], 0), (&[B], 1), (&[A, B], 1)] {
+        let rehearsed = lab.rehearse(rolling(hosts)).await;
+        let turns = rehearsed.waves.concat().len();
+        assert_eq!((rehearsed.state, turns, rehearsed.moved_guests), (Done, hosts.len(), moves));
+    }
+}
+
+/// Each host needs over 400 s, and they would share a seat or a destination.
+#[tokio::test]
+async fn no_more_hosts_begin_than_can_be_emptied_together_within_the_window() {
+    let lab = Lab::with(|config| (config.hosts, config.link) = (4, unit("20KiB/s"))).await;
+    for host in [A, B] {
+        lab.create(on(host, full(&format!("on-{host}"), "8MiB"))).await;
+    }
+    let until = serde_json::from_value(serde_json::json!("10m")).unwrap();
+    let both = NewRollout { max_hosts_down: Some(2), until, ..rolling(&[A, B]) };
+    assert_eq!(lab.rehearse(both.clone()).await.state, Done);
+    for new in [
+        NewRollout { max_hosts_at_once: Some(1), ..both.clone() },
+        NewRollout { max_in_flight: Some(1), ..both.clone() },
+        NewRollout { avoid: vec![B.into(), A.into(), D.into()], ..both },
+    ] {
+        assert_eq!(lab.rehearse(new.clone()).await.state, Paused, "{new:?}");
+        let id = lab.roll(new.clone()).await;
+        let is_settled = |it: &Rollout| {
+            it.in_flight > 0 && (!it.blockers.is_empty() || new.max_hosts_at_once.is_some())
+        };
+        let rollout = lab.until_rollout(&id, is_settled).await;
+        assert_eq!(rollout.hosts_in(TurnState::Emptying).count(), 1, "{rollout:?}");
+        lab.api.cancel_rollout(&id).await.unwrap();
+        eventually("its cordon is ended", async || {
+            anyhow::ensure!(lab.cordoned().await?.is_empty());
+            Ok(())
+        })
+        .await;
+        lab.assert_tidy().await;
+    }
+}

@@ -1,0 +1,51 @@
+//! A guest's own host has its rules, wherever it goes.
+
+use stillpoint_lab::{LedgerKind, host_name};
+
+use crate::harness::*;
+
+fn pin() -> GuestChange {
+    GuestChange { pinned: Some(Some(true)), ..GuestChange::default() }
+}
+
+/// Only six hosts carry the rules anyway.
+#[tokio::test]
+async fn a_guest_arrives_with_its_rules_and_with_a_change_that_was_made_on_its_way() {
+    let lab = Lab::with(|config| config.hosts = 12).await;
+    lab.create(NewGuest { min_progress: Some(0.01), ..small("g") }).await;
+    for (number, host) in (1..12).map(|number| (number, host_name(number))) {
+        let (id, held) = lab.hold_at(Step::Copying, unhurried("g", &host)).await;
+        if number > 7 {
+            let min_progress = Some(Some(f64::from(number) / 100.0));
+            let change = GuestChange { min_progress, ..GuestChange::default() };
+            lab.api.change_guest("g", change).await.unwrap();
+        }
+        let rules = lab.show("g").await.rules;
+        drop(held);
+        lab.assert_commits(&id).await;
+        let arrived = lab.host_client(&host).unwrap().guest("g").await.unwrap();
+        assert_eq!(arrived.rules, rules, "on {host}");
+    }
+}
+
+// Known issue: cut-off-controller-shows-old-rules.
+#[tokio::test]
+#[should_panic(expected = "it shows old rules")]
+async fn a_controller_without_the_ledger_shows_the_rules_that_the_host_has() {
+    let lab = Lab::with(|config| {
+        (config.ledger, config.controllers) = (LedgerKind::Etcd, 2);
+        config.network = Some(Network::default());
+    })
+    .await;
+    let [alone, sound] = [CONTROLLER, "controller-1"].map(|it| lab.host_client(it).unwrap());
+    lab.create(NewGuest { min_progress: Some(0.1), ..small("g") }).await;
+    alone.guest("g").await.unwrap();
+    let _cut = lab.cut(&["ledger-0", "ledger-1", "ledger-2"], &[CONTROLLER]).await.unwrap();
+    let clear = GuestChange { pinned: Some(None), min_progress: Some(None), ..pin() };
+    for change in [pin(), clear] {
+        let changed = async || Ok(sound.change_guest("g", change.clone()).await?);
+        let rules = eventually("the change is made", changed).await.rules;
+        let shown = eventually("it answers", async || Ok(alone.guest("g").await?)).await;
+        assert_eq!(shown.rules, rules, "it shows old rules");
+    }
+}
