@@ -359,6 +359,9 @@ pub struct Snapshot {
     pub file_bytes: u64,
     /// Where the file is on its host.
     pub path: String,
+    /// It was saved when its guest was lost, and is no backup. Only an administrator can delete it.
+    #[serde(default)]
+    pub last_copy: bool,
 }
 
 pub fn snapshot_id(host: &str, guest_id: &str, epoch: u64) -> String {

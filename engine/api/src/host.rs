@@ -29,6 +29,9 @@ pub struct Host {
     pub safe_to_reboot: bool,
     /// What keeps it from taking guests. It stays up, and can be drained.
     pub problems: Vec<HostProblem>,
+    /// Lost guests' saved copies on its disk. They outlive a reboot, but not a reinstall.
+    #[serde(default)]
+    pub last_copies: Vec<LastCopy>,
     pub memory_bytes: u64,
     pub used_bytes: u64,
     pub reserved_bytes: u64,
@@ -46,6 +49,12 @@ pub struct Host {
     pub qemu: Option<crate::QemuOffer>,
     /// Its own HTTPS address.
     pub api: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LastCopy {
+    pub guest: String,
+    pub snapshot: String,
 }
 
 /// Keeps new guests off a host until it is ended.
@@ -92,8 +101,8 @@ pub struct Uncordon {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostProblem {
     /// `disk_failing`, `cannot_save`, `cannot_start_guests`, `few_threads`, `few_files`,
-    /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine` or `second_copy`.
-    /// Later versions may add others.
+    /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine`, `second_copy` or
+    /// `damaged_copy`. Later versions may add others.
     pub code: String,
     pub detail: String,
 }

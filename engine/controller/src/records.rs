@@ -91,6 +91,9 @@ pub struct GuestRecord {
     /// For a lost guest, the snapshot of its last copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,
+    /// For a lost guest that was saved, the other host of its move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_with: Option<Box<str>>,
     /// For a lost guest, the hosts on which a recovery may be starting it. Each keeps its room.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub recovering_on: BTreeSet<String>,
@@ -103,6 +106,12 @@ pub struct GuestRecord {
     /// A stand-in's, to boot it afresh with. None for the default, and if the ledger never saw it.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_workload")]
     pub workload: Option<Arc<Workload>>,
+    /// A hash of the request that made it, if this ledger saw that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<u32>,
+    /// The lost guest in whose place it was booted afresh.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<Box<GuestId>>,
     /// The drains that have moved it or whose host it has left, and must name it if it is lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub drains: BTreeSet<DrainId>,
@@ -131,15 +140,23 @@ impl GuestRecord {
             was_lost: false,
             inferred_in: None,
             workload: None,
+            lost_with: None,
+            terms: None,
+            replaces: None,
             drains: BTreeSet::new(),
         }
     }
 
-    /// For a record that is made from a host's report, which has no workload and names no drains.
+    /// For a record that is made from a host's report, which knows of no request and no drain.
     pub fn with_workload_from(self, view: &View) -> Self {
-        let Some(old) = view.guests.get(&self.facts.id) else { return self };
-        let drains = crate::drains::losses::watchers(view, old, &self.host);
-        Self { workload: old.workload.clone(), drains, ..self }
+        let Some(known) = view.guests.get(&self.facts.id) else { return self };
+        let (workload, replaces) = (known.workload.clone(), known.replaces.clone());
+        let drains = crate::drains::losses::watchers(view, known, &self.host);
+        Self { workload, replaces, drains, terms: known.terms, ..self }
+    }
+
+    pub fn is_successor_of(&self, guest: GuestId) -> bool {
+        self.replaces.as_deref() == Some(&guest)
     }
 }
 

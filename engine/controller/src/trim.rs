@@ -6,6 +6,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Controller;
 use crate::chores::Alarm;
+use crate::guests::graves;
 use crate::key::Key;
 use crate::record::raise_floor;
 use crate::rollouts::record::Turn;
@@ -18,7 +19,7 @@ pub const SUBJECT: &str = "trim";
 const MAX_FINISHED: usize = 100_000;
 
 /// Longer than any report is in transit, so that none can bring a deleted guest back.
-const KEEP_AT_LEAST: Duration = Duration::from_secs(60);
+pub const KEEP_AT_LEAST: Duration = Duration::from_secs(60);
 
 /// Lets work gather into full transactions.
 const REST: Duration = Duration::from_secs(5);
@@ -50,7 +51,7 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
     let view = edit.view;
     let due =
         |seen: Instant, is_surplus: bool| seen + if is_surplus { KEEP_AT_LEAST } else { keep };
-    let mut next = None;
+    let mut next = graves::trim(edit, keep, now);
 
     let mut trimmed = 0;
     for (id, drain) in view.ended_drains() {

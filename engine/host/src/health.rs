@@ -91,6 +91,7 @@ impl Host {
         let mut problems = self.config.platform.as_ref().map_or_else(Vec::new, |it| it.problems());
         let ailments = self.ailments.lock();
         problems.extend(ailments.iter().map(|(it, cause)| HostProblem::new(it.code(), cause)));
+        problems.extend(self.snapshots.problems());
         problems
     }
 

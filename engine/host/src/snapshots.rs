@@ -60,6 +60,10 @@ pub struct SnapshotStore {
     rescues: Mutex<Option<Vec<RescueReport>>>,
     /// The attempts that had a rescue when the folder was last read, by any daemon of this boot.
     rescued_attempts: Mutex<Option<BTreeSet<AttemptId>>>,
+    /// What is wrong with the rescues, as last read.
+    damage: Mutex<Vec<String>>,
+    /// Whether the folder has been read, and every rescue and record that it may have had since.
+    mentions: Mutex<(bool, BTreeSet<String>)>,
     /// By guest, and the host that may start it.
     lent: Mutex<Recent<(GuestId, String), (Recovery, FileName)>>,
 }
@@ -119,6 +123,8 @@ impl SnapshotStore {
             amending: Default::default(),
             looking: Default::default(),
             rescues: Default::default(),
+            damage: Default::default(),
+            mentions: Default::default(),
             lent: Default::default(),
         }
     }
@@ -149,6 +155,7 @@ impl SnapshotStore {
     /// In the order of their ids.
     async fn files(&self) -> Result<Vec<FileName>> {
         let files = self.disk.list().await.map_err(|error| self.unreadable("", error))?;
+        self.note_mentions(files.iter().map(|(name, _)| name));
         let mut files: Vec<_> =
             files.iter().filter_map(|(name, _)| FileName::parse(name)).collect();
         files.sort();
@@ -255,6 +262,7 @@ impl SnapshotStore {
             vm: stillpoint_api::Vm::shown(&header.shape.machine).map(Box::new),
             file_bytes,
             path: self.disk.path(&file.text()),
+            last_copy: file.attempt.is_some(),
         }
     }
 }

@@ -1,18 +1,18 @@
 //! Boots a lost guest afresh: a new guest with its name, definition and rules takes its place.
 //!
 //! Two of them could share a disk, so this asks every host first, as a recovery does. The lost guest
-//! keeps the definition until the new one runs.
+//! keeps the definition until the write that records the new one as running deletes it.
 
-use stillpoint_api::{Code, Guest, MachineKind, NewGuest, Problem, Recover, Result, Size, Vm};
+use stillpoint_api::{
+    Code, Guest, MachineKind, NewGuest, Problem, Recover, Result, Size, Vm, snapshot_host,
+};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::COMMAND_BUDGET;
-use tokio::time::Instant;
 use tracing::warn;
 
 use crate::Controller;
+use crate::hosts::rescues::rescued;
 use crate::placement::{Demand, check_takes, pinned};
 use crate::records::{GuestRecord, Life};
-use crate::request::{FreshId, reused};
 
 impl Controller {
     pub(super) async fn boot_afresh(&self, guest: &str, order: Recover) -> Result<Guest> {
@@ -20,17 +20,13 @@ impl Controller {
             Some(booted) => booted,
             None => self.replace_lost(guest, order).await?,
         };
-        let lost: Vec<_> = {
+        let replaced = {
             let view = self.store.view();
-            let namesakes = view.guests_named(&booted.name).filter(|it| it.life == Life::Lost);
-            namesakes.map(|it| it.facts.id).filter(|id| id.to_string() != booted.id).collect()
+            let record = booted.id.parse().ok().and_then(|id: GuestId| view.guests.get(&id));
+            record.and_then(|it| it.replaces.as_deref().copied())
         };
-        for id in lost {
-            self.delete_guest(id, Instant::now() + COMMAND_BUDGET).await.map_err(|problem| {
-                Problem::unreachable(format!(
-                    "it has booted, but the lost one is still listed: {problem}"
-                ))
-            })?;
+        if let Some(replaced) = replaced {
+            self.entrust_grave(replaced).await?;
         }
         Ok(booted)
     }
@@ -38,13 +34,23 @@ impl Controller {
     /// The guest that an earlier delivery of the request has started.
     async fn booted_by(&self, guest: &str, order: &Recover) -> Result<Option<Guest>> {
         let Some(request_id) = &order.request_id else { return Ok(None) };
-        let ids = FreshId::new(Some(request_id), &self.entropy).siblings(GuestId);
-        let name = self.store.view().guests.range(ids).next().map(|(_, it)| it.facts.name.clone());
-        match name {
-            Some(name) if name != guest && guest.parse::<GuestId>().is_err() => Err(reused()),
-            Some(name) => self.made_by(request_id, &name).await,
-            None => Ok(None),
-        }
+        let is_same = |first: &GuestRecord| {
+            let view = self.store.view();
+            let is_named = first.facts.name == guest;
+            match (first.replaces.as_deref(), guest.parse::<GuestId>()) {
+                (Some(replaced), Ok(id)) => *replaced == id,
+                (Some(_), Err(_)) => is_named,
+                (None, _) if first.terms.is_some() => false,
+                // The record is rebuilt, or an older release's. A guest that is lost still is not replaced.
+                (None, Ok(id)) => view.guests.get(&id).map_or(view.has_grave(id), |old| {
+                    old.life == Life::Deleted && old.facts.name == first.facts.name
+                }),
+                (None, Err(_)) => {
+                    is_named && view.guests_named(guest).all(|it| it.life != Life::Lost)
+                }
+            }
+        };
+        self.made_by(request_id, is_same).await
     }
 
     async fn replace_lost(&self, guest: &str, order: Recover) -> Result<Guest> {
@@ -53,18 +59,26 @@ impl Controller {
         if lost.life != Life::Lost {
             return Err(self.refuse_unlost(&lost).await);
         }
-        // By name too, for a ledger with an old disk may not know of an earlier successor.
-        let survey = self.survey(id, Some(name), |_| false).await?;
+        let survey = self.survey(id, name, |_| false).await?;
+        let is_saved = |snapshot: &str| {
+            let detail = format!(
+                "{name} has a saved copy. Recover that, or first delete the snapshot {snapshot}, \
+                 or retire its host"
+            );
+            Problem::new(Code::AlreadyExists, detail)
+        };
+        // An excuse says that the guest does not run on a host, and nothing of its files.
+        let is_unasked = |it: &String| {
+            snapshot_host(it).is_some_and(|host| survey.unanswered.contains_key(host))
+        };
+        let unasked = rescued(&self.store.view(), &lost).filter(is_unasked);
         match survey.choose(&lost, &order.excuse) {
-            Ok(saved) => {
-                let detail = format!(
-                    "{name} has a saved copy. Recover that, or first delete the snapshot {}",
-                    saved.rescue.snapshot
-                );
-                return Err(Problem::new(Code::AlreadyExists, detail));
-            }
+            Ok(saved) => return Err(is_saved(&saved.rescue.snapshot)),
             Err(none) if matches!(none.code, Code::Lost | Code::TooLate) => {}
             Err(problem) => return Err(problem),
+        }
+        if let Some(snapshot) = unasked {
+            return Err(is_saved(&snapshot));
         }
         for host in survey.unanswered.keys() {
             warn!(guest = name, host, "booting afresh without the word of an excused host");

@@ -43,6 +43,10 @@ impl GuestService for Controller {
                     let outcome = self.call_guest(&other, call, deadline).await;
                     outcome.map_err(|problem| Problem { unsent: false, ..problem })
                 }
+                // A later guest may have the name, on a host that has not answered.
+                Err(doubt) if doubt.retryable && guest.parse::<GuestId>().is_err() => {
+                    Err(Problem { unsent: false, ..doubt })
+                }
                 _ => Err(gone),
             },
             outcome => outcome,
@@ -132,7 +136,7 @@ impl Controller {
         })
     }
 
-    pub(super) async fn delete_guest(&self, id: GuestId, deadline: Instant) -> Result<()> {
+    async fn delete_guest(&self, id: GuestId, deadline: Instant) -> Result<()> {
         let call = |peer, budget| async move { self.host_client(&peer, budget).delete(id).await };
         let was_lost = match self.follow(id, deadline, call).await {
             Err(problem) if problem.code == Code::Lost => true,
@@ -151,9 +155,6 @@ impl Controller {
         });
         // A host reports its deletions until the ledger has noted them.
         noted.await.or_else(|problem| if was_lost { Err(problem) } else { Ok(()) })?;
-        if was_lost {
-            self.outdate_rescue(id).await;
-        }
-        Ok(())
+        if was_lost { self.entrust_grave(id).await } else { Ok(()) }
     }
 }

@@ -1,5 +1,6 @@
 //! Creates a guest: takes its name and its room in the ledger, and then tells its host.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stillpoint_api::{
@@ -9,7 +10,7 @@ use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, HostClient};
 use tokio::time::Instant;
 
-use super::time_to_fill;
+use super::{graves, time_to_fill};
 use crate::Controller;
 use crate::hosts::repair::set_life;
 use crate::key::{Key, hash};
@@ -17,6 +18,7 @@ use crate::placement::{Demand, Place, Wish, check_takes};
 use crate::records::{GuestRecord, Life, RulesRecord};
 use crate::request::{FreshId, reused};
 use crate::store::Edit;
+use crate::trim::KEEP_AT_LEAST;
 use crate::view::View;
 
 /// How many hosts are tried when the caller named none.
@@ -27,12 +29,38 @@ const MAX_AUDITORS: usize = 3;
 
 /// Where a guest whose name was used before starts. A guest that starts at zero never gets this
 /// far, and the gate counts to 2^44.
-const LATER_EPOCHS: std::ops::Range<u64> = 1 << 40..1 << 43;
+const LATER_EPOCHS: Range<u64> = 1 << 40..1 << 43;
 
 enum Claim {
     Taken(Box<GuestRecord>, Incarnation),
     /// An earlier delivery of the request has done so.
     Repeat(GuestId),
+}
+
+pub fn name_taken(by: &GuestRecord) -> Problem {
+    let (name, host, id) = (&by.facts.name, &by.host, by.facts.id);
+    let detail = format!("there is already a guest named {name:?}, on {host}: {id}");
+    Problem::new(Code::AlreadyExists, detail)
+}
+
+/// A hash of what a request asks for beyond the guest's facts. Its host is only a wish.
+fn terms_of(new: &NewGuest) -> u32 {
+    let terms = serde_json::json!([new.snapshot, new.state, new.workload, new.rules()]);
+    hash(&terms.to_string()) as u32
+}
+
+/// Records that a guest that was `claimed` has started. False if that is left to an audit.
+pub fn note_start(edit: &mut Edit, record: &GuestRecord, claimed: Instant) -> bool {
+    match edit.view.guests.get(&record.facts.id).map(|known| known.life) {
+        // The ledger may have forgotten the claim, or have trimmed the guest's deletion.
+        None if claimed.elapsed() >= KEEP_AT_LEAST / 2 => return false,
+        None | Some(Life::Starting) => {
+            graves::delete_predecessor(edit, record.facts.id);
+            set_life(edit, record, Life::Live);
+        }
+        Some(_) => {}
+    }
+    true
 }
 
 impl Controller {
@@ -55,6 +83,7 @@ impl Controller {
             if self.store.view().guests.range(fresh.siblings(GuestId)).next().is_none() {
                 self.check_not_forgotten(&new.name).await?;
             }
+            let claimed = Instant::now();
             let (record, ledger) = match self
                 .transact_for_client(|edit| self.claim(edit, &new, fresh, lost, &refusers))
                 .await?
@@ -65,7 +94,7 @@ impl Controller {
                     None => continue,
                 },
             };
-            match self.start_on_host(&record, ledger, &new, deadline).await {
+            match self.start_on_host(&record, ledger, &new, claimed..deadline).await {
                 Err(problem) if problem.unsent || problem.code == Code::NoCapacity => {
                     refusers.push(record.host);
                     if new.host.is_some() || refusers.len() == MAX_HOSTS {
@@ -87,7 +116,17 @@ impl Controller {
         let file = match self.show_snapshot(snapshot).await {
             Ok(file) => file,
             // A repeat needs neither the file nor its host, which the guest may have left.
-            Err(problem) => return self.made_by(&request_id, &name).await?.ok_or(problem),
+            Err(problem) => {
+                let (snapshot, bare) = (Some(snapshot.into()), NewGuest::new(&name, 1, Size(0)));
+                let terms = terms_of(&NewGuest { snapshot, state, ..bare });
+                let is_same = |first: &GuestRecord| {
+                    first.facts.name == name && first.terms.is_none_or(|it| it == terms)
+                };
+                return match self.made_by(&request_id, is_same).await? {
+                    Some(guest) => Ok(guest),
+                    None => self.check_not_forgotten(&name).await.and(Err(problem)),
+                };
+            }
         };
         let new = NewGuest {
             host: Some(file.host),
@@ -102,16 +141,20 @@ impl Controller {
     }
 
     /// The guest that an earlier delivery of the request has made.
-    pub(super) async fn made_by(&self, request_id: &str, name: &str) -> Result<Option<Guest>> {
+    pub(super) async fn made_by(
+        &self,
+        request_id: &str,
+        is_same: impl FnOnce(&GuestRecord) -> bool,
+    ) -> Result<Option<Guest>> {
         self.caught_up().await?;
         let ids = FreshId::new(Some(request_id), &self.entropy).siblings(GuestId);
-        let first = self.store.view().guests.range(ids).next().map(|(_, it)| it.facts.clone());
+        let first = self.store.view().guests.range(ids).next().map(|(_, it)| it.record.clone());
         match first {
-            Some(first) if first.name != name => Err(reused()),
-            Some(first) => {
-                self.once_created(first.id, Instant::now() + time_to_fill(first.memory_bytes)).await
+            Some(first) if !is_same(&first) => Err(reused()),
+            Some(GuestRecord { facts, .. }) => {
+                self.once_created(facts.id, Instant::now() + time_to_fill(facts.memory_bytes)).await
             }
-            None => self.check_not_forgotten(name).await.map(|()| None),
+            None => Ok(None),
         }
     }
 
@@ -133,6 +176,13 @@ impl Controller {
                     (Some(asked), Some(made)) => asked.is_origin_of(&made, id.0),
                     (asked, _) => asked.is_none() && facts.machine.is_none(),
                 };
+            let same = same
+                && match lost {
+                    Some(lost) => first.is_successor_of(lost),
+                    None => {
+                        first.replaces.is_none() && first.terms.is_none_or(|it| it == terms_of(new))
+                    }
+                };
             return if same { Ok(Claim::Repeat(*id)) } else { Err(reused()) };
         }
         if let Some(lost) = lost {
@@ -143,9 +193,7 @@ impl Controller {
             edit.require(Key::Guest(lost));
         }
         if let Some(other) = view.guests_named(&new.name).find(|it| Some(it.facts.id) != lost) {
-            let detail =
-                format!("there is already a guest named {:?}, on {}", new.name, other.host);
-            return Err(Problem::new(Code::AlreadyExists, detail));
+            return Err(name_taken(other));
         }
         let (id, rules) = (GuestId(fresh.value), new.rules());
         let mut facts = GuestFacts::of(id, new);
@@ -166,6 +214,7 @@ impl Controller {
         let mut record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
         record.workload =
             (new.workload != Workload::default()).then(|| new.workload.clone().into());
+        (record.terms, record.replaces) = (Some(terms_of(new)), lost.map(Box::new));
         fresh.guard(edit);
         edit.touch(Key::name_guard(hash(&new.name)));
         edit.touch(Key::HostGuard(host.name.clone()));
@@ -198,7 +247,7 @@ impl Controller {
         record: &GuestRecord,
         ledger: Incarnation,
         new: &NewGuest,
-        deadline: Instant,
+        Range { start: claimed, end: deadline }: Range<Instant>,
     ) -> Result<Guest> {
         let (id, peer) = (record.facts.id, self.peer_named(&record.host)?);
         self.spread_name(record, true).await;
@@ -221,13 +270,13 @@ impl Controller {
             self.spread_name(record, false).await;
         }
         let noted = self.store.transact(|edit| {
-            match (edit.view.guests.get(&id).map(|known| known.life), &outcome) {
-                (None | Some(Life::Starting), Ok(_)) => set_life(edit, record, Life::Live),
-                (Some(Life::Starting), Err(_)) => {
-                    edit.delete(Key::Guest(id));
-                    edit.forget_rules(id);
-                }
-                _ => {}
+            if outcome.is_ok() && !note_start(edit, record, claimed) {
+                return Err(Problem::unreachable("it may have been deleted since"));
+            }
+            let known = edit.view.guests.get(&id);
+            if outcome.is_err() && known.is_some_and(|known| known.life == Life::Starting) {
+                edit.delete(Key::Guest(id));
+                edit.forget_rules(id);
             }
             Ok(())
         });

@@ -30,6 +30,11 @@ fn summarize(view: &View, guest: &Stored<GuestRecord>, may_be_back: bool) -> Gue
     }
 }
 
+/// Such a guest is listed under both hosts of its move.
+fn was_lost_with(guest: &GuestRecord, host: &str) -> bool {
+    guest.life == Life::Lost && guest.lost_with.as_deref() == Some(host)
+}
+
 /// The few guests that the filter can concern, if it names a guest or a host.
 fn shortlist(view: &View, filter: &Filter) -> Option<Vec<GuestId>> {
     Some(match (&filter.guest, &filter.host) {
@@ -38,10 +43,10 @@ fn shortlist(view: &View, filter: &Filter) -> Option<Vec<GuestId>> {
             Err(_) => view.guests_named(guest).map(|guest| guest.facts.id).collect(),
         },
         (None, Some(host)) => {
-            let host = view.hosts.get(host).into_iter();
-            host.flat_map(|host| host.guests.iter().map(|(_, id)| id).chain(&host.lost))
-                .copied()
-                .collect()
+            let entry = view.hosts.get(host).into_iter();
+            let own = entry.flat_map(|host| host.guests.iter().map(|(_, id)| id).chain(&host.lost));
+            let saved = view.losses.guests().filter(|id| was_lost_with(&view.guests[id], host));
+            own.copied().chain(saved).collect()
         }
         (None, None) => return None,
     })
@@ -64,12 +69,12 @@ impl Controller {
         let has_labels = filter.label_test()?;
         self.caught_up().await?;
         let back = self.maybe_recovered().await;
-        let is_wanted = |guest: &GuestSummary| {
-            filter.host.as_ref().is_none_or(|host| *host == guest.host)
-                && state.is_none_or(|state| {
+        let is_wanted =
+            |guest: &GuestSummary| {
+                state.is_none_or(|state| {
                     if state == "lost" { guest.lost } else { guest.migration.is_some() }
                 })
-        };
+            };
         let page = self.page(&filter, |view, after, pager| {
             let few = shortlist(view, &filter).map(|ids| {
                 let guests = ids.iter().filter_map(|id| view.guests.get(id));
@@ -79,7 +84,11 @@ impl Controller {
                 few.as_ref().unwrap_or(&view.names).after(after.map(split_cursor).transpose()?),
                 |(name, id)| format!("{name}.{id}"),
                 |(_, id)| {
-                    let is_selected = has_labels(&view.rules.of(*id).labels);
+                    let is_there = |host: &String| {
+                        view.guests[id].host == *host || was_lost_with(&view.guests[id], host)
+                    };
+                    let is_selected = has_labels(&view.rules.of(*id).labels)
+                        && filter.host.as_ref().is_none_or(is_there);
                     is_selected
                         .then(|| summarize(view, &view.guests[id], back.contains(id)))
                         .filter(is_wanted)

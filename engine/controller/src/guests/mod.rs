@@ -3,6 +3,7 @@
 mod afresh;
 mod calls;
 mod create;
+pub mod graves;
 mod list;
 mod recover;
 mod route;
@@ -10,6 +11,8 @@ mod snapshots;
 
 use std::time::Duration;
 
+#[cfg(test)]
+pub use create::note_start;
 pub use route::being_recovered;
 
 /// How long a call waits for the ledger, to be sure that a guest is lost or does not exist.

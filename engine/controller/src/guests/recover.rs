@@ -14,14 +14,17 @@ use stillpoint_runstate::{moves_of, recovered_generation};
 use tokio::time::Instant;
 use tracing::warn;
 
+use super::create::name_taken;
 use super::snapshots::HOSTS_AT_ONCE;
 use super::time_to_fill;
 use crate::Controller;
 use crate::hosts::rescues::{self, RESERVATION_GRACE};
-use crate::key::Key;
+use crate::key::{Key, hash};
 use crate::placement::{Demand, Place, Wish, check_takes, pinned};
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
+use crate::trim::KEEP_AT_LEAST;
+use crate::view::View;
 
 const ASK_BUDGET: Duration = Duration::from_secs(3);
 /// How many hosts are tried when the caller named none.
@@ -33,7 +36,7 @@ const MAX_NAMED: usize = 20;
 pub(super) struct Survey {
     traces: BTreeMap<String, Traces>,
     /// With the cause.
-    pub unanswered: BTreeMap<String, String>,
+    pub unanswered: BTreeMap<String, Problem>,
 }
 
 /// A saved copy that nothing speaks against.
@@ -56,7 +59,11 @@ impl Survey {
             return Err(Problem::unsent(format!("a copy of {name} is alive on {host}")));
         }
         let awaited = self.unanswered.iter().filter(|(host, _)| !excused.contains(host));
-        let mut awaited = awaited.map(|(host, cause)| format!("{host} ({cause})"));
+        if let Some((host, damage)) = awaited.clone().find(|(_, it)| it.code == Code::Invalid) {
+            let detail = format!("{host} cannot say what it has of {name}: {}", damage.detail);
+            return Err(Problem::invalid(detail));
+        }
+        let mut awaited = awaited.map(|(host, cause)| format!("{host} ({})", cause.detail));
         let mut named = awaited.by_ref().take(MAX_NAMED).collect::<Vec<_>>().join(", ");
         if let more @ 1.. = awaited.count() {
             named += &format!(" and {more} more");
@@ -93,6 +100,11 @@ impl Survey {
         let generation = recovered_generation(rescue.generation, highest);
         Ok(Choice { keeper: keeper.clone(), rescue: rescue.clone(), claimed, generation })
     }
+}
+
+fn check_no_namesake(view: &View, guest: &GuestRecord) -> Result<()> {
+    let other = view.guests_named(&guest.facts.name).find(|it| it.facts.id != guest.facts.id);
+    other.map_or(Ok(()), |other| Err(name_taken(other)))
 }
 
 impl Controller {
@@ -132,7 +144,7 @@ impl Controller {
             }
             let problem = match self.start_recovery(&recovery).await {
                 Ok(guest) => {
-                    self.note_recovery(&recovery).await?;
+                    self.note_recovery(&recovery, began).await?;
                     return Ok(self.with_rules(id, guest));
                 }
                 Err(problem) if problem.outcome_unknown() => return Err(problem),
@@ -160,7 +172,7 @@ impl Controller {
         if guest.life != Life::Lost && was_never_recovered {
             return Err(self.refuse_unlost(&guest).await);
         }
-        let first = self.survey(id, None, |_| false).await?;
+        let first = self.survey(id, &guest.facts.name, |_| false).await?;
         if first.has_served(request_id) {
             return match guest.life {
                 Life::Lost if first.traces.values().any(|traces| traces.has_process) => {
@@ -172,9 +184,11 @@ impl Controller {
         if guest.life != Life::Lost {
             return Err(self.refuse_unlost(&guest).await);
         }
+        check_no_namesake(&self.store.view(), &guest)?;
         let choice = first.choose(&guest, &order.excuse)?;
         // The recovery that made the keeper's claim shows as a process only to whoever asks later.
-        let second = self.survey(id, None, |host| first.unanswered.contains_key(host)).await?;
+        let is_skipped = |host: &str| first.unanswered.contains_key(host);
+        let second = self.survey(id, &guest.facts.name, is_skipped).await?;
         if second.choose(&guest, &order.excuse)? != choice {
             return Err(Problem::unsent("another recovery of the guest is under way"));
         }
@@ -202,11 +216,12 @@ impl Controller {
         }
     }
 
-    /// Asks every host that is not retired, silent or not, even if only a move names it.
+    /// Asks every host that is not retired, silent or not, even if only a move names it. It
+    /// asks by name too, since a ledger that forgets may not know of a successor.
     pub(super) async fn survey(
         &self,
         id: GuestId,
-        named: Option<&str>,
+        named: &str,
         is_skipped: impl Fn(&str) -> bool,
     ) -> Result<Survey> {
         self.caught_up().await?;
@@ -214,7 +229,7 @@ impl Controller {
         let ask = |(name, peer, _)| async move {
             let traces = match peer {
                 Some(peer) => {
-                    self.host_client(&peer, ASK_BUDGET).traces(id, named.map(Into::into)).await
+                    self.host_client(&peer, ASK_BUDGET).traces(id, Some(named.into())).await
                 }
                 None => Err(Problem::unsent("it has not reported to this ledger")),
             };
@@ -226,7 +241,7 @@ impl Controller {
             match answer {
                 Ok(traces) if traces == Traces::default() => {}
                 Ok(traces) => drop(survey.traces.insert(host, traces)),
-                Err(problem) => drop(survey.unanswered.insert(host, problem.detail)),
+                Err(problem) => drop(survey.unanswered.insert(host, problem)),
             }
         }
         Ok(survey)
@@ -246,6 +261,8 @@ impl Controller {
         if guest.life != Life::Lost {
             return Err(Problem::unsent("another recovery has just started the guest"));
         }
+        check_no_namesake(view, guest)?;
+        edit.require(Key::name_guard(hash(&guest.facts.name)));
         let (rules, demand) = (view.rules.of(id), Demand::of(view, &guest.facts)?);
         let has_refused = |name: &str| refusers.iter().any(|refuser| refuser == name);
         let home = &view.hosts[&guest.host];
@@ -311,14 +328,17 @@ impl Controller {
     }
 
     /// If this fails, the host's next audit does the same.
-    async fn note_recovery(&self, recovery: &Recovery) -> Result<()> {
+    async fn note_recovery(&self, recovery: &Recovery, began: Instant) -> Result<()> {
         let Recovery { rescue, to, generation, .. } = recovery;
         let (id, facts) = (rescue.guest.id, rescue.guest.clone());
         let record = GuestRecord::new(facts, to.clone(), *generation, Life::Live);
         let noted = self.store.transact(|edit| {
             let known = edit.view.guests.get(&id);
-            if known.is_some_and(|known| known.life == Life::Deleted) {
+            if known.map_or(edit.view.has_grave(id), |known| known.life == Life::Deleted) {
                 return Ok(false);
+            }
+            if known.is_none() && began.elapsed() >= KEEP_AT_LEAST / 2 {
+                return Err(Problem::unreachable("it may have been deleted since"));
             }
             if known.is_none_or(|known| known.generation < *generation) {
                 edit.put(Key::Guest(id), &record.clone().with_workload_from(edit.view));

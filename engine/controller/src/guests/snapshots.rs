@@ -27,6 +27,11 @@ fn host_of(id: &str) -> Result<&str> {
         .ok_or_else(|| Problem::new(Code::NotFound, format!("there is no snapshot {id:?}")))
 }
 
+/// Release 0.3.0 tells a last copy only by its file's name.
+fn marked(snapshot: Snapshot) -> Snapshot {
+    Snapshot { last_copy: snapshot.last_copy || snapshot.path.ends_with(".rescue"), ..snapshot }
+}
+
 impl Controller {
     pub(crate) async fn show_snapshot(&self, id: &str) -> Result<Snapshot> {
         let host = host_of(id)?;
@@ -38,7 +43,7 @@ impl Controller {
                 let again = Instant::now() + ASK_AGAIN_AFTER;
                 let found = self.host_client(&peer, ASK_AGAIN_AFTER).snapshot(id.into()).await;
                 if found.is_ok() || !(again..deadline).contains(&Instant::now()) {
-                    return found;
+                    return found.map(marked);
                 }
             }
         };
@@ -103,7 +108,7 @@ impl Controller {
         {
             let details = match found {
                 Ok(found) => {
-                    list.items.extend(found.snapshots);
+                    list.items.extend(found.snapshots.into_iter().map(marked));
                     found.unreadable
                 }
                 Err(problem) if only.is_some() => return Err(problem),

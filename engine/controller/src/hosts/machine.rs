@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, LastCopy, Problem, Result};
 use stillpoint_handoff::Incarnation;
 use stillpoint_protocol::{Heartbeat, HostFacts, Inventory, Pulse};
 use tokio::time::timeout;
@@ -127,9 +127,10 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
     // Where the record says nothing, only guests show that this is the machine that had them.
     let is_the_same =
         has_stopped && if then.is_unknown() { has_guests } else { look_alike(&old.facts, new) };
+    let kept = super::rescues::kept_by(view, host).next();
     let may_succeed = match host.audited {
         // A name that stands for no guests may pass on. One with guests needs it, to be drained.
-        true => host.is_vacant() && (has_stopped || has_guests),
+        true => host.is_vacant() && kept.is_none() && (has_stopped || has_guests),
         // Only a machine that had the name can have guests, so this ledger may be from before that.
         false => has_stopped && has_guests && known.is_none(),
     };
@@ -154,17 +155,21 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
     if record != *old {
         edit.put(Key::Host(name.to_owned()), &record);
     }
-    Err(refusal(host, old))
+    Err(refusal(host, old, kept))
 }
 
-fn refusal(host: &HostEntry, record: &HostRecord) -> Problem {
+fn refusal(host: &HostEntry, record: &HostRecord, kept: Option<LastCopy>) -> Problem {
     let (name, address) = (&host.name, &record.facts.address);
-    let advice = match record.silent {
-        true => format!(
+    let advice = match (record.silent, kept) {
+        (true, Some(LastCopy { guest, .. })) => format!(
+            "which keeps the last copy of {guest}; start it and recover that guest, or to give \
+             the copy up, retire {name} and join this machine anew"
+        ),
+        (true, None) => format!(
             "which is silent and may still run guests; start it, or if it is dead for good, \
              retire {name} and join this machine anew"
         ),
-        false => "which is up; give this machine a name of its own".to_owned(),
+        (false, _) => "which is up; give this machine a name of its own".to_owned(),
     };
     Problem::new(Code::Forbidden, format!("{name} is another machine, at {address}, {advice}"))
 }

@@ -9,6 +9,7 @@ use stillpoint_protocol::{CopyReport, GuestFacts, Role};
 
 use super::repair::Evidence;
 use crate::attempts::is_in_transit;
+use crate::guests::graves;
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
@@ -38,7 +39,7 @@ pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
     if (known.host.as_str(), known.generation, known.life) == (host, copy.generation, Life::Live) {
         contest(edit, known);
     } else if known.host == host || !is_older && !is_placed(known) || has_ticket() {
-        put(edit, found.with_workload_from(view));
+        put(edit, found);
     } else if !is_in_transit(view, id) {
         dispute(edit, known, host, copy.generation, false);
     }
@@ -71,7 +72,7 @@ pub fn yield_to_dispute(edit: &mut Edit, guest: &GuestRecord) -> bool {
     let life = if dispute.is_deleted { Life::Deleted } else { Life::Live };
     let found =
         GuestRecord::new(guest.facts.clone(), dispute.host.clone(), dispute.generation, life);
-    put(edit, found.with_workload_from(edit.view));
+    put(edit, found);
     true
 }
 
@@ -96,7 +97,8 @@ fn put(edit: &mut Edit, guest: GuestRecord) {
     if guest.life != Life::Deleted {
         edit.touch(Key::HostGuard(guest.host.clone()));
     }
-    edit.put(Key::Guest(guest.facts.id), &guest);
+    graves::delete_predecessor(edit, guest.facts.id);
+    edit.put(Key::Guest(guest.facts.id), &guest.with_workload_from(edit.view));
 }
 
 /// The first stands, so that two hosts cannot keep the ledger busy.

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::{ownership, rescues};
 use crate::attempts::{is_in_transit, rebuild};
+use crate::guests::graves;
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
@@ -72,14 +73,18 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
     let placed = view.hosts.get(evidence.host).into_iter().flat_map(|host| host.guests.iter());
     for (_, id) in placed.filter(|(_, id)| !present.contains(id)) {
         let guest = &view.guests[id];
-        if !trusts_absence
-            || guest.revision > evidence.revision
+        if guest.revision > evidence.revision
             || edit.is_full()
             || edit.has_written(&Key::Guest(*id))
         {
             continue;
         }
-        if guest.life == Life::Live || evidence.barred.contains(id) {
+        if !trusts_absence {
+            // Whatever moves the ledger has forgotten, a deletion came after them.
+            if guest.dispute.as_ref().is_some_and(|it| it.is_deleted) {
+                ownership::yield_to_dispute(edit, guest);
+            }
+        } else if guest.life == Life::Live || evidence.barred.contains(id) {
             give_up(edit, guest);
         }
     }
@@ -115,6 +120,8 @@ fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>) {
     }
     if guest.life == Life::Starting {
         edit.delete(Key::Guest(guest.facts.id));
+    } else if edit.view.has_grave(guest.facts.id) {
+        graves::honour(edit, guest.facts.id);
     } else if !is_in_transit(edit.view, guest.facts.id) {
         tracing::warn!(guest = guest.facts.name, host = guest.host, "the guest's process is gone");
         set_life(edit, guest, Life::Lost);
@@ -125,10 +132,12 @@ pub fn set_life(edit: &mut Edit, guest: &GuestRecord, life: Life) {
     edit.put(Key::Guest(guest.facts.id), &GuestRecord { life, ..guest.clone() });
 }
 
-/// Keeps the loss on record, since the attempt that led to it may still be open.
 pub fn set_deleted(edit: &mut Edit, guest: &Stored<GuestRecord>) {
-    let was_lost = edit.view.is_lost(guest);
-    set_life(edit, &GuestRecord { was_lost, ..guest.record.clone() }, Life::Deleted);
+    graves::delete_predecessor(edit, guest.facts.id);
+    match guest.life {
+        Life::Lost => graves::delete_lost(edit, guest),
+        _ => set_life(edit, guest, Life::Deleted),
+    }
 }
 
 /// Those of a host's deletions that it need not report again.

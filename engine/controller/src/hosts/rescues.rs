@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use stillpoint_api::snapshot_host;
+use stillpoint_api::{LastCopy, snapshot_host};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Attempt, RescueReport};
 
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
-use crate::view::{Stored, View};
+use crate::view::{HostEntry, Stored, View};
 
 /// A recovery that has not shown on its host by then never will.
 pub const RESERVATION_GRACE: Duration = Duration::from_secs(16);
@@ -31,7 +31,10 @@ fn outdated_below(guest: &GuestRecord) -> u64 {
 /// The guests whose saved copies here the host should no longer offer, and below which generation.
 pub fn outdated(view: &View, rescues: Option<&[RescueReport]>) -> Vec<(GuestId, u64)> {
     let check = |rescue: &RescueReport| {
-        let below = outdated_below(view.guests.get(&rescue.guest.id)?);
+        let below = match view.guests.get(&rescue.guest.id) {
+            Some(guest) => outdated_below(guest),
+            None => view.has_grave(rescue.guest.id).then_some(u64::MAX)?,
+        };
         (below > rescue.generation).then_some((rescue.guest.id, below))
     };
     rescues.into_iter().flatten().filter_map(check).collect()
@@ -43,6 +46,7 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
     let is_ours = |snapshot: &str| snapshot_host(snapshot) == Some(host);
     let found = rescues.iter().filter(|rescue| is_ours(&rescue.snapshot)).filter_map(|rescue| {
         let generation = match view.guests.get(&rescue.guest.id) {
+            None if view.has_grave(rescue.guest.id) => return None,
             None => rescue.generation,
             Some(known) => {
                 let is_news = match known.rescued.as_deref() {
@@ -57,6 +61,7 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
         let lost = GuestRecord::new(rescue.guest.clone(), host.into(), generation, Life::Lost);
         Some(GuestRecord {
             rescued: Some(rescue.snapshot.clone()),
+            lost_with: other_party(view, rescue.guest.id, host),
             ..lost.with_workload_from(view)
         })
     });
@@ -66,6 +71,23 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
         guest.rescued.as_ref().is_some_and(is_gone)
     });
     found.chain(gone.map(|guest| GuestRecord { rescued: None, ..guest.record.clone() })).collect()
+}
+
+/// The other host of the move in which `keeper` saved the guest.
+fn other_party(view: &View, guest: GuestId, keeper: &str) -> Option<Box<str>> {
+    let ticket = view.losses.attempts(guest).next_back().map(|id| view.attempts[&id].ticket());
+    let parties = ticket.into_iter().flat_map(|ticket| [&*ticket.from, &*ticket.to]);
+    let known = view.guests.get(&guest).into_iter();
+    let noted = known.flat_map(|it| it.lost_with.as_deref().into_iter().chain([&*it.host]));
+    parties.chain(noted).find(|host| *host != keeper).map(Into::into)
+}
+
+/// The lost guests whose last copies the host keeps.
+pub fn kept_by<'a>(view: &'a View, host: &'a HostEntry) -> impl Iterator<Item = LastCopy> {
+    host.lost.iter().map(|id| &view.guests[id]).filter_map(move |guest| {
+        let snapshot = rescued(view, guest).filter(|it| snapshot_host(it) == Some(&host.name))?;
+        Some(LastCopy { guest: guest.facts.name.clone(), snapshot })
+    })
 }
 
 /// Whether the host needs an audit.
@@ -105,6 +127,10 @@ pub fn repair(edit: &mut Edit, evidence: &super::repair::Evidence) {
         let has_process = inventory.copies.iter().any(|copy| copy.guest.id == id);
         let is_fresh = view.guests.get(&id).is_none_or(|known| known.revision <= evidence.revision);
         if is_fresh && !has_process && !edit.is_full() && !edit.has_written(&key) {
+            if record.rescued.is_none() {
+                let (guest, host) = (&record.facts.name, evidence.host);
+                tracing::warn!(guest, host, "the host no longer offers the guest's saved copy");
+            }
             edit.put(key, &record);
         }
     }
@@ -118,7 +144,10 @@ pub fn note(edit: &mut Edit, attempt: &Attempt, snapshot: &str) {
         snapshot_host(snapshot).is_some_and(|it| it == ticket.from || it == ticket.to);
     let is_wanted = guest.rescued.is_none() && outdated_below(guest) <= ticket.generation;
     if is_a_partys && is_wanted && !edit.has_written(&key) {
-        edit.put(key, &GuestRecord { rescued: Some(snapshot.into()), ..guest.record.clone() });
+        let is_source = snapshot_host(snapshot) == Some(&ticket.from);
+        let lost_with = Some(if is_source { &*ticket.to } else { &*ticket.from }.into());
+        let rescued = Some(snapshot.into());
+        edit.put(key, &GuestRecord { rescued, lost_with, ..guest.record.clone() });
     }
 }
 

@@ -7,6 +7,7 @@ use stillpoint_protocol::record::{Digests, Entry, GuestName, Label, Names, Secto
 use stillpoint_protocol::{GuestFacts, Signed, SigningKey};
 
 use super::{Floor, Subject};
+use crate::guests::graves::Graves;
 use crate::key::{Key, hash};
 use crate::tokens::TokenBook;
 use crate::view::View;
@@ -76,6 +77,7 @@ pub struct Index {
     /// Also of deleted guests, whose creates may be repeated too.
     names: BTreeSet<GuestName>,
     pub floor: Floor,
+    pub graves: Graves,
 }
 
 impl Index {

@@ -70,3 +70,15 @@ fn an_empty_machine_cannot_take_back_a_name_that_it_has_just_passed_on() {
     assert!(fleet.admits(&machine(2), true));
     assert!(!fleet.admits(&machine(1), false));
 }
+
+#[test]
+fn a_name_that_stands_for_a_last_copy_does_not_pass_to_another_machine() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    fleet.rewrite(|record| (record.facts, record.silent) = (machine(1), true));
+    let mut lost = GuestRecord::new(fleet.new_guest(1), "a".into(), 0, Life::Lost);
+    for (rescued, is_admitted) in [(Some("a.g1.2".to_owned()), false), (None, true)] {
+        lost.rescued = rescued;
+        fleet.edit(|edit| edit.put(Key::Guest(lost.facts.id), &lost));
+        assert_eq!(fleet.admits(&machine(2), false), is_admitted);
+    }
+}

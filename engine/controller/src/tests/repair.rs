@@ -226,3 +226,26 @@ fn a_first_answer_is_not_whole_while_the_ledger_has_passed_over_one_of_its_guest
         assert_eq!(fleet.placement(old.facts.id), ("b", 3, Life::Live));
     }
 }
+
+#[test]
+fn a_deletion_after_a_forgotten_move_counts_before_the_gathering_ends() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let [deleted, missing] = [1, 1].map(|size| fleet.add_guest("a", size));
+    let of_b = Inventory { deleted: vec![deleted], ..holding(vec![]) };
+    for (host, inventory) in [("b", &of_b), ("a", &holding(vec![]))] {
+        fleet.audit_as_of(fleet.view.revision, host, inventory, false);
+    }
+    assert_eq!([deleted, missing].map(|id| fleet.placement(id).2), [Life::Deleted, Life::Live]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_word_of_a_start_brings_back_no_guest_whose_deletion_was_trimmed() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let [forgotten, trimmed] =
+        [1, 1].map(|size| GuestRecord::new(fleet.new_guest(size), "a".into(), 0, Life::Starting));
+    let claimed = Instant::now();
+    assert!(fleet.edit(|edit| crate::guests::note_start(edit, &forgotten, claimed)));
+    tokio::time::advance(crate::trim::KEEP_AT_LEAST).await;
+    assert!(!fleet.edit(|edit| crate::guests::note_start(edit, &trimmed, claimed)));
+    assert!(fleet.view.guests.keys().eq([&forgotten.facts.id]));
+}

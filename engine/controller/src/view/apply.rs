@@ -116,6 +116,7 @@ impl View {
                 self.rules.set(*id, record);
                 events.extend(self.guests.get(id).map(|guest| Event::Load(guest.host.clone())));
             }
+            Key::Grave(id) => self.record.graves.set(*id, write.decode()?, write.now),
             Key::Rack(name) => match write.decode::<RackRecord>()? {
                 Some(record) => {
                     self.latest_stamp = self.latest_stamp.max(record.stamp);

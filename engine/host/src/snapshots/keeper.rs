@@ -5,15 +5,17 @@
 //! is over, and the next may replace its claim. Nothing is used up until the guest has started.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, HostProblem, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Attempt, Chunk, Recovery, RescueReport, Traces};
 use tokio::time::{sleep, timeout};
 
+use super::rescue::LIST_PATIENCE;
 use super::{FileName, SnapshotStore, missing, unless_absent};
 use crate::Host;
 use crate::copy::facts_of;
@@ -21,6 +23,9 @@ use crate::copy::facts_of;
 /// Small, since other calls between the two hosts wait behind it.
 pub const CHUNK_BYTES: usize = 256 << 10;
 const MAX_RECORD_BYTES: usize = 64 << 10;
+const LAST_READ: &str = "rescues.json";
+/// Within the time for which a controller waits, so that it learns the cause.
+const DISK_PATIENCE: Duration = Duration::from_millis(2500);
 const FIRST_LOOK: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_secs(30);
 const LOOK_AFTER_FAILURE: Duration = Duration::from_secs(1);
@@ -50,7 +55,8 @@ impl SnapshotStore {
         let name = record_name(guest);
         let read = async {
             let bytes = unless_absent(self.disk.read(&name, 0, MAX_RECORD_BYTES).await)?;
-            io::Result::Ok(bytes.map_or(Ok(Record::default()), |it| serde_json::from_slice(&it))?)
+            let record = bytes.map_or(Ok(Record::default()), |it| serde_json::from_slice(&it));
+            record.map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))
         };
         read.await.map_err(|error| self.unreadable(&name, error))
     }
@@ -62,36 +68,93 @@ impl SnapshotStore {
         change: impl FnOnce(&mut Record) -> Result<()>,
     ) -> Result<()> {
         let _alone = self.amending.lock().await;
-        let (name, mut record) = (record_name(guest), self.record_of(guest).await?);
+        let mut record = self.record_of(guest).await?;
         change(&mut record)?;
+        self.write_record(guest, record).await
+    }
+
+    async fn write_record(&self, guest: GuestId, record: Record) -> Result<()> {
+        let name = record_name(guest);
+        self.mention(name.clone());
         let write = async { self.disk.write(&name, serde_json::to_vec(&record)?).await };
         write.await.map_err(|error| {
             Problem::new(Code::Failed, format!("cannot write {}: {error}", self.disk.path(&name)))
         })
     }
 
-    /// Of one guest, or of all. An ordinary snapshot is not opened, so its damage is no obstacle.
-    async fn read_rescues(&self, only: Option<GuestId>) -> Result<Vec<RescueReport>> {
-        let only = only.map(|guest| guest.to_string());
-        let mut rescues = Vec::new();
+    pub(super) fn mention(&self, name: String) {
+        self.mentions.lock().1.insert(name);
+    }
+
+    /// They only grow, so a listing that ends late takes nothing away.
+    pub(super) fn note_mentions<'a>(&self, folder: impl Iterator<Item = &'a String>) {
+        let (was_read, names) = &mut *self.mentions.lock();
+        let is_ours = |name: &&String| name.ends_with(".rescue") || name.ends_with(".recoveries");
+        names.extend(folder.filter(is_ours).cloned());
+        *was_read = true;
+    }
+
+    fn has_no_file_of(&self, guest: GuestId) -> bool {
+        let ((was_read, names), guest) = (&*self.mentions.lock(), guest.to_string());
+        *was_read && !names.iter().any(|name| name.contains(&guest))
+    }
+
+    async fn report_of(&self, file: &FileName) -> Result<Option<RescueReport>> {
+        let Some((_, header)) = self.open(file).await? else { return Ok(None) };
+        let (snapshot, guest, epoch) = (file.id.clone(), facts_of(&header.shape), header.epoch);
+        let generation = header.rescue.map(|rescue| rescue.ticket.generation);
+        Ok(generation.map(|generation| RescueReport { snapshot, guest, generation, epoch }))
+    }
+
+    /// An ordinary snapshot is not opened, so its damage is no obstacle.
+    async fn read_rescues_of(&self, guest: GuestId) -> Result<(Vec<RescueReport>, Record)> {
+        let (id, mut rescues) = (guest.to_string(), Vec::new());
         for file in self.files().await? {
-            if file.attempt.is_none() || only.as_ref().is_some_and(|it| !file.id.contains(it)) {
-                continue;
-            }
-            let opened = match self.open(&file).await {
-                // One guest's damaged file must not hide the others'.
-                Err(damage) if only.is_none() && !damage.retryable => continue,
-                opened => opened?,
-            };
-            let Some((_, header)) = opened else { continue };
-            let Some(rescue) = header.rescue else { continue };
-            let generation = rescue.ticket.generation;
-            if generation >= self.record_of(header.shape.id).await?.outdated_below {
-                let (guest, epoch) = (facts_of(&header.shape), header.epoch);
-                rescues.push(RescueReport { snapshot: file.id, guest, generation, epoch });
+            if file.attempt.is_some() && file.id.contains(&id) {
+                rescues.extend(self.report_of(&file).await?);
             }
         }
-        Ok(rescues)
+        let record = self.record_of(guest).await?;
+        rescues.retain(|rescue| rescue.generation >= record.outdated_below);
+        Ok((rescues, record))
+    }
+
+    /// Also returns what is damaged. Such a rescue hides no other, and is reported as it was last
+    /// read in this boot: no recovery relies on that.
+    async fn read_rescues(&self) -> Result<(Vec<RescueReport>, Vec<String>)> {
+        let before: Vec<RescueReport> = self.runtime_files.read(LAST_READ).unwrap_or_default();
+        let (mut rescues, mut damage) = (Vec::new(), Vec::new());
+        for file in self.files().await?.into_iter().filter(|file| file.attempt.is_some()) {
+            let (rescue, mut fault) = match self.report_of(&file).await {
+                Err(fault) if !fault.retryable => {
+                    (before.iter().find(|it| it.snapshot == file.id).cloned(), Some(fault))
+                }
+                read => (read?, None),
+            };
+            let named = || file.id.split('.').nth(1)?.parse().ok();
+            let Some(guest) = rescue.as_ref().map(|it| it.guest.id).or_else(named) else {
+                continue;
+            };
+            let outdated_below = match self.record_of(guest).await {
+                Err(problem) if !problem.retryable => {
+                    fault = fault.or(Some(problem));
+                    0
+                }
+                read => read?.outdated_below,
+            };
+            if rescue.as_ref().map_or(u64::MAX - 1, |it| it.generation) >= outdated_below {
+                damage.extend(fault.map(|it| format!("the saved copy {}: {}", file.id, it.detail)));
+                rescues.extend(rescue);
+            }
+        }
+        if rescues != before {
+            let _ = self.runtime_files.write(LAST_READ, &rescues);
+        }
+        Ok((rescues, damage))
+    }
+
+    pub fn problems(&self) -> Vec<HostProblem> {
+        self.damage.lock().iter().map(|it| HostProblem::new("damaged_copy", it)).collect()
     }
 
     /// As last read. None if that failed, or has not ended yet.
@@ -118,7 +181,10 @@ impl SnapshotStore {
     /// False if the folder could not be read.
     pub async fn look_for_rescues(&self) -> bool {
         let _alone = self.looking.lock().await;
-        let rescues = self.read_rescues(None).await.ok();
+        let (rescues, damage) = self.read_rescues().await.ok().unzip();
+        if let Some(damage) = damage {
+            *self.damage.lock() = damage;
+        }
         let was_read = rescues.is_some();
         *self.rescues.lock() = rescues;
         was_read
@@ -131,7 +197,15 @@ impl SnapshotStore {
             record.recovered_by = by.or(record.recovered_by.take());
             Ok(())
         });
-        amended.await?;
+        match amended.await {
+            // The guest is deleted, so nothing else in a damaged record matters.
+            Err(damage) if damage.code == Code::Invalid && below == u64::MAX => {
+                let _alone = self.amending.lock().await;
+                self.write_record(guest, Record { outdated_below: below, ..Record::default() })
+                    .await?
+            }
+            outcome => outcome?,
+        }
         self.look_for_rescues().await;
         Ok(())
     }
@@ -205,8 +279,15 @@ impl Host {
             (has_process, registry.notes.departed.get(&guest) == Some(&None))
         };
         let moved_from = if was_deleted { u64::MAX } else { self.newest_move_of(guest) };
-        let rescues = self.snapshots.read_rescues(Some(guest)).await?;
-        let record = self.snapshots.record_of(guest).await?;
+        let mut reading = pin!(self.snapshots.read_rescues_of(guest));
+        let (rescues, record) = match timeout(LIST_PATIENCE, &mut reading).await {
+            // Every recovery asks every host, so a sick disk must hold up only its own guests.
+            Ok(Err(_)) | Err(_) if self.snapshots.has_no_file_of(guest) => Default::default(),
+            Ok(read) => read?,
+            Err(_) => timeout(DISK_PATIENCE, reading).await.map_err(|_| {
+                Problem::unsent("its disk does not answer, and may have a saved copy")
+            })??,
+        };
         Ok(Traces {
             has_process,
             rescues,

@@ -20,7 +20,7 @@ use crate::{Host, problem_of};
 const READ_BYTES: usize = 1 << 20;
 pub(super) const RESCUED_ATTEMPTS: &str = "rescued-attempts.json";
 /// Well within the time that anybody waits for this host's word on an attempt.
-const LIST_PATIENCE: Duration = Duration::from_millis(250);
+pub(super) const LIST_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Asks only what every build's guest process can answer, sealed or arrived.
 async fn read_state(machine: &dyn Machine, ticket: &Ticket) -> Result<Rescue, MachineError> {
@@ -73,6 +73,7 @@ impl Host {
         let epoch = rescue.state.epoch;
         let id = snapshot_id(&self.config.name, &machine.shape().id.to_string(), epoch);
         let file = FileName { id, attempt: Some(ticket.attempt) };
+        store.mention(file.text());
         for earlier in store.rescues_of(ticket.attempt).await? {
             if earlier == file
                 && store.verify(&file.text()).await.is_ok()

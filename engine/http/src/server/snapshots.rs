@@ -3,10 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use futures_util::{StreamExt, TryStreamExt};
-use stillpoint_api::{Filter, Guest, Recover, Recovered, Result, Snapshot, SnapshotList};
+use stillpoint_api::{
+    Code, Filter, Guest, Problem, Recover, Recovered, Result, Snapshot, SnapshotList,
+};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -44,8 +46,24 @@ async fn show_snapshot(State(api): Shared, Name(id): Name) -> Reply<Snapshot> {
 }
 
 /// Delete a snapshot
+///
+/// Only an administrator can delete a `last_copy`, or a file that is too damaged to tell.
 #[utoipa::path(delete, path = "/v1/snapshots/{id}", responses((status = OK, body = Deleted)))]
-async fn delete_snapshot(State(api): Shared, Name(id): Name) -> Reply<Deleted> {
+async fn delete_snapshot(
+    State(api): Shared,
+    Name(id): Name,
+    Extension(by): Extension<Arc<Claims>>,
+) -> Reply<Deleted> {
+    match api.snapshot(&id).await {
+        Ok(snapshot) if !snapshot.last_copy => {}
+        Err(problem) if problem.code != Code::Invalid => return Err(problem.into()),
+        _ if by.scope != Scope::Admin => {
+            let detail =
+                format!("{id} may be a lost guest's last copy, so it takes an admin token");
+            return Err(Problem::new(Code::Forbidden, detail).into());
+        }
+        _ => tracing::warn!(snapshot = id, by = by.name, "deleting a last copy or a damaged file"),
+    }
     match &api.side {
         Side::Controller(controller) => controller.fleet.delete_snapshot(&id).await?,
         Side::Host(host) => host.delete_snapshot(&id).await?,

@@ -5,7 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use stillpoint_api::{
-    Code, Cordon, Filter, Host, Limit, NewCordon, Problem, Rate, Recover, Retirement, Uncordon,
+    Code, Cordon, Filter, GuestState, Host, HostState, LastCopy, Limit, NewCordon, Problem, Rate,
+    Recover, Retirement, Uncordon,
 };
 use stillpoint_http::{Certification, HostList, Revoke};
 
@@ -128,17 +129,47 @@ impl Command {
 async fn recover_guests(session: &Session, host: String, excuse: Vec<String>) -> Result<()> {
     let (client, only) =
         (&session.client, Filter { host: Some(host.clone()), ..Filter::default() });
-    require_listed(&host, &client.hosts(only.clone()).await?.items)?;
-    let lost = client.guests(Filter { state: Some("lost".into()), ..only }).await?.items;
-    let (mut guests, mut failures) = (Vec::new(), Vec::new());
-    for guest in lost {
+    let listed = client.hosts(only.clone()).await?.items;
+    require_listed(&host, &listed)?;
+    let page = client.guests(only).await?;
+    let awaited = Vec::from_iter(page.awaited.into_iter().filter(|it| !excuse.contains(it)));
+    if !awaited.is_empty() {
+        return Err(Problem::unsent(format!(
+            "the guests of {host} may be on a host that has not answered since the ledger started: \
+             {}. Wait for it, retire it, or add --excuse if you know that they are not there",
+            awaited.join(", ")
+        ))
+        .into());
+    }
+    if listed[0].state == HostState::Silent && !page.items.iter().any(|guest| guest.lost) {
+        let detail =
+            format!("{host} is silent, and may still run its guests; if it is dead, retire it");
+        ensure!(page.items.is_empty(), Problem::unsent(detail));
+    }
+    let (mut guests, mut failures, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
+    // The list may not know yet that a guest is lost, so the others' host is asked.
+    for guest in page.items {
+        if !guest.lost && client.guest(&guest.id).await.is_ok_and(|it| it.state != GuestState::Lost)
+        {
+            continue;
+        }
         let afresh = guest.rescued.is_none();
         let order = Recover { excuse: excuse.clone(), afresh, ..Recover::default() };
         match client.recover(&guest.id, order).await {
             Ok(guest) => guests.push(guest),
-            Err(problem) => failures.push(format!("{} is still lost: {problem}", guest.name)),
+            Err(problem) if guest.lost => {
+                failures.push(format!("{} is still lost: {problem}", guest.name))
+            }
+            Err(problem) if matches!(problem.code, Code::TooLate | Code::NotFound) => {}
+            Err(problem) => unknown.push(format!("{} was not recovered: {problem}", guest.name)),
         }
     }
+    let doubt = unknown.join("\n");
+    ensure!(
+        unknown.is_empty() || !(guests.is_empty() && failures.is_empty()),
+        Problem::unreachable(doubt)
+    );
+    failures.extend(unknown);
     session.show(&serde_json::json!({ "guests": guests }), |_| match guests.as_slice() {
         [] if failures.is_empty() => format!("{} has no lost guest", Tame(&host)),
         _ => Vec::from_iter(guests.iter().map(recovered)).join("\n"),
@@ -198,7 +229,16 @@ fn describe_retirement(Retirement { host, gave_up }: &Retirement) -> String {
 
 fn describe_problems(host: &Host) -> impl Iterator<Item = String> {
     let name = Tame(&host.name);
-    host.problems.iter().map(move |it| format!("{name} takes no guests: {}", Tame(&it.detail)))
+    let problems = host.problems.iter();
+    let problems = problems.map(move |it| format!("{name} takes no guests: {}", Tame(&it.detail)));
+    problems.chain(describe_last_copies(host))
+}
+
+pub fn describe_last_copies(host: &Host) -> impl Iterator<Item = String> {
+    host.last_copies.iter().map(|LastCopy { guest, snapshot }| {
+        let (name, guest, snapshot) = (Tame(&host.name), Tame(guest), Tame(snapshot));
+        format!("{name} keeps the last copy of {guest}, {snapshot}: recover it before a reinstall")
+    })
 }
 
 fn add_row(table: &mut Table, host: &Host) {
@@ -208,10 +248,11 @@ fn add_row(table: &mut Table, host: &Host) {
         (false, false) => "",
     };
     let problems: String = host.problems.iter().map(|it| format!(", {}", it.code)).collect();
+    let kept = if host.last_copies.is_empty() { "" } else { ", keeps a last copy" };
     let awaited = if host.awaited { ", awaited" } else { "" };
     table.row(&[
         &host.name,
-        &(word(&host.state) + awaited + standing + &problems),
+        &(word(&host.state) + awaited + standing + kept + &problems),
         &host.guests,
         &bytes(host.used_bytes),
         &bytes(host.reserved_bytes),

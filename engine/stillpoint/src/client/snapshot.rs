@@ -63,9 +63,10 @@ impl Command {
                 session.show_page(
                     page,
                     |_| list,
-                    "ID GUEST SIZE CHECKSUM",
+                    "ID GUEST SIZE CHECKSUM KIND",
                     |table, it| {
-                        table.row(&[&it.id, &it.guest, &bytes(it.file_bytes), &it.checksum]);
+                        let size = bytes(it.file_bytes);
+                        table.row(&[&it.id, &it.guest, &size, &it.checksum, &kind(it)]);
                     },
                 );
             }
@@ -135,11 +136,16 @@ async fn fetch(client: &Client, snapshot: &Snapshot, path: &Path) -> Result<()> 
     Ok(output.finish().await?)
 }
 
+fn kind(snapshot: &Snapshot) -> &'static str {
+    if snapshot.last_copy { "last copy" } else { "snapshot" }
+}
+
 pub fn describe(snapshot: &Snapshot) -> Table {
     let mut table = Table::default();
     table
         .row(&[&"id", &snapshot.id])
         .row(&[&"guest", &snapshot.guest])
+        .row(&[&"kind", &kind(snapshot)])
         .row(&[&"epoch", &snapshot.epoch])
         .row(&[&"checksum", &snapshot.checksum])
         .row(&[&"size", &bytes(snapshot.file_bytes)])

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use crate::harness::*;
 use crate::recovery::lose_in_a_move;
 
-fn afresh(request_id: &str) -> Recover {
+pub fn afresh(request_id: &str) -> Recover {
     Recover { afresh: true, request_id: Some(request_id.into()), ..Recover::default() }
 }
 
@@ -103,4 +103,95 @@ async fn a_saved_copy_is_never_passed_over() {
     let home = lab.show("g").await.host;
     lab.cli(&format!("host recover {home}")).await.done();
     assert_eq!(lab.assert_runs("g").await.id, old.id);
+}
+
+/// Waits until just these guests are listed.
+async fn assert_listed(lab: &Lab, ids: &[&str]) {
+    eventually("no other guest is listed", async || {
+        let listed = lab.api.guests(Filter::default()).await?.items;
+        ensure!(listed.iter().map(|it| &*it.id).eq(ids.iter().copied()), "{listed:?}");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_controller_that_dies_during_the_boot_leaves_one_guest() {
+    let lab = Lab::start().await;
+    let old = lab.create(full("g", "128MiB")).await;
+    lab.fault(FaultKind::KillGuest, A).await;
+    lab.assert_lost("g").await;
+    let api = lab.client();
+    let boot = tokio::spawn(async move { api.recover("g", afresh("first")).await });
+    eventually("it boots", async || {
+        ensure!(lab.guest_processes(None).len() == 1);
+        Ok(())
+    })
+    .await;
+    let outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    boot.abort();
+    lab.recover(outage).await;
+    let new = lab.assert_runs("g").await;
+    assert_ne!(new.id, old.id);
+    assert_listed(&lab, &[&new.id]).await;
+}
+
+/// The site has lost power with `g` on A, and C has not come back.
+async fn lab_that_awaits_a_host() -> Lab {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let ledger = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    lab.fault(FaultKind::PowerOff, C).await;
+    lab.undo(lab.fault(FaultKind::PowerOff, A).await).await.unwrap();
+    lab.undo(ledger).await.unwrap();
+    eventually("the guest is missed", async || {
+        let problem = lab.api.guest("g").await.unwrap_err();
+        ensure!(problem.detail.contains("may be elsewhere"), "{problem}");
+        Ok(())
+    })
+    .await;
+    lab
+}
+
+#[tokio::test]
+async fn a_boot_that_excuses_an_awaited_host_replaces_the_lost_guest() {
+    let lab = lab_that_awaits_a_host().await;
+    let order = Recover { excuse: vec![C.into()], ..afresh("first") };
+    let new = lab.api.recover("g", order).await.unwrap().guest;
+    assert_listed(&lab, &[&new.id]).await;
+}
+
+#[tokio::test]
+async fn recovering_a_host_says_whom_it_waits_for() {
+    let lab = lab_that_awaits_a_host().await;
+    lab.cli(&format!("host recover {A}")).await.assert_fails(3, C);
+    lab.cli(&format!("host recover {A} --excuse {C}")).await.done();
+    lab.assert_runs("g").await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    lab.cli(&format!("host recover {A} --excuse {C}")).await.assert_fails(3, A);
+}
+
+#[tokio::test]
+async fn a_request_id_that_made_another_guest_is_refused() {
+    let lab = Lab::start().await;
+    let a = lab.create(NewGuest { request_id: Some("made".into()), ..small("a") }).await;
+    let b = lab.create(small("b")).await;
+    lab.bounce(FaultKind::PowerOff, A).await;
+    for name in ["a", "b"] {
+        lab.assert_lost(name).await;
+    }
+    refused(lab.api.recover("a", afresh("made")).await, Code::Invalid);
+    lab.api.recover(&a.id, afresh("first")).await.unwrap();
+    refused(lab.api.recover(&b.id, afresh("first")).await, Code::Invalid);
+}
+
+#[tokio::test]
+async fn a_hung_disk_that_never_had_the_guest_does_not_hold_up_its_boot() {
+    let lab = Lab::with(crate::disks::with_bad_disks).await;
+    lab.api.snapshots(Filter::default()).await.unwrap();
+    let _hung = crate::disks::spoil(&lab, C, "hung");
+    lab.create(small("g")).await;
+    lab.fault(FaultKind::KillGuest, A).await;
+    lab.assert_lost("g").await;
+    lab.api.recover("g", afresh("first")).await.unwrap();
 }

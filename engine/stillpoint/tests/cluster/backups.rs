@@ -40,6 +40,9 @@ async fn a_repeated_restore_finds_its_guest_without_the_snapshot_or_its_host() {
         restored.await.map(|guest| (guest.id, guest.host))
     };
     let (id, _) = restore("twin", "first").await.unwrap();
+    let later = lab.api.take_snapshot("vm", Once::default()).await.unwrap();
+    let same = Restore { name: "twin".into(), state: None, request_id: Some("first".into()) };
+    refused(lab.api.restore(&later.id, same).await, Code::Invalid);
     lab.api.delete_snapshot(&snapshot.id).await.unwrap();
     assert_eq!(restore("twin", "first").await.unwrap(), (id.clone(), A.into()));
     refused(restore("other", "first").await, Code::Invalid);
@@ -97,4 +100,23 @@ async fn a_fetched_file_is_restored_on_another_host_after_its_own_has_died() {
 
     lab.cli(&format!("snapshot restore {id} --name twin --state suspended")).await.done();
     assert_eq!(lab.checksum("twin").await, snapshot.checksum);
+}
+
+#[tokio::test]
+async fn the_documented_backup_keeps_a_snapshot_that_it_could_not_fetch() {
+    let page = include_str!("../../../../docs/backup.md").split("## With the CLI").nth(1).unwrap();
+    let (_, recipe) = page.split("```").nth(1).unwrap().split_once('\n').unwrap();
+    let (lab, dir) = (Lab::start().await, scratch());
+    lab.create(small("web")).await;
+    std::os::unix::fs::symlink("/dev/full", dir.path().join("web.snapshot")).unwrap();
+    // The only use of jq is to pick the id.
+    let tools = format!(
+        "stillpoint() {{ {PROGRAM} \"$@\"; }}; jq() {{ grep -o '{A}[.][0-9a-f]*[.][0-9]*' | sed -n 1p; }}"
+    );
+    let mut job = tokio::process::Command::new("bash");
+    job.args(["-c", &format!("{tools}\n{recipe}")]).env("STILLPOINT_CONFIG", lab.lab_file());
+    let ran = patiently("the job", job.current_dir(&dir).output()).await.unwrap();
+    assert!(String::from_utf8_lossy(&ran.stderr).contains("was not written"), "{ran:?}");
+    assert!(!ran.status.success(), "{ran:?}");
+    assert_eq!(lab.api.snapshots(Filter::default()).await.unwrap().items.len(), 1);
 }

@@ -1,5 +1,8 @@
 //! A guest's last copy is saved, and `guest recover` starts it once.
 
+mod last_copies;
+mod namesakes;
+
 use std::fs;
 
 use futures_util::future::join_all;
@@ -42,7 +45,7 @@ async fn rescued(lab: &Lab) -> String {
     .await
 }
 
-async fn lab_with_a_lost_guest() -> (Lab, Snapshot) {
+pub async fn lab_with_a_lost_guest() -> (Lab, Snapshot) {
     let lab = four_hosts().await;
     lab.create(small("g")).await;
     let saved = lose_in_a_move(&lab).await;

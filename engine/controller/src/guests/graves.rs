@@ -1,0 +1,116 @@
+//! The deletions of lost guests. No host carried them out, so they are part of the signed record.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_api::Result;
+use stillpoint_handoff::GuestId;
+use tokio::time::Instant;
+
+use crate::Controller;
+use crate::hosts::repair::set_life;
+use crate::key::Key;
+use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
+use crate::view::{Stored, View};
+
+/// So many outlast the other finished records, and some more for each host that can carry them.
+const KEPT: usize = 1024;
+const KEPT_PER_HOST: usize = 16;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Grave {
+    /// Later graves have higher ones.
+    number: u64,
+    /// It is kept for good, since the saved copy's host may return at any time, even from retirement.
+    has_copy: bool,
+}
+
+#[derive(Default)]
+pub struct Graves {
+    /// With when each was seen.
+    all: BTreeMap<GuestId, (Grave, Instant)>,
+    /// Those that may be trimmed.
+    by_number: BTreeSet<(u64, GuestId)>,
+}
+
+impl Graves {
+    pub fn set(&mut self, guest: GuestId, grave: Option<Grave>, now: Instant) {
+        if let Some((old, _)) = self.all.remove(&guest) {
+            self.by_number.remove(&(old.number, guest));
+        }
+        self.all.extend(grave.map(|grave| (guest, (grave, now))));
+        self.by_number.extend(grave.filter(|it| !it.has_copy).map(|it| (it.number, guest)));
+    }
+}
+
+impl View {
+    pub fn has_grave(&self, guest: GuestId) -> bool {
+        self.record.graves.all.contains_key(&guest)
+    }
+
+    fn graves_kept(&self) -> usize {
+        KEPT + KEPT_PER_HOST * self.tally.hosts
+    }
+}
+
+/// Deletes a guest that has no process. The loss stays on record, since its attempt may be open.
+pub fn delete_lost(edit: &mut Edit, guest: &Stored<GuestRecord>) {
+    let (view, id) = (edit.view, guest.facts.id);
+    let was_lost = view.is_lost(guest);
+    set_life(edit, &GuestRecord { was_lost, ..guest.record.clone() }, Life::Deleted);
+    edit.forget_rules(id);
+    let number = view.record.graves.by_number.last().map_or(0, |(latest, _)| *latest) + 1;
+    if !view.has_grave(id) {
+        edit.put(Key::Grave(id), &Grave { number, has_copy: guest.rescued.is_some() });
+    }
+}
+
+/// Goes with every write that shows that a guest has started, so that a replacement is one step.
+pub fn delete_predecessor(edit: &mut Edit, started: GuestId) {
+    let view = edit.view;
+    let replaced = view.guests.get(&started).and_then(|guest| guest.replaces.as_deref());
+    if let Some(old) = replaced.and_then(|id| view.guests.get(id))
+        && old.life == Life::Lost
+        && !edit.has_written(&Key::Guest(old.facts.id))
+    {
+        delete_lost(edit, old);
+    }
+}
+
+/// Goes with a grave that a host has given back.
+pub fn honour(edit: &mut Edit, id: GuestId) {
+    match edit.view.guests.get(&id).filter(|guest| guest.life != Life::Deleted) {
+        Some(guest) => {
+            set_life(edit, &GuestRecord { was_lost: true, ..guest.record.clone() }, Life::Deleted);
+            edit.forget_rules(id);
+        }
+        None => edit.require(Key::Guest(id)),
+    }
+}
+
+/// Returns when the next one is due, if there are too many.
+pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
+    let graves = &edit.view.record.graves;
+    let surplus = graves.by_number.len().saturating_sub(edit.view.graves_kept());
+    for (_, id) in graves.by_number.iter().take(surplus) {
+        let due = graves.all[id].1 + keep;
+        if due > now || edit.is_full() {
+            return Some(due);
+        }
+        edit.delete(Key::Grave(*id));
+    }
+    None
+}
+
+impl Controller {
+    /// Returns once the lost guest's deletion will outlive the ledger.
+    pub(super) async fn entrust_grave(&self, guest: GuestId) -> Result<()> {
+        if !self.store.view().has_grave(guest) {
+            return Ok(());
+        }
+        self.outdate_rescue(guest).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! A lost guest's saved copy is its user's data: it is named, and given up only on purpose.
+
+use std::fs;
+
+use anyhow::ensure;
+use stillpoint_http::access::Scope;
+
+use crate::afresh::afresh;
+use crate::harness::*;
+use crate::recovery::{lab_with_a_lost_guest, lose_in_a_move, recover};
+
+#[tokio::test]
+async fn a_backup_job_can_tell_a_last_copy_and_cannot_delete_it() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    let new = NewToken { name: "backup".into(), scope: Scope::Holds, ttl: None, request_id: None };
+    let token = lab.api.create_token(new).await.unwrap().token;
+    for api in [lab.client_config().api.clone(), vec![lab.host(A).await.api]] {
+        let config = ClientConfig { api, token: token.clone(), ..lab.client_config().clone() };
+        refused(Client::new(&config).unwrap().delete_snapshot(&saved.id).await, Code::Forbidden);
+    }
+    assert_eq!(lab.cli("snapshot list --json").await.json()["snapshots"][0]["last_copy"], true);
+    assert!(lab.cli("snapshot list").await.done().contains("last copy"));
+    recover(&lab, Recover::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn excusing_its_keeper_does_not_give_up_a_saved_copy() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    let order = Recover { excuse: vec![A.into()], host: Some(C.into()), ..afresh("first") };
+    let outcome = lab.api.recover("g", order).await;
+    assert!(refused(outcome, Code::AlreadyExists).detail.contains(&saved.id));
+}
+
+#[tokio::test]
+async fn a_host_that_is_safe_to_reboot_names_the_last_copies_that_it_keeps() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    for line in [format!("drain {A}"), "host list".into()] {
+        let ran = lab.cli(&line).await;
+        assert!(ran.code == 0 && ran.stderr.contains(&saved.id), "{ran:?}");
+    }
+}
+
+#[tokio::test]
+async fn one_damaged_record_hides_no_other_guests_copy() {
+    let lab = Lab::with(|config| config.hosts = 4).await;
+    let other = lab.create(small("other")).await;
+    let (_, reached) = lab.hold_at(Step::Committed, unhurried("other", C)).await;
+    lab.fault(FaultKind::PowerOff, C).await;
+    drop(reached);
+    eventually("the host is retired", async || Ok(lab.api.retire(C).await?)).await;
+    lab.assert_lost("other").await;
+    let record = lab.node(A).unwrap().data_dir.join(format!("{}.recoveries", other.id));
+    fs::write(record, "{\"outdated_be").unwrap();
+
+    lab.create(small("g")).await;
+    let saved = lose_in_a_move(&lab).await;
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    assert_eq!(recover(&lab, Recover::default()).await.unwrap().id, saved.guest_id);
+    let refusal = refused(lab.api.recover("other", Recover::default()).await, Code::Invalid);
+    assert!(refusal.detail.contains(".recoveries"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_damaged_copy_is_called_damaged_and_stays_its_guests() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    let mut bytes = fs::read(&saved.path).unwrap();
+    bytes[40] ^= 1;
+    fs::write(&saved.path, bytes).unwrap();
+    for order in [Recover::default(), afresh("first")] {
+        assert!(
+            refused(lab.api.recover("g", order).await, Code::Invalid).detail.contains("damaged")
+        );
+    }
+    lab.undo(lab.fault(FaultKind::Kill, A).await).await.unwrap();
+    eventually("the host reports the damage", async || {
+        let problems = lab.host(A).await.problems;
+        ensure!(problems.iter().any(|it| it.detail.contains(&saved.id)), "{problems:?}");
+        Ok(())
+    })
+    .await;
+    assert_eq!(lab.show("g").await.rescued, Some(saved.id.clone()));
+
+    lab.api.delete_snapshot(&saved.id).await.unwrap();
+    recover(&lab, afresh("second")).await.unwrap();
+}
+
+#[tokio::test]
+async fn recovering_the_dead_host_starts_the_copy_that_the_other_has_saved() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    let recovered = lab.cli(&format!("host recover {B}")).await;
+    assert!(recovered.done().contains("saved copy"), "{recovered:?}");
+    assert_eq!(lab.assert_runs("g").await.id, saved.guest_id);
+}

@@ -1,0 +1,42 @@
+//! Two guests of one name, which an excused host can bring about: no call picks between them.
+
+use anyhow::ensure;
+
+use crate::afresh::afresh;
+use crate::harness::*;
+use crate::recovery::lab_with_a_lost_guest;
+
+/// A lost `g` with a saved copy on A, and a living one on C that the request `made` has created.
+async fn namesakes() -> (Lab, Snapshot, Guest) {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    let outage = lab.fault(FaultKind::PowerOff, A).await;
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    let new = NewGuest { host: Some(C.into()), request_id: Some("made".into()), ..small("g") };
+    let living = eventually("the name is taken again", async || {
+        lab.api.excuse(A).await?;
+        Ok(lab.api.create_guest(new.clone()).await?)
+    })
+    .await;
+    lab.undo(outage).await.unwrap();
+    lab.assert_lost(&saved.guest_id).await;
+    (lab, saved, living)
+}
+
+#[tokio::test]
+async fn no_recovery_starts_a_guest_beside_its_namesake() {
+    let (lab, saved, living) = namesakes().await;
+    let outcome = lab.api.recover(&saved.guest_id, Recover::default()).await;
+    assert!(refused(outcome, Code::AlreadyExists).detail.contains(&living.id));
+    assert_eq!(lab.guest_processes(None).len(), 1);
+}
+
+#[tokio::test]
+async fn a_namesakes_request_id_gives_up_no_saved_guest() {
+    let (lab, saved, _) = namesakes().await;
+    refused(lab.api.recover(&saved.guest_id, afresh("made")).await, Code::Invalid);
+    eventually("it still has its copy", async || {
+        ensure!(lab.api.guest(&saved.guest_id).await?.rescued.as_ref() == Some(&saved.id));
+        Ok(())
+    })
+    .await;
+}
