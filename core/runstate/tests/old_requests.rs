@@ -93,3 +93,28 @@ fn a_pause_that_comes_long_after_it_was_taken_back_takes_no_hold() {
     guest.submit(&delivered("cancelled", 2, pause(None))).unwrap_err();
     assert!(guest.runs());
 }
+
+// Known issue: old-repeat-acts-again-on-a-hot-guest.
+#[test]
+#[should_panic(expected = "it acted again")]
+fn a_repeat_never_acts_however_old_it_is() {
+    let mut guest = Guest::remembering(WINDOW);
+    let reboot = Request::new("once", Command::Reboot);
+    guest.submit(&reboot).unwrap();
+    guest.authority.reset_finished();
+    keep_busy(&mut guest, (DIGESTED_WINDOWS + 2) * WINDOW);
+    drop(guest.submit(&reboot));
+    assert!(guest.runs(), "it acted again");
+}
+
+#[test]
+fn the_final_pause_carries_no_digests_however_long_the_history() {
+    let mut guest = Guest::remembering(WINDOW);
+    keep_busy(&mut guest, 1000 * WINDOW);
+    let (attempt, _) = guest.begin();
+    let ahead = guest.authority.receipts_since(0);
+    guest.seal(attempt);
+    let parcel = guest.authority.parcel(ahead.end()).unwrap();
+    assert!(!format!("{ahead:?}").contains("runs: []"));
+    assert!(format!("{parcel:?}").contains("entries: [], runs: []"));
+}
