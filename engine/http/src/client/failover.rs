@@ -150,7 +150,7 @@ impl Servers {
                         return Err(weightier(refusal, Problem::unreachable(silence)));
                     }
                     () = sleep(patience), if !waiting.is_empty() => {
-                        if !newest.answered_within(patience) {
+                        if !newest.has_answered_lately(pace) {
                             newest.shun();
                             break;
                         }

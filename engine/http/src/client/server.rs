@@ -105,6 +105,8 @@ pub struct Server {
 #[derive(Default)]
 struct Standing {
     last_answer: Option<Instant>,
+    /// A controller that is cut off from the hosts still serves other calls.
+    last_answer_to_a_command: Option<Instant>,
     shunned_until: Option<Instant>,
 }
 
@@ -129,9 +131,19 @@ impl Server {
         })
     }
 
-    /// Whether it has served any call in the last `while_`.
-    pub fn answered_within(&self, while_: Duration) -> bool {
-        self.standing.lock().last_answer.is_some_and(|at| at.elapsed() < while_)
+    /// Whether it has served any such call within their patience.
+    pub fn has_answered_lately(&self, pace: Pace) -> bool {
+        let Standing { last_answer, last_answer_to_a_command, .. } = *self.standing.lock();
+        let last = if pace == Pace::Command { last_answer_to_a_command } else { last_answer };
+        last.is_some_and(|at| at.elapsed() < pace.patience())
+    }
+
+    fn note_answer(&self, pace: Pace) {
+        let standing = &mut *self.standing.lock();
+        standing.last_answer = Some(Instant::now());
+        if pace == Pace::Command {
+            standing.last_answer_to_a_command = standing.last_answer;
+        }
     }
 
     pub fn is_shunned(&self) -> bool {
@@ -187,7 +199,7 @@ impl Server {
         }
         let status = response.status();
         if status.is_success() {
-            self.standing.lock().last_answer = Some(Instant::now());
+            self.note_answer(call.pace);
             return Ok(response);
         }
         let problem = serde_json::from_slice(&self.read(response).await?).unwrap_or_else(|_| {
@@ -195,7 +207,7 @@ impl Server {
         });
         // A controller that is cut off from the hosts answers too, but only with this.
         if problem.code != Code::Unreachable {
-            self.standing.lock().last_answer = Some(Instant::now());
+            self.note_answer(call.pace);
         }
         Err(Failure::Refused(problem))
     }

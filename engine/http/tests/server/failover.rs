@@ -162,3 +162,21 @@ async fn a_withdrawal_outlives_the_runtime_that_began_it() {
     let left = client.withdrawn_within(Duration::from_secs(20)).await;
     assert_eq!((left, rig.guest.holds()), (vec![], 0));
 }
+
+/// As a controller does that is cut off from the hosts, but not from the ledger.
+#[tokio::test]
+async fn a_command_leaves_a_server_that_answers_only_other_calls() {
+    let rig = Rig::start().await;
+    let client = rig.client_of(&[rig.address, rig.address]);
+    let keep_reading = async {
+        until(|| rig.guest.arrived.load(Ordering::SeqCst) > 0).await;
+        loop {
+            client.own_token().await.unwrap();
+        }
+    };
+    let problem = tokio::select! {
+        outcome = client.reboot(CONTESTED_ID, Plain::default()) => outcome.unwrap_err(),
+        never = keep_reading => never,
+    };
+    assert!(problem.detail.contains("not now"), "the second server was not asked: {problem}");
+}

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stillpoint_api::{FleetService, GuestService, Problem, Result, TokenCheck};
 use stillpoint_controller::{Controller, ControllerConfig};
 use stillpoint_handoff::GuestId;
-use stillpoint_host::{Host, HostConfig};
+use stillpoint_host::{DiskShelf, Host, HostConfig};
 use stillpoint_protocol::{Entropy, HostFacts, Identity, SigningKey};
 use stillpoint_transfer::{Link, Timer};
 use tokio::time::sleep;
@@ -263,6 +263,7 @@ impl Fleet {
         let ledger = Access { stage: self.stage.clone(), store: self.store.clone(), remote };
         let controller =
             Controller::start(config, plug.clone(), Arc::new(ledger), self.entropy()).await;
+        controller.keep_withdrawals_on(Arc::new(DiskShelf(Arc::new(node.disk.clone()))));
         plug.listen(controller.clone());
         let daemon = &mut *node.daemon.lock();
         daemon.guests = Some(controller.clone());

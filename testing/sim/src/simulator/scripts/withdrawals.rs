@@ -108,7 +108,6 @@ fn a_pause_that_only_a_sealed_copy_has_seen_is_told_where_the_guest_went() {
 }
 
 #[test]
-#[should_panic(expected = "no copy on h0 ever got there")] // The simulated controller has no disk yet.
 fn a_controllers_withdrawal_outlives_it_even_if_the_ledger_never_had_it() {
     play_on_etcd(|scene| async move {
         scene.process().freeze_after(is_paused);
