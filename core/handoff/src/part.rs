@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::{Mark, Side, Word};
 
-/// How long a verified destination waits to run. Its source may have been stopped for this long,
+/// How long a verified destination waits to run, beyond a round trip. Its source may have been stopped for this long,
 /// and cannot resume before the destination renounces.
 pub const PATIENCE: Duration = Duration::from_millis(500);
 
@@ -59,6 +59,7 @@ pub struct Part {
     is_pledged: bool,
     /// When it stops waiting for the other host.
     limit: Option<Duration>,
+    round_trip: Duration,
 }
 
 impl Part {
@@ -70,6 +71,7 @@ impl Part {
             is_called_off: false,
             is_pledged: false,
             limit: None,
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -112,6 +114,11 @@ impl Part {
         self.limit = Some(limit);
     }
 
+    /// Go cannot come sooner than this after ready.
+    pub fn allow_for(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
+    }
+
     /// Whether only the other host's word can end this part, so that it must be asked for.
     pub fn depends_on_peer(mark: Mark) -> bool {
         matches!(mark, Mark::Given | Mark::Renounced)
@@ -123,7 +130,7 @@ impl Part {
 
     pub fn next(&mut self, copy: Condition, mark: Mark, now: Duration) -> Action {
         if mark == Mark::Ready {
-            self.limit.get_or_insert(now + PATIENCE);
+            self.limit.get_or_insert(now + self.round_trip + PATIENCE);
         }
         let is_late = self.is_late(now);
         match (mark, copy, self.side) {

@@ -75,7 +75,7 @@ pub struct Progress {
     /// Its longest final pause, until the guest was known to go on: never less than the guest's own
     /// figure. Null until then, and if the source's daemon was restarted.
     pub blackout_ms: Option<f64>,
-    /// Whether that passed `max_blackout`.
+    /// Whether that passed `max_blackout`, or may have: also true if the source did not see it end.
     pub overran: bool,
     pub blackout_parts: Option<BlackoutParts>,
     pub source_checksum: Option<String>,

@@ -38,6 +38,11 @@ impl Captures {
     pub async fn shut_out(&self) -> OwnedMutexGuard<()> {
         self.running.clone().lock_owned().await
     }
+
+    /// None while a capture runs.
+    pub fn try_shut_out(&self) -> Option<OwnedMutexGuard<()>> {
+        self.running.clone().try_lock_owned().ok()
+    }
 }
 
 /// A capture's hold, and its turn in the guest's queue. Dropping it ends both.

@@ -406,6 +406,10 @@ impl Controller {
                 Code::TooLate,
                 format!("{} has already moved to {}", migration.guest, migration.to),
             )),
+            None if migration.landed.is_some() => Err(Problem::new(
+                Code::TooLate,
+                format!("it has ended: {}", migration.reason.unwrap_or_default()),
+            )),
             None => Err(Problem::unreachable(migration.reason.unwrap_or_default())),
         }
     }

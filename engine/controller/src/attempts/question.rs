@@ -139,6 +139,10 @@ impl Controller {
                 if let Some(figures) = &report.progress {
                     record.absorb(side, figures);
                 }
+                let is_unmeasured = record.decision.mark(Side::Source) == Some(Mark::NoTrace);
+                if is_unmeasured && record.decision.is_cleared() {
+                    record.progress.get_or_insert_default().overran = true;
+                }
             };
             let decision = amend(edit, attempt, self.wall_ms(), change)?;
             if let (Mark::Saved, Some(snapshot)) = (word.mark, &report.rescued) {

@@ -30,6 +30,11 @@ const STATE_WITHIN: Duration = Duration::from_secs(1);
 
 const LOOK_FOR_SHUTDOWN_EVERY: Duration = Duration::from_millis(250);
 
+/// A shorter round trip takes little of the patience for go.
+const FAR: Duration = Duration::from_millis(100);
+/// A page stream takes a longer one for silence.
+const FARTHEST: Duration = Duration::from_secs(1);
+
 /// Sooner than the network closes an idle connection.
 const GREET_EVERY: Duration = Duration::from_secs(20);
 
@@ -142,7 +147,17 @@ impl Host {
     /// acknowledged, and sends no more; nor can it dial. Only an idle connection gets a word out.
     async fn keep_a_way_open(&self, part: &Part) {
         while let Some(peer) = &part.trace.label.peer {
-            let _ = PeerClient { network: &*self.network, peer, budget: GREET_EVERY }.greet().await;
+            let time_a_greeting = async || {
+                let began = Instant::now();
+                let to = PeerClient { network: &*self.network, peer, budget: GREET_EVERY };
+                to.greet().await.ok().map(|()| began.elapsed())
+            };
+            // The first may have included a handshake.
+            if time_a_greeting().await > Some(FAR)
+                && let Some(round_trip) = time_a_greeting().await
+            {
+                part.allow_for(round_trip.min(FARTHEST));
+            }
             sleep(GREET_EVERY).await;
         }
         pending().await

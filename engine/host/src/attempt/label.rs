@@ -28,6 +28,9 @@ pub struct Label {
     /// The guest has left that process in a later attempt.
     #[serde(default, skip_serializing_if = "is_unset")]
     pub has_gone_on: AtomicBool,
+    /// A final pause has overrun its limit, or has not been seen to end.
+    #[serde(default, skip_serializing_if = "is_unset")]
+    pub may_have_overrun: AtomicBool,
 }
 
 fn is_unset(flag: &AtomicBool) -> bool {
@@ -41,9 +44,18 @@ impl Label {
     }
 
     pub fn assumed(attempt: Attempt, side: Side, copy: &GuestCopy) -> Self {
-        let (signed, peer, serial, is_pledged, is_restored, has_gone_on) = Default::default();
-        let instance = copy.machine.instance();
-        Self { attempt, signed, side, instance, peer, serial, is_pledged, is_restored, has_gone_on }
+        Self {
+            attempt,
+            signed: None,
+            side,
+            instance: copy.machine.instance(),
+            peer: None,
+            serial: 0,
+            is_pledged: false.into(),
+            is_restored: false.into(),
+            has_gone_on: false.into(),
+            may_have_overrun: false.into(),
+        }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

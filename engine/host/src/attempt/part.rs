@@ -140,6 +140,10 @@ impl Part {
         self.learn(|rules, _| rules.give_by(limit - self.born));
     }
 
+    pub fn allow_for(&self, round_trip: Duration) {
+        self.learn(|rules, _| rules.allow_for(round_trip));
+    }
+
     pub fn lap(&self) {
         self.blackout.lock().iter_mut().for_each(Blackout::lap);
     }
@@ -151,7 +155,12 @@ impl Part {
 
     pub fn end_blackout(&self, ago: Duration) {
         if let Some(blackout) = self.blackout.lock().take() {
-            blackout.end(ago, &mut self.trace.progress.lock());
+            let overran = {
+                let progress = &mut *self.trace.progress.lock();
+                blackout.end(ago, progress);
+                progress.overran
+            };
+            self.trace.note_overrun(overran);
         }
     }
 

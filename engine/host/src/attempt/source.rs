@@ -12,7 +12,7 @@ use stillpoint_machine::MachineError;
 use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, Plan, spawn};
 use stillpoint_runstate::{Answer, Epoch, HoldKind, Order, Refusal, Tenure};
 use stillpoint_transfer::{Outbound, TransferError};
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::blackout::Blackout;
@@ -28,6 +28,8 @@ const FINAL_PAUSE_TRIES: u32 = 4;
 const SEAL_WITHIN: f64 = 0.75;
 /// A copy's rate falls below this only for want of pages to send.
 const IDLE_BYTES_S: u64 = 64 << 10;
+/// Longer than it usually takes from the clearance to the final pause.
+const SHUT_OUT_FOR: Duration = Duration::from_secs(1);
 /// How much longer than a round trip the answer to go may take, and still end this copy.
 const FRESH_FOR: Duration = Duration::from_millis(200);
 
@@ -144,7 +146,8 @@ impl Host {
         self.reached(Step::Copying, part).await;
         let mut tries_left = FINAL_PAUSE_TRIES;
         loop {
-            let no_captures = outbound.converge(self.clear_the_way(part, clearance)).await??;
+            let no_captures = self.converge(part, outbound, clearance).await?;
+            part.trace.note_overrun(true);
             tries_left -= 1;
             let is_last = tries_left == 0;
             // A machine's own stream cannot go on once it has been told to end.
@@ -185,6 +188,39 @@ impl Host {
             lift_final_pause(part).await?;
             // They are now just one more round.
             last_pages.await?;
+        }
+    }
+
+    /// Returns when the final pause may begin, with captures shut out. They are let in again if the
+    /// end is no longer near. Each pass keeps them out for twice as long, so they cannot starve it.
+    async fn converge(
+        &self,
+        part: &Part,
+        outbound: &mut Outbound,
+        clearance: &Clearance,
+    ) -> Result<OwnedMutexGuard<()>, Failure> {
+        let mut patience = SHUT_OUT_FOR;
+        loop {
+            let (no_captures, is_taken) = (Mutex::new(None), Notify::new());
+            let take = async {
+                let guard = self.clear_the_way(part, clearance).await?;
+                *no_captures.lock() = Some(guard);
+                is_taken.notify_one();
+                Ok::<_, Problem>(())
+            };
+            let let_in = async {
+                is_taken.notified().await;
+                sleep(patience).await;
+                no_captures.lock().take();
+                std::future::pending().await
+            };
+            tokio::select! { biased; ready = outbound.converge(take) => ready??, () = let_in => {} }
+            if let Some(guard) =
+                no_captures.into_inner().or_else(|| part.copy.capturing.try_shut_out())
+            {
+                return Ok(guard);
+            }
+            patience *= 2;
         }
     }
 

@@ -51,6 +51,14 @@ impl Trace {
         self.cell.relabel(&self.label.to_bytes())
     }
 
+    /// It is set before each final pause, since this daemon may not see the end of it.
+    pub fn note_overrun(&self, may_have: bool) {
+        if self.label.may_have_overrun.swap(may_have, SeqCst) != may_have {
+            // A figure is not worth a move.
+            let _ = self.store_label();
+        }
+    }
+
     /// Whether its mark was made step by step, and not assumed from the copy's state.
     pub fn is_genuine(&self) -> bool {
         self.label.signed.is_some() && !self.label.is_restored.load(SeqCst)
@@ -394,11 +402,16 @@ impl Host {
     }
 
     pub(super) fn report_of(&self, trace: &Trace) -> Report {
+        let (statement, mut progress) = (self.statement(trace), trace.figures());
+        let is_last = statement.word.finished || !trace.is_own;
+        if is_last && trace.label.may_have_overrun.load(SeqCst) {
+            progress.get_or_insert_default().overran = true;
+        }
         Report {
             rescued: self.snapshots.rescue_from(&trace.label.attempt),
-            statement: self.statement(trace),
+            statement,
             reason: trace.reason(),
-            progress: trace.figures(),
+            progress,
             never_began_in: None,
         }
     }

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
 use stillpoint_api::{Code, HandoffList, Problem};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::exchange::Reply;
+use super::bulk::Bulky;
 use super::{Api, Shared, Side};
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
@@ -19,9 +18,15 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 ///
 /// Only hosts serve it, and they need no controller for it. Those under way come first.
 #[utoipa::path(get, path = "/v1/handoffs", responses((status = OK, body = HandoffList)))]
-async fn list_handoffs(State(api): Shared) -> Reply<HandoffList> {
+async fn list_handoffs(State(api): Shared) -> Bulky {
     match &api.side {
-        Side::Host(host) => Ok(Json(HandoffList { handoffs: host.handoffs() })),
+        Side::Host(host) => {
+            let list = async {
+                let handoffs = host.handoffs();
+                Ok((handoffs.len(), HandoffList { handoffs }))
+            };
+            api.bulk.reply(None, list).await
+        }
         Side::Controller(_) => {
             Err(Problem::new(Code::NotHere, "only a host knows its handoffs; ask its own API")
                 .into())

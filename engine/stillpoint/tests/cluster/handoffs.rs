@@ -68,3 +68,12 @@ async fn a_hung_guest_is_deleted_by_name_also_after_its_daemon_has_restarted() {
         refused(lab.api.guest("g").await, Code::NotFound);
     }
 }
+
+#[tokio::test]
+async fn a_destination_waits_for_go_for_a_round_trip_longer() {
+    let far = Network { rtt: unit("520ms"), ..Network::default() };
+    let lab = Lab::with(|config| (config.hosts, config.network) = (2, Some(far))).await;
+    let asleep = NewGuest { state: Some(GuestState::Suspended), ..full("g", "1MiB") };
+    lab.create(asleep).await;
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+}

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
+use futures_util::{StreamExt, stream};
+
 use super::*;
 
 impl Lab {
@@ -116,4 +118,32 @@ async fn a_runtime_folder_that_was_removed_is_made_again() {
     eventually("it is removed", async || Ok(fs::remove_dir_all(&folder)?)).await;
     lab.wait_for_drain(&lab.drain(&[A]).await, DrainState::Done).await;
     assert_eq!(lab.folder_of_marks(A), folder);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_of_many_marks_hold_up_no_pause() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let id = lab.move_to("g", B).await.id;
+    lab.finished_handoffs(B).await;
+    let [path] = &lab.mark_files(B)[..] else { panic!("not one") };
+    let mark = String::from_utf8(fs::read(path).unwrap()).unwrap();
+    // As if the guest had arrived so often, each time in a process that has gone.
+    for other in 1..1024 {
+        let mark = mark.replace(&id, &format!("{other:032x}"));
+        let mark = mark.replace(r#""instance":"#, &format!(r#""instance":{other},"was":"#));
+        fs::write(path.with_file_name(format!("{other}.mark")), mark).unwrap();
+    }
+    lab.bounce(FaultKind::Kill, B).await;
+    assert_eq!(lab.finished_handoffs(B).await.len(), 1024);
+
+    let (reader, holder) = (lab.host_client(B).unwrap(), lab.host_client(B).unwrap());
+    let flood = stream::iter(0..600).map(|_| reader.handoffs()).buffer_unordered(300).count();
+    let pauses = async {
+        loop {
+            let (paused, took) = timed(holder.pause("g", Pause::lasting(unit("1ms")))).await;
+            assert!(paused.is_ok() && took < PAUSE_LIMIT, "{paused:?} after {took:?}");
+        }
+    };
+    tokio::select! { _ = flood => {}, () = pauses => {} }
 }

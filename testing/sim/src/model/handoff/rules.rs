@@ -117,12 +117,13 @@ impl World {
         }
     }
 
-    /// An abort is also what closes a move whose destination has lost the guest, and its marks.
+    /// Nobody can tell that the guest went on at a host that has since lost it, and its marks.
     fn has_true_outcome(&self, attempt: &Attempt) -> bool {
         let ([source, destination], facts) = (&attempt.roles, attempt.facts);
-        let is_gone = destination.mark.is_none() || self.has_retired(attempt);
-        let is_false = facts.was_committed && source.went_on
-            || facts.was_aborted && destination.went_on && !is_gone;
+        let is_forgotten = destination.mark.is_none() || self.has_retired(attempt);
+        let has_only_a_file = source.mark.is_none() && source.file.is_some();
+        let is_false = facts.was_committed && source.went_on && !has_only_a_file
+            || facts.was_aborted && destination.went_on && !is_forgotten;
         !is_false || self.lost_writes_unnoticed
     }
 

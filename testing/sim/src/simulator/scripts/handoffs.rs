@@ -10,6 +10,19 @@ use stillpoint_runstate::Command;
 use super::*;
 use crate::simulator::faults::count_during;
 
+impl Scene {
+    async fn cut_off(&self, host: &str, time: Duration) {
+        self.cut(Some(host), None, time).await;
+        self.cut(None, Some(host), time).await;
+    }
+
+    async fn call_off(&self, id: &str) {
+        let id = id.to_owned();
+        let cancel = |api: Arc<dyn FleetService>| async move { api.cancel_migration(&id).await };
+        let _may_be_undecided = self.operator.ask("cancel", cancel).await;
+    }
+}
+
 #[test]
 fn a_destination_that_goes_deaf_when_verified_gives_the_guest_back() {
     play(|scene| async move {
@@ -391,15 +404,35 @@ fn a_move_that_cost_its_guest_lands_lost_though_an_old_disk_lacks_the_moves_befo
     });
 }
 
-impl Scene {
-    async fn cut_off(&self, host: &str, time: Duration) {
-        self.cut(Some(host), None, time).await;
-        self.cut(None, Some(host), time).await;
-    }
+#[test]
+fn a_stop_whose_end_no_daemon_saw_counts_as_an_overrun() {
+    play(|scene| async move {
+        let (id, _reached) = scene.hold_at(Step::FinalPause, move_to(B)).await;
+        scene.fault(Kind::FreezeDaemon, A, ms(1500)).await;
+        sleep(ms(1400)).await;
+        scene.fault(Kind::KillHost, A, ms(200)).await;
+        let ended = scene.until_migration(&id, |it| it.progress.phase == Phase::Done).await;
+        assert_eq!((ended.progress.blackout_ms, ended.progress.overran), (None, true));
 
-    async fn call_off(&self, id: &str) {
-        let id = id.to_owned();
-        let cancel = |api: Arc<dyn FleetService>| async move { api.cancel_migration(&id).await };
-        let _may_be_undecided = self.operator.ask("cancel", cancel).await;
-    }
+        let (id, _reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        scene.fault(Kind::KillHost, A, ms(200)).await;
+        let ended = scene.until_migration(&id, |it| it.progress.phase == Phase::Done).await;
+        assert!(!ended.progress.overran);
+    });
+}
+
+#[test]
+fn a_cleared_copy_that_is_far_from_its_end_again_keeps_no_checksum_waiting() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        scene.cut(Some(A), Some(CONTROLLER), ms(500)).await;
+        drop(reached);
+        sleep(ms(400)).await;
+        scene.cut(Some(A), Some(B), ms(3200)).await;
+        sleep(ms(500)).await;
+        let began = Instant::now();
+        scene.call(A, GuestCall::Checksum).await.unwrap();
+        assert!(began.elapsed() < ms(1200), "it waited for {:?}", began.elapsed());
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+    });
 }

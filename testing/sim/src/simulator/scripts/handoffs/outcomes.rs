@@ -91,3 +91,31 @@ fn a_report_that_outlasts_the_record_of_its_move_does_not_bring_a_deleted_guest_
         assert_eq!(scene.operator.ask("guests", list).await.unwrap().items, []);
     });
 }
+
+// Known issue: living-guest-lands-lost-after-etcd-goes-back.
+#[test]
+#[should_panic(expected = "a guest that lives has landed")]
+fn a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_that_lives_on_a_silent_host() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        let old = scene.fleet.store.memory.backup();
+        drop(reached);
+        scene.end_of(&id).await;
+        sleep(ms(500)).await;
+        scene.end_of(&scene.start(move_to("h2")).await).await;
+        sleep(ms(500)).await;
+        scene.cut_off("h2", ms(100_000)).await;
+        for host in [A, B] {
+            scene.fault(Kind::PowerOff, host, ms(500)).await;
+        }
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        for _ in 0..90 {
+            sleep(ms(1000)).await;
+            let (all, _) = scene.operator.watch().await.unwrap_or_default();
+            let is_lost = all.iter().any(|it| it.landed == Some(Landed::Lost));
+            assert!(!is_lost, "a guest that lives has landed `lost`");
+        }
+    });
+}
