@@ -15,6 +15,8 @@ const SHRINKS_TO: f64 = 0.75;
 const SLOWDOWNS: [u8; 5] = [50, 75, 90, 96, 99];
 /// A machine needs so long to act on a slowdown.
 const SLOWDOWN_ACTS_IN: Duration = Duration::from_secs(3);
+/// A machine may cut short a pass that lasts longer, and begin the next with what was left of it.
+const CUT_SHORT_AFTER: Duration = Duration::from_secs(4);
 /// The rate is measured over at least this much, so that buffers do not count.
 const RATE_BYTES: u64 = 1 << 20;
 
@@ -35,6 +37,9 @@ pub struct Passes {
     percent: u8,
     slowed_at: Option<Duration>,
     last_pass_bytes: u64,
+    /// When that pass began, and the bytes that had been confirmed by then.
+    judged: (Duration, u64),
+    confirmed: u64,
     /// A time, and the bytes that had been confirmed by then.
     measured: (Duration, u64),
     bytes_s: f64,
@@ -48,6 +53,8 @@ impl Passes {
             percent: 0,
             slowed_at: None,
             last_pass_bytes: u64::MAX,
+            judged: (Duration::ZERO, 0),
+            confirmed: 0,
             measured: (Duration::ZERO, 0),
             bytes_s: 0.0,
         }
@@ -55,6 +62,7 @@ impl Passes {
 
     /// So much of the stream has been confirmed by `now`, which counts from its start.
     pub fn observe(&mut self, now: Duration, confirmed: u64) {
+        self.confirmed = confirmed;
         let (time, bytes) = (now.saturating_sub(self.measured.0), confirmed - self.measured.1);
         let is_due = bytes >= RATE_BYTES && time >= 10 * NEGLIGIBLE || time.as_secs() >= 1;
         if is_due || self.measured.0.is_zero() {
@@ -63,6 +71,15 @@ impl Passes {
         if is_due {
             self.measured = (now, confirmed);
         }
+    }
+
+    /// Call it in place of [`observe`](Self::observe) while the stream waits, which says nothing of
+    /// the link or the guest. Returns whether the guest has a slowdown, which must be lifted.
+    pub fn wait(&mut self, now: Duration, confirmed: u64) -> bool {
+        (self.measured, self.judged, self.confirmed) =
+            ((now, confirmed), (now, confirmed), confirmed);
+        (self.last_pass_bytes, self.slowed_at) = (u64::MAX, None);
+        std::mem::take(&mut self.percent) > 0
     }
 
     pub fn bytes_s(&self) -> u64 {
@@ -77,11 +94,22 @@ impl Passes {
         self.time_for(bytes) <= self.aim
     }
 
-    /// A pass of so many bytes, which is not the first, has just begun.
-    pub fn judge(&mut self, now: Duration, pass_bytes: u64) -> AfterPass {
+    /// A pass of so many bytes, which is not the first, has just begun. The one before was last seen
+    /// with `left_bytes` to send.
+    pub fn judge(&mut self, now: Duration, pass_bytes: u64, left_bytes: u64) -> AfterPass {
+        let (began, confirmed) = std::mem::replace(&mut self.judged, (now, self.confirmed));
+        let is_long = now >= began + CUT_SHORT_AFTER;
+        if is_long && confirmed == self.confirmed {
+            return if self.wait(now, confirmed) {
+                AfterPass::SlowDown(0)
+            } else {
+                AfterPass::GoOn
+            };
+        }
         let before = std::mem::replace(&mut self.last_pass_bytes, pass_bytes);
         let blackout = self.time_for(pass_bytes);
-        let shrinks = (pass_bytes as f64) < before as f64 * SHRINKS_TO;
+        let unsent = if is_long { left_bytes.min(before).min(pass_bytes) } else { 0 };
+        let shrinks = ((pass_bytes - unsent) as f64) < (before - unsent) as f64 * SHRINKS_TO;
         // A guest that is slowed pays for each further pass.
         let is_done = blackout <= NEGLIGIBLE || !shrinks || self.percent > 0;
         if is_done && self.fits(pass_bytes) {
@@ -115,7 +143,7 @@ mod tests {
             pass = (pass / 100.0 * writes * speed).min(working_set);
             let now = Duration::from_secs_f64(sent / 100.0);
             passes.observe(now, (sent * 1e6) as u64);
-            match passes.judge(now, (pass * 1e6) as u64) {
+            match passes.judge(now, (pass * 1e6) as u64, 0) {
                 AfterPass::GoOn => {}
                 AfterPass::SlowDown(percent) => {
                     speed = 1.0 - f64::from(percent) / 100.0;
@@ -136,5 +164,40 @@ mod tests {
         assert!(matches!(verdicts(250.0, 400.0, 0.6)[..], [SlowDown(40), TooFast(_)]));
         assert!(matches!(verdicts(250.0, 400.0, 1.0)[..], [TooFast(_)]));
         assert!(matches!(verdicts(1e6, 400.0, 0.0)[..], [.., SlowDown(99), TooFast(_)]));
+    }
+
+    /// What is said in a pass of 8 GB that is cut short every 5 s, at so many MB/s each way.
+    fn in_a_long_pass(passes: &mut Passes, sends: u64, writes: u64) -> Vec<AfterPass> {
+        let (since, confirmed) = passes.judged;
+        let mut left = 8_000_000_000;
+        let judge = |tick: u64| {
+            let now = since + Duration::from_secs(5 * tick);
+            passes.observe(now, confirmed + tick * sends * 5_000_000);
+            let unsent = left - sends * 5_000_000;
+            left = unsent + writes * 5_000_000;
+            passes.judge(now, left, unsent)
+        };
+        (1..=4).map(judge).filter(|said| *said != AfterPass::GoOn).collect()
+    }
+
+    #[test]
+    fn a_long_pass_is_judged_by_what_was_written_against_what_was_sent() {
+        let fresh = || Passes::new(Duration::from_millis(300), 0.0);
+        assert_eq!(in_a_long_pass(&mut fresh(), 100, 0), []);
+        assert_eq!(in_a_long_pass(&mut fresh(), 100, 50), []);
+        assert_eq!(in_a_long_pass(&mut fresh(), 100, 150), [50, 75, 90].map(AfterPass::SlowDown));
+    }
+
+    #[test]
+    fn a_stream_that_waits_does_not_slow_its_guest() {
+        let mut passes = Passes::new(Duration::from_millis(300), 0.0);
+        in_a_long_pass(&mut passes, 100, 150);
+        assert_eq!(in_a_long_pass(&mut passes, 0, 150), [AfterPass::SlowDown(0)]);
+
+        assert_eq!(in_a_long_pass(&mut passes, 100, 150)[0], AfterPass::SlowDown(50));
+        let (later, confirmed) = (passes.judged.0 + Duration::from_secs(60), passes.confirmed);
+        assert!(passes.wait(later, confirmed) && !passes.wait(later, confirmed));
+        passes.observe(later + Duration::from_secs(1), confirmed + 100_000_000);
+        assert_eq!(passes.bytes_s(), 100_000_000);
     }
 }

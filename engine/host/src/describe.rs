@@ -21,6 +21,9 @@ async fn owners_status(copy: &GuestCopy) -> Result<Status, MachineError> {
     if status.state.tenure.has_right() { Ok(status) } else { Err(Refusal::SwitchingOver.into()) }
 }
 
+/// A real machine starts a moment after it may, and a stop that was refused may land late.
+const STARTS_WITHIN: std::time::Duration = std::time::Duration::from_millis(250);
+
 impl Host {
     pub(crate) async fn show_guest(&self, guest: GuestId, deadline: Instant) -> Result<Guest> {
         self.at_owner(guest, deadline, |copy| async move {
@@ -72,7 +75,8 @@ impl Host {
     }
 }
 
-fn describe(host: &Host, shape: &Shape, pid: u32, Status { state, steps, build }: Status) -> Guest {
+fn describe(host: &Host, shape: &Shape, pid: u32, status: Status) -> Guest {
+    let Status { state, steps, build, stalled_for } = status;
     let holds = state.holds.iter().map(|hold| Hold {
         epoch: hold.epoch,
         holder: hold.holder.clone(),
@@ -92,7 +96,7 @@ fn describe(host: &Host, shape: &Shape, pid: u32, Status { state, steps, build }
         machine: MachineKind::of(&shape.machine),
         vm: Vm::shown(&shape.machine),
         state: state.run_state().into(),
-        executing: state.admission() == Admission::Open,
+        executing: state.admission() == Admission::Open && stalled_for < Some(STARTS_WITHIN),
         epoch: state.epoch,
         holds: holds.collect(),
         suspended_at: state.suspended_at,

@@ -85,6 +85,9 @@ pub struct Status {
     /// Of the copy's process, if it says.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub build: Option<String>,
+    /// How long its vCPUs have not run, although `state` lets them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stalled_for: Option<Duration>,
 }
 
 /// The part of a stopped guest that is not memory.

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
@@ -51,12 +52,21 @@ pub struct Board {
     pub is_discarded: bool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub struct Wish {
+    /// What the gate admits, or is about to.
+    pub admission: Admission,
+    /// It is closed only for a pause that waits, and is refused if the vCPUs go on.
+    pub is_tentative: bool,
+}
+
 /// What changes under the authority's lock, which the runner must not take while it has a pass.
 pub struct Signals {
-    /// What the gate admits, or is about to.
-    pub admission: Mutex<Admission>,
-    /// QEMU has confirmed that the vCPUs run.
+    pub wish: Mutex<Wish>,
+    /// QEMU has confirmed that the vCPUs run, and has not been told to stop them.
     pub is_running: Mutex<bool>,
+    /// Since when the authority has let them run, and they have not.
+    stalled_since: Mutex<Option<Instant>>,
     pub runner_bell: Doorbell,
     pub gauges: Gauges,
 }
@@ -69,18 +79,24 @@ impl Shared {
         editions: Editions,
     ) -> io::Result<Self> {
         let signals = Arc::new(Signals {
-            admission: Mutex::new(Admission::Closed),
+            wish: Mutex::new(Wish { admission: Admission::Closed, is_tentative: false }),
+            stalled_since: Mutex::new(None),
             is_running: Mutex::new(false),
             runner_bell: Doorbell::new()?,
             gauges: Gauges::default(),
         });
         let observer = signals.clone();
         let control = RunControl::observed(authority, move |state, admission| {
-            if std::mem::replace(&mut *observer.admission.lock(), admission) != admission {
+            let may_run = state.admission() == Admission::Open;
+            let wish = Wish { admission, is_tentative: may_run && admission == Admission::Closed };
+            if std::mem::replace(&mut *observer.wish.lock(), wish) != wish {
                 observer.runner_bell.ring();
             }
+            let (is_running, mut since) =
+                (*observer.is_running.lock(), observer.stalled_since.lock());
+            *since = (may_run && !is_running).then(|| since.unwrap_or_else(Instant::now));
             // A stall ends when QEMU runs, and not when it may.
-            if admission != Admission::Open || *observer.is_running.lock() {
+            if admission != Admission::Open || is_running {
                 observer.gauges.observe(state, admission);
             }
         });
@@ -101,7 +117,12 @@ impl Shared {
     }
 
     pub fn admission(&self) -> Admission {
-        *self.signals.admission.lock()
+        self.signals.wish.lock().admission
+    }
+
+    pub fn stalled_for(&self) -> Option<Duration> {
+        let since = *self.signals.stalled_since.lock();
+        since.filter(|_| !*self.signals.is_running.lock()).map(|since| since.elapsed())
     }
 
     /// Changes the board, and tells the control thread.

@@ -25,6 +25,9 @@ pub struct Policy {
     pub program: PathBuf,
     pub folders: Vec<PathBuf>,
     pub bridges: BTreeSet<String>,
+    /// The host's own folders, with their links resolved.
+    #[serde(default)]
+    pub private: Vec<PathBuf>,
 }
 
 /// Whether another copy of the guest must have its disks open.
@@ -49,6 +52,8 @@ pub struct Opened {
     pathless: Vec<OwnedFd>,
     /// The originals of those copies.
     marked: Vec<File>,
+    /// Places in `files`.
+    writable_disks: Vec<usize>,
     pub(crate) editions: Editions,
 }
 
@@ -64,6 +69,7 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
         files: Vec::new(),
         pathless: Vec::new(),
         marked: Vec::new(),
+        writable_disks: Vec::new(),
         editions: Editions::default(),
     };
     let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
@@ -92,7 +98,7 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
     }
     let backend = match &vm.serial_log {
         Some(path) => {
-            let file = files::open_log(&policy.folders, path).map_err(|it| naming(path, it))?;
+            let file = files::open_log(policy, path).map_err(|it| naming(path, it))?;
             locks::mark(&file, id, Use::Log).map_err(|it| naming(path, it))?;
             format!("file,append=on,path={}", opened.keep(file, Access::Write))
         }
@@ -113,6 +119,10 @@ impl Opened {
         Ok(command)
     }
 
+    pub(crate) fn writable_disks(&self) -> std::io::Result<Vec<File>> {
+        self.writable_disks.iter().map(|place| self.files[*place].0.try_clone()).collect()
+    }
+
     fn add(&mut self, flag: &str, value: impl ToString) {
         self.args.extend([flag.into(), value.to_string()]);
     }
@@ -131,7 +141,7 @@ impl Opened {
         id: u128,
         policy: &Policy,
     ) -> std::io::Result<()> {
-        let file = files::open(&policy.folders, path, Access::Read)?;
+        let file = files::open(policy, path, Access::Read)?;
         locks::mark(&file, id, Use::Read)?;
         let copy = files::sealed_copy(&file)?;
         self.editions.add(Edition::of_content(path, &copy)?, false);
@@ -150,7 +160,7 @@ impl Opened {
         policy: &Policy,
     ) -> std::io::Result<()> {
         let access = if disk.read_only { Access::Read } else { Access::Write };
-        let file = files::open(&policy.folders, &disk.path, access)?;
+        let file = files::open(policy, &disk.path, access)?;
         match (disk.format, arrival) {
             (DiskFormat::Qcow2, _) => files::check_stands_alone(&file)?,
             (DiskFormat::Raw, Arrival::Alone) => files::check_is_raw(&file)?,
@@ -168,6 +178,8 @@ impl Opened {
         }
         if disk.read_only {
             self.editions.add(Edition::of_disk(&disk.path, &file)?, is_incoming && is_sources);
+        } else {
+            self.writable_disks.push(self.files.len());
         }
         let name = format!("disk{index}");
         let mut node = json!({
@@ -240,6 +252,17 @@ mod tests {
         fs::write(rig.path("vms/a,readonly=off"), "").unwrap();
         let opened = rig.open("vms/a,readonly=off", "raw", 1, Arrival::Alone).unwrap();
         assert!(opened.args.iter().all(|arg| !arg.contains("readonly=off")));
+    }
+
+    /// The daemon cannot tell when it starts, if the storage is not there then.
+    #[test]
+    fn a_folder_that_has_come_to_lead_to_the_hosts_own_is_refused() {
+        let rig = Rig::new();
+        symlink("vms", rig.path("link")).unwrap();
+        let private = vec![rig.path("vms").canonicalize().unwrap().join("data")];
+        let policy = Policy { folders: vec![rig.path("link")], private, ..Policy::default() };
+        let refusal = files::open_log(&policy, rig.path("link/log").to_str().unwrap()).unwrap_err();
+        assert!(refusal.to_string().contains("overlaps") && !rig.path("vms/log").exists());
     }
 
     #[test]

@@ -3,12 +3,14 @@
 use std::fs::File;
 use std::io::{Error, Read, Result};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rustix::fs::{
     MemfdFlags, Mode, OFlags, ResolveFlags, SealFlags, fcntl_add_seals, memfd_create, openat2,
 };
 use rustix::io::Errno;
+
+use crate::definition::Policy;
 
 const LARGEST_BOOT_FILE: u64 = 1 << 30;
 
@@ -18,19 +20,23 @@ pub enum Access {
     Write,
 }
 
-pub fn open(folders: &[PathBuf], path: &str, access: Access) -> Result<File> {
+pub fn open(policy: &Policy, path: &str, access: Access) -> Result<File> {
     let flags = if access == Access::Write { OFlags::RDWR } else { OFlags::RDONLY };
-    open_within(folders, path, flags, Mode::empty())
+    open_within(policy, path, flags, Mode::empty())
 }
 
-pub fn open_log(folders: &[PathBuf], path: &str) -> Result<File> {
-    open_within(folders, path, OFlags::RDWR | OFlags::CREATE, Mode::RUSR | Mode::WUSR)
+pub fn open_log(policy: &Policy, path: &str) -> Result<File> {
+    open_within(policy, path, OFlags::RDWR | OFlags::CREATE, Mode::RUSR | Mode::WUSR)
 }
 
-fn open_within(folders: &[PathBuf], path: &str, flags: OFlags, mode: Mode) -> Result<File> {
-    let (folder, rest) = (folders.iter())
+fn open_within(policy: &Policy, path: &str, flags: OFlags, mode: Mode) -> Result<File> {
+    let (folder, rest) = (policy.folders.iter())
         .find_map(|folder| Some((folder, Path::new(path).strip_prefix(folder).ok()?)))
         .ok_or_else(|| Error::other("the host has no --vm-folder that holds it"))?;
+    let folder = folder.canonicalize()?;
+    if policy.private.iter().any(|own| own.starts_with(&folder) || folder.starts_with(own)) {
+        return Err(Error::other("its --vm-folder overlaps one of the host's own"));
+    }
     // Opening a FIFO would otherwise wait.
     let flags = flags | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOCTTY;
     let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_MAGICLINKS;

@@ -3,7 +3,8 @@
 //! QEMU is never told that its stream has arrived. So it waits at the end with its guest stopped and
 //! its disks released, and closing the socket takes it back to where it was, able to send again.
 
-use std::io::{self, Read, Write};
+use std::collections::VecDeque;
+use std::io::{self, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -12,7 +13,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use rustix::net::sockopt::set_socket_send_buffer_size;
+use rustix::net::{RecvFlags, recv};
 use stillpoint_machine::{Flow, MachineError, Result};
 use stillpoint_priority::Role;
 use stillpoint_runstate::{Admission, AttemptId, Epoch, HoldKind, State, Tenure};
@@ -20,6 +23,7 @@ use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
+use crate::qmp::AskedAt;
 use crate::saved::Proof;
 
 pub const RELAY_BYTES: usize = 512 << 10;
@@ -29,6 +33,13 @@ pub const RELAY_BYTES: usize = 512 << 10;
 pub const DEEP_BYTES: usize = 1 << 20;
 const SHALLOW_BYTES: usize = 96 << 10;
 const NEAR_THE_END_BYTES: u64 = 8 << 20;
+
+/// After the first pass QEMU reads its dirty log every 5 s, and every vCPU waits for that. It must
+/// first finish the write that it is in. So if its monitor has been silent for this long, the relay
+/// takes in what the daemon does not, up to a limit.
+const RELIEVE_AFTER: Duration = Duration::from_millis(50);
+const RELIEVE_EVERY: Duration = Duration::from_millis(10);
+const MOST_SPOOLED_BYTES: usize = 32 << 20;
 
 /// The last section of every stream, and the end mark that follows it.
 const LAST_SECTION: &[u8] = b"\x0bglobalstate";
@@ -71,21 +82,34 @@ pub struct Course {
     /// The last bytes look like an end, which QEMU has yet to confirm.
     pub seems_whole: bool,
     pub proof: Option<Proof>,
+    pub asked_at: AskedAt,
+    /// The relay has more than a piece that the daemon has yet to take.
+    is_spooling: bool,
     /// QEMU is to give the stream up, for this reason.
     failure: Option<String>,
+}
+
+impl Course {
+    fn may_stall_guest(&self) -> bool {
+        let is_silent = self.asked_at.lock().is_some_and(|at| at.elapsed() >= RELIEVE_AFTER);
+        is_silent && self.flow.pass > 1 && !self.is_ending
+    }
 }
 
 impl Outgoing {
     pub fn start(shared: &Arc<Shared>, errand: Errand, pipe: OwnedFd) -> io::Result<Arc<Self>> {
         let ((socket, qemus), course) = (UnixStream::pair()?, Mutex::default());
         let outgoing = Arc::new(Self { errand, socket, qemus, daemons: pipe.into(), course });
+        outgoing.daemons.set_write_timeout(Some(RELIEVE_EVERY))?;
         let (shared, relayed) = (shared.clone(), outgoing.clone());
         thread("relay").spawn(move || relayed.finish(&shared, relayed.relay(&shared)))?;
         Ok(outgoing)
     }
 
     pub fn size_buffers(&self, left_bytes: u64) {
-        let bytes = if left_bytes > NEAR_THE_END_BYTES { DEEP_BYTES } else { SHALLOW_BYTES };
+        // QEMU's write returns only when most of its buffer has been taken in.
+        let is_deep = left_bytes > NEAR_THE_END_BYTES && !self.course.lock().is_spooling;
+        let bytes = if is_deep { DEEP_BYTES } else { SHALLOW_BYTES };
         // The system's limit only makes it slower.
         let _ = [&self.qemus, &self.daemons].map(|it| set_socket_send_buffer_size(it, bytes));
     }
@@ -153,19 +177,34 @@ impl Outgoing {
         is_new || fails
     }
 
-    /// Each pass carries at least a byte. Returns how many there were, and their digest.
+    /// Each pass carries a byte or waits for the daemon. Returns how many bytes there were, and their digest.
     fn relay(&self, shared: &Shared) -> Result<(u64, u64), String> {
         Role::Bulk.assume();
         let (mut buffer, mut tail) = (vec![0; RELAY_BYTES], Vec::new());
         let (mut digest, mut count) = (XxHash3_64::new(), 0);
+        let mut spool = VecDeque::new();
         loop {
-            let piece = match (&self.socket).read(&mut buffer) {
+            if !spool.is_empty() {
+                spool.drain(..self.offer(spool.as_slices().0)?);
+                let mut course = self.course.lock();
+                course.is_spooling = spool.len() > RELAY_BYTES;
+                if !course.may_stall_guest() {
+                    continue;
+                } else if spool.len() > MOST_SPOOLED_BYTES {
+                    return Err(
+                        "the VM's stream was held up until the VM would have stalled".into()
+                    );
+                }
+            }
+            let flags = if spool.is_empty() { RecvFlags::empty() } else { RecvFlags::DONTWAIT };
+            let piece = match recv(&self.socket, &mut buffer[..], flags).map(|(length, _)| length) {
+                Ok(0) if !spool.is_empty() => continue,
                 Ok(0) if is_end(&tail) && shared.is_asleep.load(SeqCst) && !says_asleep(&tail) => {
                     return Err(MISSED_SLEEP.into());
                 }
                 Ok(0) if is_end(&tail) => return Ok((count, std::hash::Hasher::finish(&digest))),
                 Ok(length @ 1..) => &buffer[..length],
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                Err(Errno::INTR | Errno::AGAIN) => continue,
                 _ => return Err("QEMU broke off its stream".into()),
             };
             tail.extend_from_slice(&piece[piece.len().saturating_sub(TAIL_BYTES)..]);
@@ -175,9 +214,19 @@ impl Outgoing {
                 course.seems_whole = course.is_ending;
                 shared.signals.runner_bell.ring();
             }
-            (&self.daemons).write_all(piece).or(Err("the daemon stopped reading the stream"))?;
+            let taken = if spool.is_empty() { self.offer(piece)? } else { 0 };
+            spool.extend(&piece[taken..]);
             std::hash::Hasher::write(&mut digest, piece);
             count += piece.len() as u64;
+        }
+    }
+
+    /// Returns how many of the bytes the daemon has taken within a moment.
+    fn offer(&self, bytes: &[u8]) -> Result<usize, String> {
+        use io::ErrorKind::{Interrupted, WouldBlock};
+        match (&self.daemons).write(bytes) {
+            Err(error) if matches!(error.kind(), Interrupted | WouldBlock) => Ok(0),
+            taken => taken.or(Err("the daemon stopped reading the stream".into())),
         }
     }
 

@@ -5,8 +5,10 @@ use std::io::{self, BufRead, BufReader, IoSlice, Read};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use serde_json::{Value, json};
@@ -15,15 +17,20 @@ use serde_json::{Value, json};
 const LONGEST_LINE: u64 = 1 << 20;
 const MOST_EVENTS: usize = 1 << 16;
 
+/// When the command was sent that QEMU has yet to answer.
+pub type AskedAt = Arc<Mutex<Option<Instant>>>;
+
 /// An `io::Error` from any method means that QEMU is gone, or of no further use.
 pub struct Qmp {
     socket: BufReader<UnixStream>,
     events: VecDeque<Value>,
+    pub asked_at: AskedAt,
 }
 
 impl Qmp {
     pub fn greet(socket: UnixStream) -> io::Result<Self> {
-        let mut qmp = Self { socket: BufReader::new(socket), events: VecDeque::new() };
+        let (events, asked_at) = Default::default();
+        let mut qmp = Self { socket: BufReader::new(socket), events, asked_at };
         qmp.read()?;
         qmp.call("qmp_capabilities", json!({}))?;
         Ok(qmp)
@@ -92,6 +99,13 @@ impl Qmp {
         let bytes = [IoSlice::new(line.as_bytes())];
         let socket = self.socket.get_ref();
         rustix::io::retry_on_intr(|| sendmsg(socket, &bytes, &mut extra, SendFlags::NOSIGNAL))?;
+        *self.asked_at.lock() = Some(Instant::now());
+        let answer = self.answer_to(command);
+        *self.asked_at.lock() = None;
+        answer
+    }
+
+    fn answer_to(&mut self, command: &str) -> io::Result<Result<Value, String>> {
         while self.events.len() < MOST_EVENTS {
             let mut message = self.read()?;
             if let Some(answer) = message.get_mut("return") {

@@ -1,6 +1,8 @@
 //! What a host allows real VMs.
 
 use std::path::{Component, Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use clap::Args;
 use stillpoint_api::{Problem, QemuOffer, Result};
@@ -8,6 +10,7 @@ use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::probe;
 
 const MARKS_ARE_IN: &str = "/dev/shm";
+const STORAGE_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct VmFlags {
@@ -27,18 +30,23 @@ impl VmFlags {
     /// The settings for its VMs' supervisors, and what it tells controllers. No VM may be given a
     /// file of the `private` folders.
     pub fn offer(self, private: &[&Path]) -> Result<Option<(String, QemuOffer)>> {
+        self.offer_by(private, resolve)
+    }
+
+    fn offer_by(self, private: &[&Path], resolve: Resolver) -> Result<Option<(String, QemuOffer)>> {
         if self.vm_folder.is_empty() {
             return Ok(None);
         }
+        let private = private.iter().map(|own| unless_hung(own, resolve));
+        let private = private.collect::<std::io::Result<Vec<_>>>().map_err(Problem::invalid)?;
         let mut folders = Vec::new();
         for folder in self.vm_folder {
             let refuse = |cause: &dyn std::fmt::Display| {
                 Problem::invalid(format!("--vm-folder {}: {cause}", folder.display()))
             };
-            let real = resolve(&folder).map_err(|cause| refuse(&cause))?;
-            for own in private {
-                let own = resolve(own).map_err(|cause| refuse(&cause))?;
-                if own.starts_with(&real) || real.starts_with(&own) {
+            let real = unless_hung(&folder, resolve).map_err(|cause| refuse(&cause))?;
+            for own in &private {
+                if own.starts_with(&real) || real.starts_with(own) {
                     return Err(refuse(&format!("it overlaps the host's own {}", own.display())));
                 }
             }
@@ -48,7 +56,8 @@ impl VmFlags {
             folders.push(std::path::absolute(&folder).map_err(|cause| refuse(&cause))?);
         }
         let program = probe::locate(&self.qemu.unwrap_or(probe::PROGRAM.into()));
-        let policy = Policy { program, folders, bridges: self.vm_bridge.into_iter().collect() };
+        let bridges = self.vm_bridge.into_iter().collect();
+        let policy = Policy { program, folders, bridges, private };
         let offer = probe::offer(&policy);
         match &offer.unusable {
             Some(cause) => tracing::warn!(cause, "this host takes no VMs"),
@@ -56,6 +65,19 @@ impl VmFlags {
         }
         Ok(Some((serde_json::to_string(&policy).map_err(Problem::invalid)?, offer)))
     }
+}
+
+type Resolver = fn(&Path) -> std::io::Result<PathBuf>;
+
+/// Storage that hangs must not keep the daemon down. The path then counts as written, and each VM's
+/// supervisor looks again.
+fn unless_hung(path: &Path, resolve: Resolver) -> std::io::Result<PathBuf> {
+    let ((answer, answered), asked) = (mpsc::channel(), path.to_owned());
+    drop(std::thread::Builder::new().spawn(move || answer.send(resolve(&asked))));
+    answered.recv_timeout(STORAGE_ANSWERS_WITHIN).unwrap_or_else(|_| {
+        tracing::warn!(folder = %path.display(), "the storage does not answer");
+        std::path::absolute(path)
+    })
 }
 
 /// Where a path leads, or will once its folders exist: shared storage may be mounted only later.
@@ -100,5 +122,25 @@ mod tests {
         assert!(is_refused("link", "real/a/data") && is_refused("dangling", "later/data"));
         assert!(is_refused("vms", "absent/../vms/data") && is_refused("/dev/shm", "data"));
         assert!(!is_refused("real/vms", "real/data"));
+    }
+
+    #[test]
+    fn storage_that_hangs_does_not_hold_up_the_offer() {
+        let hang: Resolver = |path| {
+            while path.starts_with("/hung") {
+                std::thread::park();
+            }
+            Ok(path.into())
+        };
+        let (vm_folder, qemu) = (vec!["/hung/vms".into()], Some("/no/qemu".into()));
+        let flags = VmFlags { vm_folder, vm_bridge: Vec::new(), qemu };
+        let (made, offer) = mpsc::channel();
+        std::thread::spawn(move || drop(made.send(flags.offer_by(&[Path::new("/data")], hang))));
+        let offer = offer.recv_timeout(Duration::from_secs(20)).expect("it waits for the storage");
+        let policy: Policy = serde_json::from_str(&offer.unwrap().unwrap().0).unwrap();
+        assert_eq!(
+            (policy.folders, policy.private),
+            (vec!["/hung/vms".into()], vec!["/data".into()])
+        );
     }
 }

@@ -9,7 +9,7 @@ use crate::harness::*;
 use crate::recovery::{lose_in_a_move, recover};
 use crate::vms::status_once;
 
-async fn lab_for(test: &str, adjust: impl FnOnce(&mut LabConfig)) -> Option<Lab> {
+pub async fn lab_for(test: &str, adjust: impl FnOnce(&mut LabConfig)) -> Option<Lab> {
     let guest =
         TestGuest::find(Path::new(PROGRAM)).map_err(|cause| leave_out(test, &cause)).ok()?;
     let adjust = |config: &mut LabConfig| {

@@ -1,14 +1,12 @@
 //! A VM keeps the files that it started with, and no file serves two uses that conflict.
 
 use std::fs;
-use std::path::Path;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use stillpoint_lab::TestGuest;
-use stillpoint_qemu::probe::leave_out;
 
 use crate::harness::*;
+use crate::vm_copies::lab_for;
 use crate::vms::status_once;
 
 /// Asks the BIOS to write its second sector, prints `B` on the serial port, and halts.
@@ -16,17 +14,15 @@ const WRITER: &[u8] = b"\x31\xc0\x8e\xc0\xb8\x01\x03\xb9\x02\x00\xba\x80\x00\xbb
     \xb0B\xba\xf8\x03\xee\xf4\xeb\xfd";
 
 async fn lab() -> Option<Lab> {
-    let guest = TestGuest::find(Path::new(PROGRAM));
-    let guest = guest.map_err(|cause| leave_out("a VM's files", &cause)).ok()?;
-    Some(Lab::with(|config| config.test_guest = Some(guest)).await)
+    lab_for("a VM's files", |_| {}).await
 }
 
-fn path(lab: &Lab, name: &str) -> String {
+pub fn path(lab: &Lab, name: &str) -> String {
     lab.log_of_vm("any").with_file_name(name).display().to_string()
 }
 
 /// Renames a new image into place.
-fn publish(lab: &Lab, name: &str, code: &[u8]) -> String {
+pub fn publish(lab: &Lab, name: &str, code: &[u8]) -> String {
     let mut image = vec![0; 1 << 20];
     image[..code.len()].copy_from_slice(code);
     image[510..512].copy_from_slice(b"\x55\xaa");
@@ -35,7 +31,7 @@ fn publish(lab: &Lab, name: &str, code: &[u8]) -> String {
     path(lab, name)
 }
 
-fn idle_image(lab: &Lab, name: &str) -> String {
+pub fn idle_image(lab: &Lab, name: &str) -> String {
     publish(lab, name, b"\xf4\xeb\xfd")
 }
 
@@ -44,7 +40,7 @@ fn vm(name: &str, memory: &str, vm: Value) -> NewGuest {
     NewGuest { machine: MachineKind::Qemu, vm, host, ..NewGuest::new(name, 1, unit(memory)) }
 }
 
-fn on_disk(name: &str, disk: &str, read_only: bool, log: Option<&str>) -> NewGuest {
+pub fn on_disk(name: &str, disk: &str, read_only: bool, log: Option<&str>) -> NewGuest {
     vm(name, "16MiB", json!({"disks": [{"path": disk, "read_only": read_only}], "serial_log": log}))
 }
 

@@ -1,5 +1,8 @@
 //! What an operator does with real VMs.
 
+mod faults;
+mod links;
+
 use std::path::Path;
 use std::time::Duration;
 

@@ -81,6 +81,11 @@ impl Reel {
         self.has_ended && self.unconfirmed.is_empty()
     }
 
+    /// The destination has all that the machine has written so far.
+    pub fn has_caught_up(&self) -> bool {
+        self.confirmed_bytes > 0 && self.unconfirmed.is_empty()
+    }
+
     fn take(&mut self) -> Option<Work> {
         let Piece { offset, length, packed } = self.unconfirmed.get(self.taken)?;
         let (codec, bytes) = packed.clone()?;

@@ -30,29 +30,34 @@ pub(super) async fn until_ready(
     let shared = rounds.shared.clone();
     let machine = shared.machine.streaming()?;
     let (began, mut policy) = (Instant::now(), Passes::new(limit, share));
-    let (mut pass, mut ready_since, mut has_sent_ahead) = (1, None::<Instant>, false);
+    let (mut pass, mut left_bytes, mut is_ready, mut has_sent_ahead) = (1, 0, false, false);
+    let mut waits_since = None::<Instant>;
     loop {
         let flow = ask(machine.flow()).await?;
-        {
-            let mut reel = shared.outlet.reel.lock();
-            policy.observe(began.elapsed(), reel.confirmed_bytes);
-            reel.bytes_s = policy.bytes_s();
+        let is_cleared = *clearance.borrow() == Clearance::Given;
+        let is_parked = !is_cleared && waits_since.is_some_and(|at| at.elapsed() >= PARK_AFTER);
+        let is_cut_off = rounds.streams.retries() > 0 && shared.state.lock().welcomed == 0;
+        let confirmed = shared.outlet.reel.lock().confirmed_bytes;
+        if is_parked || is_cut_off {
+            (pass, is_ready) = (pass.max(flow.pass), false);
+            if policy.wait(began.elapsed(), confirmed) {
+                slow_down(rounds, &flow, 0).await?;
+            }
+        } else {
+            policy.observe(began.elapsed(), confirmed);
+            shared.outlet.reel.lock().bytes_s = policy.bytes_s();
         }
         report(rounds, &flow, &policy);
         let is_near = flow.is_drained || flow.pass > 0 && policy.fits(flow.left_bytes);
         if flow.is_drained {
-            ready_since.get_or_insert_with(Instant::now);
+            // What is in the buffers need not cross in the final pause, unless the guest waits.
+            is_ready = !flow.stalled_for.is_zero() || shared.outlet.reel.lock().has_caught_up();
         } else if flow.pass > pass {
-            pass = flow.pass;
-            let since = ready_since.take();
-            match policy.judge(began.elapsed(), flow.pass_bytes) {
+            (pass, is_ready) = (flow.pass, false);
+            match policy.judge(began.elapsed(), flow.pass_bytes, left_bytes) {
                 AfterPass::GoOn => {}
-                AfterPass::FinalPause => ready_since = since.or(Some(Instant::now())),
-                AfterPass::SlowDown(percent) => {
-                    ask(machine.slow_down(percent)).await?;
-                    shared.progress.lock().throttle_bytes_s =
-                        Some(flow.dirty_bytes_s * u64::from(100 - percent) / 100);
-                }
+                AfterPass::FinalPause => is_ready = true,
+                AfterPass::SlowDown(percent) => slow_down(rounds, &flow, percent).await?,
                 AfterPass::TooFast(blackout) if share > 0.0 => {
                     return Err(TransferError::MinProgress { limit, share, blackout });
                 }
@@ -61,18 +66,20 @@ pub(super) async fn until_ready(
                 }
             }
         }
-        let is_cleared = *clearance.borrow() == Clearance::Given;
-        if ready_since.is_some() || pass > 1 && policy.fits(flow.pass_bytes) {
+        left_bytes = flow.left_bytes;
+        if is_ready || pass > 1 && policy.fits(flow.pass_bytes) {
             rounds.near_the_end.notify_one();
             if !std::mem::replace(&mut has_sent_ahead, true) {
                 rounds.send_ahead().await?;
                 continue;
             }
         }
-        if ready_since.is_some() && is_cleared {
+        if is_ready && is_cleared {
+            rounds.check_distance().await?;
             return Ok(flow.stalled_for);
+        } else if is_ready {
+            waits_since.get_or_insert_with(Instant::now);
         }
-        let is_parked = ready_since.is_some_and(|since| since.elapsed() >= PARK_AFTER);
         shared.set_urgency(if pass == 1 { Urgency::Bulk } else { Urgency::Tail });
         shared.outlet.reel.lock().pace = match pass {
             _ if is_parked => Pace::Resting,
@@ -82,6 +89,13 @@ pub(super) async fn until_ready(
         sleep(if is_near && !is_parked { OFTEN } else { SELDOM }).await;
         rounds.wait_until(|state| state.failure.is_none(), false).await?;
     }
+}
+
+async fn slow_down(rounds: &Rounds, flow: &Flow, percent: u8) -> Result<()> {
+    ask(rounds.shared.machine.streaming()?.slow_down(percent)).await?;
+    rounds.shared.progress.lock().throttle_bytes_s =
+        (percent > 0).then(|| flow.dirty_bytes_s * u64::from(100 - percent) / 100);
+    Ok(())
 }
 
 /// A machine writes one stream at a time, so a move waits for a snapshot.

@@ -115,8 +115,12 @@ impl Rounds {
         let (machine, cursor) = (self.shared.machine.clone(), self.cursor);
         let ((), ahead) =
             tokio::try_join!(biased; self.harvest(), ask(machine.save_ahead(cursor)))?;
-        self.prospects.check_distance(&self.shared, &mut self.policy).await?;
+        self.check_distance().await?;
         Ok(ahead)
+    }
+
+    pub async fn check_distance(&mut self) -> Result<()> {
+        self.prospects.check_distance(&self.shared, &mut self.policy).await
     }
 
     /// Decides what follows a round of `pages` that `took` so long.

@@ -78,12 +78,8 @@ async fn what_a_guest_does_to_itself_goes_through_the_authority_and_travels() {
     until_it_checks(&rig, 4).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-async fn a_late_stop_is_undone_and_a_failed_write_waits_for_its_resume() {
-    let Some(rig) = Rig::qemu() else { return };
-    let guest = rig.start(Start::Running).await;
-    until_it_checks(&rig, 1).await;
-    let qemu = qemu_of(&guest);
+async fn pause_in_vain_while_frozen(guest: &Guest) {
+    let qemu = qemu_of(guest);
     signal(qemu, Signal::STOP);
     let stat = || fs::read_to_string(format!("/proc/{qemu}/stat")).unwrap();
     until("QEMU is frozen", async || stat().contains(") T ")).await;
@@ -91,14 +87,36 @@ async fn a_late_stop_is_undone_and_a_failed_write_waits_for_its_resume() {
     // On a busy machine the refusal itself may come too late.
     let is_refused = matches!(late, Err(MachineError::Refused(Refusal::VcpuUnresponsive)));
     assert!(is_refused || matches!(late, Err(MachineError::Silent)), "{late:?}");
-    assert_eq!(state(&guest).await.holds, []);
+    assert_eq!(state(guest).await.holds, []);
     signal(qemu, Signal::CONT);
-    until("the stop has landed and been undone", async || rig.witnesses()[0].stretches.len() > 1)
-        .await;
+}
+
+/// Without disks, it is sent at once.
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_late_stop_is_undone() {
+    let Some(rig) = Rig::qemu().map(Rig::without_disks) else { return };
+    let guest = rig.start(Start::Running).await;
+    let serial = || fs::read_to_string(rig.path("serial")).unwrap();
+    until("it has booted", async || serial().contains("checker: ready")).await;
+    let before = rig.witnesses()[0].stretches.len();
+    pause_in_vain_while_frozen(&guest).await;
+    let is_undone = async || rig.witnesses()[0].stretches.len() > before;
+    until("the stop has landed and been undone", is_undone).await;
+    let steps = async || guest.status().await.unwrap().steps[0];
+    let then = steps().await;
+    until("it runs on", async || steps().await > then + 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_vm_outlasts_a_refused_pause_and_a_failed_write_waits_for_its_resume() {
+    let Some(rig) = Rig::qemu() else { return };
+    let guest = rig.start(Start::Running).await;
+    until_it_checks(&rig, 1).await;
+    pause_in_vain_while_frozen(&guest).await;
     until_it_checks(&rig, 1).await;
 
     let nothing = Rlimit { current: Some(0), maximum: None };
-    prlimit(Pid::from_raw(qemu as i32), Resource::Fsize, nothing).unwrap();
+    prlimit(Pid::from_raw(qemu_of(&guest) as i32), Resource::Fsize, nothing).unwrap();
     until_held(&guest, HoldKind::DiskError).await;
     let guest = rig.moved(&guest).await;
     let epoch = state(&guest).await.hold_of(HoldKind::DiskError).unwrap().epoch;

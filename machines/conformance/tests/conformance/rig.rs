@@ -91,6 +91,12 @@ impl Rig {
         Some(rig)
     }
 
+    pub fn without_disks(mut self) -> Self {
+        let vm = Vm::described_by(self.shape.machine.as_ref().unwrap()).unwrap();
+        self.shape.machine = Some(Vm { disks: Vec::new(), ..vm }.describe());
+        self
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

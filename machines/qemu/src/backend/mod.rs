@@ -64,6 +64,10 @@ impl server::Backend for Backend {
         vec![self.shared.steps.load(Relaxed)]
     }
 
+    fn stalled_for(&self) -> Option<Duration> {
+        self.shared.stalled_for()
+    }
+
     /// It follows the call that took a hold, so no deed is missing from a seal.
     fn upkeep(&mut self) -> Option<Duration> {
         let Board { deeds, outgoing, .. } = &mut *self.shared.board.lock();
@@ -100,7 +104,7 @@ impl server::Backend for Backend {
         }
     }
 
-    /// A blackout is said to end with the answer that follows this.
+    /// An earlier daemon ends a blackout with the answer that follows this.
     fn take_over(&mut self) {
         self.upkeep();
         let shared = &*self.shared;

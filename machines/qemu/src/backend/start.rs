@@ -19,7 +19,7 @@ use crate::incoming::{self, Snapshot};
 use crate::launch::{self, Qemu};
 use crate::memory::Ram;
 use crate::qmp::Qmp;
-use crate::runner::{self, Runner};
+use crate::runner::{self, Disks, Runner};
 use crate::saved::{SavedVcpus, decode};
 
 /// What the runner's thread needs.
@@ -135,7 +135,11 @@ fn supervise(qemu: &Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<
     let shared =
         Arc::new(Shared::new(authority, ram, qemu.vm.compare_memory, editions).map_err(failed)?);
     shared.load_vcpus(vcpus);
-    let mut runner = Runner::new(&shared, qmp, recorder);
+    let disks = match qemu.vm.disks.is_empty() {
+        true => Disks::default(),
+        false => Disks::new(pid, qemu.opened.writable_disks().map_err(failed)?),
+    };
+    let mut runner = Runner::new(&shared, qmp, disks, recorder);
     let inlet = match memory {
         Memory::Fresh => None,
         Memory::Incoming => Some(runner.listen().map_err(failed)?),

@@ -4,6 +4,7 @@
 //! and gives it back once QEMU has confirmed that it will not. So a `stop` that overruns is a vCPU
 //! that left too late: its pause has been refused, and the runner finds the gate open again.
 
+mod disks;
 mod sending;
 #[cfg(test)]
 mod tests;
@@ -17,9 +18,10 @@ use serde_json::{Value, json};
 use stillpoint_runstate::{Admission, HoldKind, Pass};
 use stillpoint_supervisor::witness::Recorder;
 
+pub use self::disks::Disks;
 use self::sending::Sending;
 pub use self::sending::configure;
-use crate::board::{Deed, Shared};
+use crate::board::{Deed, Shared, Wish};
 use crate::odometer::Odometer;
 use crate::qmp::Qmp;
 
@@ -28,6 +30,8 @@ const MOMENT: Duration = Duration::from_micros(100);
 /// How long, and how often, QEMU may try to take its disks. Another's locks may be slow to go.
 const DISKS_WITHIN: Duration = Duration::from_secs(2);
 const DISKS_AGAIN_AFTER: Duration = Duration::from_millis(5);
+/// How often it looks whether the disks have answered, while a pause waits for that.
+const ANSWER_EVERY: Duration = Duration::from_micros(250);
 
 /// Writes to the ports that clear q35's PAM registers, which maps the firmware's ROM back in.
 const UNSHADOW_FIRMWARE: [&str; 4] = ["0xcf8 0x80000090", "0xcfc 0", "0xcf8 0x80000094", "0xcfc 0"];
@@ -38,6 +42,7 @@ const MIGRATING: &str = "finish-migrate";
 pub struct Runner<'a> {
     shared: &'a Shared,
     qmp: Qmp,
+    disks: Disks,
     odometer: Odometer,
     pass: Option<Pass<'a>>,
     sending: Option<Sending>,
@@ -47,14 +52,19 @@ pub struct Runner<'a> {
     /// QEMU has stopped or started the vCPUs by itself, or may have.
     has_strayed: bool,
     has_reset: bool,
+    /// QEMU has loaded a guest that had panicked, and would run it on from there.
+    needs_reset: bool,
+    /// The guest has ejected a vCPU, which a copy would have again.
+    has_ejected: bool,
     refused_since: Option<Instant>,
 }
 
 impl<'a> Runner<'a> {
-    pub fn new(shared: &'a Shared, qmp: Qmp, recorder: Option<Recorder>) -> Self {
+    pub fn new(shared: &'a Shared, qmp: Qmp, disks: Disks, recorder: Option<Recorder>) -> Self {
         Self {
             shared,
             qmp,
+            disks,
             odometer: Odometer::new(shared.steps.clone(), recorder),
             pass: None,
             sending: None,
@@ -62,6 +72,8 @@ impl<'a> Runner<'a> {
             deeds: Vec::new(),
             has_strayed: false,
             has_reset: false,
+            needs_reset: false,
+            has_ejected: false,
             refused_since: None,
         }
     }
@@ -101,7 +113,17 @@ impl<'a> Runner<'a> {
 
     /// Returns how soon to call it again.
     fn follow_gate(&mut self) -> io::Result<Option<Duration>> {
-        if self.has_strayed || self.pass.is_some() && self.shared.admission() != Admission::Open {
+        let Wish { admission, is_tentative } = *self.shared.signals.wish.lock();
+        let must_stop = self.pass.is_some() && admission != Admission::Open;
+        if must_stop
+            && is_tentative
+            && !self.has_strayed
+            && !self.disks.have_answered(&mut self.qmp)?
+        {
+            return Ok(Some(ANSWER_EVERY));
+        }
+        self.disks.lose_interest();
+        if must_stop || self.has_strayed {
             self.stop()?;
         }
         let is_due = self.pass.is_none()
@@ -124,6 +146,9 @@ impl<'a> Runner<'a> {
 
     fn start(&mut self, pass: Pass<'a>) -> io::Result<()> {
         self.pass = Some(pass);
+        if self.needs_reset {
+            self.reset()?;
+        }
         if self.qmp.ask("cont", json!({}))?.is_err() {
             match self.status()?.as_str() {
                 MIGRATING => {}
@@ -152,6 +177,8 @@ impl<'a> Runner<'a> {
 
     /// Each pass after the first follows one thing that QEMU did by itself.
     fn stop(&mut self) -> io::Result<()> {
+        // The vCPUs halt at once, however late the answer comes.
+        *self.shared.signals.is_running.lock() = false;
         loop {
             self.qmp.call("stop", json!({}))?;
             // What a vCPU asked for just before is carried out just after, and told before this.
@@ -188,7 +215,7 @@ impl<'a> Runner<'a> {
                 .call("human-monitor-command", json!({"command-line": format!("o /w {write}")}))?;
         }
         // Otherwise QEMU takes every reset for a shutdown, even this one.
-        self.has_reset = false;
+        (self.has_reset, self.needs_reset) = (false, false);
         self.qmp.call("set-action", json!({"reboot": "reset"}))?;
         self.qmp.call("system_reset", json!({}))?;
         while !self.has_reset {
@@ -229,6 +256,7 @@ impl<'a> Runner<'a> {
                 "SHUTDOWN" if data["guest"] == true => {
                     self.stray(Some(Deed::Halt(HoldKind::PowerOff)));
                 }
+                "DEVICE_DELETED" => self.has_ejected = true,
                 "RESET" => self.has_reset = true,
                 "MIGRATION" if self.is_loading => self.note_loading(&data["status"])?,
                 _ => self.sending.iter_mut().for_each(|sending| sending.hear(&event)),
@@ -244,7 +272,11 @@ impl<'a> Runner<'a> {
 
     fn note_loading(&mut self, status: &Value) -> io::Result<()> {
         let loaded = match status.as_str() {
-            Some("completed") => self.shared.sum_if_compared(),
+            Some("completed") => {
+                let status = self.qmp.call("query-status", json!({}))?;
+                self.needs_reset = status["status"] == "guest-panicked";
+                self.shared.sum_if_compared()
+            }
             Some("failed") => Err(format!("QEMU cannot load the VM: {}", self.migration_error()?)),
             _ => return Ok(()),
         };

@@ -23,6 +23,8 @@ const LOOK_AT_MOST_EVERY: Duration = Duration::from_millis(2);
 /// QEMU clears away a stream a moment after it has ended, and until then refuses the next.
 const START_TRIES: u32 = 200;
 const START_AGAIN_AFTER: Duration = Duration::from_millis(5);
+/// A stream that QEMU has not ended by then is waited for in the background, less often.
+const ENDS_WITHIN: Duration = Duration::from_millis(250);
 
 pub struct Sending {
     outgoing: Arc<Outgoing>,
@@ -33,6 +35,8 @@ pub struct Sending {
     slowdown: u8,
     /// What QEMU had written just after the guest was last resumed.
     written_at_resumption: Option<u64>,
+    /// QEMU has been told to give it up.
+    is_cancelled: bool,
 }
 
 pub fn configure(qmp: &mut Qmp) -> io::Result<()> {
@@ -89,7 +93,7 @@ impl Sending {
 
     /// Whether the guest cannot run before the stream is over. It stalls if it `is_due` to.
     pub fn keeps_guest(&self, is_due: bool) -> bool {
-        let keeps = !self.outgoing.is_move() || self.is_drained();
+        let keeps = !self.outgoing.is_move() && !self.is_cancelled || self.is_drained();
         let since = &mut self.outgoing.course.lock().stalled_since;
         *since = (keeps && is_due).then(|| since.unwrap_or_else(Instant::now));
         keeps
@@ -129,6 +133,14 @@ impl Runner<'_> {
     /// Returns how soon to call it again.
     pub(super) fn tend_stream(&mut self) -> io::Result<Option<Duration>> {
         let Some(sending) = &mut self.sending else { return self.begin_stream() };
+        if sending.is_cancelled {
+            if self.has_stream_gone()? {
+                return Ok(Some(Duration::ZERO));
+            } else if let Some(next) = &self.shared.board.lock().outgoing {
+                next.fail("QEMU has not ended an earlier stream of the VM");
+            }
+            return Ok(Some(ENDS_WITHIN));
+        }
         let outgoing = sending.outgoing.clone();
         let mut course = outgoing.course.lock();
         course.flow.is_drained = sending.is_drained();
@@ -173,6 +185,12 @@ impl Runner<'_> {
         if std::mem::replace(&mut outgoing.course.lock().has_begun, true) {
             return Ok(None);
         }
+        if self.has_ejected {
+            // Under emulation, QEMU would wait for that vCPU for ever.
+            outgoing.fail("the guest has ejected a vCPU, so QEMU cannot send it");
+            return Ok(None);
+        }
+        outgoing.course.lock().asked_at = self.qmp.asked_at.clone();
         // If this process dies, QEMU must not see its stream fail and take its disks back, even for
         // the moment that it has left.
         self.qmp.store("far-end", &outgoing.socket)?;
@@ -201,29 +219,38 @@ impl Runner<'_> {
             looked_at: Instant::now(),
             slowdown: 0,
             written_at_resumption: None,
+            is_cancelled: false,
         });
         Ok(Some(Duration::ZERO))
     }
 
-    /// Returns with QEMU as it was before the stream stopped its guest.
+    /// Returns with QEMU as it was before the stream stopped its guest, unless that takes long.
     pub(super) fn give_up_stream(&mut self, cause: &str) -> io::Result<()> {
-        let Some(sending) = &self.sending else { return Ok(()) };
-        let outgoing = sending.outgoing.clone();
-        outgoing.fail(cause);
-        self.qmp.call("migrate_cancel", json!({}))?;
-        // In this order, since a stream that has not ended may yet stop the guest.
-        while !self.sending.as_ref().is_some_and(Sending::has_ended) {
-            std::thread::sleep(MOMENT);
-            self.status()?;
+        let Some(sending) = &mut self.sending else { return Ok(()) };
+        sending.outgoing.fail(cause);
+        if !std::mem::replace(&mut sending.is_cancelled, true) {
+            self.qmp.call("migrate_cancel", json!({}))?;
         }
-        while self.status()? == MIGRATING {
+        let began = Instant::now();
+        while !self.has_stream_gone()? && began.elapsed() < ENDS_WITHIN {
             std::thread::sleep(MOMENT);
-        }
-        self.sending = None;
-        if let Some(since) = outgoing.course.lock().stalled_since.take() {
-            self.shared.signals.gauges.note_stall(nanos(since.elapsed()));
         }
         Ok(())
+    }
+
+    /// Forgets the stream if so.
+    fn has_stream_gone(&mut self) -> io::Result<bool> {
+        // In this order, since a stream that has not ended may yet stop the guest.
+        let has_ended = self.sending.as_ref().is_none_or(Sending::has_ended);
+        if self.status()? == MIGRATING || !has_ended {
+            return Ok(false);
+        }
+        let since =
+            self.sending.take().and_then(|it| it.outgoing.course.lock().stalled_since.take());
+        if let Some(since) = since {
+            self.shared.signals.gauges.note_stall(nanos(since.elapsed()));
+        }
+        Ok(true)
     }
 
     pub(super) fn note_resumption(&mut self) -> io::Result<()> {

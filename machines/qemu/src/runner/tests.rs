@@ -1,6 +1,6 @@
 //! The runner against a monitor that plays back what QEMU said in a race.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::sync::Arc;
 
 use stillpoint_runstate::{AttemptId, Authority, Ticket};
@@ -14,7 +14,7 @@ fn event(name: &str, status: &str) -> Value {
 }
 
 /// Sends `events` within the first `stop`, and calls the guest suspended until the second.
-fn monitor(mut socket: UnixStream, mut events: Vec<Value>) {
+fn monitor(mut socket: UnixStream, mut events: Vec<Value>, after_cancel: &str) {
     let commands = serde_json::Deserializer::from_reader(socket.try_clone().unwrap());
     let (mut say, mut stops) = (move |line: Value| _ = writeln!(socket, "{line}"), 0);
     say(json!({"QMP": {}}));
@@ -25,7 +25,7 @@ fn monitor(mut socket: UnixStream, mut events: Vec<Value>) {
             "query-status" => {
                 answer["status"] = json!(["suspended", "paused"][(stops > 1) as usize])
             }
-            "migrate_cancel" => say(event("MIGRATION", "cancelled")),
+            "migrate_cancel" => say(event("MIGRATION", after_cancel)),
             "stop" => {
                 stops += 1;
                 events.drain(..).for_each(&mut say);
@@ -36,21 +36,30 @@ fn monitor(mut socket: UnixStream, mut events: Vec<Value>) {
     }
 }
 
-/// Whether the stream is still wanted after a stop in which these things happen.
-fn stream_outlasts(events: [Value; 2]) -> bool {
+fn played(events: Vec<Value>, after_cancel: &'static str) -> (Arc<Shared>, Qmp) {
     let (ours, theirs) = UnixStream::pair().unwrap();
-    std::thread::spawn(move || monitor(theirs, events.into()));
+    std::thread::spawn(move || monitor(theirs, events, after_cancel));
     let mut qmp = Qmp::greet(ours).unwrap();
     let (ram, attempt) = (Ram::find(&mut qmp, std::process::id(), 0).unwrap(), AttemptId(1));
     let ticket = Ticket { attempt, from: "a".into(), to: "b".into(), generation: 0 };
-    let shared =
-        Arc::new(Shared::new(Authority::incoming(ticket), ram, false, Default::default()).unwrap());
-    let (pipe, _daemon) = UnixStream::pair().unwrap();
-    let errand = Errand::Move { attempt, patience: Duration::from_secs(60) };
-    let outgoing = Outgoing::start(&shared, errand, pipe.into()).unwrap();
-    shared.board.lock().outgoing = Some(outgoing.clone());
+    let shared = Shared::new(Authority::incoming(ticket), ram, false, Default::default());
+    (Arc::new(shared.unwrap()), qmp)
+}
 
-    let mut runner = Runner::new(&shared, qmp, None);
+/// Also returns the daemon's end of the stream.
+fn begin_move(shared: &Arc<Shared>) -> (Arc<Outgoing>, UnixStream) {
+    let (pipe, daemon) = UnixStream::pair().unwrap();
+    let errand = Errand::Move { attempt: AttemptId(1), patience: Duration::from_secs(60) };
+    let outgoing = Outgoing::start(shared, errand, pipe.into()).unwrap();
+    shared.board.lock().outgoing = Some(outgoing.clone());
+    (outgoing, daemon)
+}
+
+/// Whether the stream is still wanted after a stop in which these things happen.
+fn stream_outlasts(events: [Value; 2]) -> bool {
+    let (shared, qmp) = played(events.into(), "cancelled");
+    let (outgoing, _daemon) = begin_move(&shared);
+    let mut runner = Runner::new(&shared, qmp, Disks::default(), None);
     runner.tend_stream().unwrap();
     runner.stop().unwrap();
     assert_eq!(shared.board.lock().deeds, [Deed::Sleep]);
@@ -62,4 +71,48 @@ fn a_stream_is_given_up_if_the_guest_fell_asleep_after_its_run_state_was_stored(
     let (drained, asleep) = (event("MIGRATION", "pre-switchover"), event("SUSPEND", ""));
     assert!(stream_outlasts([asleep.clone(), drained.clone()]));
     assert!(!stream_outlasts([drained, asleep]), "the stream says that the guest is awake");
+}
+
+#[test]
+fn holds_are_followed_while_a_stream_that_was_given_up_does_not_end() {
+    let (done, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let (shared, qmp) = played(Vec::new(), "cancelling");
+        let (first, _daemon) = begin_move(&shared);
+        let mut runner = Runner::new(&shared, qmp, Disks::default(), None);
+        runner.tend_stream().unwrap();
+        first.fail("it was cancelled");
+        runner.tend_stream().unwrap();
+        runner.stop().unwrap();
+        let (second, _daemon) = begin_move(&shared);
+        runner.tend_stream().unwrap();
+        done.send(second.flow().unwrap_err().to_string())
+    });
+    let refusal = outcome.recv_timeout(Duration::from_secs(20)).expect("the runner is stuck");
+    assert!(refusal.contains("an earlier stream"), "{refusal}");
+}
+
+/// QEMU's thread blocks with a lock for which its main loop, and so every vCPU, may wait.
+#[test]
+fn a_stream_that_the_daemon_does_not_read_is_taken_in_while_qemu_does_not_answer() {
+    let (shared, _) = played(Vec::new(), "cancelled");
+    let (ours, mut theirs) = UnixStream::pair().unwrap();
+    theirs.write_all(b"{}\n{\"return\": {}}\n").unwrap();
+    let answers = [&b"{\"return\": {}}\n"[..]; 4].concat();
+    theirs.write_all(&answers).unwrap();
+    let qmp = Qmp::greet(ours).unwrap();
+    let (outgoing, mut daemon) = begin_move(&shared);
+    outgoing.course.lock().flow.pass = 2;
+    // It begins the stream, and gets no answer when it asks how that stands.
+    std::thread::spawn(move || Runner::new(&shared, qmp, Disks::default(), None).run());
+
+    let sent: Vec<_> = (0..1u32 << 20).flat_map(u32::to_le_bytes).collect();
+    outgoing.qemus.set_write_timeout(Some(Duration::from_secs(10))).unwrap();
+    (&outgoing.qemus).write_all(&sent).expect("QEMU stays blocked");
+    let mut received = vec![0; sent.len()];
+    daemon.read_exact(&mut received).unwrap();
+    assert!(received == sent);
+
+    while (&outgoing.qemus).write_all(&sent).is_ok() {}
+    assert!(outgoing.flow().unwrap_err().to_string().contains("held up"));
 }

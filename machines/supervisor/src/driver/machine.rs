@@ -205,15 +205,15 @@ impl Machine for ProcessMachine {
 
     async fn destroy(&self) {
         self.process.kill();
+        self.gone().await;
+    }
+
+    async fn gone(&self) {
         self.process.gone().await;
         // A real machine's hypervisor dies with its supervisor, and keeps its disks until then.
         if self.shape.machine.is_some() {
             self.process.group_gone().await;
         }
-    }
-
-    async fn gone(&self) {
-        self.process.gone().await;
     }
 }
 

@@ -5,14 +5,20 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
 use async_trait::async_trait;
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use rustix::net::SendFlags;
 use stillpoint_machine::{Pipe, Result};
+use tokio::io::Interest;
 
 use super::failed;
+use super::socket::watch;
 
 /// Lets the daemon go on while the guest's process waits for a core.
 const BUFFER_BYTES: usize = 1 << 20;
 
-pub struct ProcessPipe(tokio::net::UnixStream);
+/// It belongs to no runtime, since it outlives those of the connections that use it.
+pub struct ProcessPipe(UnixStream);
 
 impl ProcessPipe {
     /// Also returns the guest's end.
@@ -20,27 +26,35 @@ impl ProcessPipe {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         rustix::net::sockopt::set_socket_send_buffer_size(&ours, BUFFER_BYTES)?;
-        Ok((Self(tokio::net::UnixStream::from_std(ours)?), theirs.into()))
+        Ok((Self(ours), theirs.into()))
+    }
+
+    async fn once_ready(
+        &self,
+        interest: Interest,
+        mut call: impl FnMut(&UnixStream) -> rustix::io::Result<usize>,
+    ) -> io::Result<usize> {
+        loop {
+            match call(&self.0) {
+                Err(Errno::AGAIN | Errno::INTR) => {}
+                outcome => return Ok(outcome?),
+            }
+            drop(watch(self.0.try_clone()?.into(), interest)?.ready(interest).await?);
+        }
     }
 }
 
 #[async_trait]
 impl Pipe for ProcessPipe {
     async fn read(&self, buffer: &mut Vec<u8>) -> Result<usize> {
-        loop {
-            match self.0.readable().await.and_then(|()| self.0.try_read_buf(buffer)) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                read => return read.map_err(|cause| failed("read the guest's stream", cause)),
-            }
-        }
+        let read = |socket: &UnixStream| rustix::io::read(socket, spare_capacity(buffer));
+        let read = self.once_ready(Interest::READABLE, read).await;
+        read.map_err(|cause| failed("read the guest's stream", cause))
     }
 
     async fn write(&self, bytes: &[u8]) -> Result<usize> {
-        loop {
-            match self.0.writable().await.and_then(|()| self.0.try_write(bytes)) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                taken => return taken.map_err(|cause| failed("load the guest's stream", cause)),
-            }
-        }
+        let write = |socket: &UnixStream| rustix::net::send(socket, bytes, SendFlags::NOSIGNAL);
+        let taken = self.once_ready(Interest::WRITABLE, write).await;
+        taken.map_err(|cause| failed("load the guest's stream", cause))
     }
 }

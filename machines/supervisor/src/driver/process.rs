@@ -9,12 +9,15 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::sync::OnceCell;
 
 use super::socket::watch;
 
 pub struct Process {
     pid: u32,
     pidfd: AsyncFd<OwnedFd>,
+    /// From then on, its number may be another group's.
+    group_has_gone: OnceCell<()>,
 }
 
 fn group_of(pid: u32) -> Option<u32> {
@@ -30,7 +33,8 @@ impl Process {
             Err(Errno::SRCH) => return Ok(None),
             opened => opened?,
         };
-        Ok(Some(Arc::new(Self { pid, pidfd: watch(pidfd, Interest::READABLE)? })))
+        let pidfd = watch(pidfd, Interest::READABLE)?;
+        Ok(Some(Arc::new(Self { pid, pidfd, group_has_gone: OnceCell::new() })))
     }
 
     /// Sees to it that `child` leaves no zombie, even if every handle is dropped first.
@@ -52,6 +56,10 @@ impl Process {
 
     /// Waits for the rest of the group that this process led, as far as it can be found.
     pub async fn group_gone(&self) {
+        self.group_has_gone.get_or_init(|| self.outlast_group()).await;
+    }
+
+    async fn outlast_group(&self) {
         let leader = self.pid;
         let members = stillpoint_os::off_thread(move || {
             let names = std::fs::read_dir("/proc").into_iter().flatten().flatten();

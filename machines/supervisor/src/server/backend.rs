@@ -41,6 +41,11 @@ pub trait Backend: Sized + Send {
     /// A count for each vCPU, if the machine keeps them.
     fn steps(&self) -> Vec<u64>;
 
+    /// How long its vCPUs have not run although they may, if they can lag behind the gate.
+    fn stalled_for(&self) -> Option<Duration> {
+        None
+    }
+
     /// Does what has fallen due, and returns how soon to call it again. It follows every call.
     fn upkeep(&mut self) -> Option<Duration>;
 

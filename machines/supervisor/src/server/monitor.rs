@@ -114,6 +114,7 @@ impl<B: Backend> Monitor<B> {
                 Box::new(Status {
                     state: authority.state().clone(),
                     steps: backend.steps(),
+                    stalled_for: backend.stalled_for(),
                     build: Some(crate::build().into()),
                 })
             })),

@@ -221,6 +221,7 @@ impl Machine for Handle {
     async fn status(&self) -> Result<Status> {
         self.ask(|copy| {
             Ok(Status {
+                stalled_for: None,
                 state: copy.state().clone(),
                 steps: vec![copy.vcpus.steps, 0],
                 build: None,

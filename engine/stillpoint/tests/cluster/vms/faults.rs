@@ -1,0 +1,96 @@
+//! A VM whose disk hangs, or whose QEMU is slow to stop, start or end.
+
+use std::os::unix::process::CommandExt;
+use std::time::Duration;
+
+use anyhow::ensure;
+use stillpoint_lab::Process;
+
+use crate::harness::*;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{idle_image, on_disk, path, publish};
+
+/// Has the BIOS write its second sector and prints `B` on the serial port, for ever. The BIOS
+/// flushes each write, and spins meanwhile.
+const SCRIBE: &[u8] = b"\x31\xc0\x8e\xc0\xb8\x01\x03\xb9\x02\x00\xba\x80\x00\xbb\x00\x80\xcd\x13\
+    \xb0B\xba\xf8\x03\xee\xeb\xe6";
+/// Prints `B`, and panics. If it is run after that, it prints `F`.
+const PANICKER: &[u8] = b"\xb0B\xba\xf8\x03\xee\xba\x05\x05\xb0\x01\xee\
+    \x66\xb9\x00\x00\x20\x00\xe4\x80\x66\x49\x75\xfa\xb0F\xba\xf8\x03\xee\xf4\xeb\xfd";
+
+async fn printed(log: &str, letters: usize) -> String {
+    eventually("the VM prints", async || {
+        let text = std::fs::read_to_string(log)?;
+        ensure!(text.len() >= letters, "{text:?}");
+        Ok(text)
+    })
+    .await
+}
+
+fn qemu_on(lab: &Lab, host: &str) -> Process {
+    lab.guest_processes(Some(host))[0].children()[0]
+}
+
+#[tokio::test]
+async fn a_vm_with_a_hung_disk_runs_on_after_a_refused_pause_and_an_aborted_move() {
+    let Some(lab) = lab_for("a hung disk", |it| it.fallible_syncs = true).await else { return };
+    let log = path(&lab, "log");
+    lab.create(on_disk("g", &publish(&lab, "disk", SCRIBE), false, Some(&log))).await;
+    printed(&log, 1).await;
+    lab.slow_syncs(A, 100 * PATIENCE).unwrap();
+    let qemu = qemu_on(&lab, A);
+    let spins = async || {
+        let before = qemu.cpu_time();
+        eventually("a vCPU runs", async || {
+            ensure!(qemu.cpu_time() > before + Duration::from_millis(300));
+            Ok(())
+        })
+        .await
+    };
+    // Its next write has begun once it spins, and prints nothing.
+    let mut letters = 0;
+    while std::mem::replace(&mut letters, printed(&log, 1).await.len()) != letters {
+        spins().await;
+    }
+    refused(lab.api.pause("g", forever()).await, Code::VcpuUnresponsive);
+    spins().await;
+    let brief = NewMigration { max_blackout: Some(unit("300ms")), ..moving("g", B) };
+    lab.assert_aborts(&lab.api.migrate(brief).await.unwrap().id).await;
+    spins().await;
+    assert!(lab.assert_runs("g").await.executing);
+}
+
+/// Another member of the supervisor's group stands for a QEMU that its disk keeps from ending.
+#[tokio::test]
+async fn a_vm_is_not_deleted_until_its_qemu_has_ended() {
+    let Some(lab) = lab_for("a QEMU that lingers", |_| {}).await else { return };
+    let disk = idle_image(&lab, "disk");
+    let group = lab.create(on_disk("g", &disk, false, None)).await.pid.unwrap();
+    let mut lingerer = std::process::Command::new("cat");
+    lingerer.stdin(std::process::Stdio::piped()).process_group(group as i32);
+    let mut lingerer = lingerer.spawn().unwrap();
+    let early = lab.api.delete_guest("g").await;
+    lingerer.wait().unwrap();
+    assert!(early.is_err_and(|problem| problem.retryable), "it is deleted, and its QEMU is there");
+    eventually("its disk is free", async || {
+        let _ = lab.api.delete_guest("g").await;
+        Ok(lab.api.create_guest(on_disk("again", &disk, false, None)).await?)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_snapshot_of_a_vm_that_has_panicked_boots_when_it_is_restored() {
+    let Some(lab) = lab_for("a VM's panic", |_| {}).await else { return };
+    let log = path(&lab, "log");
+    lab.create(on_disk("g", &publish(&lab, "disk", PANICKER), true, Some(&log))).await;
+    eventually("it has panicked", async || {
+        ensure!(lab.show("g").await.state == GuestState::Stopped);
+        Ok(())
+    })
+    .await;
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    let twin = Restore { name: "twin".into(), state: None, request_id: None };
+    lab.api.restore(&snapshot.id, twin).await.unwrap();
+    assert_eq!(printed(&log, 2).await, "BB", "it went on behind its panic");
+}

@@ -1,0 +1,91 @@
+//! Finds out whether a VM's disks answer, while it runs on.
+//!
+//! QEMU's `stop` halts the vCPUs and then waits for the disks, and nothing can call it off. So it is
+//! sent only once the two things for which it would wait have returned: the requests in flight, and
+//! a flush.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use serde_json::json;
+use stillpoint_supervisor::server::thread;
+
+use crate::qmp::Qmp;
+
+/// QEMU makes each request with one of these, on a thread of its own.
+const DISK_CALLS: [i64; 10] = [
+    libc::SYS_pread64,
+    libc::SYS_pwrite64,
+    libc::SYS_preadv,
+    libc::SYS_pwritev,
+    libc::SYS_preadv2,
+    libc::SYS_pwritev2,
+    libc::SYS_fsync,
+    libc::SYS_fdatasync,
+    libc::SYS_fallocate,
+    libc::SYS_ftruncate,
+];
+
+#[derive(Default)]
+pub struct Disks {
+    /// None for a VM without disks.
+    qemu: Option<u32>,
+    writable: Arc<Vec<File>>,
+    /// While an answer is awaited: the threads that were in a request, and their calls.
+    in_flight: Option<Vec<(PathBuf, String)>>,
+    flush: Option<JoinHandle<()>>,
+    /// How many writes the guest had made when the last flush began.
+    flushed_writes: u64,
+}
+
+impl Disks {
+    pub fn new(qemu: u32, writable: Vec<File>) -> Self {
+        Self { qemu: Some(qemu), writable: writable.into(), ..Self::default() }
+    }
+
+    /// Whether they have answered since the first call that followed [`Self::lose_interest`].
+    pub fn have_answered(&mut self, qmp: &mut Qmp) -> io::Result<bool> {
+        let Some(qemu) = self.qemu else { return Ok(true) };
+        if self.in_flight.is_none() && !self.writable.is_empty() && !self.is_flushing() {
+            self.flush_new_writes(qmp)?;
+        }
+        let in_flight = self.in_flight.get_or_insert_with(|| requests_of(qemu));
+        in_flight.retain(|(thread, call)| fs::read_to_string(thread).is_ok_and(|it| it == *call));
+        Ok(in_flight.is_empty() && !self.is_flushing())
+    }
+
+    pub fn lose_interest(&mut self) {
+        self.in_flight = None;
+    }
+
+    fn is_flushing(&self) -> bool {
+        self.flush.as_ref().is_some_and(|flush| !flush.is_finished())
+    }
+
+    fn flush_new_writes(&mut self, qmp: &mut Qmp) -> io::Result<()> {
+        let disks = qmp.call("query-blockstats", json!({}))?;
+        let counts = disks.as_array().into_iter().flatten().map(|it| &it["stats"]["wr_operations"]);
+        let writes = counts.filter_map(|count| count.as_u64()).fold(0, u64::wrapping_add);
+        if std::mem::replace(&mut self.flushed_writes, writes) != writes {
+            let files = self.writable.clone();
+            // An error is an answer too, and QEMU's own descriptor will get it.
+            let flush = move || files.iter().for_each(|file| drop(file.sync_data()));
+            self.flush = thread("helper").spawn(flush).ok();
+        }
+        Ok(())
+    }
+}
+
+/// None show on a kernel that lets nobody read another process.
+fn requests_of(process: u32) -> Vec<(PathBuf, String)> {
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let request = |thread: fs::DirEntry| {
+        let path = thread.path().join("syscall");
+        let call = fs::read_to_string(&path).ok()?;
+        DISK_CALLS.contains(&call.split(' ').next()?.parse().ok()?).then_some((path, call))
+    };
+    threads.filter_map(request).collect()
+}
