@@ -98,10 +98,10 @@ impl Controller {
     /// Returns once the guest's own host has its rules on disk. A ledger that forgets them gets
     /// them back from there before it can move the guest.
     pub(crate) async fn entrust_rules(&self, id: GuestId) -> Result<()> {
-        let have_them = self.spread([Subject::Rules(id)], true).await;
+        let keepers = self.spread([Subject::Rules(id)], true).await;
         let view = self.store.view();
         match view.guests.get(&id).filter(|guest| guest.life != Life::Lost) {
-            Some(guest) if !have_them.contains(&guest.host) => {
+            Some(guest) if !keepers.has(&guest.host) => {
                 Err(Problem::unsent(format!("{} has not stored the guest's rules", guest.host)))
             }
             _ => Ok(()),
@@ -138,7 +138,7 @@ impl Controller {
             Ok(())
         };
         self.transact_for_client(write).await?;
-        self.spread([Subject::Host(name.into())], true).await;
+        self.entrust(Subject::Host(name.into())).await?;
         self.show_host(name)
     }
 
@@ -161,7 +161,7 @@ impl Controller {
             Ok(())
         };
         self.transact_for_client(write).await?;
-        self.spread([Subject::Rack(name.into())], true).await;
+        self.entrust(Subject::Rack(name.into())).await?;
         Ok(describe_rack(&self.store.view(), name))
     }
 

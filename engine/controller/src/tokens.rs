@@ -104,7 +104,7 @@ impl Controller {
         let (now_s, id) = (self.wall_ms() / 1000, &token.id);
         let noted = self.edit_tokens(|book| book.issue(&token, now_s).map(|()| book.describe(id)));
         let noted = noted.await?;
-        self.publish([Subject::Token(token.id)]).await;
+        self.entrust(Subject::Token(token.id)).await?;
         Ok(noted)
     }
 
@@ -114,10 +114,9 @@ impl Controller {
         let token = self.edit_tokens(|book| book.revoke(id).map(|()| book.describe(id))).await?;
         let keepers = self.spread([Subject::Revoked(id.into())], true).await;
         let is_certificate = token.scope.as_deref() == Some("certificate");
-        let can_keep = |host: &String| !is_certificate || token.name.as_ref() != Some(host);
+        let can_keep = |host: &str| !is_certificate || token.name.as_deref() != Some(host);
         let view = self.store.view();
-        let mut hosts = view.hosts.values().filter(|host| view.record.has_joined(&host.name));
-        let is_needed = hosts.any(|host| !host.mark.retired && can_keep(&host.name));
+        let is_needed = view.members_of_the_ring().any(can_keep);
         if !keepers.iter().any(can_keep) && (is_needed || !view.tokens.is_revoked(id)) {
             return Err(Problem::unreachable(
                 "controllers refuse it now, but no host has stored that, so a lost ledger would \

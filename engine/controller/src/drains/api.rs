@@ -126,8 +126,9 @@ impl Controller {
         });
         let (id, hosts) = recorded.await?;
         self.store.transact_in_batches(|edit| cordon(edit, id, self.wall_ms())).await?;
-        self.publish([Subject::Drain(id)].into_iter().chain(hosts.into_iter().map(Subject::Host)))
-            .await;
+        // The drain's own entry brings back its cordons.
+        let cordons = self.publish(hosts.into_iter().map(Subject::Host));
+        tokio::join!(biased; cordons, self.entrust(Subject::Drain(id))).1?;
         self.report_drain(&id.to_string())
     }
 
@@ -235,7 +236,7 @@ impl Controller {
             Ok(())
         });
         ended.await?;
-        self.publish([Subject::Drain(drain)]).await;
+        self.entrust(Subject::Drain(drain)).await?;
         let patience = Instant::now() + CANCELLING;
         while self.store.view().in_flight.contains_key(&drain) && Instant::now() < patience {
             sleep(Duration::from_millis(5)).await;

@@ -257,7 +257,7 @@ impl Controller {
         });
         let cordon = show(write.await?);
         tracing::info!(host = name, by = caller, cordon = cordon.id, "cordoned");
-        self.publish([Subject::Host(name.into())]).await;
+        self.entrust(Subject::Host(name.into())).await?;
         // A repeat gets the first answer's `cordoned`, and the rest must not contradict it.
         let (id, mut host) = (cordon.id.clone(), self.show_host(name)?);
         if !host.cordons.iter().any(|standing| standing.id == id) {
@@ -287,7 +287,7 @@ impl Controller {
                 tracing::warn!(host = name, by = caller, cordon = %id, owner, "uncordoned by force");
             }
         }
-        self.publish([Subject::Host(name.into())]).await;
+        self.entrust(Subject::Host(name.into())).await?;
         let host = self.show_host(name)?;
         Ok(match cordoned {
             true => host,

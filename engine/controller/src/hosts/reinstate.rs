@@ -40,7 +40,7 @@ impl Controller {
         });
         write.await?;
         tracing::warn!(host = name, "a new machine takes the retired name");
-        self.publish([Subject::Host(name.into())]).await;
+        self.entrust(Subject::Host(name.into())).await?;
         Ok(())
     }
 }

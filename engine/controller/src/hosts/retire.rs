@@ -108,7 +108,7 @@ impl Controller {
         }
         tracing::warn!(host = name, "the host is retired");
         self.store.transact_in_batches(|edit| repair::bury(edit, name)).await?;
-        self.publish([Subject::Host(name.into())]).await;
+        self.entrust(Subject::Host(name.into())).await?;
         let host = self.show_host(name)?;
         let view = self.store.view();
         Ok(Retirement { host, gave_up: given_up(&view, &view.hosts[name]) })

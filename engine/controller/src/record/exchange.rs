@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{Problem, Result};
+use stillpoint_protocol::Peer;
 use stillpoint_protocol::record::{Digests, Holdings, Label, Offer, batch};
-use stillpoint_protocol::{Peer, spawn};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::index::DOMAIN;
 use super::restore::restore;
@@ -27,11 +27,8 @@ const MAX_ROUNDS: usize = 16;
 /// Well within one message.
 const REVOCATIONS_AT_ONCE: usize = 2048;
 
-/// How long an acknowledgement waits for hosts to learn of a change.
-const TELLING: Duration = Duration::from_secs(1);
-
 /// Of the hosts that one change concerns. The others are told by their own controllers meanwhile.
-const MAX_TOLD: usize = 32;
+pub(super) const MAX_TOLD: usize = 32;
 
 /// The subjects on which the host claims to know better than the ledger.
 fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String> {
@@ -262,45 +259,6 @@ impl Controller {
             Ok::<_, Problem>(())
         });
         join_all(exchanges).await;
-    }
-
-    /// Gives these entries' carriers a moment to learn of them.
-    pub(crate) async fn publish(&self, subjects: impl IntoIterator<Item = Subject>) {
-        self.spread(subjects, false).await;
-    }
-
-    /// The same, and returns the hosts that have them: on disk, if `durably`.
-    pub(crate) async fn spread(
-        &self,
-        subjects: impl IntoIterator<Item = Subject>,
-        durably: bool,
-    ) -> Vec<String> {
-        let mut parcels: BTreeMap<String, (Peer, Vec<Arc<Item>>)> = BTreeMap::new();
-        {
-            let view = self.store.view();
-            let subjects: BTreeSet<_> = subjects.into_iter().take(MAX_TOLD).collect();
-            for subject in &subjects {
-                let Some(item) = view.record.get(subject) else { continue };
-                // One that has not answered may hold a cordon that its first entry would end.
-                let carriers = view.carriers_of(subject).into_iter().map(|name| &view.hosts[name]);
-                for host in carriers.filter(|host| host.audited) {
-                    let Some(peer) = host.peer() else { continue };
-                    let parcel = parcels.entry(host.name.clone()).or_insert((peer, Vec::new()));
-                    parcel.1.push(item.clone());
-                }
-            }
-        }
-        let deadline = Instant::now() + TELLING;
-        let calls = parcels.into_iter().map(|(name, (peer, put))| {
-            let this = self.shared();
-            let call = spawn(async move {
-                let held = this.offer(&peer, &put, Offer { durably, ..Offer::default() }).await?;
-                this.note_digests(&name, held.digests);
-                Ok::<_, Problem>(name)
-            });
-            async move { timeout_at(deadline, call).await.ok()?.ok()?.ok() }
-        });
-        join_all(calls).await.into_iter().flatten().collect()
     }
 }
 

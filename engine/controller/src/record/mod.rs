@@ -14,6 +14,7 @@ mod exchange;
 mod floor;
 mod index;
 mod names;
+mod publish;
 mod restore;
 mod retirements;
 mod share;

@@ -164,7 +164,7 @@ impl Controller {
             Ok(id)
         });
         let id = recorded.await?;
-        self.publish([Subject::Drain(id)]).await;
+        self.entrust(Subject::Drain(id)).await?;
         self.report_rollout(&id.to_string())
     }
 
@@ -192,7 +192,7 @@ impl Controller {
             steer(edit, rollout, &order, request, self.wall_ms()).map(|()| rollout.id)
         });
         let drain = written.await?;
-        self.publish([Subject::Drain(drain)]).await;
+        self.entrust(Subject::Drain(drain)).await?;
         // The answer is then what the order leaves, unless a move has to end first.
         let is_settled = |view: &View| {
             let rollout = Standing::of(view, drain);

@@ -217,7 +217,7 @@ impl Controller {
         });
         written.await?;
         tracing::info!(rollout = id, host = name, ok = said.ok, "the patch has ended");
-        self.publish([Subject::Host(name.into())]).await;
+        self.entrust(Subject::Host(name.into())).await?;
         self.show_turn(id, name)
     }
 

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 use stillpoint_http::access::Scope;
 use stillpoint_lab::LedgerKind;
@@ -377,4 +378,34 @@ async fn a_retired_host_that_has_heard_so_tells_an_empty_ledger_by_itself() {
     lab.restart_controller(FaultKind::Wipe).await;
     lab.until_host_is(A, HostState::Retired).await;
     refused(lab.api.guest("web").await, Code::Unreachable);
+}
+
+#[tokio::test]
+async fn no_order_is_acknowledged_until_a_host_has_stored_it() {
+    let lab = Lab::start().await;
+    let mut hosts = Vec::new();
+    for host in [A, B, C] {
+        hosts.push(lab.fault(FaultKind::Kill, host).await);
+    }
+    let orders = [
+        format!("host cordon {A} --request-id cordon"),
+        format!("drain {B} --detach --request-id drain"),
+        format!("host set {C} --label zone=us --request-id label"),
+        "rack set r1 --uplink 1Gbit --request-id uplink".to_owned(),
+        "token create job --scope read --request-id token".to_owned(),
+    ];
+    for ran in join_all(orders.iter().map(|order| lab.cli(order))).await {
+        assert!(ran.code != 0 && ran.stderr.contains("no host has stored"), "{ran:?}");
+    }
+
+    for fault in hosts {
+        lab.undo(fault).await.unwrap();
+    }
+    lab.ready().await.unwrap();
+    for order in &orders {
+        lab.cli(order).await.done();
+    }
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    assert!(lab.host(A).await.cordoned && lab.host(B).await.cordoned);
+    assert_eq!(lab.host(C).await.labels["zone"], "us");
 }

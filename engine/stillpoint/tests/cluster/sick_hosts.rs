@@ -120,7 +120,9 @@ async fn a_daemon_whose_folder_is_gone_and_cannot_be_made_is_drained() {
 async fn a_cordon_that_no_disk_has_makes_no_host_safe() {
     let lab = Lab::with(with_bad_disks).await;
     let [_sick, second, _third] = [A, B, C].map(|host| spoil(&lab, host, "full"));
-    let id = lab.drain(&[A]).await;
+    let order = NewDrain { hosts: vec![A.into()], ..NewDrain::default() };
+    refused(lab.api.start_drain(order).await, Code::Unreachable);
+    let id = lab.api.drains(Filter::default()).await.unwrap().items.remove(0).id;
     let blocked = lab.wait_for_drain(&id, DrainState::Blocked).await;
     assert!(blocked.blockers[0].reason.contains("has not stored its cordon"), "{blocked:?}");
     drop(second);

@@ -1,0 +1,133 @@
+//! Hands new entries to their carriers at once, ahead of the heartbeats that would.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use stillpoint_api::{Problem, Result};
+use stillpoint_protocol::record::Offer;
+use stillpoint_protocol::{Peer, spawn};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::exchange::MAX_TOLD;
+use super::{Item, Subject};
+use crate::Controller;
+use crate::view::View;
+
+/// How long an acknowledgement waits for hosts to learn of a change.
+const TELLING: Duration = Duration::from_secs(1);
+
+/// How long it tries for a disk, since a busy one can take seconds over a flush.
+pub const STORING: Duration = Duration::from_secs(3);
+pub const REST: Duration = Duration::from_millis(200);
+
+/// The hosts that have an entry on disk.
+#[must_use = "a lost ledger undoes what no host has stored"]
+pub struct Keepers(BTreeSet<String>);
+
+impl Keepers {
+    pub fn has(&self, host: &str) -> bool {
+        self.0.contains(host)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(String::as_str)
+    }
+}
+
+impl View {
+    /// The hosts that carry the record, or will when they are up.
+    pub fn members_of_the_ring(&self) -> impl Iterator<Item = &str> {
+        let kept = self.hosts.values().filter(|host| !host.mark.retired);
+        kept.map(|host| host.name.as_str()).filter(|name| self.record.has_joined(name))
+    }
+
+    /// Whether the entry needs no keeper: there is no host, or the floor speaks for it.
+    fn needs_no_keeper(&self, subject: &Subject) -> bool {
+        match (self.record.get(subject), subject) {
+            (Some(_), _) => self.members_of_the_ring().next().is_none(),
+            (None, Subject::Drain(id)) => self.drains.contains_key(id),
+            (None, _) => false,
+        }
+    }
+}
+
+fn unstored() -> Problem {
+    Problem::unreachable(
+        "the ledger has recorded this, but no host has stored it, so a lost ledger would undo it; \
+         repeat the call when a host is up",
+    )
+}
+
+impl Controller {
+    /// What a change must pass before its caller is told of it: a host has it on disk.
+    pub(crate) async fn entrust(&self, subject: Subject) -> Result<()> {
+        let deadline = Instant::now() + STORING;
+        loop {
+            let keepers = self.spread([subject.clone()], true).await;
+            {
+                let view = self.store.view();
+                // A ledger that has restarted since the change may have handed out an older entry.
+                if view.is_gathering() {
+                    return Err(unstored());
+                }
+                if !keepers.is_empty() || view.needs_no_keeper(&subject) {
+                    return Ok(());
+                }
+            }
+            if Instant::now() >= deadline {
+                return Err(unstored());
+            }
+            sleep(REST).await;
+        }
+    }
+
+    /// For a change that needs a certain host to have it.
+    pub(crate) async fn spread(&self, subjects: [Subject; 1], durably: bool) -> Keepers {
+        Keepers(self.deliver(subjects, durably).await)
+    }
+
+    /// Gives these entries' carriers a moment to learn of them. No answer may rest on it.
+    pub(crate) async fn publish(&self, subjects: impl IntoIterator<Item = Subject>) {
+        self.deliver(subjects, false).await;
+    }
+
+    /// Returns the hosts that took theirs: to disk, if `durably`.
+    async fn deliver(
+        &self,
+        subjects: impl IntoIterator<Item = Subject>,
+        durably: bool,
+    ) -> BTreeSet<String> {
+        let mut parcels: BTreeMap<String, (Peer, Vec<Arc<Item>>)> = BTreeMap::new();
+        {
+            let view = self.store.view();
+            let subjects: BTreeSet<_> = subjects.into_iter().take(MAX_TOLD).collect();
+            for subject in &subjects {
+                let Some(item) = view.record.get(subject) else { continue };
+                // One that has not answered may hold a cordon that its first entry would end.
+                let carriers = view.carriers_of(subject).into_iter().map(|name| &view.hosts[name]);
+                for host in carriers.filter(|host| host.audited) {
+                    let Some(peer) = host.peer() else { continue };
+                    let parcel = parcels.entry(host.name.clone()).or_insert((peer, Vec::new()));
+                    parcel.1.push(item.clone());
+                }
+            }
+        }
+        let deadline = Instant::now() + TELLING;
+        let calls = parcels.into_iter().map(|(name, (peer, put))| {
+            let this = self.shared();
+            let call = spawn(async move {
+                let held = this.offer(&peer, &put, Offer { durably, ..Offer::default() }).await?;
+                this.note_digests(&name, held.digests);
+                Ok::<_, Problem>(name)
+            });
+            async move { timeout_at(deadline, call).await.ok()?.ok()?.ok() }
+        });
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+}
