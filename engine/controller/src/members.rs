@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use stillpoint_api::Result;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Controller;
 use crate::attempts::{Move, record};
@@ -23,6 +23,7 @@ const BEAT_EVERY: Duration = Duration::from_millis(500);
 const MISSED_AFTER: Duration = Duration::from_millis(1100);
 /// The moves that it has recorded and not begun are then aborted.
 const DEAD_AFTER: Duration = Duration::from_millis(2500);
+const NAP: Duration = Duration::from_millis(50);
 
 /// Planning, and each change in the sharing, hold a controller up for a time that grows with the
 /// fleet. If that counted as slowness, each change would cause the next.
@@ -59,9 +60,23 @@ impl Vigil {
 
 impl Controller {
     pub(crate) async fn keep_vigil(self: Arc<Self>) {
+        let ticks = async {
+            loop {
+                sleep(BEAT_EVERY).await;
+                self.vigil.lock().tick();
+            }
+        };
+        tokio::join!(biased; ticks, self.time_naps());
+    }
+
+    /// A beat begins when the controller runs, and may end before it is held up again. So its round
+    /// trips do not show a controller that runs only in short spells.
+    async fn time_naps(&self) {
         loop {
-            sleep(BEAT_EVERY).await;
-            self.vigil.lock().tick();
+            let nap = if self.store.view().members.len() > 1 { NAP } else { BEAT_EVERY };
+            let due = Instant::now() + nap;
+            sleep_until(due).await;
+            self.standing.lock().note_oversleep(due.elapsed());
         }
     }
 
@@ -134,14 +149,16 @@ impl Controller {
         let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
         let mut standing = self.standing.lock();
         let was_aside = standing.is_aside();
+        let to_wake = standing.take_oversleep();
         standing.judge(
-            to_ledger.max(to_hosts).saturating_sub(slack(&view) / 2),
+            to_ledger.max(to_hosts).max(to_wake).saturating_sub(slack(&view) / 2),
             others.map(|(_, other)| &other.record),
         );
         match (was_aside, standing.is_aside()) {
             (false, true) => tracing::warn!(
                 ?to_ledger,
                 ?to_hosts,
+                ?to_wake,
                 "this controller is much slower than the others, and leaves its work to them"
             ),
             (true, false) => tracing::info!("this controller takes its share of the work again"),

@@ -34,7 +34,7 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 #[serde(default)]
 pub struct Member {
     pub boot: u64,
-    /// The longest of its last few round trips, to the ledger or to hosts.
+    /// The longest of its last few round trips, to the ledger or to hosts, and hold-ups.
     pub lag: Duration,
     /// It has no share of the work, but serves calls and finishes the moves that it began.
     pub is_aside: bool,
@@ -53,6 +53,8 @@ pub struct Standing {
     aside: Option<Instant>,
     probation: Duration,
     returned: Option<Instant>,
+    /// The sum of the squares of the seconds by which it woke late, and since when.
+    oversleep: (f64, Option<Instant>),
 }
 
 impl Standing {
@@ -64,6 +66,19 @@ impl Standing {
         let lag = self.lags.iter().max().copied().unwrap_or_default();
         let oldest_hold = self.oldest_hold.clone();
         Member { boot, lag, is_aside: self.is_aside(), was_missed: false, oldest_hold }
+    }
+
+    pub fn note_oversleep(&mut self, late: Duration) {
+        self.oversleep.0 += late.as_secs_f64().powi(2);
+    }
+
+    /// How long the hold-ups since the last call were, each weighted by its share of the time. One
+    /// hiccup thus counts for little.
+    pub fn take_oversleep(&mut self) -> Duration {
+        let (squares, since) = std::mem::replace(&mut self.oversleep, (0.0, Some(Instant::now())));
+        let seconds = since.map_or(0.0, |since| since.elapsed().as_secs_f64());
+        // A hold-up is noted at its end, so it may have begun before the last call.
+        Duration::try_from_secs_f64(squares / seconds.max(squares.sqrt())).unwrap_or_default()
     }
 
     pub fn step_aside(&mut self) {

@@ -33,14 +33,17 @@ pub fn allow_all_open_files() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // If this is refused, the limit that is read next says so.
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    open_files_limit()
+}
+
+pub fn open_files_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// How many files this process has open, and may have.
 pub fn open_files() -> io::Result<(u64, u64)> {
     let open = procfs::process::Process::myself().and_then(|own| own.fd_count());
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    Ok((open.map_err(io::Error::other)? as u64, limit))
+    Ok((open.map_err(io::Error::other)? as u64, open_files_limit()))
 }
 
 /// Makes a write beyond the limit on a file's size fail, instead of ending the process.

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use stillpoint_api::{Code, Problem};
-use stillpoint_protocol::{Endpoint, refusal};
+use stillpoint_protocol::{Endpoint, Identity, refusal};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -51,8 +52,15 @@ pub(crate) struct Server {
     endpoint: Arc<dyn Endpoint>,
     tally: Arc<Tally>,
     marks: Marks,
+    is_controller: bool,
     crowded: Notify,
     complained_at: Mutex<Option<Instant>>,
+}
+
+/// After an outage every host may call one controller. It keeps the last eighth of its files for
+/// the ledger, for clients and for its own calls. The kernel gives out the lowest free number.
+fn is_kept_back(newcomer: &TcpStream) -> bool {
+    newcomer.as_raw_fd() as u64 >= stillpoint_os::open_files_limit() / 8 * 7
 }
 
 impl Server {
@@ -65,7 +73,17 @@ impl Server {
         let (crowded, complained_at) = Default::default();
         let acceptor = Arc::new(credentials.node_server_config()).into();
         let revoked = credentials.revoked().clone();
-        Arc::new(Self { acceptor, revoked, endpoint, tally, marks, crowded, complained_at })
+        let is_controller = *credentials.identity() == Identity::Controller;
+        Arc::new(Self {
+            acceptor,
+            revoked,
+            endpoint,
+            tally,
+            marks,
+            is_controller,
+            crowded,
+            complained_at,
+        })
     }
 
     pub async fn accept(self: Arc<Self>, listener: TcpListener, closed: CancellationToken) {
@@ -76,6 +94,9 @@ impl Server {
                 continue;
             };
             match listener.accept().await {
+                Ok((tcp, _)) if self.is_controller && is_kept_back(&tcp) => {
+                    self.complain(format_args!("turning nodes away: few open files are left"));
+                }
                 Ok((tcp, from)) => {
                     // Boxed, or its task would have room for it twice.
                     let task = Box::pin(self.clone().attend(tcp, from, place));

@@ -1,6 +1,7 @@
 //! A flood of holds is refused in time and in bounded memory, and stops neither pauses nor moves.
 
 use futures_util::{StreamExt, stream};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::harness::*;
 
@@ -38,4 +39,26 @@ async fn a_flood_of_holds_on_one_guest_harms_nobody() {
         lab.resume("flooded", paused.unwrap().epoch).await;
     }
     lab.assert_runs("flooded").await;
+}
+
+#[tokio::test]
+async fn a_controller_keeps_back_files_for_pauses_however_many_nodes_call() {
+    const FILES: u64 = 256;
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let pid = lab.node(CONTROLLER).unwrap().pid.unwrap();
+    let limit = Rlimit { current: Some(FILES), maximum: Some(FILES) };
+    prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
+    let (address, mut callers) = (&lab.controller_addresses()[0], Vec::new());
+    for _ in 0..2 * FILES {
+        callers.push(tokio::net::TcpStream::connect(address).await.unwrap());
+    }
+    let log = eventually("it runs short", async || {
+        let log = std::fs::read_to_string(lab.log_of(CONTROLLER))?;
+        anyhow::ensure!(log.contains("open files"));
+        Ok(log)
+    });
+    let log = log.await;
+    lab.host_client(CONTROLLER).unwrap().pause("g", forever()).await.unwrap();
+    assert!(!log.contains("Too many open files"), "{log}");
 }

@@ -118,3 +118,22 @@ fn a_ledger_that_is_slow_for_all_moves_no_work() {
         scene.assert_at_work(3, ms(15_000)).await;
     });
 }
+
+#[test]
+fn work_leaves_a_controller_that_is_frozen_in_short_regular_spells() {
+    play_with_three_controllers(|scene| async move {
+        scene.assert_at_work(3, ms(2000)).await;
+        scene.record(SICK, Harm::ControlDisturbed, ms(10_000));
+        let (life, until) = (scene.node(SICK).life().unwrap(), Instant::now() + ms(10_000));
+        let spells = async move {
+            while Instant::now() < until {
+                life.freeze();
+                sleep(ms(250)).await;
+                life.thaw();
+                sleep(ms(20)).await;
+            }
+        };
+        scene.begin(spells).await;
+        scene.assert_work_leaves_and_returns(ms(3500)).await;
+    });
+}
