@@ -25,6 +25,18 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="StillpointRolloutStuck"}', value: 1}]
+  - name: a ledger that answers and takes no writes is down
+    interval: 1m
+    input_series:
+      - {series: stillpoint_ledger_last_answer_age_seconds, values: 0x5}
+      - {series: stillpoint_ledger_refusing_writes_seconds, values: 0+60x5}
+      - {series: stillpoint_ledger_alarm, values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="StillpointLedgerAlarm"}', value: 1}
+          - {labels: '{alertname="StillpointLedgerDown"}', value: 1}
   - name: silence is an alarm
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

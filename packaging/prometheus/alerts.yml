@@ -3,10 +3,18 @@ groups:
   - name: stillpoint
     rules:
       - alert: StillpointLedgerDown
-        expr: min(stillpoint_ledger_last_answer_age_seconds) > 15
+        expr: >-
+          min(stillpoint_ledger_last_answer_age_seconds) > 15
+          or min(stillpoint_ledger_refusing_writes_seconds) > 15
         labels: {severity: critical}
         annotations:
-          summary: No controller hears from the ledger. Guests run on, but none can be made or moved.
+          summary: The ledger is silent or takes no writes. Guests run on, but none can be made or moved.
+      - alert: StillpointLedgerAlarm
+        expr: max(stillpoint_ledger_alarm) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: An etcd member is out of space or corrupt.
       - alert: StillpointNoController
         # A controller that has never read the ledger has none of the fleet's gauges.
         expr: absent(stillpoint_ledger_last_answer_age_seconds)

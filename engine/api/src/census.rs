@@ -33,6 +33,13 @@ pub struct Census {
     pub ledger_members_serving: usize,
     /// Since the ledger last confirmed this controller's view, if it ever has.
     pub ledger_answer_age_s: Option<f64>,
+    // These two are only for `/metrics`.
+    /// For how long all of this controller's writes have failed. Zero if the last one succeeded.
+    #[serde(skip)]
+    pub ledger_refusing_writes_s: f64,
+    /// etcd says that a member is out of space or corrupt.
+    #[serde(skip)]
+    pub ledger_has_alarm: bool,
 }
 
 /// What has just become known of a migration's end, for metrics. Each part is told once.

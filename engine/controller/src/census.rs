@@ -45,6 +45,8 @@ impl Controller {
             ledger_members: ledger.members,
             ledger_members_serving: ledger.usable,
             ledger_answer_age_s: self.store.age().map(|age| age.as_secs_f64()),
+            ledger_refusing_writes_s: self.store.refusing_for().unwrap_or_default().as_secs_f64(),
+            ledger_has_alarm: ledger.has_alarm,
         }
     }
 

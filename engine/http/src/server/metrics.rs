@@ -93,6 +93,16 @@ fn readings_of(census: Census) -> Vec<Reading> {
             help: "Since the ledger last confirmed this controller's view",
             value: census.ledger_answer_age_s.unwrap_or(f64::INFINITY),
         },
+        Reading {
+            name: "ledger_refusing_writes_seconds",
+            help: "For how long all of this controller's writes have failed",
+            value: census.ledger_refusing_writes_s,
+        },
+        Reading::count(
+            "ledger_alarm",
+            "Whether an etcd member is out of space or corrupt",
+            census.ledger_has_alarm.into(),
+        ),
     ]
 }
 

@@ -99,6 +99,17 @@ async fn a_controller_that_restarts_while_the_ledger_is_down_serves_pauses() {
 }
 
 #[tokio::test]
+async fn a_gauge_shows_for_how_long_the_ledger_has_refused_writes() {
+    const GAUGE: &str = "ledger_refusing_writes_seconds";
+    let lab = Lab::with(|config| config.fallible_syncs = true).await;
+    let fault = lab.fault(FaultKind::FailSyncs, CONTROLLER).await;
+    lab.api.create_guest(small("g")).await.unwrap_err();
+    wait_for_sum(&lab, &[CONTROLLER], GAUGE, |seconds| seconds > 2.0).await;
+    lab.recover(fault).await;
+    wait_for_sum(&lab, &[CONTROLLER], GAUGE, |seconds| seconds == 0.0).await;
+}
+
+#[tokio::test]
 async fn every_controller_names_the_oldest_hold() {
     let lab = on_etcd(3).await;
     for host in [A, B, C] {
