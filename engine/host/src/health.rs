@@ -22,8 +22,8 @@ pub trait Platform: Send + Sync {
     /// What keeps the machine from taking guests now. It must not wait for a disk or the network.
     fn problems(&self) -> Vec<HostProblem>;
 
-    /// Why a guest of this size would leave too little to send guests away with, if it would.
-    fn shortage(&self, vcpus: u16) -> Option<String>;
+    /// Why guests of these sizes would leave too little to send guests away with, if they would.
+    fn shortage(&self, vcpus: &[u16]) -> Option<String>;
 
     /// Starts a process as for a guest, to tell this machine's fault from a guest's own.
     async fn try_to_start(&self) -> Result<(), String>;
@@ -69,7 +69,7 @@ impl Host {
     }
 
     /// The controllers hear of a problem only with the next heartbeat.
-    pub(crate) fn check_fit(&self, vcpus: u16) -> Result<()> {
+    pub(crate) fn check_fit(&self, vcpus: &[u16]) -> Result<()> {
         let problem = self.problems().into_iter().next().map(|problem| problem.detail);
         self.refuse_for(problem.or_else(|| self.config.platform.as_ref()?.shortage(vcpus)))
     }

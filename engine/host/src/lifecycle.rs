@@ -74,7 +74,9 @@ impl Host {
     }
 
     pub(crate) fn reserve(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
-        self.check_fit(launch.guest.vcpus)?;
+        // Those that are starting may have no threads yet.
+        let starting = registry.launching.iter().chain([launch]);
+        self.check_fit(&Vec::from_iter(starting.map(|it| it.guest.vcpus)))?;
         let capacity = self.config.facts.memory_bytes;
         registry.check_room(&self.config.name, capacity, launch.guest.memory_bytes)?;
         registry.launching.push(launch.clone());

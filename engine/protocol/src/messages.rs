@@ -48,7 +48,7 @@ pub struct Plan {
     /// The least share of its speed that a throttle leaves the guest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_progress: Option<f64>,
-    /// The slower of the two links, in bytes a second.
+    /// The slowest of the links and uplinks on its path, in bytes a second.
     pub link_bytes_s: Option<u64>,
     /// Copy at once, beside the others, instead of waiting for a turn at the link.
     pub shares_link: bool,

@@ -86,10 +86,12 @@ pub(crate) async fn ask<T>(call: impl Future<Output = Result<T, MachineError>>) 
     Ok(answer.unwrap_or(Err(MachineError::Silent))?)
 }
 
+pub(crate) const NO_LANE: &str = "no lane to the guest";
+
 /// A guest may refuse a lane while the ones of a lost link are still closing, so that is retried.
 pub(crate) fn lane_refused(cause: MachineError) -> TransferError {
     match cause {
         MachineError::Gone => cause.into(),
-        _ => TransferError::LinkLost(format!("no lane to the guest: {cause}")),
+        _ => TransferError::LinkLost(format!("{NO_LANE}: {cause}")),
     }
 }

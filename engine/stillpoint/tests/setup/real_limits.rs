@@ -142,9 +142,7 @@ fn a_host_keeps_back_threads_and_starts_with_none_to_spare() {
 }
 
 /// The limit never shows a thread as taken, which is how it is until a guest has started its own.
-// Known issue: guests-arriving-together-use-up-the-thread-reserve.
 #[test]
-#[should_panic(expected = "it was not refused")]
 fn guests_that_arrive_together_leave_the_host_its_reserve_of_threads() {
     let (site, machine) = site(1 << 20, "--memory 1TiB");
     fs::write(machine.file("sys/fs/cgroup/pids.max"), "133").unwrap();

@@ -3,13 +3,13 @@
 mod alarm;
 mod pacer;
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 pub(crate) use alarm::Alarm;
 pub use alarm::Timer;
-use pacer::Pacer;
+pub(crate) use pacer::Pacer;
 use parking_lot::Mutex;
 use stillpoint_precopy::{
     Claim, Crowding, Governor, HANDSHAKE_BYTES, Layout, Packets, Reading, Roster, Schedule, Urgency,
@@ -29,6 +29,7 @@ pub struct Link {
     pub(crate) cores: usize,
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
+    paths: Mutex<BTreeMap<String, Weak<Pacer>>>,
     pub(crate) roster: Mutex<Roster>,
     /// Wakes the streams that wait for an earlier copy, when one no longer insists.
     pub(crate) relented: Notify,
@@ -84,6 +85,7 @@ impl Link {
             },
             outgoing: Pacer::new(Schedule::outgoing, origin),
             incoming: Pacer::new(Schedule::incoming, origin),
+            paths: Mutex::default(),
             roster: Mutex::default(),
             relented: Notify::new(),
             copies: Mutex::default(),
@@ -116,6 +118,18 @@ impl Link {
 
     pub(crate) fn bytes_s(&self) -> Option<u64> {
         self.limit.lock().as_ref().map(|(bytes_s, _)| *bytes_s)
+    }
+
+    /// One schedule for all copies to a host, if the path there allows less than this link.
+    pub(crate) fn path_to(&self, host: &str, bytes_s: Option<u64>) -> Option<Arc<Pacer>> {
+        let rate = bytes_s.filter(|rate| self.bytes_s().is_none_or(|own| *rate < own))?;
+        let mut paths = self.paths.lock();
+        paths.retain(|_, path| path.strong_count() > 0);
+        let path = paths.get(host).and_then(Weak::upgrade);
+        let path = path.unwrap_or_else(|| Pacer::new(Schedule::outgoing, self.origin).into());
+        path.set_limit(Some(rate));
+        paths.insert(host.into(), Arc::downgrade(&path));
+        Some(path)
     }
 
     /// At which a copy may send now, if there is any rate to keep.

@@ -72,6 +72,7 @@ impl Outbound {
             pages,
             outlet: Default::default(),
             attempt: plan.attempt.ticket.attempt,
+            path: link.path_to(&plan.attempt.ticket.to, plan.link_bytes_s),
             link,
             network,
             machine,

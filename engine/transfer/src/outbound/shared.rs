@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::gauge::Carried;
 use super::outlet::Outlet;
 use crate::frame::Cargo;
-use crate::link::Copying;
+use crate::link::{Alarm, Copying, Pacer};
 use crate::{Link, TransferError};
 
 pub(super) struct Shared {
@@ -30,6 +30,8 @@ pub(super) struct Shared {
     pub pages: u32,
     /// The limit of the destination's link.
     pub destination_bytes_s: Option<u64>,
+    /// What all copies to that destination share, if that is less than the link.
+    pub path: Option<Arc<Pacer>>,
     /// The copy's place in the link's queue, unless it shares the link.
     pub place: Option<Duration>,
     pub progress: Arc<Mutex<Progress>>,
@@ -62,6 +64,8 @@ pub(super) struct State {
     pub round_trip: Option<Duration>,
     /// How many of this generation's streams the destination has welcomed.
     pub welcomed: usize,
+    /// How many it has, without those that failed before their welcome.
+    pub streams: usize,
     /// Why a stream of this generation has ended.
     pub failure: Option<TransferError>,
     /// The guest's state is here, and its pages have landed, so its process is needed no more.
@@ -113,6 +117,14 @@ impl Shared {
         self.link.layout(self.bytes_s(), round_trip, self.pages)
     }
 
+    /// Returns when the path and the link both let the claim's bytes go.
+    pub async fn admit(&self, claim: Claim, alarm: &Alarm) {
+        if let Some(path) = &self.path {
+            path.admit(claim, alarm).await;
+        }
+        self.link.outgoing.admit(claim, alarm).await;
+    }
+
     pub fn claim(&self, bytes: u64) -> Claim {
         let urgency = self.state.lock().urgency;
         Claim { owner: self.attempt.0, urgency, deadline: self.place, bytes, is_paced: false }
@@ -125,6 +137,7 @@ impl Shared {
         }
         // Also when it is unchanged, since a claim may have been made up just before the change.
         self.link.outgoing.rerank(self.attempt.0, urgency);
+        self.path.iter().for_each(|path| path.rerank(self.attempt.0, urgency));
         if before == Urgency::Parked && urgency > before {
             // It may have been waiting for an earlier copy.
             self.work.notify_one();
@@ -252,6 +265,7 @@ impl State {
             sent_bytes: 0,
             round_trip: None,
             welcomed: 0,
+            streams: 0,
             failure: None,
             is_sealed: false,
             is_ready: false,
@@ -296,7 +310,7 @@ impl State {
             parcel.is_in_flight = false;
         }
         self.go = self.go.map(|(word, _)| (word, false));
-        (self.welcomed, self.failure) = (0, None);
+        (self.welcomed, self.streams, self.failure) = (0, 0, None);
     }
 
     fn take_parcel(&mut self) -> Option<Work> {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Buf;
@@ -51,7 +52,8 @@ struct Sender<'a> {
 }
 
 /// Carries work until something fails or the destination gives its last word.
-pub(super) async fn run(shared: &Shared, generation: u32, index: usize) -> Result<Word> {
+/// It gets a `rank` among the copy's streams with its welcome.
+pub(super) async fn run(shared: &Shared, generation: u32, rank: &OnceLock<usize>) -> Result<Word> {
     // A handshake that waited behind whole copies would be taken for a dead link.
     let (claim, alarm) = (shared.claim(HANDSHAKE_BYTES), shared.link.alarm());
     let claim =
@@ -86,11 +88,11 @@ pub(super) async fn run(shared: &Shared, generation: u32, index: usize) -> Resul
     let speak = async {
         welcome.notified().await;
         shared.state.lock().note_round_trip(greeted_at.elapsed());
-        sender.carry_work(lane, index).await
+        sender.carry_work(lane, *rank.wait()).await
     };
     tokio::select! {
         biased;
-        outcome = listen(shared, reader, packets, &window, &welcome) => outcome,
+        outcome = listen(shared, reader, packets, &window, &welcome, rank) => outcome,
         Err(cause) = speak => Err(cause),
     }
 }
@@ -118,8 +120,8 @@ async fn listen(
     packets: Packets,
     window: &Window,
     welcome: &Notify,
+    rank: &OnceLock<usize>,
 ) -> Result<Word> {
-    let mut is_welcome = false;
     loop {
         let reply = within(SILENCE, frame::read(&mut reader)).await?;
         shared.link.note_small_received(packets, REPLY_BYTES);
@@ -135,9 +137,10 @@ async fn listen(
             Reply::Unknown(name) => {
                 return Err(TransferError::Refused(format!("its release does not know `{name}`")));
             }
-            Reply::Welcome if !is_welcome => {
-                is_welcome = true;
-                shared.state.lock().welcomed += 1;
+            Reply::Welcome if rank.get().is_none() => {
+                let mut state = shared.state.lock();
+                rank.get_or_init(|| state.welcomed);
+                state.welcomed += 1;
                 welcome.notify_one();
             }
             Reply::Welcome => return Err(unexpected()),
@@ -226,7 +229,7 @@ impl Sender<'_> {
         while rest.has_remaining() {
             let head_left = rest.first_ref().first_ref().len();
             let mut turn = self.turns.next(head_left, rest.remaining());
-            let mut admitted = pin!(shared.link.outgoing.admit(turn.claim, alarm));
+            let mut admitted = pin!(shared.admit(turn.claim, alarm));
             if head_left > 0 {
                 self.ping_until(admitted).await?;
             } else {

@@ -1,6 +1,6 @@
 //! An attempt's streams, which are opened, lost and retried together.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use super::shared::Shared;
 use super::stream;
 use crate::RETRY_FOR;
-use crate::error::{Result, TransferError};
+use crate::error::{NO_LANE, Result, TransferError};
 use crate::runner::Runner;
 
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(2);
@@ -21,6 +21,15 @@ pub(super) struct Streams {
     generation: u32,
     /// When the link failed, unless all streams have been welcomed since.
     down_since: Option<Instant>,
+    /// The guest got no lane, and may need the threads that the streams had.
+    spares_threads: bool,
+}
+
+/// Whether a stream may end without failing the copy.
+fn leave(shared: &Shared) -> bool {
+    let mut state = shared.state.lock();
+    state.streams -= 1;
+    state.streams > 0
 }
 
 impl Streams {
@@ -45,11 +54,17 @@ impl Streams {
 
     /// Opens as many more as the path now needs.
     pub fn widen(&mut self, shared: &Arc<Shared>) {
-        let generation = self.generation;
-        self.tasks.extend((self.tasks.len()..shared.layout().streams).map(|index| {
+        let (generation, has_threads) =
+            (self.generation, shared.link.has_threads() && !self.spares_threads);
+        let more = shared.layout().streams.saturating_sub(self.tasks.len());
+        shared.state.lock().streams += more;
+        self.tasks.extend((0..more).map(|_| {
             let shared = shared.clone();
-            Runner::start(shared.link.has_threads(), async move {
-                match stream::run(&shared, generation, index).await {
+            Runner::start(has_threads, async move {
+                let rank = OnceLock::new();
+                match stream::run(&shared, generation, &rank).await {
+                    // It has taken no work, and either host may lack threads for more streams.
+                    Err(TransferError::LinkLost(_)) if rank.get().is_none() && leave(&shared) => {}
                     Ok(word) => {
                         shared.state.lock().last_word = Some(word);
                         let early = "it has given up its copy";
@@ -63,7 +78,6 @@ impl Streams {
 
     /// Replaces the streams, after one of them lost its link. What they had in flight is owed again.
     pub async fn retry(&mut self, shared: &Arc<Shared>) -> Result<()> {
-        let opened = self.tasks.len();
         self.tasks.iter_mut().for_each(Runner::stop);
         for task in self.tasks.drain(..) {
             // Until it has ended, it could still take or confirm pages.
@@ -76,13 +90,14 @@ impl Streams {
                 Some(TransferError::Machine(cause)) if state.is_sealed => cause.to_string(),
                 other => return Err(other.unwrap_or(TransferError::Stopped)),
             };
-            if state.welcomed == opened {
+            if state.welcomed == state.streams.max(1) {
                 self.down_since = None;
             }
             state.link_lost();
             shared.outlet.link_lost();
             cause
         };
+        self.spares_threads = cause.starts_with(NO_LANE);
         let down_for = self.down_since.get_or_insert_with(Instant::now).elapsed();
         if down_for >= RETRY_FOR {
             return Err(TransferError::LinkLost(format!(

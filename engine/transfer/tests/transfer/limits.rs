@@ -20,9 +20,7 @@ async fn the_advised_deadline_does_for_a_guest_that_writes() {
     }
 }
 
-// Known issue: copies-exceed-the-destinations-link.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "ahead of the destination's link")]
 async fn copies_to_one_host_keep_to_its_link_together() {
     let setup = Setup { destination_link: link(Some(SLOW)), ..Setup::new(128, None) };
     let mut copies = JoinSet::new();
@@ -35,9 +33,7 @@ async fn copies_to_one_host_keep_to_its_link_together() {
     assert!(burst <= 2 * (33 << 10), "they were {burst} bytes ahead of the destination's link");
 }
 
-// Known issue: thread-reserve-too-small-to-send-a-large-guest.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no lane to the guest")]
 async fn a_guest_that_has_a_thread_for_one_lane_alone_moves() {
     for is_source in [true, false] {
         let rig = Setup { filled: 2048, ..Setup::new(1 << 16, None) }.rig();

@@ -55,7 +55,7 @@ impl Platform for RealMachine {
         shutdown::problem().into_iter().chain(lacks).collect()
     }
 
-    fn shortage(&self, vcpus: u16) -> Option<String> {
+    fn shortage(&self, vcpus: &[u16]) -> Option<String> {
         reserves::lack_of_threads(self.guest_cgroup.as_deref(), vcpus)
     }
 

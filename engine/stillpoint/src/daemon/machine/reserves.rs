@@ -14,13 +14,14 @@ const FILES_KEPT: u64 = 256;
 const THREADS_OF_A_GUEST: u64 = 4;
 
 pub fn problems(guest_cgroup: Option<&Path>) -> impl Iterator<Item = HostProblem> {
-    let threads = lack_of_threads(guest_cgroup, 0).map(|it| HostProblem::new("few_threads", it));
+    let threads = lack_of_threads(guest_cgroup, &[0]).map(|it| HostProblem::new("few_threads", it));
     threads.into_iter().chain(lack_of_files().map(|it| HostProblem::new("few_files", it)))
 }
 
 /// A failed look is no reason to turn guests away: whatever caused it shows when one is started.
-pub fn lack_of_threads(guest_cgroup: Option<&Path>, vcpus: u16) -> Option<String> {
-    let wanted = THREADS_KEPT + THREADS_OF_A_GUEST + u64::from(vcpus);
+pub fn lack_of_threads(guest_cgroup: Option<&Path>, vcpus: &[u16]) -> Option<String> {
+    let wanted =
+        THREADS_KEPT + vcpus.iter().map(|it| THREADS_OF_A_GUEST + u64::from(*it)).sum::<u64>();
     (spare_threads(guest_cgroup, wanted).ok()? < wanted).then(|| {
         format!(
             "a guest would leave it under {THREADS_KEPT} threads to send guests away with; raise \
