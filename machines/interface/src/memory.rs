@@ -53,6 +53,10 @@ pub trait Pages: Send + Sync {
     /// does the end of the attempt.
     async fn limit_dirtying(&self, pages_per_second: Option<u32>) -> Result<()>;
 
+    /// The limit is to stop the whole guest for at most half of this. A machine that cannot be told
+    /// goes by its own bound.
+    async fn respect_blackout(&self, _limit: std::time::Duration) {}
+
     /// Opens a path for pages. Lanes work in parallel, and never delay a command.
     async fn open_lane(&self) -> Result<Box<dyn Lane>>;
 

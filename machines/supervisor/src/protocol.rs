@@ -124,6 +124,9 @@ pub enum Call {
     EverWritten,
     ExpectPages(PageNumber),
     LimitDirtying(Option<u32>),
+    RespectBlackout {
+        limit_ns: u64,
+    },
     /// Comes with two descriptors: the lane's socket, and its buffer, sealed against shrinking.
     OpenLane,
     SaveAhead {

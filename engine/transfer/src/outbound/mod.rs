@@ -8,6 +8,7 @@ mod rounds;
 mod shared;
 mod stream;
 mod streams;
+mod strides;
 mod turns;
 
 use std::sync::Arc;

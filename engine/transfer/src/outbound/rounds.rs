@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stillpoint_api::Progress;
 use stillpoint_handoff::Word;
 use stillpoint_machine::{MachineError, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status};
-use stillpoint_precopy::{Convergence, Next, RoundEnd, Sample, Stride, Urgency};
+use stillpoint_precopy::{Convergence, Next, RoundEnd, Sample, Urgency};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
@@ -15,6 +15,7 @@ use super::gauge::Gauge;
 use super::prospects::Prospects;
 use super::shared::{Shared, State};
 use super::streams::Streams;
+use super::strides;
 use crate::error::{Result, TransferError, ask};
 use crate::frame::{Cargo, LARGEST_STATE};
 use crate::runner::Runner;
@@ -92,12 +93,14 @@ impl Rounds {
     /// on return.
     pub async fn another(&mut self, ahead: SavedAhead) -> Result<(u64, Duration)> {
         let (began, confirmed_before) = (Instant::now(), self.shared.state.lock().confirmed_pages);
-        let cargo = Cargo::Ahead { bytes: state_length(&ahead.bytes)? };
+        let (cargo, state_pages) =
+            (Cargo::Ahead { bytes: state_length(&ahead.bytes)? }, pages_in(&ahead));
         self.begin_round(|state| state.post(cargo, ahead.bytes.into()));
         self.steer().await?;
         self.finish_round(true).await?;
         self.cursor = ahead.next;
-        Ok((self.shared.state.lock().confirmed_pages - confirmed_before, began.elapsed()))
+        let pages = self.shared.state.lock().confirmed_pages - confirmed_before;
+        Ok((pages + state_pages, began.elapsed()))
     }
 
     /// Sends the state that has been saved so far, and no pages.
@@ -134,7 +137,7 @@ impl Rounds {
         self.policy.judge(RoundEnd {
             pages,
             took,
-            rest: u64::from(state.backlog.owed()) + (ahead.bytes.len() / PAGE_BYTES) as u64,
+            rest: u64::from(state.backlog.owed()) + pages_in(ahead),
             round_trip: state.round_trip.unwrap_or_default(),
             time_left: by.saturating_duration_since(Instant::now()),
         })
@@ -320,14 +323,9 @@ impl Rounds {
 
     async fn measure_stride(&mut self, dirtied: u64) -> Result<()> {
         let now = ask(self.shared.machine.status()).await?;
-        // A hold or a reboot meanwhile has stopped the guest, which says nothing of its speed.
         if let Some((then, before)) = self.seen.take()
-            && before.state.epoch == now.state.epoch
-            && now.steps != before.steps
+            && let Some(stride) = strides::between(&before, &now, then.elapsed(), dirtied)
         {
-            let made = now.steps.iter().zip(before.steps).map(|(now, was)| now.saturating_sub(was));
-            let (steps, busiest) = made.fold((0, 0), |(sum, most), it| (sum + it, it.max(most)));
-            let stride = Stride { elapsed: then.elapsed(), steps, busiest, dirtied };
             self.policy.note_stride(stride, self.limit);
         }
         self.seen = Some((Instant::now(), now));
@@ -351,8 +349,16 @@ impl Rounds {
     }
 
     async fn set_limit(&mut self, limit: Option<u32>) -> Result<()> {
-        if std::mem::replace(&mut self.limit, limit) != limit {
-            ask(self.shared.machine.pages()?.limit_dirtying(limit)).await?;
+        let before = std::mem::replace(&mut self.limit, limit);
+        if before != limit {
+            let pages = self.shared.machine.pages()?;
+            ask(async {
+                if before.is_none() {
+                    pages.respect_blackout(self.prospects.longest_pause).await;
+                }
+                pages.limit_dirtying(limit).await
+            })
+            .await?;
         }
         Ok(())
     }
@@ -370,6 +376,10 @@ impl Rounds {
         progress.rounds = state.backlog.round();
         progress.throttle_bytes_s = self.limit.map(|pages| u64::from(pages) * PAGE_BYTES as u64);
     }
+}
+
+fn pages_in(ahead: &SavedAhead) -> u64 {
+    (ahead.bytes.len() / PAGE_BYTES) as u64
 }
 
 fn state_length(bytes: &[u8]) -> Result<u32> {

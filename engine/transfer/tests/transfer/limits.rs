@@ -44,9 +44,7 @@ async fn a_guest_that_has_a_thread_for_one_lane_alone_moves() {
 }
 
 /// Its memory is too little to measure the path by, and later rounds carry only its receipts.
-// Known issue: sparse-paused-guest-under-commands-never-moves.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Blackout")]
 async fn a_nearly_empty_guest_whose_state_keeps_growing_moves() {
     let setup = Setup { filled: 8, records_writes: true, ..Setup::new(4096, None) };
     let rig = setup.rig();

@@ -243,6 +243,11 @@ impl Pages for ProcessMachine {
         self.perform(Call::LimitDirtying(pages_per_second)).await
     }
 
+    async fn respect_blackout(&self, limit: Duration) {
+        // A guest of an earlier release refuses it.
+        let _ = self.perform(Call::RespectBlackout { limit_ns: limit.as_nanos() as u64 }).await;
+    }
+
     async fn open_lane(&self) -> Result<Box<dyn Lane>> {
         let (lane, far_end) = ProcessLane::new(self.process.clone(), self.version().await?)
             .map_err(|cause| failed("open a lane", cause))?;

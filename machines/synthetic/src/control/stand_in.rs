@@ -189,6 +189,10 @@ impl Backend for StandIn {
                 Reply::Done
             }
             Call::LimitDirtying(limit) => self.limit_dirtying(limit).map(|()| Reply::Done)?,
+            Call::RespectBlackout { limit_ns } => {
+                guest.max_blackout_ns.set(Some(limit_ns));
+                Reply::Done
+            }
             Call::OpenLane => {
                 let missing = || MachineError::Failed("a lane's descriptors did not arrive".into());
                 let (socket, buffer) =
