@@ -18,11 +18,11 @@ pub struct Census {
     pub drains_blocked: usize,
     /// Blocked or halted.
     pub rollouts_stuck: usize,
-    /// The memory that is left for guests on hosts that are up and not cordoned.
+    /// The memory that is left for guests on hosts that are up, not cordoned and not the fullest.
     pub free_bytes: u64,
     /// The most guest memory on one host.
     pub fullest_host_bytes: u64,
-    /// On the hosts that report to this controller, as of a few seconds ago.
+    /// On the hosts that are heard, as of a few seconds ago.
     pub oldest_hold: Option<OldestHold>,
     pub controllers: usize,
     /// Those of them that are slow or cut off, and have left their work to the others.
