@@ -30,9 +30,6 @@ pub const DEPTH: u32 = 3;
 const SLOW_BYTES_S: u64 = 125_000_000;
 const LONG_COPY: Duration = Duration::from_millis(250);
 
-/// A guest that has failed before counts as getting on once its next try has lasted this long.
-const GOING_WELL: Duration = Duration::from_secs(1);
-
 pub enum Choice<'v> {
     Move {
         guest: &'v GuestRecord,
@@ -86,10 +83,11 @@ impl<'a> Chooser<'a> {
             retries.push(setback.map(|setback| setback.retry_at).filter(|due| *due > now));
             let refusal = refused.and_then(|refused| refused.get(&id)).cloned();
             is_refused |= refusal.is_some();
-            let mut tries =
-                view.open_attempts(id).filter(|_| setback.is_some_and(|it| !it.is_hopeless()));
-            let retry = tries.find(|it| it.is_undecided() && !it.decision.is_over());
-            let goes_well_at = retry.map(|record| record.since + GOING_WELL);
+            let goes_well_at = setback.and_then(|setback| {
+                let mut tries = view.open_attempts(id);
+                let retry = tries.find(|it| it.is_undecided() && !it.decision.is_over())?;
+                Some(retry.since + setback.doubted_for(view)?)
+            });
             retries.push(goes_well_at.filter(|due| *due > now));
             let stuck =
                 || stuck::of_guest(view, source, id, now).filter(|_| !is_movable(view, guest));

@@ -11,7 +11,7 @@ use super::evacuation::Step;
 use super::pace::Pace;
 use crate::key::hash_with;
 use crate::records::{AttemptRecord, DrainId, GuestRecord};
-use crate::view::View;
+use crate::view::{HostEntry, View};
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -33,7 +33,9 @@ const VAIN_TRIES: u32 = 3;
 const FIRST_REST: Duration = Duration::from_secs(600);
 const LONGEST_REST: Duration = Duration::from_secs(4 * 3600);
 
-/// After so many failures, another try is no longer taken for progress.
+/// A guest's next try is taken for progress once it has lasted this long, but not after so many
+/// failures.
+const GOING_WELL: Duration = Duration::from_secs(1);
 const HOPELESS_FAILURES: u32 = 10;
 
 const REMEMBERED_DESTINATIONS: usize = 4;
@@ -52,11 +54,20 @@ pub struct Setback {
     /// It may have failed for want of the whole link, so its next try has that.
     goes_alone: bool,
     reason: String,
+    /// Of its last try.
+    lasted: Duration,
+    destination_boot: Option<u64>,
+    /// A host or a link was at fault in that.
+    is_of_path: bool,
 }
 
 impl Setback {
-    pub fn is_hopeless(&self) -> bool {
-        self.failures >= HOPELESS_FAILURES
+    /// How long the guest's next try must last to be taken for progress, if it ever is.
+    pub fn doubted_for(&self, view: &View) -> Option<Duration> {
+        let has_restarted = |host: &HostEntry| host.boot() != self.destination_boot;
+        let may_have_passed = self.is_of_path || view.host_is(&self.tried[0], has_restarted);
+        let doubt = if may_have_passed { GOING_WELL } else { GOING_WELL.max(self.lasted * 2) };
+        (self.failures < HOPELESS_FAILURES).then_some(doubt)
     }
 
     pub fn blocker(&self, now: Instant) -> Option<String> {
@@ -164,6 +175,10 @@ impl Setbacks {
             tried,
             goes_alone,
             reason: record.reason.clone().unwrap_or_else(|| "a host ended it".into()),
+            lasted: record.elapsed.unwrap_or_default(),
+            destination_boot: record.terms.as_ref().map(|terms| terms.destination_boot),
+            is_of_path: record.blame.is_some()
+                || record.progress.as_ref().is_some_and(|it| it.link_retries > 0),
         };
         self.guests.insert(id, setback);
     }

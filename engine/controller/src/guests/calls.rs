@@ -107,7 +107,7 @@ impl Controller {
         let call = |peer, budget| async move { self.host_client(&peer, budget).show(id).await };
         let problem = match self.follow(id, deadline, call).await {
             Err(problem) if problem.code == Code::Lost => problem,
-            outcome => return outcome.map(|guest| self.with_rules(id, guest)),
+            outcome => return Ok(self.with_latest_rules(id, outcome?).await),
         };
         let view = self.store.view();
         let guest = view.guests.get(&id).ok_or(problem)?;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Result};
+use stillpoint_api::{Code, Guest, Result};
+use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::Offer;
 use stillpoint_protocol::{Attempt, Peer};
 use tokio::time::{Instant, sleep};
@@ -42,5 +43,16 @@ impl Controller {
             }
         }
         Ok(())
+    }
+
+    /// The guest as its host has `shown` it. That has every change that was acknowledged, so the
+    /// view overrules it only if it is known to be current.
+    pub(crate) async fn with_latest_rules(&self, id: GuestId, shown: Guest) -> Guest {
+        let agrees = *self.store.view().rules.of(id) == shown.rules;
+        let is_current = async || {
+            self.double_check(ASKING, "").await.is_ok()
+                && self.store.view().host_is(&shown.host, |host| host.audited)
+        };
+        if agrees || is_current().await { self.with_rules(id, shown) } else { shown }
     }
 }

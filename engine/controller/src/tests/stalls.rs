@@ -150,24 +150,33 @@ fn a_second_drain_loosens_no_limit_that_the_first_has_by_default() {
     assert_eq!(terms(301, 81, 3).map(follows), [Some(true), Some(true), Some(true), None]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_guest_that_has_failed_is_no_blocker_while_its_next_copy_goes_well() {
+/// Whether a guest is a blocker at the end of each of these tries, which all fail.
+async fn blocks_during_tries(lengths_s: &[u64], blame: Option<Side>) -> Vec<bool> {
     let mut fleet = Fleet::new(&[("a", 8), ("x", 8)]);
     fleet.add_guest("a", 1);
     fleet.drain(&["a"], DrainRecord::default());
-    let mut setbacks = Setbacks::default();
-    for failures in 0..12 {
+    let (mut setbacks, mut blocks) = (Setbacks::default(), Vec::new());
+    for length in lengths_s {
         let attempt = fleet.step("a", &setbacks).unwrap();
-        advance(Duration::from_secs(4)).await;
-        // A drain whose every try fails must be seen to be blocked in the end.
-        let blockers = fleet.step("a", &setbacks).unwrap_err();
-        assert_eq!(blockers.len(), usize::from(failures >= 10), "after {failures}: {blockers:?}");
+        advance(Duration::from_secs(*length)).await;
+        blocks.push(!fleet.step("a", &setbacks).unwrap_err().is_empty());
+        fleet.edit(|edit| amend(edit, &attempt, 0, |it| it.blame = blame)).unwrap();
         fleet.hear(&attempt, Side::Source, HostMark::Kept);
         fleet.hear(&attempt, Side::Destination, HostMark::Dropped);
         let record = &fleet.view.attempts[&attempt.ticket.attempt];
         setbacks.note_abort(&fleet.view, record, Instant::now());
         advance(Duration::from_secs(30)).await;
     }
+    blocks
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guest_that_has_failed_is_no_blocker_while_its_next_copy_goes_well() {
+    // A drain whose every try fails must be seen to be blocked in the end.
+    let by_a_host = blocks_during_tries(&[4; 12], Some(Side::Destination)).await;
+    assert_eq!(by_a_host, [&[false; 10][..], &[true; 2]].concat());
+    let by_itself = blocks_during_tries(&[4, 4, 4, 4, 9], None).await;
+    assert_eq!(by_itself, [false, false, false, true, false]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -28,9 +28,7 @@ async fn a_guest_arrives_with_its_rules_and_with_a_change_that_was_made_on_its_w
     }
 }
 
-// Known issue: cut-off-controller-shows-old-rules.
 #[tokio::test]
-#[should_panic(expected = "it shows old rules")]
 async fn a_controller_without_the_ledger_shows_the_rules_that_the_host_has() {
     let lab = Lab::with(|config| {
         (config.ledger, config.controllers) = (LedgerKind::Etcd, 2);

@@ -31,6 +31,9 @@ const LONGEST_NIGHT: Duration = Duration::from_secs(600);
 /// How long a rollout is blocked, after the last fault, before the operator lifts the rules.
 const BLOCKED_FOR: Duration = Duration::from_secs(20);
 
+/// With no fault in force, a rollout that does nothing for this long must say why.
+const STILL_FOR: Duration = Duration::from_secs(30);
+
 /// Plays one seed's rollout.
 pub fn run_night(seed: u64, is_traced: bool) -> Records {
     let profile = |dice: &Dice| {
@@ -263,6 +266,7 @@ impl Night {
     async fn see_it_through(&self) {
         let (fleet, stage) = (&self.operator.fleet, self.stage());
         let (began, mut progress) = (Instant::now(), Instant::now());
+        let mut still = None;
         while began.elapsed() < LONGEST_NIGHT {
             sleep(Duration::from_secs(1)).await;
             drop(self.operator.retire_the_dead().await);
@@ -274,6 +278,7 @@ impl Night {
                 Err(_) => continue,
             };
             stage.mark(format_args!("rollout: it is {:?}", rollout.state));
+            self.judge_standstill(&rollout, &mut still);
             for host in rollout.hosts_in(TurnState::Failed) {
                 drop(self.finish(&host.name, Finish { force: true, ..Finish::new(Ok(())) }).await);
             }
@@ -294,6 +299,29 @@ impl Night {
             }
         }
         stage.fail(format_args!("the rollout never ended: {:?}", self.read().await));
+    }
+
+    /// `running` means that something can get on. `still` is how it has stood, and since when.
+    fn judge_standstill(&self, rollout: &Rollout, still: &mut Option<((String, u32), Instant)>) {
+        let has_runner = |state| rollout.hosts_in(state).next().is_some();
+        let is_explained = match rollout.state {
+            RolloutState::Running => {
+                rollout.in_flight > 0
+                    || has_runner(TurnState::Ready)
+                    || has_runner(TurnState::Patching)
+            }
+            RolloutState::Blocked => !rollout.blockers.is_empty(),
+            _ => true,
+        };
+        if is_explained || self.operator.fleet.storm.in_force.load(Relaxed) > 0 {
+            *still = None;
+            return;
+        }
+        let stands = (rollout.version.clone(), rollout.moved_guests);
+        still.take_if(|(old, _)| *old != stands);
+        if still.get_or_insert((stands, Instant::now())).1.elapsed() > STILL_FOR {
+            self.stage().fail(format_args!("the rollout stands still in silence: {rollout:?}"));
+        }
     }
 
     /// A host is `done` only if a runner has had it, or it is gone.
