@@ -101,7 +101,8 @@ impl Expectation {
             Some("both hosts were silent after the clearance")
         } else if self.case.step >= Step::Sealed
             && self.has(Source, KillGuest)
-            && !is_heard(Destination)
+            && (!is_heard(Destination)
+                || self.case.step == Step::Sealed && self.has(Destination, FreezeGuest))
         {
             Some("the source died sealed, and only its silent destination knows what follows")
         } else {

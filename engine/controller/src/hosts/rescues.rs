@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{LastCopy, snapshot_host};
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::{GuestId, Mark, Side, Verdict};
 use stillpoint_protocol::{Attempt, RescueReport};
 
 use crate::key::Key;
@@ -19,12 +19,24 @@ fn epoch_of(snapshot: &str) -> Option<u64> {
     snapshot.rsplit_once('.')?.1.parse().ok()
 }
 
-/// The generation below which the ledger knows a guest's saved copies to be outdated.
-fn outdated_below(guest: &GuestRecord) -> u64 {
-    match guest.life {
-        Life::Deleted => u64::MAX,
+/// The generation below which the ledger knows the guest's saved copies to be outdated, on the host
+/// that has this one.
+fn outdated_below(view: &View, guest: &GuestRecord, snapshot: &str) -> u64 {
+    if guest.life == Life::Deleted {
+        return u64::MAX;
+    }
+    // A destination that saved never ran, so the next generation came of another move.
+    let never_ran_there = |id| {
+        let (ticket, decision) = (view.attempts[&id].ticket(), &view.attempts[&id].decision);
+        ticket.generation + 1 == guest.generation
+            && snapshot_host(snapshot) == Some(&ticket.to)
+            && decision.mark(Side::Destination) == Some(Mark::Saved)
+            && decision.verdict() == Some(Verdict::Aborted)
+    };
+    match view.losses.attempts(guest.facts.id).any(never_ran_there) {
+        true => guest.generation,
         // The attempt's own destination may have been recorded, as the next generation.
-        _ => guest.generation.saturating_sub(1),
+        false => guest.generation.saturating_sub(1),
     }
 }
 
@@ -32,7 +44,7 @@ fn outdated_below(guest: &GuestRecord) -> u64 {
 pub fn outdated(view: &View, rescues: Option<&[RescueReport]>) -> Vec<(GuestId, u64)> {
     let check = |rescue: &RescueReport| {
         let below = match view.guests.get(&rescue.guest.id) {
-            Some(guest) => outdated_below(guest),
+            Some(guest) => outdated_below(view, guest, &rescue.snapshot),
             None => view.has_grave(rescue.guest.id).then_some(u64::MAX)?,
         };
         (below > rescue.generation).then_some((rescue.guest.id, below))
@@ -53,8 +65,8 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
                     Some(noted) if noted == rescue.snapshot => known.host != host,
                     noted => noted.and_then(epoch_of) < Some(rescue.epoch),
                 };
-                let is_wanted =
-                    known.life == Life::Lost && outdated_below(known) <= rescue.generation;
+                let is_wanted = known.life == Life::Lost
+                    && outdated_below(view, known, &rescue.snapshot) <= rescue.generation;
                 (is_news && is_wanted).then_some(known.generation)?
             }
         };
@@ -142,7 +154,8 @@ pub fn note(edit: &mut Edit, attempt: &Attempt, snapshot: &str) {
     let Some(guest) = edit.view.guests.get(&attempt.guest.id) else { return };
     let is_a_partys =
         snapshot_host(snapshot).is_some_and(|it| it == ticket.from || it == ticket.to);
-    let is_wanted = guest.rescued.is_none() && outdated_below(guest) <= ticket.generation;
+    let is_wanted =
+        guest.rescued.is_none() && outdated_below(edit.view, guest, snapshot) <= ticket.generation;
     if is_a_partys && is_wanted && !edit.has_written(&key) {
         let is_source = snapshot_host(snapshot) == Some(&ticket.from);
         let lost_with = Some(if is_source { &*ticket.to } else { &*ticket.from }.into());

@@ -114,3 +114,24 @@ fn a_source_saves_a_guest_that_has_died_while_a_cut_held_up_the_word_that_it_ran
         scene.assert_ends_saved(A).await;
     });
 }
+
+#[test]
+fn a_destinations_saved_copy_is_not_recovered_once_its_guest_has_made_another_move() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, move_to(B)).await;
+        scene.cut_off(B, ms(8000)).await;
+        drop(reached);
+        scene.end_of(&id).await;
+        sleep(ms(500)).await;
+        assert_eq!(scene.end_of(&scene.start(move_to("h2")).await).await.1, Landed::Destination);
+        // Nobody is left who knows that the guest stayed.
+        scene.fault(Kind::PowerOff, A, ms(1000)).await;
+        scene.roll_back(Backup::default()).await;
+        scene.assert_ends_saved(B).await;
+        sleep(ms(5000)).await;
+        scene.fault(Kind::KillGuest, "h2", ms(0)).await;
+        sleep(ms(5000)).await;
+        let recovered = scene.operator.recover(&scene.client).await;
+        assert!(recovered.is_err_and(|it| !it.retryable), "it goes on from before its move");
+    });
+}
