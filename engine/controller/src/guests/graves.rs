@@ -6,11 +6,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Result;
 use stillpoint_handoff::GuestId;
+use stillpoint_protocol::record::Version;
 use tokio::time::Instant;
 
 use crate::Controller;
 use crate::hosts::repair::set_life;
 use crate::key::Key;
+use crate::record::Subject;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::{Stored, View};
@@ -27,6 +29,12 @@ pub struct Grave {
     has_copy: bool,
 }
 
+impl Grave {
+    pub fn version(self) -> Version {
+        Version { rank: self.has_copy.into(), stamp: self.number }
+    }
+}
+
 #[derive(Default)]
 pub struct Graves {
     /// With when each was seen.
@@ -36,6 +44,10 @@ pub struct Graves {
 }
 
 impl Graves {
+    pub fn get(&self, guest: GuestId) -> Option<Grave> {
+        self.all.get(&guest).map(|(grave, _)| *grave)
+    }
+
     pub fn set(&mut self, guest: GuestId, grave: Option<Grave>, now: Instant) {
         if let Some((old, _)) = self.all.remove(&guest) {
             self.by_number.remove(&(old.number, guest));
@@ -52,6 +64,14 @@ impl View {
 
     fn graves_kept(&self) -> usize {
         KEPT + KEPT_PER_HOST * self.tally.hosts
+    }
+
+    /// Whether a grave that a host still carries is one of those that were trimmed.
+    pub fn has_trimmed_grave(&self, version: Version) -> bool {
+        let graves = &self.record.graves.by_number;
+        version.rank == 0
+            && graves.len() >= self.graves_kept()
+            && graves.first().is_some_and(|(oldest, _)| version.stamp <= *oldest)
     }
 }
 
@@ -110,7 +130,7 @@ impl Controller {
         if !self.store.view().has_grave(guest) {
             return Ok(());
         }
-        self.outdate_rescue(guest).await;
-        Ok(())
+        let stored = self.entrust(Subject::Grave(guest));
+        tokio::join!(biased; stored, self.outdate_rescue(guest)).0
     }
 }

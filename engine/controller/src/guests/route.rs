@@ -49,15 +49,22 @@ impl Controller {
         let found = match name.parse::<GuestId>() {
             Ok(id) => view.guests.get(&id).filter(|guest| guest.life != Life::Deleted),
             Err(_) => {
-                let mut alive = view.guests_named(name).filter(|guest| guest.life != Life::Lost);
-                match (alive.next(), alive.next()) {
+                // One that is being booted afresh has passed its name on.
+                let is_replaced = |old: &GuestRecord| {
+                    old.life == Life::Lost
+                        && view.guests_named(name).any(|new| new.is_successor_of(old.facts.id))
+                };
+                let mut named = view.guests_named(name).filter(|guest| !is_replaced(guest));
+                match (named.next(), named.next()) {
                     (Some(one), Some(other)) => {
                         let (one, other) = (one.facts.id, other.facts.id);
-                        return Err(Problem::invalid(format!(
-                            "both {one} and {other} are named {name:?}; use an id"
-                        )));
+                        let detail = format!("both {one} and {other} are named {name:?}");
+                        return Err(match view.is_gathering() {
+                            true => Problem::unsent(detail + ", but the hosts are still reporting"),
+                            false => Problem::invalid(detail + "; use an id"),
+                        });
                     }
-                    (only, _) => only.or_else(|| view.guests_named(name).next()),
+                    (only, _) => only,
                 }
             }
         };

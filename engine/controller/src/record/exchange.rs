@@ -35,6 +35,7 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String
     let is_news = |(subject, label): &(&String, &Label)| match Subject::parse(subject) {
         None => false,
         Some(Subject::Rules(guest)) if view.has_outlived(guest, host) => false,
+        Some(Subject::Grave(_)) if view.has_trimmed_grave(label.version) => false,
         Some(it) => view.record.get(&it).is_none_or(|known| {
             let is_own = matches!(&it, Subject::Host(name) if name == host);
             label.version > known.label.version || is_own && known.entry.forks_from(**label)

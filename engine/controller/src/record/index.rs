@@ -7,7 +7,7 @@ use stillpoint_protocol::record::{Digests, Entry, GuestName, Label, Names, Secto
 use stillpoint_protocol::{GuestFacts, Signed, SigningKey};
 
 use super::{Floor, Subject};
-use crate::guests::graves::Graves;
+use crate::guests::graves::{Grave, Graves};
 use crate::key::{Key, hash};
 use crate::tokens::TokenBook;
 use crate::view::View;
@@ -253,6 +253,10 @@ impl View {
             Key::Rules(id) => {
                 let version = stamped(self.rules.record(*id).map_or(0, |rules| rules.stamp));
                 record.set(Subject::Rules(*id), version, value, false);
+            }
+            Key::Grave(id) => {
+                let version = record.graves.get(*id).map(Grave::version).unwrap_or_default();
+                record.set(Subject::Grave(*id), version, value, false);
             }
             Key::Rack(name) => {
                 let version = stamped(self.uplinks.get(name).map_or(0, |rack| rack.stamp));

@@ -4,6 +4,7 @@ use serde::de::DeserializeOwned;
 use stillpoint_protocol::record::Entry;
 
 use super::{Floor, Subject};
+use crate::guests::graves::{self, Grave};
 use crate::hosts::fork;
 use crate::key::Key;
 use crate::records::{DrainRecord, Mark, RackRecord, RulesRecord};
@@ -71,6 +72,11 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
         let key = match subject {
             Subject::Host(name) if parse::<Mark>(entry).is_some() => Key::Mark(name),
             Subject::Rules(id) if parse::<RulesRecord>(entry).is_some() => Key::Rules(id),
+            Subject::Grave(id) if parse::<Grave>(entry).is_some() && !edit.is_full() => {
+                graves::honour(edit, id);
+                edit.put_bytes(Key::Grave(id), entry.value.clone().into());
+                continue;
+            }
             Subject::Rack(name) if parse::<RackRecord>(entry).is_some() => Key::Rack(name),
             Subject::Drain(id) => {
                 let Some(drain) = parse::<DrainRecord>(entry) else { continue };

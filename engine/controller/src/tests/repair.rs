@@ -249,3 +249,23 @@ async fn a_late_word_of_a_start_brings_back_no_guest_whose_deletion_was_trimmed(
     assert!(!fleet.edit(|edit| crate::guests::note_start(edit, &trimmed, claimed)));
     assert!(fleet.view.guests.keys().eq([&forgotten.facts.id]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_the_oldest_graves_are_trimmed_and_never_one_with_a_saved_copy() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let bury = |number| {
+        let mut lost = GuestRecord::new(fleet.new_guest(1), "a".into(), 0, Life::Lost);
+        lost.rescued = (number == 0).then(|| "a.g1.2".into());
+        let id = lost.facts.id;
+        fleet.edit(|edit| edit.put(Key::Guest(id), &lost));
+        fleet.edit(|edit| crate::hosts::repair::set_deleted(edit, &edit.view.guests[&id]));
+        (id, fleet.view.record.graves.get(id).unwrap().version())
+    };
+    let graves: Vec<_> = (0..1100).map(bury).collect();
+    while fleet.edit(|edit| crate::trim::trim(edit, Duration::ZERO, Instant::now())).is_some() {}
+    assert!(fleet.view.guests.is_empty());
+    for (number, (id, version)) in graves.into_iter().enumerate() {
+        assert_eq!(fleet.view.has_grave(id), !(1..60).contains(&number), "{number}");
+        assert!(fleet.view.has_grave(id) || fleet.view.has_trimmed_grave(version), "{number}");
+    }
+}

@@ -172,6 +172,24 @@ async fn recovering_a_host_says_whom_it_waits_for() {
 }
 
 #[tokio::test]
+async fn an_old_ledger_brings_back_no_lost_guest_that_was_deleted_or_replaced() {
+    let lab = Lab::start().await;
+    for name in ["deleted", "replaced"] {
+        lab.create(small(name)).await;
+    }
+    let disk = lab.copy_disk(CONTROLLER).await.unwrap();
+    lab.bounce(FaultKind::PowerOff, A).await;
+    for name in ["deleted", "replaced"] {
+        lab.assert_lost(name).await;
+    }
+    lab.api.delete_guest("deleted").await.unwrap();
+    let new = lab.api.recover("replaced", afresh("first")).await.unwrap().guest;
+    lab.recover(lab.roll_back(&disk).await.unwrap()).await;
+    assert_listed(&lab, &[&new.id]).await;
+    assert_eq!(lab.api.recover("replaced", afresh("first")).await.unwrap().guest.id, new.id);
+}
+
+#[tokio::test]
 async fn a_request_id_that_made_another_guest_is_refused() {
     let lab = Lab::start().await;
     let a = lab.create(NewGuest { request_id: Some("made".into()), ..small("a") }).await;

@@ -42,6 +42,17 @@ async fn a_host_that_is_safe_to_reboot_names_the_last_copies_that_it_keeps() {
 }
 
 #[tokio::test]
+async fn a_keeper_that_returns_brings_back_no_guest_whose_deletion_the_ledger_has_dropped() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    let outage = lab.fault(FaultKind::PowerOff, A).await;
+    lab.api.delete_guest("g").await.unwrap();
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    lab.undo(outage).await.unwrap();
+    refused(recover(&lab, Recover::default()).await, Code::NotFound);
+    assert_eq!(lab.api.snapshot(&saved.id).await.unwrap().id, saved.id);
+}
+
+#[tokio::test]
 async fn one_damaged_record_hides_no_other_guests_copy() {
     let lab = Lab::with(|config| config.hosts = 4).await;
     let other = lab.create(small("other")).await;

@@ -4,7 +4,7 @@ use anyhow::ensure;
 
 use crate::afresh::afresh;
 use crate::harness::*;
-use crate::recovery::lab_with_a_lost_guest;
+use crate::recovery::{lab_with_a_lost_guest, recover};
 
 /// A lost `g` with a saved copy on A, and a living one on C that the request `made` has created.
 async fn namesakes() -> (Lab, Snapshot, Guest) {
@@ -20,6 +20,23 @@ async fn namesakes() -> (Lab, Snapshot, Guest) {
     lab.undo(outage).await.unwrap();
     lab.assert_lost(&saved.guest_id).await;
     (lab, saved, living)
+}
+
+#[tokio::test]
+async fn a_name_that_a_lost_guest_shares_deletes_neither() {
+    let (lab, saved, living) = namesakes().await;
+    let assert_refused = async || {
+        let detail = refused(lab.api.delete_guest("g").await, Code::Invalid).detail;
+        assert!(detail.contains(&saved.guest_id) && detail.contains(&living.id), "{detail}");
+    };
+    assert_refused().await;
+    lab.assert_runs(&living.id).await;
+
+    lab.fault(FaultKind::KillGuest, C).await;
+    lab.assert_lost(&living.id).await;
+    assert_refused().await;
+    lab.api.delete_guest(&living.id).await.unwrap();
+    assert_eq!(recover(&lab, Recover::default()).await.unwrap().id, saved.guest_id);
 }
 
 #[tokio::test]
