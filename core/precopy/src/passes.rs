@@ -109,7 +109,9 @@ impl Passes {
         let before = std::mem::replace(&mut self.last_pass_bytes, pass_bytes);
         let blackout = self.time_for(pass_bytes);
         let unsent = if is_long { left_bytes.min(before).min(pass_bytes) } else { 0 };
-        let shrinks = ((pass_bytes - unsent) as f64) < (before - unsent) as f64 * SHRINKS_TO;
+        // On a slow link, all that has landed meanwhile may have come out of buffers.
+        let sent = (before - unsent).max(if is_long { self.confirmed - confirmed } else { 0 });
+        let shrinks = ((pass_bytes - unsent) as f64) < sent as f64 * SHRINKS_TO;
         // A guest that is slowed pays for each further pass.
         let is_done = blackout <= NEGLIGIBLE || !shrinks || self.percent > 0;
         if is_done && self.fits(pass_bytes) {
@@ -186,6 +188,16 @@ mod tests {
         assert_eq!(in_a_long_pass(&mut fresh(), 100, 0), []);
         assert_eq!(in_a_long_pass(&mut fresh(), 100, 50), []);
         assert_eq!(in_a_long_pass(&mut fresh(), 100, 150), [50, 75, 90].map(AfterPass::SlowDown));
+    }
+
+    #[test]
+    fn a_long_pass_that_stands_while_its_buffers_drain_does_not_slow_an_idle_guest() {
+        let mut passes = Passes::new(Duration::from_millis(300), 0.0);
+        for tick in 1..=4 {
+            let now = Duration::from_secs(5 * tick);
+            passes.observe(now, tick * 500_000);
+            assert_eq!(passes.judge(now, 30_000_000, 30_000_000), AfterPass::GoOn);
+        }
     }
 
     #[test]

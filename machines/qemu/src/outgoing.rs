@@ -83,16 +83,19 @@ pub struct Course {
     pub seems_whole: bool,
     pub proof: Option<Proof>,
     pub asked_at: AskedAt,
-    /// The relay has more than a piece that the daemon has yet to take.
-    is_spooling: bool,
+    /// What the relay has read, and the daemon has yet to take.
+    pub spooled_bytes: usize,
+    relieved_at: Option<Instant>,
     /// QEMU is to give the stream up, for this reason.
     failure: Option<String>,
 }
 
 impl Course {
-    fn may_stall_guest(&self) -> bool {
-        let is_silent = self.asked_at.lock().is_some_and(|at| at.elapsed() >= RELIEVE_AFTER);
-        is_silent && self.flow.pass > 1 && !self.is_ending
+    /// Less often as the silence goes on, since a busy host causes it too.
+    fn is_relief_due(&self) -> bool {
+        let silence = self.asked_at.lock().map(|at| at.elapsed()).unwrap_or_default();
+        let has_rested = self.relieved_at.is_none_or(|at| at.elapsed() >= silence / 4);
+        silence >= RELIEVE_AFTER && has_rested && self.flow.pass > 1 && !self.is_ending
     }
 }
 
@@ -108,7 +111,8 @@ impl Outgoing {
 
     pub fn size_buffers(&self, left_bytes: u64) {
         // QEMU's write returns only when most of its buffer has been taken in.
-        let is_deep = left_bytes > NEAR_THE_END_BYTES && !self.course.lock().is_spooling;
+        let is_spooling = self.course.lock().spooled_bytes > RELAY_BYTES;
+        let is_deep = left_bytes > NEAR_THE_END_BYTES && !is_spooling;
         let bytes = if is_deep { DEEP_BYTES } else { SHALLOW_BYTES };
         // The system's limit only makes it slower.
         let _ = [&self.qemus, &self.daemons].map(|it| set_socket_send_buffer_size(it, bytes));
@@ -187,14 +191,16 @@ impl Outgoing {
             if !spool.is_empty() {
                 spool.drain(..self.offer(spool.as_slices().0)?);
                 let mut course = self.course.lock();
-                course.is_spooling = spool.len() > RELAY_BYTES;
-                if !course.may_stall_guest() {
+                course.spooled_bytes = spool.len();
+                if !course.is_relief_due() {
                     continue;
                 } else if spool.len() > MOST_SPOOLED_BYTES {
                     return Err(
                         "the VM's stream was held up until the VM would have stalled".into()
                     );
                 }
+                course.relieved_at = Some(Instant::now());
+                let _ = set_socket_send_buffer_size(&self.qemus, SHALLOW_BYTES);
             }
             let flags = if spool.is_empty() { RecvFlags::empty() } else { RecvFlags::DONTWAIT };
             let piece = match recv(&self.socket, &mut buffer[..], flags).map(|(length, _)| length) {

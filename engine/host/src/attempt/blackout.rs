@@ -34,6 +34,13 @@ impl Blackout {
         self.laps.push(Instant::now());
     }
 
+    /// It goes on. Returns for how long it has been past its limit.
+    pub fn note_lasting(&self, progress: &mut Progress) -> Duration {
+        let beyond = self.began.elapsed().saturating_sub(self.limit);
+        progress.overran |= !beyond.is_zero();
+        beyond
+    }
+
     /// Names the step that has taken longest so far.
     pub fn slowest_step(&self) -> String {
         let (step, took) = STEPS

@@ -18,6 +18,10 @@ use super::blackout::Blackout;
 use super::trace::Trace;
 use crate::copy::GuestCopy;
 
+/// A source waits so long beyond the blackout limit for a VM to start. The figure then stays unknown.
+const START_PATIENCE: Duration = Duration::from_secs(3);
+const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
+
 pub struct Part {
     pub trace: Arc<Trace>,
     pub copy: Arc<GuestCopy>,
@@ -93,9 +97,15 @@ impl Part {
         });
     }
 
-    /// `running_for` is how long a destination that ran has had the guest.
+    /// `running_for` is how long a destination that ran has had the guest. While a VM has yet to start
+    /// there, that is zero, and the word counts as not heard, so that the blackout's end is.
     pub fn hear(&self, word: Word, running_for: Option<Duration>) {
-        if word.mark == Mark::Ran {
+        if word.mark == Mark::Ran && self.is_vm() && running_for == Some(Duration::ZERO) {
+            if self.note_lasting_blackout().is_some_and(|beyond| beyond < START_PATIENCE) {
+                return;
+            }
+            self.blackout.lock().take();
+        } else if word.mark == Mark::Ran {
             self.end_blackout(running_for.unwrap_or_default());
         }
         self.learn(|rules, _| rules.hear(word));
@@ -151,6 +161,25 @@ impl Part {
     pub fn overrun(&self, limit: Duration) -> Failure {
         let slowest = self.blackout.lock().as_ref().map(Blackout::slowest_step);
         Failure::Overrun(limit, slowest.unwrap_or_default())
+    }
+
+    pub fn is_vm(&self) -> bool {
+        self.copy.machine.shape().machine.is_some()
+    }
+
+    fn note_lasting_blackout(&self) -> Option<Duration> {
+        self.blackout.lock().as_ref().map(|it| it.note_lasting(&mut self.trace.progress.lock()))
+    }
+
+    /// A VM's vCPUs may start long after they are let. Returns when they run, or are held.
+    pub async fn until_started(&self) -> Result<(), MachineError> {
+        while self.is_vm()
+            && let Some(stalled_for) = self.copy.machine.status().await?.stalled_for
+        {
+            self.note_lasting_blackout();
+            tokio::time::sleep((stalled_for / 50).min(LOOK_AT_LEAST_EVERY)).await;
+        }
+        Ok(())
     }
 
     pub fn end_blackout(&self, ago: Duration) {

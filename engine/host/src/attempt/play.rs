@@ -149,6 +149,10 @@ impl Host {
             }
         }
         machine.order(&Order::Abandon(id), COMMAND_BUDGET).await?;
+        if part.is_vm() && part.blackout.lock().is_some() {
+            self.refresh(&part.copy).await?;
+            part.until_started().await?;
+        }
         part.end_blackout(Duration::ZERO);
         self.refresh(&part.copy).await.map(drop)
     }
@@ -160,6 +164,9 @@ impl Host {
         remind_of_mark(part).await?;
         part.copy.machine.order(&Order::Activate(part.id()), COMMAND_BUDGET).await?;
         if let Some(inbound) = &part.inbound {
+            if part.is_vm() && self.refresh(&part.copy).await.is_ok() {
+                part.until_started().await?;
+            }
             // An earlier daemon may have started it, so only the one that received it knows when.
             part.trace.ran_at.get_or_init(Instant::now);
             inbound.announce(Ok(Mark::Ran.into()));

@@ -155,9 +155,9 @@ impl Host {
             let longest = outbound.longest_pause();
             let limit = longest.mul_f64(if is_final { 1.0 } else { SEAL_WITHIN });
             let began = Instant::now() - outbound.stalled_for();
-            let blackout =
-                Blackout::begin(plan.max_blackout, began, &mut part.trace.progress.lock());
-            *part.blackout.lock() = Some(blackout);
+            part.blackout.lock().get_or_insert_with(|| {
+                Blackout::begin(plan.max_blackout, began, &mut part.trace.progress.lock())
+            });
             let pause = match take_final_pause(part, began, limit, no_captures).await {
                 Err(MachineError::Refused(Refusal::VcpuUnresponsive) | MachineError::Silent)
                     if !is_last =>
@@ -345,7 +345,10 @@ async fn lift_final_pause(part: &Part) -> Result<(), MachineError> {
             Err(error) => return Err(error),
         }
     }
-    part.end_blackout(Duration::ZERO);
+    // A stop that was refused may have halted the vCPUs all the same.
+    if status.stalled_for.is_none() {
+        part.end_blackout(Duration::ZERO);
+    }
     part.trace.progress.lock().phase = Phase::Copying;
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::fmt::Display;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_api::{Handoff, Progress, Result, word};
@@ -373,7 +374,9 @@ impl Host {
         let is_pledged = part.map_or_else(|| label.is_pledged.load(SeqCst), |it| it.is_pledged());
         let word = self.plain_word(trace);
         let word = if is_pledged { word.with_pledge(label.side) } else { word };
-        Statement { word, running_for: trace.ran_at.get().map(Instant::elapsed) }
+        let is_starting = trace.is_own && word.mark == Mark::Ran && !word.finished;
+        let running_for = trace.ran_at.get().map(Instant::elapsed);
+        Statement { word, running_for: running_for.or(is_starting.then_some(Duration::ZERO)) }
     }
 
     fn plain_word(&self, trace: &Trace) -> Word {

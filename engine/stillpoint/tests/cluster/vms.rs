@@ -2,6 +2,7 @@
 
 mod faults;
 mod links;
+mod recovery;
 
 use std::path::Path;
 use std::time::Duration;

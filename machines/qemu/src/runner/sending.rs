@@ -12,7 +12,7 @@ use stillpoint_machine::PAGE_BYTES;
 use stillpoint_supervisor::clock::nanos;
 
 use super::{MIGRATING, MOMENT, Runner};
-use crate::outgoing::{Errand, MISSED_SLEEP, Outgoing};
+use crate::outgoing::{Course, Errand, MISSED_SLEEP, Outgoing};
 use crate::qmp::Qmp;
 
 /// With so little left of a pass QEMU begins the next, or takes a stopped guest for drained.
@@ -118,8 +118,8 @@ impl Sending {
         self.looked_at = Instant::now();
         let figure = |name: &str| ram[name].as_u64().unwrap_or_default();
         self.outgoing.size_buffers(figure("remaining"));
-        let flow = &mut self.outgoing.course.lock().flow;
-        flow.left_bytes = figure("remaining");
+        let Course { flow, spooled_bytes, .. } = &mut *self.outgoing.course.lock();
+        flow.left_bytes = figure("remaining").saturating_add(*spooled_bytes as u64);
         flow.dirty_bytes_s = figure("dirty-pages-rate").saturating_mul(PAGE_BYTES as u64);
         self.pass = figure("dirty-sync-count");
         if std::mem::replace(&mut flow.pass, self.pass) != self.pass {

@@ -1,7 +1,7 @@
 //! A VM whose disk hangs, or whose QEMU is slow to stop, start or end.
 
 use std::os::unix::process::CommandExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use stillpoint_lab::Process;
@@ -58,6 +58,52 @@ async fn a_vm_with_a_hung_disk_runs_on_after_a_refused_pause_and_an_aborted_move
     lab.assert_aborts(&lab.api.migrate(brief).await.unwrap().id).await;
     spins().await;
     assert!(lab.assert_runs("g").await.executing);
+}
+
+async fn blackout_of(lab: &Lab, id: &str) -> f64 {
+    eventually("the blackout has ended", async || {
+        let now = lab.api.migration(id).await?;
+        now.progress.blackout_ms.ok_or_else(|| anyhow::anyhow!("{now:?}"))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_vm_that_does_not_run_after_an_abort_is_not_said_to() {
+    let Some(lab) = lab_for("a QEMU that hangs", |_| {}).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let qemu = qemu_on(&lab, A);
+    let brief = NewMigration { max_blackout: Some(unit("2s")), ..moving("g", B) };
+    let (id, reached) = lab.hold_at(Step::FinalPause, brief).await;
+    Process::freeze_all(&[qemu]).unwrap();
+    lab.cli(&format!("migration cancel {id}")).await.done();
+    drop(reached);
+    let ended = eventually("the blackout has overrun", async || {
+        let now = lab.api.migration(&id).await?;
+        ensure!(now.outcome.is_some() && now.progress.overran, "{now:?}");
+        Ok(now)
+    })
+    .await;
+    assert_eq!(ended.progress.blackout_ms, None, "the blackout has not ended");
+    assert!(!lab.show("g").await.executing);
+    qemu.thaw();
+    assert!(lab.assert_runs("g").await.executing);
+    assert!(blackout_of(&lab, &id).await > 2e3);
+}
+
+#[tokio::test]
+async fn a_blackout_lasts_until_the_destinations_qemu_runs() {
+    let Some(lab) = lab_for("a slow start", |_| {}).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let (id, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
+    let (qemu, began) = (qemu_on(&lab, B), Instant::now());
+    Process::freeze_all(&[qemu]).unwrap();
+    drop(reached);
+    sleep(Duration::from_millis(1500)).await;
+    let at_least_ms = began.elapsed().as_secs_f64() * 1e3;
+    qemu.thaw();
+    let blackout_ms = blackout_of(&lab, &id).await;
+    assert!(blackout_ms >= at_least_ms, "{blackout_ms} ms leave out the start");
 }
 
 /// Another member of the supervisor's group stands for a QEMU that its disk keeps from ending.
