@@ -13,7 +13,8 @@ first, `stop` is never sent.
 A flush through the monitor blocks the main loop, as `stop` does.
 
 **What cannot be fixed.** A disk may begin to hang between the check and the stop. Stock QEMU has no way to halt vCPUs for a move without that drain.
-For this, a copy's status says how long its vCPUs have not run although they may. `executing` is false after 250 ms of that.
+For this, a copy's status says how long its vCPUs have not run although they may. `executing` is false after 250 ms of that, and an aborted move's
+blackout stays open until the VM runs.
 
 **Tests.** `a_vm_with_a_hung_disk_runs_on_after_a_refused_pause_and_an_aborted_move`, `a_vm_that_does_not_run_after_an_abort_is_not_said_to`.
 

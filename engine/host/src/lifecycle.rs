@@ -24,6 +24,7 @@ impl Host {
         mut guest: NewGuest,
         first_epoch: u64,
         auditor: Option<Incarnation>,
+        is_successor: bool,
     ) -> Result<()> {
         // The controller has refused misspelt keys, so these are a later release's.
         guest.unknown.clear();
@@ -43,6 +44,7 @@ impl Host {
                 workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
                 start,
                 first_epoch,
+                is_successor,
             },
         };
         let facts = GuestFacts::of(id, &guest);

@@ -141,8 +141,9 @@ impl HostService for Host {
         guest: NewGuest,
         first_epoch: u64,
         auditor: Option<Incarnation>,
+        replaces: Option<GuestId>,
     ) -> Result<Guest> {
-        self.create_guest(id, guest, first_epoch, auditor).await?;
+        self.create_guest(id, guest, first_epoch, auditor, replaces.is_some()).await?;
         self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
     }
 

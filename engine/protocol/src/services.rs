@@ -97,7 +97,8 @@ pub fn refusal(problem: Problem) -> Bytes {
 service!(HostService, HostClient, HostCall, serve_host {
     /// Returns once the guest's memory is filled. A repeat waits for the same guest. It is
     /// `too_late` unless `auditor` is still the host's, since a later ledger would not know of it.
-    fn create(id: GuestId, guest: NewGuest, first_epoch: u64, auditor: Option<Incarnation>) -> Guest;
+    /// The guest gets the files of the lost one that it `replaces`, whatever that has written to them.
+    fn create(id: GuestId, guest: NewGuest, first_epoch: u64, auditor: Option<Incarnation>, replaces: Option<GuestId>) -> Guest;
     /// The last `auditor` that an inventory has named to this run of the daemon, or the default.
     fn auditor() -> Incarnation;
 

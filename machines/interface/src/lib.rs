@@ -58,7 +58,14 @@ impl Shape {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Origin {
     /// A new guest. Only the machine reads `workload`, the JSON of the API's workload keys.
-    New { workload: String, start: Start, first_epoch: Epoch },
+    New {
+        workload: String,
+        start: Start,
+        first_epoch: Epoch,
+        /// It takes the place and the files of a lost guest.
+        #[serde(default)]
+        is_successor: bool,
+    },
     /// Empty memory, to receive a migration.
     Incoming(Ticket),
     /// A new guest with the memory and vCPUs of a [`snapshot`] file on this host. It must have the

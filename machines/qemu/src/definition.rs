@@ -30,12 +30,14 @@ pub struct Policy {
     pub private: Vec<PathBuf>,
 }
 
-/// Whether another copy of the guest must have its disks open.
+/// How a copy comes to its disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
-    /// It is new, or its last copy was saved.
+    /// An operator has just defined it.
     Alone,
-    /// It is on its way from another host.
+    /// It comes from a file, or takes a lost guest's place.
+    Again,
+    /// It is on its way from another host, which must have them open.
     Incoming,
 }
 
@@ -164,8 +166,8 @@ impl Opened {
         match (disk.format, arrival) {
             (DiskFormat::Qcow2, _) => files::check_stands_alone(&file)?,
             (DiskFormat::Raw, Arrival::Alone) => files::check_is_raw(&file)?,
-            // What a guest writes must not keep it from moving.
-            (DiskFormat::Raw, Arrival::Incoming) => {}
+            // What a guest writes must not keep it from moving, or from being recovered.
+            (DiskFormat::Raw, Arrival::Incoming | Arrival::Again) => {}
         }
         let is_incoming = arrival == Arrival::Incoming;
         let is_sources =

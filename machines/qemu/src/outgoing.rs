@@ -94,7 +94,8 @@ impl Course {
     /// Less often as the silence goes on, since a busy host causes it too.
     fn is_relief_due(&self) -> bool {
         let silence = self.asked_at.lock().map(|at| at.elapsed()).unwrap_or_default();
-        let has_rested = self.relieved_at.is_none_or(|at| at.elapsed() >= silence / 4);
+        let rest = (silence / 4).min(2 * RELIEVE_AFTER);
+        let has_rested = self.relieved_at.is_none_or(|at| at.elapsed() >= rest);
         silence >= RELIEVE_AFTER && has_rested && self.flow.pass > 1 && !self.is_ending
     }
 }

@@ -83,7 +83,7 @@ impl Guest {
         let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
         let mut steps = vec![0; shape.vcpus.into()];
         let (authority, program) = match origin {
-            Origin::New { workload, start, first_epoch } => {
+            Origin::New { workload, start, first_epoch, .. } => {
                 let program = Program::new(Recipe::new(workload, shape.id)?, shape.pages())?;
                 memory.adopt_formula(Formula::NEWEST);
                 program.fill(&memory);

@@ -251,6 +251,7 @@ impl HostService for LightHost {
         _: NewGuest,
         _: u64,
         _: Option<Incarnation>,
+        _: Option<GuestId>,
     ) -> Result<Guest> {
         not_simulated()
     }

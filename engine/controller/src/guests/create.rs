@@ -259,7 +259,7 @@ impl Controller {
             }
             let new = NewGuest { vm: Vm::shown(&record.facts.machine), ..new.clone() };
             let call =
-                self.send_create(self.host_client(&peer, budget), id, new, first_epoch, ledger);
+                self.send_create(self.host_client(&peer, budget), record, new, first_epoch, ledger);
             self.unless_silent(&record.host, budget, call).await
         };
         let outcome = outcome.await;
@@ -292,15 +292,16 @@ impl Controller {
     async fn send_create(
         &self,
         host: HostClient<'_>,
-        id: GuestId,
+        record: &GuestRecord,
         new: NewGuest,
         first_epoch: u64,
         mut auditor: Incarnation,
     ) -> Result<Guest> {
+        let (id, replaces) = (record.facts.id, record.replaces.as_deref().copied());
         // The host does not remember these refusals, so a late twin of such a call may yet act.
         let in_doubt = |problem: Problem| Problem::unreachable(problem.detail);
         for refusals in 0..MAX_AUDITORS {
-            match host.create(id, new.clone(), first_epoch, Some(auditor)).await {
+            match host.create(id, new.clone(), first_epoch, Some(auditor), replaces).await {
                 Err(problem) if problem.code == Code::TooLate => {}
                 Err(problem) if problem.unsent && refusals > 0 => return Err(in_doubt(problem)),
                 outcome => return outcome,

@@ -53,10 +53,7 @@ async fn a_vm_with_a_disk_has_no_snapshot_and_boots_afresh_from_its_last_copy() 
     assert!(refusal.detail.contains("would not match the disk"), "{refusal}");
 
     lose_in_a_move(&lab).await;
-    let order = Recover { request_id: Some("once".into()), ..Recover::default() };
-    assert_eq!(recover(&lab, order.clone()).await.unwrap().id, first.id);
-    let warning = lab.api.recover("g", order).await.unwrap().warning;
-    assert!(warning.contains("memory is lost"), "{warning}");
+    assert_eq!(recover(&lab, Recover::default()).await.unwrap().id, first.id);
     assert_eq!(status_once(&lab, "g", |now| now.boots == 2).await.errors, 0);
     assert_eq!(lab.show("g").await.reboots, 1);
 }

@@ -114,7 +114,7 @@ impl Rig {
 
     pub async fn start(&self, start: Start) -> Guest {
         let workload = json!({"write_rate": "4MiB/s"}).to_string();
-        let origin = Origin::New { workload, start, first_epoch: 0 };
+        let origin = Origin::New { workload, start, first_epoch: 0, is_successor: false };
         self.hypervisor().launch(&self.shape, origin).await.unwrap()
     }
 

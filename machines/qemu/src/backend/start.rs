@@ -39,13 +39,16 @@ enum Memory {
 }
 
 pub fn start(Launch { badge, origin, witness_dir, settings }: Launch) -> Result<Backend> {
+    let arrival = match origin {
+        Origin::New { is_successor: false, .. } => Arrival::Alone,
+        Origin::Incoming(_) => Arrival::Incoming,
+        _ => Arrival::Again,
+    };
     let plan = plan(badge, origin, witness_dir)?;
     let settings = settings.unwrap_or_default().to_owned();
     let (launched, outcome) = mpsc::channel();
     // QEMU ends with the thread that has started it.
     let run = move || {
-        let is_incoming = matches!(plan.memory, Memory::Incoming);
-        let arrival = if is_incoming { Arrival::Incoming } else { Arrival::Alone };
         let is_loading = !matches!(plan.memory, Memory::Fresh);
         let mut qemu = match launch::start(&plan.badge.shape, &settings, arrival, is_loading) {
             Ok(qemu) => qemu,

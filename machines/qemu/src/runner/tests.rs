@@ -106,13 +106,17 @@ fn a_stream_that_the_daemon_does_not_read_is_taken_in_while_qemu_does_not_answer
     // It begins the stream, and gets no answer when it asks how that stands.
     std::thread::spawn(move || Runner::new(&shared, qmp, Disks::default(), None).run());
 
-    let sent: Vec<_> = (0..1u32 << 20).flat_map(u32::to_le_bytes).collect();
+    let sent: Vec<_> = (0..1u32 << 19).flat_map(u32::to_le_bytes).collect();
     outgoing.qemus.set_write_timeout(Some(Duration::from_secs(10))).unwrap();
     (&outgoing.qemus).write_all(&sent).expect("QEMU stays blocked");
     let mut received = vec![0; sent.len()];
     daemon.read_exact(&mut received).unwrap();
     assert!(received == sent);
 
-    while (&outgoing.qemus).write_all(&sent).is_ok() {}
+    // As if each were a new silence.
+    let asked_at = outgoing.course.lock().asked_at.clone();
+    while (&outgoing.qemus).write_all(&sent[..256 << 10]).is_ok() {
+        *asked_at.lock() = Some(Instant::now() - Duration::from_millis(50));
+    }
     assert!(outgoing.flow().unwrap_err().to_string().contains("held up"));
 }

@@ -116,6 +116,7 @@ async fn a_killed_guest_is_known_to_be_gone() {
 async fn a_failed_or_dropped_launch_leaves_no_process() {
     let rig = Rig::new();
     let new = |workload: &str| Origin::New {
+        is_successor: false,
         workload: workload.into(),
         start: Start::Running,
         first_epoch: 0,

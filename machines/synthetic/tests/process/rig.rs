@@ -65,9 +65,17 @@ impl Rig {
     }
 
     pub async fn guest(&self, shape: Shape, start: Start, workload: Value) -> Guest {
-        self.launch(&shape, Origin::New { workload: workload.to_string(), start, first_epoch: 0 })
-            .await
-            .unwrap()
+        self.launch(
+            &shape,
+            Origin::New {
+                workload: workload.to_string(),
+                start,
+                first_epoch: 0,
+                is_successor: false,
+            },
+        )
+        .await
+        .unwrap()
     }
 
     pub async fn running(&self, workload: Value) -> Guest {

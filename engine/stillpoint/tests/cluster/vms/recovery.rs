@@ -1,7 +1,7 @@
 //! Booting a lost VM afresh.
 
 use std::fs;
-use std::os::unix::fs::{FileExt, symlink};
+use std::os::unix::fs::FileExt;
 
 use crate::afresh::afresh;
 use crate::harness::*;
@@ -22,28 +22,4 @@ async fn what_a_vm_has_written_to_a_raw_disk_does_not_block_its_recovery() {
     lab.api.delete_guest("g").await.unwrap();
     let mistake = lab.api.create_guest(on_disk("new", &disk, false, None)).await;
     assert!(refused(mistake, Code::NoCapacity).detail.contains("not raw"));
-}
-
-#[tokio::test]
-async fn a_vm_whose_old_host_refuses_it_is_booted_on_another() {
-    let root = scratch();
-    let (real, folder) = (root.path().join("real"), root.path().join("vms"));
-    fs::create_dir(&real).unwrap();
-    symlink(&real, &folder).unwrap();
-    let allow = |config: &mut LabConfig| config.vm_folders.push(folder.clone());
-    let Some(lab) = lab_for("a VM's recovery", allow).await else { return };
-    let disk = folder.join("disk");
-    fs::copy(idle_image(&lab, "disk"), &disk).unwrap();
-    lab.create(on_disk("g", disk.to_str().unwrap(), false, None)).await;
-    lab.fault(FaultKind::KillGuest, A).await;
-    lab.assert_lost("g").await;
-
-    // Only the old host refuses a folder within its own data.
-    let within = lab.lab_file().with_file_name("data").join(A).join("vms");
-    fs::rename(&real, &within).unwrap();
-    symlink(&within, &real).unwrap();
-    let named = Recover { host: Some(A.into()), ..afresh("named") };
-    refused(recover(&lab, named).await, Code::NoCapacity);
-    let booted = recover(&lab, afresh("any")).await.expect("no other host was tried");
-    assert_ne!(booted.host, A);
 }

@@ -79,7 +79,7 @@ impl Process {
                 rescued = Some(rescue.ticket);
                 (Authority::recovered(rescue.state, receipts, rescue.history, generation)?, vcpus)
             }
-            Origin::New { workload, start, first_epoch } => {
+            Origin::New { workload, start, first_epoch, .. } => {
                 let workload = serde_json::from_str(&workload).map_err(invalid)?;
                 let mut authority = Authority::owner_from(first_epoch);
                 let stop = match start {
