@@ -20,19 +20,22 @@ pub(crate) async fn members(session: &Session) -> Result<Vec<Member>> {
     // The read comes first, since etcd 3.4 lists members from whatever it has applied.
     let ask = async |Seat { connection, .. }| {
         let header = connection.call(linearizable_read()).await.ok()?.header;
-        Some((header.member_id, connection.call(ListMembers {}).await.ok()?.members))
+        let list = connection.call(ListMembers {}).await.ok()?.members;
+        Some(((header.member_id, connection.url.clone()), list))
     };
     let asked = session.seats().into_iter().map(|seat| timeout(ASK_TIME, ask(seat)));
     let (serving, mut lists): (Vec<_>, Vec<_>) =
         join_all(asked).await.into_iter().flatten().flatten().unzip();
     let list = lists.pop().ok_or_else(|| unavailable("no etcd member has served a read"))?;
     let describe = async |member: proto::Member| {
-        let Machine { addresses, is_unresolved } = machine_of(&member).await;
+        let reached_at = serving.iter().find(|(id, _)| *id == member.id).map(|(_, url)| url);
+        let machine = machine_of(&member, reached_at).await;
         Member {
-            addresses,
-            is_unresolved,
+            is_unresolved: machine.is_unresolved(),
+            addresses: machine.addresses,
+            local_addresses: machine.local_addresses,
             is_voter: !member.is_learner,
-            is_serving: !member.is_learner && serving.contains(&member.id),
+            is_serving: !member.is_learner && reached_at.is_some(),
             // One that has never run has no name yet.
             name: if member.name.is_empty() { format!("{:x}", member.id) } else { member.name },
         }
@@ -45,24 +48,32 @@ pub(crate) async fn members(session: &Session) -> Result<Vec<Member>> {
 #[derive(Default)]
 struct Machine {
     addresses: Vec<String>,
-    is_unresolved: bool,
+    local_addresses: Vec<String>,
+    /// A name has given no address.
+    has_gap: bool,
+    /// It has an address that means the same on other machines.
+    is_located: bool,
 }
 
 impl Machine {
     /// Adds the host of a URL, and what a lookup has `found`. `local` gives this machine's addresses.
-    fn add(&mut self, host: &str, mut found: Vec<IpAddr>, local: impl Fn() -> Vec<IpAddr>) {
-        self.is_unresolved |= found.is_empty();
+    fn add(&mut self, host: &str, found: Vec<IpAddr>, local: impl Fn() -> Vec<IpAddr>) {
+        self.has_gap |= found.is_empty();
+        self.is_located |= found.iter().any(|ip| !ip.is_loopback() && !ip.is_unspecified());
         // Many machines give their own name as a loopback address, by which no other knows them.
         if host.parse::<IpAddr>().is_err() && found.iter().any(IpAddr::is_loopback) {
-            let local = local();
-            self.is_unresolved |= local.is_empty();
-            found.extend(local);
+            self.local_addresses = local().iter().map(IpAddr::to_string).collect();
+            self.has_gap |= self.local_addresses.is_empty();
         }
         for address in [host.to_owned()].into_iter().chain(found.iter().map(IpAddr::to_string)) {
             if !self.addresses.contains(&address) {
                 self.addresses.push(address);
             }
         }
+    }
+
+    fn is_unresolved(&self) -> bool {
+        self.has_gap && !self.is_located
     }
 }
 
@@ -71,16 +82,25 @@ fn local_addresses() -> Vec<IpAddr> {
     interfaces.filter(|it| !it.is_loopback() && !it.is_link_local()).map(|it| it.ip()).collect()
 }
 
-async fn machine_of(member: &proto::Member) -> Machine {
-    let uris =
-        member.peer_urls.iter().chain(&member.client_urls).flat_map(|url| url.parse::<Uri>());
-    let hosts: BTreeSet<String> =
-        uris.filter_map(|uri| Some(uri.host()?.trim_matches(['[', ']']).to_owned())).collect();
+fn host_of(url: &str) -> Option<String> {
+    Some(url.parse::<Uri>().ok()?.host()?.trim_matches(['[', ']']).to_owned())
+}
+
+async fn machine_of(member: &proto::Member, reached_at: Option<&String>) -> Machine {
+    let look_up = async |host: &str| {
+        let found = timeout(ASK_TIME, lookup_host((host, 0))).await;
+        found.into_iter().flatten().flatten().map(|found| found.ip()).collect()
+    };
+    let urls = member.peer_urls.iter().chain(&member.client_urls);
+    let hosts: BTreeSet<String> = urls.filter_map(|url| host_of(url)).collect();
     let mut machine = Machine::default();
-    for host in hosts {
-        let found = timeout(ASK_TIME, lookup_host((&*host, 0))).await;
-        let found = found.into_iter().flatten().flatten().map(|found| found.ip()).collect();
-        machine.add(&host, found, local_addresses);
+    for host in &hosts {
+        machine.add(host, look_up(host).await, local_addresses);
+    }
+    // Its own names may be known only to its peers.
+    let endpoint = reached_at.and_then(|url| host_of(url)).filter(|host| !hosts.contains(host));
+    if let Some(host) = endpoint.filter(|_| machine.has_gap) {
+        machine.add(&host, look_up(&host).await, local_addresses);
     }
     machine
 }
@@ -93,7 +113,8 @@ mod tests {
         let parse = |all: &[&str]| all.iter().map(|it| it.parse().unwrap()).collect();
         let mut machine = Machine::default();
         machine.add(host, parse(found), || parse(local));
-        (machine.addresses.join(" "), machine.is_unresolved)
+        let is_unresolved = machine.is_unresolved();
+        ([machine.addresses, machine.local_addresses].concat().join(" "), is_unresolved)
     }
 
     #[test]
@@ -104,5 +125,22 @@ mod tests {
         assert_eq!(machine("m1", &["127.0.1.1"], local), ("m1 127.0.1.1 10.0.0.1".into(), false));
         assert_eq!(machine("m1", &["127.0.1.1"], &[]), ("m1 127.0.1.1".into(), true));
         assert_eq!(machine("127.0.0.5", &["127.0.0.5"], local), ("127.0.0.5".into(), false));
+    }
+
+    #[tokio::test]
+    async fn a_member_whose_name_gives_no_address_is_where_it_was_reached() {
+        // No name server is asked for a name with an empty label.
+        let member = proto::Member {
+            peer_urls: vec!["https://m1..invalid:2380".into()],
+            ..Default::default()
+        };
+        let reached_at = async |url: Option<&str>| {
+            let machine = machine_of(&member, url.map(String::from).as_ref()).await;
+            (machine.addresses.join(" "), machine.is_unresolved())
+        };
+        let found = reached_at(Some("https://192.0.2.1:2379")).await;
+        assert_eq!(found, ("m1..invalid 192.0.2.1".into(), false));
+        assert!(reached_at(None).await.1);
+        assert!(reached_at(Some("https://127.0.0.1:2379")).await.1, "that may be a tunnel");
     }
 }

@@ -7,7 +7,10 @@ pub struct Member {
     /// The DNS names and IP addresses of its machine, without ports or brackets. A name is followed
     /// by what it resolves to.
     pub addresses: Vec<String>,
-    /// A name of it could not be looked up, so `addresses` may lack those of its machine.
+    /// Those of the controller's machine, if a name of the member resolves to loopback there. Other
+    /// machines may have some of them too, such as that of a bridge.
+    pub local_addresses: Vec<String>,
+    /// A name of it could not be looked up, and nothing else tells where its machine is.
     pub is_unresolved: bool,
     /// False while it catches up as a learner.
     pub is_voter: bool,
@@ -44,6 +47,7 @@ mod tests {
         let member = |(number, is_serving): (usize, &bool)| Member {
             name: number.to_string(),
             addresses: Vec::new(),
+            local_addresses: Vec::new(),
             is_unresolved: false,
             is_voter: true,
             is_serving: *is_serving,

@@ -1,6 +1,7 @@
 //! A machine that carries a member of the ledger may go down only if the rest keep a majority.
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use stillpoint_api::Result;
@@ -21,26 +22,49 @@ pub fn guard() -> Key {
     Key::name_guard(hash("the ledger's majority"))
 }
 
-fn is_on(member: &Member, host: &HostEntry) -> bool {
-    let Some(record) = &host.record else { return false };
-    let own = &record.facts.machine.addresses;
+fn addresses(host: &HostEntry) -> &BTreeSet<String> {
+    static NONE: BTreeSet<String> = BTreeSet::new();
+    host.record.as_ref().map_or(&NONE, |record| &record.facts.machine.addresses)
+}
+
+/// Daemons on one machine may differ in their names, and in loopback and temporary IPv6 addresses.
+/// A later one may also have more.
+fn are_apart(one: &HostEntry, other: &HostEntry) -> bool {
+    let has_more = |one, other| {
+        let mut more = addresses(one).difference(addresses(other));
+        more.any(|address| address.parse::<Ipv4Addr>().is_ok_and(|ip| !ip.is_loopback()))
+    };
+    has_more(one, other) && has_more(other, one)
+}
+
+fn is_on(view: &View, member: &Member, host: &HostEntry) -> bool {
+    let own = addresses(host);
+    // Docker and libvirt give their bridges the same address on every machine.
+    let is_elsewhere_too = |address: &String| {
+        let mut hosts = view.hosts.values().filter(|it| !it.mark.retired);
+        hosts.any(|other| addresses(other).contains(address) && are_apart(host, other))
+    };
+    let local = &member.local_addresses;
     member.addresses.iter().any(|address| own.contains(&address.to_lowercase()))
+        || !local.is_empty() && local.iter().all(|address| own.contains(address))
+        || local.iter().any(|address| own.contains(address) && !is_elsewhere_too(address))
 }
 
 /// Whether the member may be on any machine.
 fn is_astray(view: &View, member: &Member) -> bool {
-    member.is_unresolved && !view.hosts.values().any(|it| !it.mark.retired && is_on(member, it))
+    member.is_unresolved
+        && !view.hosts.values().any(|it| !it.mark.retired && is_on(view, member, it))
 }
 
 /// The names of the members that are, or may be, on the host's machine.
 pub fn carried(view: &View, host: &HostEntry, members: &[Member]) -> BTreeSet<String> {
-    let own = members.iter().filter(|member| is_on(member, host) || is_astray(view, member));
+    let own = members.iter().filter(|member| is_on(view, member, host) || is_astray(view, member));
     own.map(|member| member.name.clone()).collect()
 }
 
 /// Why the member may go down at any moment with this host, if it may.
 fn threat(view: &View, member: &Member, host: &HostEntry) -> Option<String> {
-    let (name, is_here) = (&host.name, is_on(member, host));
+    let (name, is_here) = (&host.name, is_on(view, member, host));
     let was_safe = host.mark.cordons.iter().any(|cordon| cordon.found_safe);
     if host.mark.ledger_members.contains(&member.name) || is_here && was_safe {
         Some(format!("is on {name}, which was called safe to reboot and is still cordoned"))

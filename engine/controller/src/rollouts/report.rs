@@ -73,7 +73,10 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
         return (true, Vec::new());
     }
     // Its other hosts get the turns that another rollout's patches hold.
-    let awaits_turns = (1..count.waiting).contains(&count.lent);
+    let is_next = |host: &HostEntry| {
+        rollout.state_of(host) == TurnState::Waiting && host.mark.other_patcher(id).is_none()
+    };
+    let awaits_turns = count.lent > 0 && rollout.hosts().any(is_next);
     let (mut can_advance, mut blockers) =
         (count.patching > 0 || awaits_turns, doubts(view, id, order));
     for host in rollout.hosts().filter(|host| host.mark.is_emptying_for(id)) {

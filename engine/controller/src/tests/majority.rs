@@ -5,7 +5,7 @@ use stillpoint_store::Member;
 
 use super::*;
 use crate::hosts::repair::Evidence;
-use crate::hosts::safety;
+use crate::hosts::{majority, safety};
 use crate::recovery::{Stage, set_stage};
 
 /// Each host's one address is its name.
@@ -25,6 +25,7 @@ fn members(machines: [&str; 3]) -> Vec<Member> {
     let member = |(number, machine): (usize, &str)| Member {
         name: format!("m{number}"),
         addresses: vec![machine.into()],
+        local_addresses: Vec::new(),
         is_unresolved: machine == "?",
         is_voter: true,
         is_serving: true,
@@ -92,4 +93,25 @@ fn a_member_counts_as_down_while_a_shutdown_of_its_machine_is_due() {
     fleet.change_record("b", |record| record.facts.problems.push(due));
     assert!(!fleet.spares("a", ["a", "b", "c"]));
     assert!(fleet.spares("b", ["a", "b", "c"]));
+}
+
+#[test]
+fn a_bridges_address_does_not_put_the_member_of_the_controllers_machine_on_every_host() {
+    let carriers = |cards: [&str; 4], local: &[&str]| {
+        let (mut fleet, mut members) = (fleet(), members(["m0", "m1", "m2"]));
+        for (name, card) in ["a", "b", "c", "d"].into_iter().zip(cards) {
+            let own = [card, "172.17.0.1"].map(String::from);
+            fleet.change_record(name, |record| record.facts.machine.addresses.extend(own));
+        }
+        members[0].local_addresses = local.iter().map(|it| it.to_string()).collect();
+        let hosts = fleet.view.hosts.values();
+        let carriers = hosts.filter(|it| !majority::carried(&fleet.view, it, &members).is_empty());
+        carriers.map(|host| host.name.clone()).collect::<String>()
+    };
+    let cards = ["10.0.0.1", "10.0.0.2", "10.0.0.3", "10.0.0.4"];
+    assert_eq!(carriers(cards, &["10.0.0.1", "172.17.0.1"]), "a");
+    assert_eq!(carriers(cards, &["10.0.0.9", "172.17.0.1"]), "");
+    // Two daemons on the controller's machine, which has got another address since they started.
+    let cards = ["10.0.0.1", "10.0.0.1", "10.0.0.3", "10.0.0.4"];
+    assert_eq!(carriers(cards, &["10.0.0.1", "10.0.1.1", "172.17.0.1"]), "ab");
 }

@@ -146,3 +146,25 @@ fn each_setting_comes_from_the_mark_that_has_changed_it_whatever_the_clock_says(
         assert_eq!((labels, host.vcpus()), (["pci", "ssd", "2"], Some(2)));
     }
 }
+
+// Known issue: ended-cordon-returns-with-a-host-that-was-off.
+#[test]
+#[should_panic(expected = "the ended cordon is back")]
+fn a_cordon_that_was_ended_while_its_host_was_off_stays_ended_however_many_followed() {
+    let (mut heard, mut fleet) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
+    heard.cordon_a(1 << 40, 100);
+    fleet.cordon_a(1 << 40, 100);
+    fleet.silence("a");
+    fleet.uncordon("a");
+    for job in 2..42 {
+        fleet.cordon_a(job << 40, 200);
+        fleet.uncordon("a");
+    }
+    // Without the uncordons' receipts.
+    let mut later = Fleet::new(&HOSTS);
+    later.restore(&fleet.share("b"));
+    // The host is heard, and its mark written, before its own is merged.
+    later.change_mark("a", 300, |_| {});
+    assert!(later.meet(&heard));
+    assert!(!later.host("a").is_cordoned(), "the ended cordon is back");
+}

@@ -235,3 +235,22 @@ fn a_host_that_is_done_by_its_retirement_stays_done_when_a_new_machine_takes_its
         assert!(!fleet.host(name).is_cordoned());
     }
 }
+
+#[test]
+fn a_rollouts_last_host_waits_for_anothers_patch_of_a_host_that_is_done() {
+    use crate::rollouts::record::Stage;
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    fleet.edit(|edit| crate::recovery::set_stage(edit, crate::recovery::Stage::Gathered));
+    let (first, other) = (fleet.roll(&["a", "b"]), fleet.roll(&["a"]));
+    let mut order = fleet.view.drains[&first].record.clone();
+    order.rollout.as_mut().unwrap().max_hosts_down = 1;
+    fleet.edit(|edit| edit.put(Key::Drain(first), &order));
+    for (id, stage) in [(first, Stage::Done), (other, Stage::Patching)] {
+        fleet.give_turn(id, "a");
+        fleet.change_mark("a", 0, |mark| mark.turns.last_mut().unwrap().stage = stage);
+    }
+    let count = fleet.rollout(first).count();
+    assert_eq!((count.done, count.waiting, count.lent), (1, 1, 1));
+    let report = crate::rollouts::report::describe(fleet.rollout(first), 0);
+    assert_eq!(report.state, stillpoint_api::RolloutState::Running);
+}
