@@ -6,10 +6,12 @@
 
 **Cause.** QEMU maps the file, and reads it at each reset.
 
-**Fix.** QEMU gets a sealed copy in memory of the kernel and the initrd. Their digests go with each move and snapshot,
-and another edition is refused.
+**Fix.** QEMU gets a sealed copy in memory of the kernel and the initrd. A move that comes while the firmware may be reading
+them is refused if the destination has other bytes.
 
-**Test.** `cluster::vm_files::a_vm_reboots_from_the_initrd_that_it_started_with_and_moves_to_no_other`.
+**Test.** `cluster::vm_files::a_vm_reboots_from_the_initrd_that_it_started_with_and_moves_to_another_once_it_has_booted`.
 
-**Cost.** Each VM keeps both files in memory. A VM whose kernel was replaced cannot move until it is put back, and
-learns that at the final pause.
+**Cost.** Each VM keeps both files in memory.
+
+**Tried first.** Every move and restore demanded the same bytes. That [pinned VMs](bug-kernel-update-pins-a-vm-to-its-host.md),
+and [spoiled snapshots](bug-snapshot-after-a-kernel-update-never-restores.md).

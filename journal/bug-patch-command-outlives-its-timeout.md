@@ -7,8 +7,10 @@ reboot later.
 
 **Cause.** Only the command's process group was killed. `timeout`, `setsid` and `set -m` make their own.
 
-**Fix.** Each command is made a subreaper, which outlasts `exec`, so nothing that it starts can leave its tree. The
-runner stops it, kills the tree until no new process appears, and kills it last. Making the runner the subreaper would
-have mixed the orphans of different hosts' commands. No local process can end what runs behind `ssh` or `sudo`.
+**Fix.** The runner stops the command, and kills its tree, its group, and every process that still has its two variables.
+No local process can end what runs behind `ssh` or `sudo`.
+
+**Tried first.** Each command was made a subreaper. That [hung](bug-patch-hangs-on-an-adopted-zombie.md) some patches, and
+[ended](bug-one-timeout-kills-other-hosts-patches.md) a connection that others shared.
 
 **Test.** `cluster::runners::a_patch_that_overruns_is_ended_with_all_that_it_started`.

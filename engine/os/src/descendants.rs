@@ -1,18 +1,10 @@
 //! Reaches all that a command has started, whatever groups and sessions it has made.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::io;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 
-use rustix::process::{Pid, Signal, getpid, kill_process, set_child_subreaper};
-
-/// Has the command adopt its descendants' orphans, so that none leaves its tree while it lives.
-#[allow(unsafe_code)]
-pub fn keep_descendants(command: &mut Command) {
-    // SAFETY: it makes only system calls, and does not allocate.
-    unsafe { command.pre_exec(|| Ok(set_child_subreaper(Some(getpid()))?)) };
-}
+use rustix::process::{Pid, Signal, kill_process};
 
 /// The living processes below `root`, parents first.
 pub fn descendants(root: Pid) -> io::Result<Vec<Pid>> {
@@ -36,7 +28,7 @@ pub fn descendants(root: Pid) -> io::Result<Vec<Pid>> {
         .collect())
 }
 
-/// Kills all below `root`, which must adopt orphans and start nothing meanwhile.
+/// Kills all below `root`, which must start nothing meanwhile.
 pub fn kill_descendants(root: Pid) -> io::Result<()> {
     /// Only processes that may not be killed can go on making new ones.
     const MOST_PASSES: usize = 100;
@@ -48,6 +40,34 @@ pub fn kill_descendants(root: Pid) -> io::Result<()> {
             break;
         }
         found.into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
+    }
+    Ok(())
+}
+
+/// Kills every process that has all of these variables, and all below each. An orphan has left its
+/// command's tree, but still has its environment.
+pub fn kill_all_with(variables: &[(&str, &str)]) -> io::Result<()> {
+    const MOST_PASSES: usize = 100;
+    let mut killed = BTreeSet::new();
+    for _ in 0..MOST_PASSES {
+        let processes = procfs::process::all_processes().map_err(io::Error::other)?.flatten();
+        let marked = processes.filter(|process| {
+            let Ok(found) = process.environ() else { return false };
+            let has = |(name, value): &(&str, &str)| {
+                found.get(OsStr::new(name)).is_some_and(|it| it == value)
+            };
+            variables.iter().all(has) && process.pid as u32 != std::process::id()
+        });
+        let found = Vec::from_iter(
+            marked.filter(|it| killed.insert(it.pid)).filter_map(|it| Pid::from_raw(it.pid)),
+        );
+        if found.is_empty() {
+            break;
+        }
+        found.iter().for_each(|pid| _ = kill_process(*pid, Signal::STOP));
+        let below = found.iter().try_for_each(|pid| kill_descendants(*pid));
+        found.iter().for_each(|pid| _ = kill_process(*pid, Signal::KILL));
+        below?;
     }
     Ok(())
 }

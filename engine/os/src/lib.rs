@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::cgroup::Cgroups;
-pub use crate::descendants::{descendants, keep_descendants, kill_descendants};
+pub use crate::descendants::{descendants, kill_all_with, kill_descendants};
 pub use crate::threads::{off_thread, threads_left, try_on_thread};
 
 /// Catches SIGINT and SIGTERM from this call on, and resolves at the first. SIGHUP is left as it

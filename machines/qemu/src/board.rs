@@ -16,6 +16,9 @@ use crate::memory::Ram;
 use crate::outgoing::Outgoing;
 use crate::saved::SavedVcpus;
 
+/// The firmware has read the kernel and the initrd once it has run for so many milliseconds.
+const BOOT_STEPS: u64 = 10_000;
+
 /// What the guest has done to itself. QEMU has stopped it by now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deed {
@@ -33,6 +36,7 @@ pub struct Shared {
     pub signals: Arc<Signals>,
     pub control_bell: Doorbell,
     pub steps: Arc<AtomicU64>,
+    pub reset_at: AtomicU64,
     pub ram: Ram,
     pub compares_memory: bool,
     pub editions: Editions,
@@ -109,6 +113,7 @@ impl Shared {
             signals,
             control_bell,
             steps,
+            reset_at: AtomicU64::new(0),
             ram,
             compares_memory,
             editions,
@@ -137,11 +142,19 @@ impl Shared {
         sum.map_err(|cause| format!("cannot read the VM's memory: {cause}"))
     }
 
-    pub fn save_vcpus(&self) -> SavedVcpus {
-        SavedVcpus { steps: self.steps.load(Relaxed), editions: self.editions.all.clone() }
+    pub fn save_vcpus(&self, is_move: bool) -> SavedVcpus {
+        let (steps, reset_at) = (self.steps.load(Relaxed), self.reset_at.load(Relaxed));
+        let editions = match is_move {
+            true => {
+                self.editions.for_move((1..BOOT_STEPS).contains(&steps.saturating_sub(reset_at)))
+            }
+            false => self.editions.for_snapshot(),
+        };
+        SavedVcpus { steps, reset_at: Some(reset_at), editions }
     }
 
     pub fn load_vcpus(&self, saved: SavedVcpus) {
         self.steps.store(saved.steps, Relaxed);
+        self.reset_at.store(saved.reset_at.unwrap_or(0), Relaxed);
     }
 }

@@ -21,6 +21,9 @@ pub struct SavedVm {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedVcpus {
     pub steps: u64,
+    /// Its steps at its last reset. Release 0.3.0 does not say.
+    #[serde(default)]
+    pub reset_at: Option<u64>,
     /// The files that the guest reads.
     #[serde(default)]
     pub editions: Vec<Edition>,

@@ -126,11 +126,10 @@ impl Daemon {
         let hypervisor = ProcessHypervisor::new(&cluster, &self.name, &program, self.witness_dir)?
             .with_cgroup(self.guest_cgroup.clone())
             .with_machine_settings(vm_settings);
-        Watch { cluster: cluster.clone(), host: self.name.clone(), on_shutdown: self.on_shutdown }
-            .leave();
         let is_restart = hypervisor.runtime_folder().read_dir()?.next().is_some();
         let folder =
             open_folder(data_dir.clone(), cluster.clone(), self.name.clone(), is_restart).await?;
+        Watch::leave(&cluster, &self.name, self.on_shutdown);
         let platform = RealMachine {
             program,
             guest_cgroup: self.guest_cgroup,

@@ -49,9 +49,18 @@ impl HostSide for Local {
 /// Keeps the heartbeats' word on the oldest hold fresh. A guest that is slow to answer delays only
 /// this, and never a heartbeat.
 pub async fn survey_holds(host: Arc<Host>) {
+    let (mut seen, mut has_worked) = (Vec::new(), true);
     loop {
         tokio::time::sleep(SURVEY_EVERY).await;
-        host.report_oldest_hold(oldest_hold(&host.guests().await));
+        let guests = host.guests().await;
+        host.report_oldest_hold(oldest_hold(&guests));
+        // Once guests have stopped coming and going, the code for that need not stay mapped.
+        let now = Vec::from_iter(guests.into_iter().map(|guest| guest.id));
+        let is_settled = now == seen;
+        if std::mem::replace(&mut has_worked, !is_settled) && is_settled {
+            stillpoint_synthetic::drop_startup_pages();
+        }
+        seen = now;
     }
 }
 

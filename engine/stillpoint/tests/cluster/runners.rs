@@ -40,6 +40,29 @@ async fn a_patch_that_overruns_is_ended_with_all_that_it_started() {
     }
 }
 
+/// Such as ssh's shared connection, which drops its environment when it detaches.
+#[tokio::test]
+async fn a_patch_that_overruns_leaves_a_daemon_that_has_cut_all_ties() {
+    let (lab, dir) = (Lab::start().await, scratch());
+    let body = "(setsid env -i /bin/sh -c 'echo $$ > daemon; exec /bin/sleep 30' >/dev/null 2>&1 &)
+        exec sleep 30";
+    let script = patch_script(dir.path(), body);
+    let line = format!("rollout start {A} --patch-timeout 3s -- {}", script.display());
+    lab.cli(&line).await.assert_fails(1, A);
+    let pid = word_in(&dir.path().join("daemon")).await;
+    assert!(is_alive(&pid), "the timeout has ended what other patches share");
+    kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+}
+
+#[tokio::test]
+async fn a_patch_does_not_inherit_the_orphans_of_its_steps() {
+    let (lab, dir) = (Lab::start().await, scratch());
+    let body = "(sleep 30 >/dev/null 2>&1 & echo $! > orphan); orphan=$(cat orphan)
+        parent=$(cut -d' ' -f4 /proc/$orphan/stat); kill $orphan; [ $parent != $$ ]";
+    let script = patch_script(dir.path(), body);
+    lab.cli(&format!("rollout start {A} -- {}", script.display())).await.done();
+}
+
 #[tokio::test]
 async fn a_patch_goes_on_when_an_interrupt_ends_the_reader_of_its_output() {
     let (lab, dir) = (Lab::start().await, scratch());

@@ -72,7 +72,8 @@ async fn a_vm_is_neither_moved_nor_restored_onto_another_edition_of_its_read_onl
 }
 
 #[tokio::test]
-async fn a_vm_reboots_from_the_initrd_that_it_started_with_and_moves_to_no_other() {
+async fn a_vm_reboots_from_the_initrd_that_it_started_with_and_moves_to_another_once_it_has_booted()
+{
     let Some(lab) = lab().await else { return };
     let (linux, initrd) = (lab.define_vm("g", "").unwrap(), path(&lab, "initrd"));
     fs::write(&initrd, fs::read(linux.initrd.as_ref().unwrap()).unwrap()).unwrap();
@@ -88,7 +89,47 @@ async fn a_vm_reboots_from_the_initrd_that_it_started_with_and_moves_to_no_other
             }
         } => panic!("the reboot has ended the VM"),
     }
-    try_to_move(&lab, "g", B).await.assert_fails(1, &initrd);
+    // Only its steps say that it has booted, and a busy machine may have taken that long already.
+    let is_booting = |ran: Ran| ran.code != 0 && ran.stderr.contains(&initrd);
+    let rebooted = lab.show("g").await.steps[0];
+    lab.cli("guest reboot g").await.done();
+    eventually("it runs again", async || {
+        anyhow::ensure!(lab.show("g").await.reboots == 2);
+        Ok(())
+    })
+    .await;
+    lab.assert_runs("g").await;
+    let hold = lab.pause("g").await;
+    let paused = lab.show("g").await.steps[0];
+    assert!(paused - rebooted >= 10_000 || is_booting(try_to_move(&lab, "g", B).await));
+    lab.resume("g", hold.epoch).await;
+    eventually("it has run for ten seconds", async || {
+        anyhow::ensure!(lab.show("g").await.steps[0] > paused + 10_000);
+        Ok(())
+    })
+    .await;
+    try_to_move(&lab, "g", C).await.done();
+}
+
+#[tokio::test]
+async fn a_snapshot_that_follows_an_update_of_a_vms_files_can_be_restored() {
+    let Some(lab) = lab().await else { return };
+    let (linux, initrd) = (lab.define_vm("g", "").unwrap(), path(&lab, "initrd"));
+    let base = idle_image(&lab, "base");
+    fs::write(&initrd, "old").unwrap();
+    let disks = json!([{"path": base, "read_only": true}]);
+    lab.create(vm(
+        "g",
+        "128MiB",
+        json!({"kernel": linux.kernel, "initrd": initrd, "disks": disks}),
+    ))
+    .await;
+    lab.pause("g").await;
+    fs::write(&initrd, "new").unwrap();
+    fs::File::open(&base).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    let twin = Restore { name: "twin".into(), state: Some(GuestState::Paused), request_id: None };
+    lab.api.restore(&snapshot.id, twin).await.unwrap();
 }
 
 #[tokio::test]

@@ -62,6 +62,18 @@ fn a_shutdown_goes_on_if_the_running_daemon_was_told_so() {
 }
 
 #[test]
+fn a_shutdown_waits_although_a_daemon_of_another_name_was_refused() {
+    let (site, machine) = site("wait");
+    machine.stop_daemon();
+    site.join("c", "c");
+    machine
+        .begin("$program host --config c/host.toml --data-dir a/host-data --on-shutdown proceed");
+    until("it is refused", || machine.exit_code() == Some(2));
+    shut_down(&machine, WAIT);
+    assert_eq!(machine.exit_code(), None, "the shutdown went on over a guest");
+}
+
+#[test]
 fn a_shutdown_waits_for_guests_that_proc_hides() {
     let (site, machine) = site("wait");
     shut_down(&machine, &format!("{HIDDEN} {WAIT}"));

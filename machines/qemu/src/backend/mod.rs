@@ -144,7 +144,7 @@ impl server::Backend for Backend {
     fn save(&self, authority: Parcel) -> Result<Saved> {
         let proof = self.live_stream().filter(|it| it.is_move()).and_then(|it| it.proof());
         let proof = proof.ok_or(MachineError::Failed("the VM's stream is not whole".into()))?;
-        let (vcpus, gauges) = (self.shared.save_vcpus(), self.shared.signals.gauges.save());
+        let (vcpus, gauges) = (self.shared.save_vcpus(true), self.shared.signals.gauges.save());
         let bytes = encode(&SavedVm { authority, vcpus, gauges, proof });
         Ok(Saved { bytes, checksum: proof.checksum() })
     }
@@ -201,7 +201,7 @@ impl server::Backend for Backend {
                 if self.tenure().has_right() {
                     self.check_snapshot()?;
                 }
-                let bytes = encode(&self.shared.save_vcpus());
+                let bytes = encode(&self.shared.save_vcpus(false));
                 return Ok(Reply::Saved(Saved { bytes, checksum: 0 }));
             }
             Call::Meter { restart, request_id } => {

@@ -214,6 +214,7 @@ impl<'a> Runner<'a> {
             self.qmp
                 .call("human-monitor-command", json!({"command-line": format!("o /w {write}")}))?;
         }
+        self.shared.reset_at.store(self.shared.steps.load(SeqCst), SeqCst);
         // Otherwise QEMU takes every reset for a shutdown, even this one.
         (self.has_reset, self.needs_reset) = (false, false);
         self.qmp.call("set-action", json!({"reboot": "reset"}))?;

@@ -11,10 +11,12 @@ use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use stillpoint_api::Problem;
-use stillpoint_os::{keep_descendants, kill_descendants};
+use stillpoint_os::{kill_all_with, kill_descendants};
 use tokio::process::{Child, Command};
 
 use crate::terminal;
+
+type Variables<'a> = [(&'a str, &'a str); 2];
 
 pub struct Program {
     path: PathBuf,
@@ -37,15 +39,18 @@ impl Program {
 
     /// Dropping this ends the command.
     pub async fn run(&self, rollout: &str, host: &str) -> Result<(), String> {
-        let child = self.start(rollout, host);
-        let mut child =
-            Overrun(child.map_err(|cause| format!("its command did not start: {cause}"))?);
+        let variables = [("STILLPOINT_HOST", host), ("STILLPOINT_ROLLOUT", rollout)];
+        let child = self.start(variables);
+        let mut child = Overrun(
+            child.map_err(|cause| format!("its command did not start: {cause}"))?,
+            variables,
+        );
         let status =
             child.0.wait().await.map_err(|cause| format!("its command was lost: {cause}"))?;
         status.success().then_some(()).ok_or_else(|| format!("its command ended with {status}"))
     }
 
-    fn start(&self, rollout: &str, host: &str) -> io::Result<Child> {
+    fn start(&self, variables: Variables) -> io::Result<Child> {
         let output = match self.output.get() {
             Some(output) => output,
             None => lasting_stderr().map(|output| self.output.get_or_init(|| output))?,
@@ -53,8 +58,7 @@ impl Program {
         let mut command = Command::new(&self.path);
         command.args(&self.arguments).stdin(Stdio::null());
         command.stdout(output.try_clone()?).stderr(output.try_clone()?);
-        command.env("STILLPOINT_HOST", host).env("STILLPOINT_ROLLOUT", rollout);
-        keep_descendants(command.as_std_mut());
+        command.envs(variables);
         // In a group of its own, so that Ctrl-C does not leave a host half patched.
         command.process_group(0).spawn()
     }
@@ -75,14 +79,14 @@ fn lasting_stderr() -> io::Result<OwnedFd> {
 }
 
 /// Ends a command that has overrun, with all that it started: it must not reboot the host later.
-struct Overrun(Child);
+struct Overrun<'a>(Child, Variables<'a>);
 
-impl Drop for Overrun {
+impl Drop for Overrun<'_> {
     fn drop(&mut self) {
         let Some(command) = self.0.id().and_then(|id| Pid::from_raw(id as i32)) else { return };
-        // It goes last, since it keeps the orphans where they can be found.
+        // It goes last, or its children would leave its tree.
         _ = kill_process_group(command, Signal::STOP);
-        if let Err(cause) = kill_descendants(command) {
+        if let Err(cause) = kill_descendants(command).and(kill_all_with(&self.1)) {
             terminal::note(format!("cannot find what the command has started: {cause}"));
         }
         _ = (kill_process_group(command, Signal::KILL), kill_process(command, Signal::KILL));

@@ -1,5 +1,6 @@
 //! Whether systemd is about to stop the machine, and how guests hold that up.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread::sleep;
@@ -9,7 +10,7 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::HostProblem;
 use stillpoint_os::read_if_present;
-use stillpoint_supervisor::{all_own_guests, own_guests};
+use stillpoint_supervisor::{Badge, all_own_guests};
 use stillpoint_transport::pki::write_private;
 use tracing::{info, warn};
 
@@ -48,17 +49,20 @@ pub fn has_begun() -> bool {
 /// Whose guests a shutdown waits for.
 #[derive(Serialize, Deserialize)]
 pub struct Watch {
-    pub cluster: String,
-    pub host: String,
-    pub on_shutdown: OnShutdown,
+    /// Each cluster and name under which a daemon has run since the boot.
+    hosts: BTreeSet<(String, String)>,
+    on_shutdown: OnShutdown,
 }
 
 impl Watch {
     /// Only the package's daemon owns the folder, so no lab can take its place.
-    pub fn leave(&self) {
+    pub fn leave(cluster: &str, host: &str, on_shutdown: OnShutdown) {
+        let mut hosts = Self::find().map(|earlier| earlier.hosts).unwrap_or_default();
+        hosts.insert((cluster.into(), host.into()));
+        let watch = Self { hosts, on_shutdown };
         let (folder, user) = (Path::new(FOLDER), rustix::process::geteuid().as_raw());
         if folder.metadata().is_ok_and(|folder| folder.uid() == user)
-            && let Err(error) = write_private(folder, WATCH, serde_json::json!(self).to_string())
+            && let Err(error) = write_private(folder, WATCH, serde_json::json!(watch).to_string())
         {
             let _ = std::fs::remove_file(folder.join(WATCH));
             warn!(%error, "a shutdown will wait for all of this user's guests");
@@ -73,20 +77,23 @@ impl Watch {
 /// Returns once no shutdown is under way, or it would end no guest. Whatever is unknown makes it wait.
 pub fn hold_up_shutdown() {
     let watch = Watch::find();
-    let host = watch.as_ref().map_or("this machine", |watch| &watch.host);
     let next = match watch.as_ref().map_or(OnShutdown::Wait, |watch| watch.on_shutdown) {
         OnShutdown::Drain => "They are being moved; `stillpoint drain list` shows how that goes",
         OnShutdown::Wait => "Move them with `stillpoint drain`",
         OnShutdown::Proceed => return,
     };
-    let count = || match &watch {
-        Some(watch) => own_guests(&watch.cluster, Some(host)),
-        None => all_own_guests(),
+    let is_watched = |badge: &Badge| {
+        let host = (badge.cluster.clone(), badge.host.clone());
+        watch.as_ref().is_none_or(|watch| watch.hosts.contains(&host))
+    };
+    let count = || {
+        let guests = all_own_guests()?.into_iter();
+        std::io::Result::Ok(Vec::from_iter(guests.filter(|guest| is_watched(&guest.badge))))
     };
     let mut said: Option<Instant> = None;
     while Path::new(BEGUN).try_exists().unwrap_or(true) {
         let guests = match count() {
-            Ok(guests) if guests.is_empty() => return info!("{host} has no guests"),
+            Ok(guests) if guests.is_empty() => return info!("this machine has no guests"),
             Ok(guests) => {
                 let names = guests.iter().take(MAX_NAMED).map(|guest| &*guest.badge.shape.name);
                 format!("{} guests ({})", guests.len(), Vec::from_iter(names).join(", "))
@@ -95,7 +102,7 @@ pub fn hold_up_shutdown() {
         };
         if said.is_none_or(|then| then.elapsed() >= SAY_EVERY) {
             warn!(
-                "the shutdown waits, since it would end {guests} on {host}. {next}. To shut down \
+                "the shutdown waits, since it would end {guests}. {next}. To shut down \
                  now and lose them: systemctl kill stillpoint-shutdown"
             );
             said = Some(Instant::now());
