@@ -284,6 +284,21 @@ mod tests {
         assert!(rig.refusal("vms/image", "raw").contains("not raw"));
     }
 
+    /// A VM of 0.3.0 that has not run since it moved has no lock on a read-only disk.
+    // Known issue: upgrade-pins-a-sleeping-vm.
+    #[test]
+    #[should_panic(expected = "does not have this file open")]
+    fn a_read_only_disk_without_a_lock_is_not_refused_before_its_source_is_known() {
+        let rig = Rig::new();
+        fs::write(rig.path("vms/base"), "").unwrap();
+        let vm = json!({"disks": [{"path": rig.path("vms/base"), "read_only": true}]});
+        let vm: Vm = serde_json::from_value(vm).unwrap();
+        let (machine_type, accelerator) = (Some("q35".into()), Some(Accelerator::Tcg));
+        let vm = Vm { machine_type, accelerator, ..vm }.completed(1, &Default::default());
+        let policy = Policy { folders: vec![rig.path("vms")], ..Policy::default() };
+        open(&vm, 1, Arrival::Incoming, &policy).unwrap();
+    }
+
     #[test]
     fn a_disk_has_one_guest_and_must_be_the_one_that_the_source_has_open() {
         let rig = Rig::new();

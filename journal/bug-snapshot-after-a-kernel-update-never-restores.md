@@ -1,0 +1,14 @@
+# A snapshot that followed a kernel update could not be restored
+
+**Found by.** The tester of the fixes to reboots and VMs, a model, before the fix that caused it was released.
+
+**How it showed.** The snapshot was acknowledged, and demanded an initrd that existed only in the VM's memory.
+
+**Cause.** The digests of the files that the VM started with went into every snapshot.
+
+**Fix.** A snapshot names no kernel or initrd. A guest that has booted does not read them, and its next reboot uses the
+new ones.
+
+**Test.** `cluster::vm_files::a_snapshot_that_follows_an_update_of_a_vms_files_can_be_restored`.
+
+**Cost.** A snapshot of a VM in its firmware, restored with another kernel, may need a reboot.
