@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stillpoint_api::{Code, Problem, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::Controller;
@@ -11,18 +12,36 @@ use crate::key::Key;
 use crate::record::raise_floor;
 use crate::rollouts::record::Turn;
 use crate::store::Edit;
+use crate::view::View;
 
 /// Hashed to pick the controller that trims.
 pub const SUBJECT: &str = "trim";
 
-/// Beyond this many migrations and deleted guests, the oldest go early.
+/// Beyond this many moves of drains, the oldest go early.
 const MAX_FINISHED: usize = 100_000;
+
+/// Other migrations and deleted guests never do, or a repeat would act again.
+pub const MAX_REMEMBERED: usize = 250_000;
 
 /// Longer than any report is in transit, so that none can bring a deleted guest back.
 pub const KEEP_AT_LEAST: Duration = Duration::from_secs(60);
 
 /// Lets work gather into full transactions.
 const REST: Duration = Duration::from_secs(5);
+
+impl View {
+    /// Refuses a request whose repeats could not be told.
+    pub fn check_can_remember(&self) -> Result<()> {
+        if self.finished.len() < MAX_REMEMBERED {
+            return Ok(());
+        }
+        let detail = format!(
+            "the ledger remembers {MAX_REMEMBERED} finished migrations and deleted guests; \
+             wait, or lower the controllers' keep_finished"
+        );
+        Err(Problem::new(Code::Overloaded, detail))
+    }
+}
 
 impl Controller {
     pub(crate) async fn trim(&self, alarm: &Alarm) {
@@ -82,8 +101,17 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         edit.delete(Key::Receipt(request));
     }
 
-    for (index, ((_, key), seen)) in view.finished.iter().enumerate() {
-        let due = due(*seen, view.finished.len() - index > MAX_FINISHED);
+    for (index, ((_, key), seen)) in view.finished_in_drains.iter().enumerate() {
+        let due = due(*seen, view.finished_in_drains.len() - index > MAX_FINISHED);
+        if due > now || edit.is_full() {
+            next = Some(next.map_or(due, |next| due.min(next)));
+            break;
+        }
+        edit.delete(key.clone());
+    }
+
+    for ((_, key), seen) in &view.finished {
+        let due = *seen + keep;
         if due > now || edit.is_full() {
             return Some(next.map_or(due, |next| due.min(next)));
         }

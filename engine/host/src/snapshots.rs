@@ -140,7 +140,7 @@ impl SnapshotStore {
                 format!("the host has {MAX_UNFINISHED} snapshots under way"),
             )
         })?;
-        Ok(Slot { store: self, _permit: permit })
+        Ok(Slot { store: self, _permit: permit, loan: Default::default() })
     }
 
     /// Damage stays, but a disk may answer next time.

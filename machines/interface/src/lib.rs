@@ -35,6 +35,13 @@ pub const ENGINE_SILENCE: Duration = Duration::from_secs(1);
 /// A page's index in guest memory.
 pub type PageNumber = u32;
 
+/// Real memory that no new guest is given.
+#[derive(Default)]
+pub struct Loan {
+    pub bytes: u64,
+    pub guard: Option<Box<dyn Send + Sync>>,
+}
+
 /// What never changes about a guest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
@@ -172,6 +179,11 @@ pub trait Hypervisor: Send + Sync {
     /// Takes over every copy that an earlier daemon of this host left, without reading the disk and
     /// without waiting for them: a frozen one is returned too.
     async fn adopt(&self) -> Result<Vec<Arc<dyn Machine>>>;
+
+    /// Sets aside for the daemon as much of `bytes` as no guest needs, until the loan is dropped.
+    async fn lend_memory(&self, bytes: u64) -> Loan {
+        Loan { bytes, guard: None }
+    }
 
     /// Stores a mark, whole or not at all. It never waits for a disk.
     fn create_mark(&self, label: &[u8], mark: Mark) -> Result<Arc<dyn StoredMark>>;

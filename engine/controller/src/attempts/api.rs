@@ -281,6 +281,7 @@ impl Controller {
             return Err(Problem::new(Code::SwitchingOver, detail));
         }
 
+        view.check_can_remember()?;
         let limits = self.config.limits;
         let at_limit = |what: &str| {
             Problem::new(

@@ -5,7 +5,7 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Context, ControllerService, Deliver, Heartbeat, Identity, Pulse,
-    Report, Signed, Statement, spawn,
+    Report, Signed, SnapshotTry, Statement, spawn,
 };
 use stillpoint_runstate::{Answer, Command, Request};
 use tokio::time::{Instant, timeout};
@@ -73,8 +73,10 @@ impl ControllerService for Controller {
 
     async fn withdraw(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
         self.caller(&context)?;
-        if request.command != Command::Withdraw {
-            return Err(forbidden("a host may pass on only withdrawals"));
+        if request.command != Command::Withdraw && !SnapshotTry::is_closing(&request) {
+            return Err(forbidden(
+                "a host may pass on only withdrawals, and the ends of snapshots",
+            ));
         }
         self.deliver(guest, &request, Instant::now() + context.budget.min(COMMAND_BUDGET)).await
     }

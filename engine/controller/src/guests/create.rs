@@ -27,6 +27,9 @@ const MAX_HOSTS: usize = 3;
 /// The claim's own, that of a daemon that has just started, and that of its first audit.
 const MAX_AUDITORS: usize = 3;
 
+/// With the time that a call may take to begin, it is within a new ledger's wait for a host.
+const CLAIM_SHELF_LIFE: Duration = Duration::from_secs(1);
+
 /// Where a guest whose name was used before starts. A guest that starts at zero never gets this
 /// far, and the gate counts to 2^44.
 const LATER_EPOCHS: Range<u64> = 1 << 40..1 << 43;
@@ -195,6 +198,9 @@ impl Controller {
         if let Some(other) = view.guests_named(&new.name).find(|it| Some(it.facts.id) != lost) {
             return Err(name_taken(other));
         }
+        if lost.is_none() {
+            view.check_can_remember()?;
+        }
         let (id, rules) = (GuestId(fresh.value), new.rules());
         let mut facts = GuestFacts::of(id, new);
         view.check_may_join(id, &rules)?;
@@ -256,6 +262,13 @@ impl Controller {
         let outcome = async {
             if new.rules() != Rules::default() {
                 self.entrust_rules(id).await?;
+            }
+            // A ledger that has lost the claim may let a repeat start the guest elsewhere.
+            if claimed.elapsed() >= CLAIM_SHELF_LIFE {
+                self.store.sync().await.map_err(|problem| Problem::unreachable(problem.detail))?;
+                if self.store.view().guests.get(&id).is_none_or(|it| it.life != Life::Starting) {
+                    return Err(Problem::unreachable("the ledger has dropped the create"));
+                }
             }
             let new = NewGuest { vm: Vm::shown(&record.facts.machine), ..new.clone() };
             let call =

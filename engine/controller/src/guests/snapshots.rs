@@ -1,4 +1,4 @@
-//! Snapshots are files on hosts. The ledger knows nothing of them.
+//! Snapshots are files on hosts. The ledger knows only their ids, to name them at a retirement.
 
 use std::time::Duration;
 
@@ -9,10 +9,11 @@ use stillpoint_api::{
 use stillpoint_protocol::{
     COMMAND_BUDGET, Deliver, GuestFacts, Peer, SnapshotBatch, SnapshotTaken, SnapshotTry,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::time_to_fill;
+use super::{DOUBLE_CHECK, time_to_fill};
 use crate::Controller;
+use crate::hosts::Snapshots;
 
 const LIST_BUDGET: Duration = Duration::from_secs(4);
 
@@ -151,8 +152,26 @@ impl Controller {
     pub(super) async fn snapshot_guest(
         &self,
         guest: &GuestFacts,
-        mut current: SnapshotTry,
+        first: SnapshotTry,
     ) -> Result<Snapshot> {
+        let snapshot = self.take_or_find(guest, first).await?;
+        // Its host may die before it reports the file. But a backup does not need the ledger.
+        let _ = timeout(DOUBLE_CHECK, self.note_snapshots_of(&snapshot.host)).await;
+        Ok(snapshot)
+    }
+
+    async fn note_snapshots_of(&self, host: &str) -> Result<()> {
+        let peer = self.peer_named(host)?;
+        let inventory = self.host_client(&peer, DOUBLE_CHECK).inventory(false, Vec::new(), None);
+        let Some(kept) = inventory.await?.snapshots else { return Ok(()) };
+        let noted = self.store.transact(|edit| {
+            Snapshots::note(edit, host, &kept);
+            Ok(())
+        });
+        noted.await
+    }
+
+    async fn take_or_find(&self, guest: &GuestFacts, mut current: SnapshotTry) -> Result<Snapshot> {
         let id = guest.id;
         let deadline = Instant::now() + time_to_fill(guest.memory_bytes) + current.max_hold;
         // Ends because each turn goes on to a later try, and the guest remembers only so many.
@@ -172,10 +191,9 @@ impl Controller {
                     found => found?,
                 },
             };
-            // At worst, a repeat after the file's deletion takes another snapshot.
             let closing = current.closing(snapshot.epoch);
-            let _ = self.deliver(id, &closing, Instant::now() + COMMAND_BUDGET).await;
-            return Ok(snapshot);
+            let closed = self.deliver(id, &closing, Instant::now() + COMMAND_BUDGET).await;
+            return SnapshotTry::check_closed(&snapshot.id, closed).map(|()| snapshot);
         }
     }
 }

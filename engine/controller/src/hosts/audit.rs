@@ -110,7 +110,9 @@ impl Controller {
             if self.with_presence(name, |presence| presence.agreed == Some(view.incarnation)) {
                 note_agreement(edit, name);
             }
-            if let Some(kept) = &inventory.snapshots {
+            if let Some(kept) = &inventory.snapshots
+                && view.revision_of(&Key::Snapshots(name.into())) <= evidence.revision
+            {
                 super::Snapshots::note(edit, name, kept);
             }
             repair::repair(edit, evidence, !view.is_gathering(), self.wall_ms());

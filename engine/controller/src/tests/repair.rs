@@ -269,3 +269,18 @@ async fn only_the_oldest_graves_are_trimmed_and_never_one_with_a_saved_copy() {
         assert!(fleet.view.has_grave(id) || fleet.view.has_trimmed_grave(version), "{number}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_night_trims_no_record_that_a_repeat_needs() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    assert!(fleet.view.check_can_remember().is_ok());
+    for _ in 0..crate::trim::MAX_REMEMBERED / 100 {
+        let deleted = |_| GuestRecord::new(fleet.new_guest(1), "a".into(), 0, Life::Deleted);
+        let batch: Vec<_> = (0..100).map(deleted).collect();
+        fleet.edit(|edit| batch.iter().for_each(|it| edit.put(Key::Guest(it.facts.id), it)));
+    }
+    tokio::time::advance(Duration::from_secs(3600)).await;
+    fleet.edit(|edit| crate::trim::trim(edit, Duration::from_secs(12 * 3600), Instant::now()));
+    assert!(fleet.view.guests.contains_key(&GuestId(1)), "the first deletion is forgotten");
+    assert_eq!(fleet.view.check_can_remember().unwrap_err().code, stillpoint_api::Code::Overloaded);
+}

@@ -271,7 +271,7 @@ impl View {
         }
         if guest.life == Life::Deleted {
             self.used_names.insert(&guest.facts.name);
-            return self.count_finished(Key::Guest(id), guest, add, events);
+            return self.count_finished(Key::Guest(id), guest, false, add, events);
         }
         if guest.life == Life::Lost {
             self.losses.count_guest(id, add);
@@ -350,7 +350,8 @@ impl View {
             }
         }
         if record.decision.is_settled() {
-            return self.count_finished(Key::Attempt(id), record, add, events);
+            let is_in_drain = record.drain().is_some();
+            return self.count_finished(Key::Attempt(id), record, is_in_drain, add, events);
         }
         toggle(&mut self.open, (guest.id, id), add);
         let undecided = record.is_undecided();
@@ -390,14 +391,16 @@ impl View {
         &mut self,
         key: Key,
         stored: &Stored<T>,
+        is_in_drain: bool,
         add: bool,
         events: &mut Vec<Event>,
     ) {
+        let finished = if is_in_drain { &mut self.finished_in_drains } else { &mut self.finished };
         if add {
-            self.finished.insert((stored.revision, key), stored.written);
+            finished.insert((stored.revision, key), stored.written);
             events.push(Event::Finished);
         } else {
-            self.finished.remove(&(stored.revision, key));
+            finished.remove(&(stored.revision, key));
         }
     }
 

@@ -109,6 +109,8 @@ pub struct View {
     pub chronicle: BTreeSet<(u64, AttemptId)>,
     /// Settled attempts and deleted guests, oldest first, and when they were seen so.
     pub finished: BTreeMap<(Revision, Key), Instant>,
+    /// The attempts of drains are here instead, since no request for one can be repeated.
+    pub finished_in_drains: BTreeMap<(Revision, Key), Instant>,
     /// The hosts that take guests, shuffled within each shelf by the hash of their names.
     pub openings: BTreeSet<(Shelf, u64, String)>,
     /// The hosts that have each value of the label `rack`.

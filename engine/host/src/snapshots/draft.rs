@@ -12,8 +12,8 @@ use stillpoint_machine::snapshot::{
     Encoder, Header, RECORD_BYTES, Rescue, decode_page, encode_page,
 };
 use stillpoint_machine::{
-    LANE_PAGES, Lane, Machine, MachineError, Memory, PAGE_BYTES, PageNumber, Pages, Purpose,
-    Streaming,
+    Hypervisor, LANE_PAGES, Lane, Loan, Machine, MachineError, Memory, PAGE_BYTES, PageNumber,
+    Pages, Purpose, Streaming,
 };
 use stillpoint_protocol::spawn;
 use stillpoint_runstate::Epoch;
@@ -21,7 +21,7 @@ use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, SemaphorePermit, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use super::{FileName, SnapshotStore};
+use super::{BUFFERED_CHUNKS, FileName, SnapshotStore};
 use crate::NewFile;
 
 /// A capture is given up when the guest, or the disk under a hold, makes no progress for this long.
@@ -30,6 +30,9 @@ const STALL: Duration = Duration::from_secs(5);
 const MOST_LANES: usize = 3;
 /// Fewer are not worth opening a lane for.
 const BATCHES_A_LANE: usize = 16;
+const CHUNK_BYTES: u64 = (LANE_PAGES * RECORD_BYTES) as u64;
+/// A capture's lanes, and the chunks on their way to its queue.
+const CHUNKS_IN_HAND: u64 = 2 * MOST_LANES as u64 + 1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CaptureError {
@@ -54,9 +57,30 @@ impl CaptureError {
 pub struct Slot<'a> {
     pub(super) store: &'a SnapshotStore,
     pub(super) _permit: SemaphorePermit<'a>,
+    pub(super) loan: Loan,
 }
 
 impl<'a> Slot<'a> {
+    /// Takes real memory for the chunks that wait for the disk. With little, the hold is longer.
+    pub async fn with_buffer(self, hypervisor: &dyn Hypervisor, guest_bytes: u64) -> Self {
+        let chunks = guest_bytes.div_ceil((LANE_PAGES * PAGE_BYTES) as u64);
+        let wanted = chunks.min(BUFFERED_CHUNKS as u64) + CHUNKS_IN_HAND;
+        Self { loan: hypervisor.lend_memory(wanted * CHUNK_BYTES).await, ..self }
+    }
+
+    fn chunks(&self) -> usize {
+        (self.loan.bytes / CHUNK_BYTES).saturating_sub(CHUNKS_IN_HAND) as usize
+    }
+
+    /// The daemon's own reserve has room for one capture that has no buffer.
+    pub fn check_affordable(self) -> Result<Self> {
+        if self.chunks() == 0 && !self.store.unfinished.lock().is_empty() {
+            let detail = "the host has no real memory for a second snapshot at once";
+            return Err(Problem::new(Code::Overloaded, detail));
+        }
+        Ok(self)
+    }
+
     pub fn begin(self, id: String) -> Draft<'a> {
         self.store.unfinished.lock().insert(id.clone());
         Draft {
@@ -86,7 +110,7 @@ pub struct Draft<'a> {
 
 /// The way to the writer, and how long a capture waits for room on it.
 struct Queue {
-    chunks: mpsc::UnboundedSender<(Vec<u8>, OwnedSemaphorePermit)>,
+    chunks: mpsc::Sender<(Vec<u8>, OwnedSemaphorePermit)>,
     patience: Duration,
 }
 
@@ -192,9 +216,14 @@ impl Draft<'_> {
     }
 
     async fn enqueue(&mut self, queue: &Queue, chunk: Vec<u8>) -> Result<(), CaptureError> {
-        let room = timeout(queue.patience, self.slot.store.buffer.clone().acquire_owned()).await;
-        let room = room.map_err(|_| io::Error::other("the disk has stalled"))?;
-        if queue.chunks.send((chunk, room.map_err(io::Error::other)?)).is_err() {
+        let send = async {
+            let room = self.slot.store.buffer.clone().acquire_owned().await;
+            io::Result::Ok(
+                queue.chunks.send((chunk, room.map_err(io::Error::other)?)).await.is_ok(),
+            )
+        };
+        let sent = timeout(queue.patience, send).await;
+        if !sent.map_err(|_| io::Error::other("the disk has stalled"))?? {
             // The writer stops early only when it fails.
             self.written().await?;
         }
@@ -206,8 +235,8 @@ impl Draft<'_> {
         &mut self,
         pages: Option<&dyn Pages>,
         header: Header,
-    ) -> mpsc::UnboundedSender<(Vec<u8>, OwnedSemaphorePermit)> {
-        let (chunks, mut queued) = mpsc::unbounded_channel::<(Vec<u8>, _)>();
+    ) -> mpsc::Sender<(Vec<u8>, OwnedSemaphorePermit)> {
+        let (chunks, mut queued) = mpsc::channel::<(Vec<u8>, _)>(self.slot.chunks().max(1));
         let attempt = header.rescue.as_ref().map(|rescue| rescue.ticket.attempt);
         let name = FileName { id: self.id.clone(), attempt };
         let (disk, add_page) = (self.slot.store.disk.clone(), pages.map(Pages::page_summer));
@@ -259,6 +288,7 @@ impl Draft<'_> {
             let _ = store.remove(&name).await;
             return Err(error.into());
         }
+        store.summary.add(&name.id);
         Ok(store.describe(&name, &header, bytes))
     }
 }

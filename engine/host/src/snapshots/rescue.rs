@@ -85,7 +85,9 @@ impl Host {
         }
 
         let write = async |damage| {
-            let mut draft = store.reserve()?.begin(file.id.clone());
+            let slot =
+                store.reserve()?.with_buffer(&*self.hypervisor, machine.shape().memory_bytes);
+            let mut draft = slot.await.begin(file.id.clone());
             (draft.rescue, draft.guard) = (Some(rescue.clone()), Some(alone.clone()));
             draft.damage = damage;
             Ok::<_, Problem>(match draft.capture(machine, epoch).await {

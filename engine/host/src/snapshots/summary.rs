@@ -1,6 +1,9 @@
 //! Tells the controllers which snapshots are here, so that they can name them if the host dies.
 
+use std::mem::replace;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,11 +23,24 @@ const READ_AGAIN: Duration = Duration::from_secs(30);
 pub struct Summary {
     kept: Mutex<Option<SnapshotsKept>>,
     is_outdated: Notify,
+    additions: AtomicU64,
 }
 
 impl Summary {
     pub fn outdate(&self) {
         self.is_outdated.notify_one();
+    }
+
+    /// Before a new file is acknowledged, so that no later inventory lacks it.
+    pub fn add(&self, id: &String) {
+        let mut kept = self.kept.lock();
+        self.additions.fetch_add(1, Relaxed);
+        if let Some(kept) = kept.as_mut().filter(|it| it.snapshot_count < SnapshotsKept::MAX_NAMED)
+            && let Err(place) = kept.snapshots.binary_search(id)
+        {
+            kept.snapshots.insert(place, id.clone());
+            kept.snapshot_count += 1;
+        }
     }
 }
 
@@ -38,12 +54,20 @@ impl SnapshotStore {
 impl Host {
     pub(crate) async fn summarize_snapshots(self: Arc<Self>) {
         let summary = &self.snapshots.summary;
+        let mut announced = SnapshotsKept::default();
         loop {
+            let additions = summary.additions.load(Relaxed);
             if let Ok(files) = self.snapshots.files().await {
                 let named = files.iter().take(SnapshotsKept::MAX_NAMED);
                 let snapshots = named.map(|file| file.id.clone()).collect();
                 let kept = SnapshotsKept { snapshot_count: files.len(), snapshots };
-                if summary.kept.lock().replace(kept.clone()).unwrap_or_default() != kept {
+                {
+                    let mut shown = summary.kept.lock();
+                    if summary.additions.load(Relaxed) == additions {
+                        *shown = Some(kept.clone());
+                    }
+                }
+                if replace(&mut announced, kept.clone()) != kept {
                     self.beat_now.notify_one();
                     sleep(REST).await;
                 }

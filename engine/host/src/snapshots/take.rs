@@ -1,6 +1,7 @@
 //! Takes a caller's snapshot: within its limit on the hold, once, and unless it is called off.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, Snapshot, Span, snapshot_id};
 use stillpoint_handoff::GuestId;
@@ -86,8 +87,9 @@ impl Host {
         first: SnapshotTry,
         deadline: Instant,
     ) -> Result<Snapshot> {
-        match self.snapshot_guest(guest, first, deadline).await? {
-            SnapshotTaken::Here(snapshot) | SnapshotTaken::Unclosed(snapshot) => Ok(snapshot),
+        match self.snapshot_guest(guest, first.clone(), deadline).await? {
+            SnapshotTaken::Here(snapshot) => Ok(snapshot),
+            SnapshotTaken::Unclosed(snapshot) => self.close_afar(first.request_id, snapshot).await,
             SnapshotTaken::Elsewhere { id, .. } => Err(Problem::new(
                 Code::NotHere,
                 format!(
@@ -95,6 +97,18 @@ impl Host {
                 ),
             )),
         }
+    }
+
+    /// Closes the request of a snapshot whose guest has left.
+    async fn close_afar(&self, request_id: String, snapshot: Snapshot) -> Result<Snapshot> {
+        let guest = snapshot.guest_id.parse().map_err(Problem::invalid)?;
+        if self.registry.lock().notes.departed.get(&guest) == Some(&None) {
+            return Ok(snapshot);
+        }
+        let first = SnapshotTry { request_id, caller: None, max_hold: Duration::ZERO, after: None };
+        let closing = first.closing(snapshot.epoch);
+        let closed = self.uplink.call(|to| Box::pin(to.withdraw(guest, closing.clone()))).await;
+        SnapshotTry::check_closed(&snapshot.id, closed).map(|()| snapshot)
     }
 
     async fn close(&self, guest: GuestId, current: &SnapshotTry, hold: Epoch) -> bool {
@@ -109,6 +123,8 @@ impl Host {
         turn: Turn,
     ) -> Result<Snapshot> {
         let (epoch, machine) = (turn.hold, turn.machine.clone());
+        let slot = slot.with_buffer(&*self.hypervisor, machine.shape().memory_bytes).await;
+        let slot = slot.check_affordable()?;
         let mut draft = slot.begin(snapshot_id(&self.config.name, &guest.to_string(), epoch));
         draft.request_id = Some(current.request_id.clone());
         let (call_off, mut called_off) = watch::channel(false);
@@ -198,7 +214,8 @@ impl Host {
                     if header.request_id.as_deref() == Some(request_id)
                         && super::is_of(&snapshot, guest) =>
                 {
-                    return self.snapshots.get(&snapshot.id).await.map(Some);
+                    let snapshot = self.snapshots.get(&snapshot.id).await?;
+                    return self.close_afar(request_id.into(), snapshot).await.map(Some);
                 }
                 _ => {}
             }

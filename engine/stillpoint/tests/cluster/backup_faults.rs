@@ -309,3 +309,46 @@ async fn a_new_ledger_denies_no_snapshot_of_a_host_that_it_has_not_heard_from() 
     lab.recover(away).await;
     assert_eq!(lab.api.take_snapshot("g", under("backup")).await.unwrap(), snapshot);
 }
+
+#[tokio::test]
+async fn a_deleted_snapshot_is_not_taken_again_though_its_guest_left_before_it_was_written() {
+    let lab = lab_with_a_guest().await;
+    let stalled = spoil(&lab, A, "stalled");
+    let (direct, before) = (lab.host_client(A).unwrap(), lab.show("g").await.epoch);
+    let first = tokio::spawn(async move { direct.take_snapshot("g", under("backup")).await });
+    eventually("the capture has begun", async || {
+        anyhow::ensure!(lab.show("g").await.epoch > before);
+        Ok(())
+    })
+    .await;
+    lab.move_to("g", B).await;
+    drop(stalled);
+    lab.api.delete_snapshot(&first.await.unwrap().unwrap().id).await.unwrap();
+    refused(lab.api.take_snapshot("g", under("backup")).await, Code::TooLate);
+}
+
+#[tokio::test]
+async fn a_retirement_names_a_snapshot_of_the_hosts_last_moment() {
+    let (lab, first) = lab_with_a_snapshot().await;
+    let last = lab.api.take_snapshot("g", under("last")).await.unwrap();
+    lab.fault(FaultKind::PowerOff, A).await;
+    let retired = eventually("the host is retired", async || Ok(lab.api.retire(A).await?)).await;
+    let kept = retired.gave_up.unwrap().snapshots;
+    assert!([first.id, last.id].iter().all(|id| kept.snapshots.contains(id)), "{kept:?}");
+    assert_eq!(kept.snapshot_count, 2);
+}
+
+// Known issue: fetch-needs-the-ledger.
+#[tokio::test]
+#[should_panic(expected = "the ledger did not answer")]
+async fn a_controller_serves_a_file_while_etcd_has_no_majority() {
+    let lab = Lab::with(|config| config.ledger = stillpoint_lab::LedgerKind::Etcd).await;
+    lab.create(small("g")).await;
+    let snapshot = lab.api.take_snapshot("g", under("backup")).await.unwrap();
+    for member in ["ledger-0", "ledger-1"] {
+        lab.fault(FaultKind::Kill, member).await;
+    }
+    let file = lab.api.snapshot_file(&snapshot.id).await.unwrap();
+    let chunks: Vec<_> = file.try_collect().await.unwrap();
+    assert!(chunks.concat() == fs::read(&snapshot.path).unwrap());
+}

@@ -205,3 +205,22 @@ async fn a_guest_that_out_writes_its_link_is_throttled_and_arrives() {
     lab.move_to("g", B).await;
     lab.assert_at("g", B, GuestState::Running).await;
 }
+
+// Known issue: finished-migration-repeats-after-a-lost-ledger.
+#[tokio::test]
+#[should_panic(expected = "the repeat has begun another move")]
+async fn a_finished_migration_is_not_repeated_after_a_lost_ledger() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let order = NewMigration { request_id: Some("once".into()), to: None, ..moving("g", B) };
+    let first = lab.api.migrate(order.clone()).await.unwrap().id;
+    lab.assert_commits(&first).await;
+    lab.assert_tidy().await;
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    let repeat =
+        eventually("the repeat is answered", async || match lab.api.migrate(order.clone()).await {
+            Err(problem) if problem.retryable => Err(problem.into()),
+            outcome => Ok(outcome),
+        });
+    assert!(repeat.await.ok().is_none_or(|it| it.id == first), "the repeat has begun another move");
+}

@@ -176,3 +176,20 @@ fn guests_that_arrive_together_leave_the_host_its_reserve_of_threads() {
         "it was not refused: {refusal:?}"
     );
 }
+
+#[test]
+fn a_snapshot_buffers_only_in_memory_that_no_guest_needs() {
+    let (site, machine) = site(1000, "");
+    site.ok("guest create large --host a --memory 256MiB --fill 1 --write-rate 0B/s");
+    let peak_mib = || {
+        machine.begin("grep VmHWM /proc/$daemon/status >$root/peak");
+        until("the peak is read", || machine.exit_code().is_some());
+        let line = fs::read_to_string(machine.file("peak")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let before = peak_mib();
+    fs::write(machine.file("sys/fs/cgroup/memory.current"), (968 * MIB).to_string()).unwrap();
+    site.ok("guest snapshot large --max-hold 5m");
+    let taken = peak_mib() - before;
+    assert!(taken < 32, "the daemon took {taken} MiB more, and 32 were left");
+}

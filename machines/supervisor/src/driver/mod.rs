@@ -23,7 +23,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use stillpoint_handoff::Mark;
-use stillpoint_machine::{Hypervisor, Machine, MachineError, Origin, Result, Shape, StoredMark};
+use stillpoint_machine::{
+    Hypervisor, Loan, Machine, MachineError, Origin, Result, Shape, StoredMark,
+};
 
 use self::machine::ProcessMachine;
 use self::process::Process;
@@ -154,6 +156,11 @@ impl Hypervisor for ProcessHypervisor {
         }
         unfinished.0 = None;
         Ok(Arc::new(machine))
+    }
+
+    async fn lend_memory(&self, bytes: u64) -> Loan {
+        let room = self.room.clone();
+        tokio::task::spawn_blocking(move || room.lend(bytes)).await.unwrap_or_default()
     }
 
     fn create_mark(&self, label: &[u8], mark: Mark) -> Result<Arc<dyn StoredMark>> {

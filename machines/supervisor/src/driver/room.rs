@@ -5,10 +5,12 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use stillpoint_machine::{MachineError, Result};
+use stillpoint_machine::{Loan, MachineError, Result};
 use stillpoint_os::{Cgroups, read_if_present};
 
 use super::failed;
@@ -28,6 +30,8 @@ pub struct Room {
     pub cgroup: Option<PathBuf>,
     /// By pid, what each copy that is still filling will take in all.
     reserved: Mutex<BTreeMap<u32, u64>>,
+    /// To the daemon's buffers. What they use of it counts twice.
+    lent: AtomicU64,
 }
 
 /// Counts the memory that a copy has yet to touch, until it is dropped.
@@ -52,6 +56,7 @@ impl Room {
         let mut reserved = self.reserved.lock();
         let (left, limit) = memory_left(pid, &reserved)
             .map_err(|cause| failed("find how much memory is left", cause))?;
+        let left = left.saturating_sub(self.lent.load(Relaxed));
         if wanted > left {
             return Err(MachineError::NoRoom(format!(
                 "{limit} leaves {}MiB of real memory, and the guest needs {}MiB",
@@ -62,6 +67,24 @@ impl Room {
         reserved.insert(pid, wanted);
         drop(reserved);
         Ok(Reservation { room: self, pid })
+    }
+
+    /// Half of what is left at most, so that guests can still arrive and grow. It blocks.
+    pub fn lend(self: Arc<Self>, wanted: u64) -> Loan {
+        let reserved = self.reserved.lock();
+        let left = memory_left(std::process::id(), &reserved).map_or(0, |(left, _)| left);
+        let bytes = wanted.min(left.saturating_sub(self.lent.load(Relaxed)) / 2);
+        self.lent.fetch_add(bytes, Relaxed);
+        drop(reserved);
+        Loan { bytes, guard: Some(Box::new(Lent(self, bytes))) }
+    }
+}
+
+struct Lent(Arc<Room>, u64);
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        self.0.lent.fetch_sub(self.1, Relaxed);
     }
 }
 

@@ -57,3 +57,21 @@ async fn a_namesakes_request_id_gives_up_no_saved_guest() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_name_whose_earlier_guest_was_deleted_waits_for_the_host_of_its_next() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let disk = lab.copy_disk(CONTROLLER).await.unwrap();
+    lab.api.delete_guest("g").await.unwrap();
+    lab.create(NewGuest { host: Some(B.into()), ..small("g") }).await;
+    lab.fault(FaultKind::Kill, B).await;
+    let frozen = lab.fault(FaultKind::Freeze, A).await;
+    lab.undo(lab.roll_back(&disk).await.unwrap()).await.unwrap();
+    eventually("the controller serves", async || Ok(lab.api.census().await?)).await;
+    let thaw = async {
+        sleep(A_WHILE).await;
+        lab.undo(frozen).await.unwrap();
+    };
+    refused(tokio::join!(lab.api.guest("g"), thaw).0, Code::Unreachable);
+}

@@ -265,3 +265,25 @@ fn a_create_whose_claim_the_ledger_has_lost_starts_no_guest() {
         assert!(scene.node(B).computer.processes().is_empty());
     });
 }
+
+#[test]
+fn a_slow_create_starts_no_guest_on_a_host_that_the_new_ledger_has_not_heard() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.record(B, Harm::HostDisturbed, ms(2000));
+        for carrier in [A, "h2"] {
+            scene.cut(Some(CONTROLLER), Some(carrier), ms(1500)).await;
+        }
+        scene.fleet.wires.lose_all("heartbeat", ms(2000));
+        let (host, request_id) = (Some(B.into()), Some("create-h".into()));
+        let guest = NewGuest { name: "h".into(), host, request_id, ..the_guest() };
+        let create =
+            scene.operator.ask("create", |api| async move { api.create_guest(guest).await });
+        let forget = async {
+            sleep(ms(100)).await;
+            scene.roll_back(Backup::default()).await;
+        };
+        let (outcome, ()) = tokio::join!(biased; create, forget);
+        assert!(scene.node(B).computer.processes().is_empty(), "it has started: {outcome:?}");
+    });
+}
