@@ -1,11 +1,11 @@
 //! Booting a lost VM afresh.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
 
 use crate::afresh::afresh;
 use crate::harness::*;
-use crate::recovery::recover;
+use crate::recovery::{lose_in_a_move, recover};
 use crate::vm_copies::lab_for;
 use crate::vm_files::{idle_image, on_disk};
 
@@ -22,4 +22,47 @@ async fn what_a_vm_has_written_to_a_raw_disk_does_not_block_its_recovery() {
     lab.api.delete_guest("g").await.unwrap();
     let mistake = lab.api.create_guest(on_disk("new", &disk, false, None)).await;
     assert!(refused(mistake, Code::NoCapacity).detail.contains("not raw"));
+}
+
+// Known issue: recovery-insists-on-a-host-that-refuses-the-vm.
+#[tokio::test]
+#[should_panic(expected = "no other host was tried")]
+async fn a_vm_whose_old_host_refuses_it_is_booted_on_another() {
+    let root = scratch();
+    let (real, folder) = (root.path().join("real"), root.path().join("vms"));
+    fs::create_dir(&real).unwrap();
+    symlink(&real, &folder).unwrap();
+    let allow = |config: &mut LabConfig| config.vm_folders.push(folder.clone());
+    let Some(lab) = lab_for("a VM's recovery", allow).await else {
+        panic!("no other host was tried: left out")
+    };
+    let disk = folder.join("disk");
+    fs::copy(idle_image(&lab, "disk"), &disk).unwrap();
+    lab.create(on_disk("g", disk.to_str().unwrap(), false, None)).await;
+    lab.fault(FaultKind::KillGuest, A).await;
+    lab.assert_lost("g").await;
+
+    // Only the old host refuses a folder within its own data.
+    let within = lab.lab_file().with_file_name("data").join(A).join("vms");
+    fs::rename(&real, &within).unwrap();
+    symlink(&within, &real).unwrap();
+    let named = Recover { host: Some(A.into()), ..afresh("named") };
+    refused(recover(&lab, named).await, Code::NoCapacity);
+    let booted = recover(&lab, afresh("any")).await.expect("no other host was tried");
+    assert_ne!(booted.host, A);
+}
+
+// Known issue: recover-says-a-rebooted-vm-goes-on.
+#[tokio::test]
+#[should_panic(expected = "the loss of memory is not told")]
+async fn the_recovery_of_a_saved_vm_with_a_writable_disk_says_that_its_memory_is_lost() {
+    let Some(lab) = lab_for("a VM's recovery", |_| {}).await else {
+        panic!("the loss of memory is not told: left out")
+    };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    lose_in_a_move(&lab).await;
+    let order = Recover { request_id: Some("once".into()), ..Recover::default() };
+    recover(&lab, order.clone()).await.unwrap();
+    let warning = lab.api.recover("g", order).await.unwrap().warning;
+    assert!(warning.contains("memory is lost"), "the loss of memory is not told: {warning}");
 }
