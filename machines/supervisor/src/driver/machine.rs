@@ -17,12 +17,12 @@ use tokio::time::{Instant, timeout_at};
 
 use super::calls::Calls;
 use super::lane::ProcessLane;
-use super::old_resumes;
 use super::pipe::ProcessPipe;
 use super::process::Process;
 use super::room::Reservation;
 use super::version::Version;
 use super::{connection, failed};
+use super::{old_pauses, old_resumes};
 use crate::Badge;
 use crate::protocol::{Call, DirtyWord, Reply, monotonic_ns};
 use crate::runtime_folder::RuntimeFolder;
@@ -137,6 +137,11 @@ impl Machine for ProcessMachine {
             let left = deadline.saturating_duration_since(Instant::now());
             self.within(left, |deadline_ns| Call::Submit { request, deadline_ns })
         };
+        if request.needs_hold {
+            let answer = submit(request.clone()).await?;
+            let later = timeout_at(deadline, self.status()).await;
+            return old_pauses::unless_ended(answer, &later.unwrap_or(Err(MachineError::Silent))?);
+        }
         let Command::CancelPause { request_id } = &request.command else {
             return submit(request.clone()).await;
         };

@@ -4,6 +4,7 @@ mod calls;
 mod connection;
 mod lane;
 mod machine;
+mod old_pauses;
 mod old_resumes;
 mod pipe;
 mod process;

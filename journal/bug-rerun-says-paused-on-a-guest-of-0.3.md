@@ -1,0 +1,16 @@
+# A rerun pause still said "paused" of a running guest that 0.3.0 had started
+
+**Found by.** The tester of the fixes to the core, a model.
+
+**How it showed.** After an upgrade, a second `guest pause --request-id j` exited with 0 although that hold had ended.
+
+**Cause.** [The first fix](bug-rerun-pause-says-paused-while-guest-runs.md) is in the guest's process, which is the old
+one until it moves.
+
+**Fix.** The driver looks at the holds after such an answer, and refuses for a process of another build. Through a
+controller of 0.3.0 the bug remains, so controllers are upgraded before clients.
+
+**Test.** `driver::old_pauses::tests` in `machines/supervisor`, which came with the fix. The tester's script shows it on
+a real process of 0.3.0.
+
+**Cost.** One more call to the guest's process for a pause under the caller's own request id.
