@@ -125,7 +125,8 @@ backup() {
     local migration token
     token=$("$STILLPOINT" token create backup --scope holds)
     migration=$("$STILLPOINT" migrate vm --detach)
-    sed -n '/^```bash$/,/^```$/{//!p}' "$here/../../../docs/backup.md" >"$lab/backup.sh"
+    sed -n '/^## With curl/,$p' "$here/../../../docs/backup.md" |
+        sed -n '/^```bash$/,/^```$/{//!p}' >"$lab/backup.sh"
     (cd "$lab" && URL=$url CA=ca.pem TOKEN=$token GUEST=vm bash backup.sh)
     "$STILLPOINT" migration show "$migration" --json | jq -e '.outcome == null'
     "$STILLPOINT" migration watch "$migration"

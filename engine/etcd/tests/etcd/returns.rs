@@ -21,7 +21,7 @@ const NAMES: [&str; 3] = ["m0", "m1", "m2"];
 struct Gate {
     port: TcpListener,
     to: SocketAddr,
-    _queued: TcpStream,
+    _queued: Option<TcpStream>,
 }
 
 impl Gate {
@@ -30,7 +30,9 @@ impl Gate {
         socket.set_reuseaddr(true).unwrap();
         socket.bind(at).unwrap();
         let port = socket.listen(0).unwrap();
-        Self { port, to, _queued: TcpStream::connect(at).await.unwrap() }
+        // The members dial too, and one of them may have filled the queue first.
+        let queued = tokio::time::timeout(Duration::from_secs(2), TcpStream::connect(at)).await;
+        Self { port, to, _queued: queued.ok().map(Result::unwrap) }
     }
 
     async fn open(self) {
