@@ -352,3 +352,14 @@ async fn a_controller_serves_a_file_while_etcd_has_no_majority() {
     let chunks: Vec<_> = file.try_collect().await.unwrap();
     assert!(chunks.concat() == fs::read(&snapshot.path).unwrap());
 }
+
+// Known issue: slow-disk-backup-fails-and-goes-on.
+#[tokio::test]
+#[should_panic(expected = "the call has given up on a host that is up")]
+async fn a_snapshot_is_waited_for_while_its_host_writes_it() {
+    let lab = lab_with_a_guest().await;
+    let _stalled = spoil(&lab, A, "stalled");
+    let order = NewSnapshot { max_hold: Some(unit("5s")), ..under("backup") };
+    let ended = tokio::time::timeout(PATIENCE * 2, lab.api.take_snapshot("g", order)).await;
+    assert!(ended.is_err(), "the call has given up on a host that is up: {ended:?}");
+}
