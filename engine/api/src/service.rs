@@ -159,10 +159,13 @@ pub trait FleetService: GuestService + RolloutService {
     async fn uncordon(&self, host: &str, which: Uncordon, caller: &str) -> Result<Host>;
     async fn host(&self, host: &str) -> Result<Host>;
     async fn change_host(&self, host: &str, change: HostChange) -> Result<Host>;
-    async fn retire(&self, host: &str) -> Result<Retirement>;
-    async fn excuse(&self, host: &str) -> Result<Host>;
-    /// Ends a retirement. Revoke the retired machine's certificates first.
-    async fn reinstate(&self, host: &str) -> Result<()>;
+    async fn retire(&self, host: &str, request_id: &str) -> Result<Retirement>;
+    async fn excuse(&self, host: &str, request_id: &str) -> Result<Host>;
+    /// Ends a retirement, and revokes the id of the retired machine's `certificates`. It is refused
+    /// if that is revoked already.
+    async fn reinstate(&self, host: &str, certificates: &str) -> Result<()>;
+    /// Returns false if `reinstate` has revoked them, and so has let another machine in.
+    async fn revoke_certificates(&self, host: &str, certificates: &str) -> Result<bool>;
     async fn host_stats(&self, host: &str) -> Result<HostStats>;
 
     async fn change_rack(&self, rack: &str, change: RackChange) -> Result<Rack>;

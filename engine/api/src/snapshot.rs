@@ -56,6 +56,10 @@ pub struct Recover {
     pub host: Option<String>,
     /// Hosts to go on without, if they do not answer. If one has the guest, it will run twice.
     pub excuse: Vec<String>,
+    /// Hosts whose machines you know to be off, or to have been off since they fell silent. It is
+    /// needed for each retired or awaited host that may have the guest.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub powered_off: Vec<String>,
     /// For a guest without a saved copy: boots a new one with its name, definition and rules, by
     /// default on its old host. The lost guest is then deleted.
     #[serde(skip_serializing_if = "std::ops::Not::not")]

@@ -48,4 +48,8 @@ pub trait TokenCheck: Send + Sync {
     /// Refuses a token that is revoked, or may be. Unless the call concerns the fleet, it returns by
     /// `due` and needs no ledger.
     async fn check_token(&self, id: &str, concern: Concern<'_>, due: Instant) -> Result<()>;
+
+    /// Refuses a token that an empty ledger cannot vouch for, since only hosts may know that it was
+    /// revoked. One that `is_founding` is taken in a cluster that has never had a host.
+    fn check_origin(&self, id: &str, is_founding: bool) -> Result<()>;
 }

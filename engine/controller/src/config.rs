@@ -7,6 +7,8 @@ use std::time::{Duration, SystemTime};
 use stillpoint_api::MigrationEnd;
 use stillpoint_protocol::SigningKey;
 
+use crate::KnownHosts;
+
 /// Dates records for people to read. No deadline rests on it, so it may jump.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
@@ -14,6 +16,9 @@ pub type MigrationObserver = Arc<dyn Fn(&MigrationEnd) + Send + Sync>;
 
 /// Stores the ids of all revoked tokens. It must not block.
 pub type RevocationObserver = Arc<dyn Fn(&BTreeSet<String>) + Send + Sync>;
+
+/// Stores what the controller knows of hosts. It must not block.
+pub type HostsObserver = Arc<dyn Fn(&KnownHosts) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct ControllerConfig {
@@ -31,6 +36,9 @@ pub struct ControllerConfig {
     /// What `on_revocation` was last given. An empty ledger that no host reaches has nothing else.
     pub revoked: BTreeSet<String>,
     pub on_revocation: Option<RevocationObserver>,
+    /// What `on_known_hosts` was last given.
+    pub known_hosts: KnownHosts,
+    pub on_known_hosts: Option<HostsObserver>,
 }
 
 /// The most undecided migrations, whoever asked for them. Give every controller the same.
@@ -61,6 +69,8 @@ impl ControllerConfig {
             on_migration_end: None,
             revoked: BTreeSet::new(),
             on_revocation: None,
+            known_hosts: KnownHosts::default(),
+            on_known_hosts: None,
         }
     }
 }

@@ -23,6 +23,7 @@ mod drains;
 mod guests;
 mod hosts;
 mod key;
+mod known_hosts;
 mod members;
 mod paging;
 mod placement;
@@ -48,6 +49,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, UNIX_EPOCH};
 
 pub use config::{ControllerConfig, Limits, MigrationObserver, WallClock};
+pub use known_hosts::KnownHosts;
 use parking_lot::Mutex;
 use stillpoint_handoff::AttemptId;
 use stillpoint_protocol::{Courier, Entropy, HostClient, Network, Peer, spawn};
@@ -81,6 +83,9 @@ pub struct Controller {
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
     ranks: Mutex<record::Ranks>,
     exchanges: Mutex<record::Allowance>,
+    known_hosts: Mutex<KnownHosts>,
+    /// By id, the hosts that a revocation had reached when it failed. Its repeat goes on from there.
+    unfinished_revocations: Mutex<BTreeMap<String, BTreeMap<String, bool>>>,
     audits: Semaphore,
     /// Wakes the clients that wait for a rollout to change.
     rollout_news: tokio::sync::Notify,
@@ -98,6 +103,8 @@ impl Controller {
     ) -> Arc<Self> {
         let controller = Arc::new_cyclic(|me| Self {
             me: me.clone(),
+            known_hosts: Mutex::new(config.known_hosts.clone()),
+            unfinished_revocations: Mutex::default(),
             config,
             boot: entropy.draw(),
             network,
@@ -125,6 +132,7 @@ impl Controller {
         spawn(controller.clone().stay_a_member());
         spawn(controller.clone().end_gatherings());
         spawn(controller.clone().remember_revocations());
+        spawn(controller.clone().remember_hosts());
         spawn(controller.clone().plan());
         spawn(controller.clone().move_guests());
         controller

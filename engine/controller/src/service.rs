@@ -120,16 +120,20 @@ impl FleetService for Controller {
         self.admitted(self.list_racks()).await
     }
 
-    async fn excuse(&self, host: &str) -> Result<Host> {
-        self.admitted(self.confirmed(self.excuse_host(host))).await
+    async fn excuse(&self, host: &str, request_id: &str) -> Result<Host> {
+        self.admitted(self.excuse_host(host, request_id)).await
     }
 
-    async fn retire(&self, host: &str) -> Result<Retirement> {
-        self.admitted(self.retire_host(host)).await
+    async fn retire(&self, host: &str, request_id: &str) -> Result<Retirement> {
+        self.admitted(self.retire_host(host, request_id)).await
     }
 
-    async fn reinstate(&self, host: &str) -> Result<()> {
-        self.admitted(self.reinstate_host(host)).await
+    async fn reinstate(&self, host: &str, certificates: &str) -> Result<()> {
+        self.admitted(self.reinstate_host(host, certificates)).await
+    }
+
+    async fn revoke_certificates(&self, host: &str, certificates: &str) -> Result<bool> {
+        self.admitted(self.note_host_revocation(host, certificates)).await
     }
 
     async fn host_stats(&self, host: &str) -> Result<HostStats> {

@@ -50,6 +50,22 @@ impl TokenCheck for Controller {
         }
         if self.store.view().tokens.is_revoked(id) { Err(revoked_token()) } else { Ok(()) }
     }
+
+    fn check_origin(&self, id: &str, is_founding: bool) -> Result<()> {
+        let view = self.store.view();
+        if view.has_heard_a_host() || view.tokens.issued.contains_key(id) {
+            return Ok(());
+        }
+        let way_out = match (self.known_hosts.lock().has_had_any, is_founding) {
+            (false, true) => return Ok(()),
+            (false, false) => "If no host has joined yet, use a token from `stillpoint token sign`",
+            (true, _) => "If none ever will, see \"A lost ledger\" in recovery.md",
+        };
+        Err(Problem::unsent(format!(
+            "the ledger is empty, and cannot tell whether the token was revoked until a host has \
+             answered it. {way_out}"
+        )))
+    }
 }
 
 const CUT_OFF: &str =

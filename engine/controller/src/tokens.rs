@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::Controller;
 use crate::key::Key;
 use crate::record::Subject;
+use crate::store::Edit;
 use crate::view::View;
 
 /// Together these keep the record under a transaction's limit of a MiB.
@@ -21,8 +22,12 @@ const MAX_ISSUED: usize = 2048;
 const MAX_REVOKED: usize = 10_000;
 /// With those that hosts give back to a ledger that has since taken others.
 const MAX_RESTORED: usize = 15_000;
+const MAX_SPENT: usize = 256;
 /// After this, a repeat of the request makes an expired token anew.
 const KEEP_EXPIRED_S: u64 = 12 * 3600;
+
+/// The scope in the record of a host's certificates.
+const CERTIFICATE: &str = "certificate";
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -31,6 +36,9 @@ pub struct TokenBook {
     /// A record goes only when its room is needed, since a wrong clock makes any token look dead.
     pub issued: BTreeMap<String, Token>,
     pub revoked: Arc<BTreeSet<String>>,
+    /// The latest ids of certificates that a join revoked as it took the next, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    spent: Vec<String>,
 }
 
 impl TokenBook {
@@ -85,6 +93,25 @@ impl TokenBook {
         (book != *self).then_some(book)
     }
 
+    fn revoke_certificates(&mut self, host: &str, id: &str, now_s: u64) -> Result<()> {
+        // The record only says what the id is, so a full book goes without.
+        let (name, scope) = (Some(host.into()), Some(CERTIFICATE.into()));
+        let _ = self.issue(&Token { id: id.into(), name, scope, ..Token::default() }, now_s);
+        self.revoke(id)
+    }
+
+    /// Revokes a retired machine's certificates for the one join that replaces it.
+    pub fn spend(&mut self, host: &str, id: &str, now_s: u64) -> Result<()> {
+        if self.is_revoked(id) {
+            let detail =
+                format!("{host} has joined, or been revoked, since this invitation was made");
+            return Err(Problem::new(Code::Unauthorized, detail));
+        }
+        self.spent.push(id.into());
+        self.spent.drain(..self.spent.len().saturating_sub(MAX_SPENT));
+        self.revoke_certificates(host, id, now_s)
+    }
+
     fn revoke(&mut self, id: &str) -> Result<()> {
         if self.is_revoked(id) {
             return Ok(());
@@ -108,22 +135,28 @@ impl Controller {
         Ok(noted)
     }
 
-    /// Succeeds only once a host has it on disk, unless there is no host that could.
+    /// Succeeds only once every host has it.
     pub(crate) async fn note_revocation(&self, id: &str) -> Result<Token> {
         self.caught_up().await?;
         let token = self.edit_tokens(|book| book.revoke(id).map(|()| book.describe(id))).await?;
-        let keepers = self.spread([Subject::Revoked(id.into())], true).await;
-        let is_certificate = token.scope.as_deref() == Some("certificate");
-        let can_keep = |host: &str| !is_certificate || token.name.as_deref() != Some(host);
-        let view = self.store.view();
-        let is_needed = view.members_of_the_ring().any(can_keep);
-        if !keepers.iter().any(can_keep) && (is_needed || !view.tokens.is_revoked(id)) {
-            return Err(Problem::unreachable(
-                "controllers refuse it now, but no host has stored that, so a lost ledger would \
-                 undo it; repeat this when a host is up",
-            ));
-        }
+        let owner = token.name.as_deref().filter(|_| token.scope.as_deref() == Some(CERTIFICATE));
+        self.announce_revocation(id, owner).await?;
         Ok(token)
+    }
+
+    /// Returns false, and does nothing, if a join has exchanged these certificates for the next.
+    pub(crate) async fn note_host_revocation(&self, host: &str, id: &str) -> Result<bool> {
+        self.caught_up().await?;
+        let now_s = self.wall_ms() / 1000;
+        let revoke = |book: &mut TokenBook| match book.spent.iter().any(|spent| spent == id) {
+            true => Ok(false),
+            false => book.revoke_certificates(host, id, now_s).map(|()| true),
+        };
+        if !self.edit_tokens(revoke).await? {
+            return Ok(false);
+        }
+        self.publish([Subject::Token(id.into())]).await;
+        self.announce_revocation(id, Some(host)).await.map(|()| true)
     }
 
     pub(crate) async fn list_tokens(&self) -> Result<Vec<Token>> {
@@ -161,16 +194,17 @@ impl Controller {
     }
 
     async fn edit_tokens<T>(&self, change: impl Fn(&mut TokenBook) -> Result<T>) -> Result<T> {
-        let edited = self.store.transact(|edit| {
-            let mut book = edit.view.tokens.clone();
-            let result = change(&mut book)?;
-            if book != edit.view.tokens {
-                edit.put(Key::Tokens, &book);
-            }
-            Ok(result)
-        });
-        edited.await
+        self.store.transact(|edit| change_book(edit, &change)).await
     }
+}
+
+fn change_book<T>(edit: &mut Edit, change: impl Fn(&mut TokenBook) -> Result<T>) -> Result<T> {
+    let mut book = edit.view.tokens.clone();
+    let result = change(&mut book)?;
+    if book != edit.view.tokens {
+        edit.put(Key::Tokens, &book);
+    }
+    Ok(result)
 }
 
 #[cfg(test)]
@@ -210,9 +244,23 @@ mod tests {
         book = book
             .with_restored(Vec::new(), &Vec::from_iter(given_back.iter().map(|it| &**it)))
             .unwrap();
+        book.spent = given_back[..MAX_SPENT].to_vec();
         assert!(serde_json::to_vec(&book).unwrap().len() < 1_000_000);
         book.issue(&second, 11).unwrap();
         assert!(book.describe(&first.id).revoked);
+    }
+
+    // Known issue: tokens-cost-each-etcd-member-gigabytes.
+    #[test]
+    #[should_panic(expected = "one revocation writes")]
+    fn a_revocation_writes_no_more_in_a_full_book() {
+        let (mut view, claims) = (View::new(stillpoint_handoff::Incarnation(1)), BTreeMap::new());
+        (0..MAX_ISSUED).for_each(|number| view.tokens.issue(&token(number, None), 0).unwrap());
+        let mut edit = Edit::new(&view, &claims);
+        change_book(&mut edit, |book| book.revoke(&token(0, None).id)).unwrap();
+        let values = edit.transaction().writes.into_iter().filter_map(|(_, value)| value);
+        let bytes: usize = values.map(|value| value.len()).sum();
+        assert!(bytes < 4096, "one revocation writes {bytes} bytes");
     }
 
     #[test]

@@ -81,6 +81,7 @@ pub struct Host {
     notes_changed: Notify,
     /// Of the notes, while the disk has yet to take them.
     writing_since: Mutex<Option<Instant>>,
+    keeping_in_memory: Mutex<()>,
 }
 
 impl Host {
@@ -113,6 +114,7 @@ impl Host {
             unheard_since: Mutex::default(),
             beat_now: Notify::new(),
             notes_changed: Notify::new(),
+            keeping_in_memory: Mutex::default(),
             writing_since: Mutex::default(),
             ailments: Mutex::default(),
             config,

@@ -40,6 +40,11 @@ impl Notes {
         self.record.is_revoked(token_id) || self.revoked.contains(token_id)
     }
 
+    pub fn take_revocations_of(&mut self, other: &Self) {
+        self.record.take_revocations_of(&other.record);
+        self.revoked.extend(other.revoked.iter().cloned());
+    }
+
     fn exchange(&mut self, host: &str, offer: Offer) -> Holdings {
         let mut holdings = self.record.exchange(host, offer);
         self.standing.take_if(|_| self.record.is_cordoned(host).is_some());
@@ -61,7 +66,7 @@ impl Host {
 
     pub(crate) async fn exchange_record(&self, offer: Offer) -> Result<Holdings> {
         let (name, durably) = (&self.config.name, offer.durably);
-        let (holdings, edition, is_stored) = self.update(|registry| {
+        let (holdings, edition, is_stored, has_revoked) = self.update(|registry| {
             registry.has_names |= offer.names.is_some();
             let (was_blank, theirs) = (registry.notes.is_blank(name), offer.revocations);
             let notes = &mut registry.notes;
@@ -74,8 +79,13 @@ impl Host {
             if was_blank {
                 registry.doubt_first_list(name, theirs);
             }
-            (holdings, edition, registry.stored_notes.edition == edition)
+            let has_revoked = holdings.digests.revocations != before.revocations;
+            (holdings, edition, registry.stored_notes.edition == edition, has_revoked)
         });
+        if has_revoked {
+            // At once, so that the next daemon has what this one answers for.
+            self.keep_in_memory();
+        }
         self.follow_link_setting();
         if !is_stored {
             self.notes_changed.notify_one();

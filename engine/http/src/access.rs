@@ -67,6 +67,9 @@ pub struct Claims {
     /// In an invitation: the name was retired when this was made, and using it ends that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reinstates: bool,
+    /// No ledger has a record of it, and a new cluster needs it before any host can vouch for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub founding: bool,
     /// The only path that it opens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only: Option<String>,
@@ -83,6 +86,7 @@ impl Claims {
             addresses: Vec::new(),
             generation: None,
             reinstates: false,
+            founding: true,
             only: None,
         }
     }

@@ -284,6 +284,11 @@ impl Carried {
         self.entries.contains_key(&format!("{REVOKED}{token_id}"))
     }
 
+    pub fn take_revocations_of(&mut self, other: &Self) {
+        let revocations = other.entries.iter().filter(|(subject, _)| subject.starts_with(REVOKED));
+        revocations.for_each(|(_, held)| self.put(held.signed.clone(), None));
+    }
+
     /// Carries out all of the offer but `durably`.
     pub fn exchange(&mut self, host: &str, offer: Offer) -> Holdings {
         for (subject, label) in &offer.drop {

@@ -1,5 +1,7 @@
 """Clients that create, delete, recover and move guests."""
 
+import re
+
 from audit.lab import is_fast
 from audit.load.actor import Actor, Guest
 from audit.processes import guest_processes
@@ -72,6 +74,9 @@ def keep(actor: Actor, role: str) -> None:
     seen = actor.send("look", guest.id)
     if seen.reply.get("rescued"):
         recovered = actor.send("recover", guest.id, actor.new())
+        # Only a host whose power was cut is retired.
+        if asked := re.search(r"--powered-off ([\w,-]+)", recovered.reply.get("detail", "")):
+            recovered = actor.send("recover", guest.id, actor.new(powered_off=asked[1].split(",")))
         if recovered.code != "lost":  # Or the file has gone with its disk.
             return
     # A ledger that forgot a guest whose host also lost power can only say `not_found`.

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use stillpoint_api::{Guest, GuestState, Recover};
+use stillpoint_api::{Filter, Guest, GuestState, Recover};
 use stillpoint_checker::{Event, HoldKind, Look};
 use stillpoint_http::new_request_id;
 use stillpoint_lab::Cluster;
@@ -14,7 +14,12 @@ use crate::saboteur::ledger_nodes;
 use crate::trial::{PATIENCE, eventually};
 
 async fn recover(cluster: &Cluster, order: &Recover) -> stillpoint_api::Result<Guest> {
-    Ok(cluster.client().recover(MOVER, order.clone()).await?.guest)
+    // Only a host whose power was cut is retired.
+    let retired = Filter { state: Some("retired".into()), ..Filter::default() };
+    let retired = cluster.client().hosts(retired).await?.items;
+    let order =
+        Recover { powered_off: retired.into_iter().map(|it| it.name).collect(), ..order.clone() };
+    Ok(cluster.client().recover(MOVER, order).await?.guest)
 }
 
 /// With `forgetful`, the ledger then returns to before the recovery, and the command is given again.

@@ -80,6 +80,7 @@ impl Controller {
         if let Some(snapshot) = unasked {
             return Err(is_saved(&snapshot));
         }
+        self.check_silences(&lost, &order, survey.unanswered.keys().collect()).await?;
         for host in survey.unanswered.keys() {
             warn!(guest = name, host, "booting afresh without the word of an excused host");
         }

@@ -7,6 +7,7 @@ pub mod graves;
 mod list;
 mod recover;
 mod route;
+mod silence;
 mod snapshots;
 
 use std::time::Duration;

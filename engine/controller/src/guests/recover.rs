@@ -108,8 +108,14 @@ fn check_no_namesake(view: &View, guest: &GuestRecord) -> Result<()> {
 }
 
 impl Controller {
-    pub(crate) async fn recover(&self, guest: &str, order: Recover) -> Result<Guest> {
+    pub(crate) async fn recover(&self, guest: &str, mut order: Recover) -> Result<Guest> {
         self.caught_up().await?;
+        for host in &order.powered_off {
+            // Of a name that has passed on, the word may be about the retired machine alone.
+            if self.host_named(&self.store.view(), host)?.mark.lives == 0 {
+                order.excuse.push(host.clone());
+            }
+        }
         for host in &order.excuse {
             self.host_named(&self.store.view(), host)?;
         }
@@ -192,7 +198,9 @@ impl Controller {
         if second.choose(&guest, &order.excuse)? != choice {
             return Err(Problem::unsent("another recovery of the guest is under way"));
         }
-        for host in first.unanswered.keys().chain(second.unanswered.keys()) {
+        let unanswered = first.unanswered.keys().chain(second.unanswered.keys());
+        self.check_silences(&guest, order, unanswered.clone().collect()).await?;
+        for host in unanswered {
             warn!(guest = guest.facts.name, host, "recovering without the word of an excused host");
         }
         Ok(Some(choice))

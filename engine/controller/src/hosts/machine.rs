@@ -27,6 +27,7 @@ impl Controller {
         beat: Heartbeat,
         budget: Duration,
     ) -> Result<Pulse> {
+        self.check_not_retiree(name, &beat)?;
         self.check_machine(name, &beat, budget / 2).await?;
         Ok(self.on_heartbeat(name, beat))
     }
@@ -58,6 +59,7 @@ pub fn is_from_another(
     let expected = filed.map(|it| &it.facts).into_iter().chain(unfiled.map(|(facts, _)| facts));
     let mut known = expected.map(|facts| &facts.machine).filter(|machine| !machine.is_unknown());
     filed.is_some_and(|record| record.was_retired)
+        || view.host_is(name, |host| host.mark.retirees.has_boot(inventory.machine_boot))
         || known.any(|machine| machine.boot != inventory.machine_boot)
 }
 
@@ -113,8 +115,7 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
     let mut record = old.clone();
     if old.was_retired {
         if has_guests && (then.is_unknown() || then.boot == new.machine.boot) {
-            let detail = format!("this machine still runs guests from before {name} was retired");
-            return Err(Problem::new(Code::Forbidden, detail + "; reboot it"));
+            return Err(super::returns::still_runs_guests(name));
         }
         (record.facts, record.was_retired) = (new.clone(), false);
         edit.put(Key::Host(name.to_owned()), &record);
@@ -128,11 +129,16 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
     let is_the_same =
         has_stopped && if then.is_unknown() { has_guests } else { look_alike(&old.facts, new) };
     let kept = super::rescues::kept_by(view, host).next();
+    let is_drained = !view.is_gathering()
+        && host.is_vacant()
+        && kept.is_none()
+        && host.mark.cordons.iter().any(|cordon| cordon.found_safe);
     let may_succeed = match host.audited {
         // A name that stands for no guests may pass on. One with guests needs it, to be drained.
         true => host.is_vacant() && kept.is_none() && (has_stopped || has_guests),
         // Only a machine that had the name can have guests, so this ledger may be from before that.
-        false => has_stopped && has_guests && known.is_none(),
+        // A host that was drained has none, whether or not it has answered this ledger.
+        false => has_stopped && if has_guests { known.is_none() } else { is_drained },
     };
 
     if let Some(known) = known.filter(|_| is_the_same || may_succeed || !has_guests) {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use stillpoint_protocol::record::Lineage;
 
 pub use super::host_settings::Settings;
+use super::retirees::Retirees;
 use crate::key::Key;
 use crate::records::{DrainId, DrainRecord, Stamp};
 use crate::store::Edit;
@@ -40,6 +41,8 @@ pub struct Mark {
     pub retired: bool,
     /// How often a new machine has taken the name after a retirement.
     pub lives: u64,
+    #[serde(skip_serializing_if = "Retirees::is_empty")]
+    pub retirees: Retirees,
     /// Oldest first.
     pub cordons: Vec<Cordon>,
     /// Drains' cordons that were ended, oldest first.

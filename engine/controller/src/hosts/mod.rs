@@ -19,6 +19,8 @@ mod reinstate;
 pub(crate) mod repair;
 pub(crate) mod rescues;
 mod retire;
+mod retirees;
+mod returns;
 pub(crate) mod safety;
 pub(crate) mod shutdown;
 mod tend;

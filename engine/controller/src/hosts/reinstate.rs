@@ -1,6 +1,6 @@
 //! Lets a reinstalled machine take a retired name.
 
-use stillpoint_api::{Problem, Result};
+use stillpoint_api::{Code, Problem, Result};
 
 use super::mark;
 use crate::Controller;
@@ -8,20 +8,32 @@ use crate::key::Key;
 use crate::record::Subject;
 use crate::records::HostRecord;
 
+fn may_be_spent(cause: Problem) -> Problem {
+    let detail = format!("the invitation may be spent, so make a new one: {cause}");
+    Problem::new(Code::Unauthorized, detail)
+}
+
 impl Controller {
-    /// The retired machine's certificates must have been revoked, for nothing else keeps it out.
-    pub(crate) async fn reinstate_host(&self, name: &str) -> Result<()> {
+    /// One transaction ends the retirement, and revokes the retired machine's `certificates`. It
+    /// fails if they are revoked already, so an invitation serves once.
+    pub(crate) async fn reinstate_host(&self, name: &str, certificates: &str) -> Result<()> {
         self.caught_up().await?;
+        self.check_has_keeper_besides(name)?;
         let write = self.store.transact(|edit| {
             let host = self.host_named(edit.view, name)?;
+            let mut book = edit.view.tokens.clone();
+            book.spend(name, certificates, self.wall_ms() / 1000)?;
             if !host.mark.retired {
+                edit.put(Key::Tokens, &book);
                 return Ok(());
             }
             // A new machine could not answer for them.
             if !host.guests.is_empty() {
                 return Err(Problem::unsent(format!("{name}'s guests are still being given up")));
             }
+            edit.put(Key::Tokens, &book);
             mark::amend(edit, host, self.wall_ms(), |mark| {
+                mark.retirees.add_boots(host);
                 mark.reinstate();
                 // In format 1, retiring made a cordon. Those that have an owner stay.
                 let ownerless = mark.cordons.iter().filter(|cordon| cordon.owner.is_none());
@@ -38,9 +50,25 @@ impl Controller {
             }
             Ok(())
         });
-        write.await?;
+        write.await.map_err(|it| if it.outcome_unknown() { may_be_spent(it) } else { it })?;
+        self.note_known_hosts();
         tracing::warn!(host = name, "a new machine takes the retired name");
-        self.entrust(Subject::Host(name.into())).await?;
-        Ok(())
+        let (revoked, record) =
+            (Subject::Revoked(certificates.into()), Subject::Token(certificates.into()));
+        let stored = tokio::join!(biased;
+            self.entrust_besides(revoked, Some(name)),
+            self.entrust_besides(Subject::Host(name.into()), Some(name)),
+            self.publish([record]),
+        );
+        stored.0.and(stored.1).map_err(may_be_spent)
+    }
+
+    fn check_has_keeper_besides(&self, name: &str) -> Result<()> {
+        let view = self.store.view();
+        let mut others = view.members_of_the_ring().filter(|other| *other != name).peekable();
+        if others.peek().is_none() || others.any(|other| view.hosts[other].is_usable()) {
+            return Ok(());
+        }
+        Err(Problem::unsent(format!("no host is up to store that {name} has a new machine")))
     }
 }

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use stillpoint_api::{GivenUp, Host, Problem, Result, Retirement, SnapshotsKept};
-use stillpoint_protocol::{Heartbeat, Identity, Peer, snapshots_digest, spawn};
+use stillpoint_protocol::snapshots_digest;
 use tokio::time::{Instant, sleep};
 
+use super::cordons::check_known;
 use super::tend::MISSED_HEARTBEATS;
 use super::{heartbeat_interval, mark, repair};
 use crate::Controller;
-use crate::key::Key;
+use crate::key::{Key, hash};
 use crate::record::Subject;
 use crate::recovery::Account;
 use crate::store::Edit;
@@ -64,13 +65,14 @@ fn given_up(view: &View, host: &HostEntry) -> Option<GivenUp> {
 }
 
 impl Controller {
-    pub(crate) async fn retire_host(&self, name: &str) -> Result<Retirement> {
+    pub(crate) async fn retire_host(&self, name: &str, request_id: &str) -> Result<Retirement> {
         let (arrived, deadline) = (Instant::now(), Instant::now() + PATIENCE);
         self.caught_up().await?;
+        let served = |host: &HostEntry| host.mark.retirees.retired_by.and(hash(request_id));
         let (peer, filed) = {
             let view = self.store.view();
             let host = self.host_named(&view, name)?;
-            (host.peer().filter(|_| !host.mark.retired), view.revision)
+            (host.peer().filter(|_| !host.mark.retired && served(host).is_some()), view.revision)
         };
         let alive = || Problem::invalid(format!("{name} is alive; drain it and stop it first"));
         if let Some(peer) = peer
@@ -82,7 +84,11 @@ impl Controller {
         let retire = || {
             self.store.transact(|edit| {
                 let (view, host) = (edit.view, self.host_named(edit.view, name)?);
+                let Some(served) = served(host) else { return Ok(true) };
                 if host.mark.retired {
+                    mark::amend(edit, host, self.wall_ms(), |mark| {
+                        mark.retirees.retired_by = served
+                    });
                     return Ok(true);
                 }
                 let heard = self.with_presence(name, |presence| presence.heard);
@@ -92,7 +98,10 @@ impl Controller {
                 }
                 if is_unheard(view, host, heard, arrived) {
                     edit.require(Key::Host(name.into()));
-                    mark::amend(edit, host, self.wall_ms(), |mark| mark.retired = true);
+                    mark::amend(edit, host, self.wall_ms(), |mark| {
+                        (mark.retired, mark.retirees.retired_by) = (true, served);
+                        mark.retirees.add(view, host);
+                    });
                 }
                 Ok(edit.has_written(&Key::Mark(name.into())))
             })
@@ -106,27 +115,36 @@ impl Controller {
             }
             sleep(Duration::from_millis(50)).await;
         }
+        // A late repeat finds the name with a new machine.
+        let is_retired = |view: &View| view.host_is(name, |host| host.mark.retired);
+        if !is_retired(&self.store.view()) {
+            return Ok(Retirement { host: self.show_host(name)?, gave_up: None });
+        }
         tracing::warn!(host = name, "the host is retired");
-        self.store.transact_in_batches(|edit| repair::bury(edit, name)).await?;
+        self.note_known_hosts();
+        let bury = |edit: &mut Edit| {
+            if is_retired(edit.view) {
+                repair::bury(edit, name);
+            }
+        };
+        self.store.transact_in_batches(bury).await?;
         self.entrust(Subject::Host(name.into())).await?;
         let host = self.show_host(name)?;
         let view = self.store.view();
         Ok(Retirement { host, gave_up: given_up(&view, &view.hosts[name]) })
     }
 
-    /// A retired host that still calls gets its own entry, and then tells any ledger that forgets.
-    pub(crate) fn tell_retired(&self, from: &Identity, beat: &Heartbeat) {
-        let Identity::Host(name) = from.clone() else { return };
-        let peer = Peer { identity: from.clone(), address: beat.facts.address.clone() };
-        let (this, has) = (self.shared(), beat.record);
-        spawn(async move { this.tell_own(&name, &peer, has).await });
-    }
-
     /// Stops this incarnation from waiting for the host.
-    pub(crate) async fn excuse_host(&self, name: &str) -> Result<Host> {
+    pub(crate) async fn excuse_host(&self, name: &str, request_id: &str) -> Result<Host> {
         self.caught_up().await?;
         let excused = self.store.transact(|edit| {
             let (view, host) = (edit.view, self.host_named(edit.view, name)?);
+            let Some(served) = host.mark.retirees.excused_by.and(hash(request_id)) else {
+                return Ok(false);
+            };
+            if !host.mark.retired && check_known(view, host).is_ok() {
+                mark::amend(edit, host, self.wall_ms(), |mark| mark.retirees.excused_by = served);
+            }
             if view.awaits(name) {
                 let (incarnation, excused) = (view.incarnation, true);
                 let account = Account { incarnation, excused, ..host.account };
@@ -137,6 +155,8 @@ impl Controller {
         if excused.await? {
             tracing::warn!(host = name, "the host is excused, so answers no longer wait for it");
         }
+        // The excuse itself ends with this ledger, so it must work while no host is up.
+        let _ = self.spread([Subject::Host(name.into())], true).await;
         self.show_host(name)
     }
 }

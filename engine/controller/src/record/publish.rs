@@ -1,5 +1,7 @@
 //! Hands new entries to their carriers at once, ahead of the heartbeats that would.
 
+mod revocations;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,8 +21,8 @@ use crate::view::View;
 const TELLING: Duration = Duration::from_secs(1);
 
 /// How long it tries for a disk, since a busy one can take seconds over a flush.
-pub const STORING: Duration = Duration::from_secs(3);
-pub const REST: Duration = Duration::from_millis(200);
+const STORING: Duration = Duration::from_secs(3);
+const REST: Duration = Duration::from_millis(200);
 
 /// The hosts that have an entry on disk.
 #[must_use = "a lost ledger undoes what no host has stored"]
@@ -48,9 +50,9 @@ impl View {
     }
 
     /// Whether the entry needs no keeper: there is no host, or the floor speaks for it.
-    fn needs_no_keeper(&self, subject: &Subject) -> bool {
+    fn needs_no_keeper(&self, subject: &Subject, absent: Option<&str>) -> bool {
         match (self.record.get(subject), subject) {
-            (Some(_), _) => self.members_of_the_ring().next().is_none(),
+            (Some(_), _) => self.members_of_the_ring().all(|host| Some(host) == absent),
             (None, Subject::Drain(id)) => self.drains.contains_key(id),
             (None, _) => false,
         }
@@ -67,6 +69,15 @@ fn unstored() -> Problem {
 impl Controller {
     /// What a change must pass before its caller is told of it: a host has it on disk.
     pub(crate) async fn entrust(&self, subject: Subject) -> Result<()> {
+        self.entrust_besides(subject, None).await
+    }
+
+    /// The same, while one host is `absent` until the call has succeeded.
+    pub(crate) async fn entrust_besides(
+        &self,
+        subject: Subject,
+        absent: Option<&str>,
+    ) -> Result<()> {
         let deadline = Instant::now() + STORING;
         loop {
             let keepers = self.spread([subject.clone()], true).await;
@@ -76,7 +87,7 @@ impl Controller {
                 if view.is_gathering() {
                     return Err(unstored());
                 }
-                if !keepers.is_empty() || view.needs_no_keeper(&subject) {
+                if !keepers.is_empty() || view.needs_no_keeper(&subject, absent) {
                     return Ok(());
                 }
             }

@@ -12,12 +12,13 @@ use futures_util::stream::FuturesUnordered;
 use stillpoint_api::{Problem, Result};
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_protocol::Peer;
-use stillpoint_protocol::record::Offer;
+use stillpoint_protocol::record::{Entry, Offer};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use super::Subject;
 use super::index::DOMAIN;
+use super::restore::restore;
 use crate::Controller;
 
 /// What a silent carrier may cost a pause.
@@ -28,6 +29,11 @@ const PATIENCE: Duration = Duration::from_millis(200);
 pub struct Ranks(Incarnation, BTreeMap<String, Arc<OnceCell<u64>>>);
 
 impl Controller {
+    /// Gives the ledger entries that this controller has kept itself.
+    pub(crate) async fn restore_retirements(&self, kept: &[Entry]) -> Result<()> {
+        self.store.transact_in_batches(|edit| restore(edit, kept)).await
+    }
+
     pub(crate) async fn check_home_not_retired(&self, guest: GuestId) -> Result<()> {
         let (host, known, carriers, rank) = {
             let view = self.store.view();

@@ -38,23 +38,35 @@ struct Stored<T> {
     is_ahead: bool,
 }
 
-/// The newest notes, and those that the disk is known to have.
+/// The newest notes, and those that the disk is known to have. Memory is never behind the disk.
 pub async fn load(disk: &dyn Disk, memory: &RuntimeFiles) -> Result<(Notes, Notes)> {
     let both = |notes: Notes| (notes.clone(), notes);
     let Some(kept) = memory.read::<Stored<Notes>>(FILE).filter(|it| it.version == VERSION) else {
-        return read(disk).await.map(both);
+        return Ok(both(read(disk).await?.unwrap_or_default()));
     };
+    let mut newest = kept.notes;
     if !kept.is_ahead {
         match timeout(READ_PATIENCE, read(disk)).await {
-            Ok(Err(problem)) if problem.code == Code::Failed => {}
-            Ok(read) => return read.map(both),
-            Err(_) => {}
+            Ok(Err(problem)) if problem.code != Code::Failed => return Err(problem),
+            // Release 0.2 keeps nothing in memory, so it may have run since.
+            Ok(Ok(Some(mut on_disk))) if on_disk.standing.is_some() => {
+                on_disk.take_revocations_of(&newest);
+                newest = on_disk;
+            }
+            // A host with a new data folder starts anew, and takes no token until it is told.
+            Ok(Ok(None)) => return Ok(both(Notes::default())),
+            Ok(Ok(Some(on_disk))) if on_disk.record == newest.record => {
+                return Ok((newest, on_disk));
+            }
+            Ok(Ok(Some(on_disk))) => newest.take_revocations_of(&on_disk),
+            Ok(Err(_)) | Err(_) => {}
         }
     }
-    Ok((Notes { edition: 1, ..kept.notes }, Notes::default()))
+    Ok((Notes { edition: 1, ..newest }, Notes::default()))
 }
 
-async fn read(disk: &dyn Disk) -> Result<Notes> {
+/// None if there is no file. A damaged one has no notes.
+async fn read(disk: &dyn Disk) -> Result<Option<Notes>> {
     let read = async {
         let stored: Stored<serde_json::Value> =
             serde_json::from_slice(&disk.read(FILE, 0, MAX_BYTES).await?)?;
@@ -64,7 +76,7 @@ async fn read(disk: &dyn Disk) -> Result<Notes> {
         })
     };
     match read.await {
-        Ok(Ok(notes)) => Ok(notes),
+        Ok(Ok(notes)) => Ok(Some(notes)),
         Ok(Err(version)) => Err(Problem::new(
             Code::Invalid,
             format!(
@@ -73,10 +85,10 @@ async fn read(disk: &dyn Disk) -> Result<Notes> {
             ),
         )),
         Err(error) => match error.kind() {
-            ErrorKind::NotFound | ErrorKind::NotADirectory => Ok(Notes::default()),
+            ErrorKind::NotFound | ErrorKind::NotADirectory => Ok(None),
             ErrorKind::InvalidData | ErrorKind::UnexpectedEof => {
-                warn!(%error, "starting without the notes of the last daemon");
-                Ok(Notes::default())
+                warn!(%error, "the disk's notes of the last daemon are damaged");
+                Ok(Some(Notes::default()))
             }
             // They may be whole, and have revocations that no other disk has.
             _ => {
@@ -139,7 +151,8 @@ impl Host {
         Ok(())
     }
 
-    fn keep_in_memory(&self) -> Notes {
+    pub(crate) fn keep_in_memory(&self) -> Notes {
+        let _in_order = self.keeping_in_memory.lock();
         let notes = self.registry.lock().notes.clone();
         let stored = Stored { version: VERSION, notes, is_ahead: self.has(Ailment::Disk) };
         let explain = |cause| format!("it cannot write its folder in /dev/shm: {cause}");

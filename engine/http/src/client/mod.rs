@@ -397,12 +397,22 @@ impl Client {
         self.post(Pace::Ordinary, path("hosts", host, "/uncordon"), &which).await
     }
 
-    pub async fn excuse(&self, host: &str) -> Result<Host> {
-        self.post_once(path("hosts", host, "/excuse")).await
+    pub async fn excuse(&self, host: &str, mut request_id: Option<String>) -> Result<Host> {
+        stamp(&mut request_id);
+        self.post(Pace::Ordinary, path("hosts", host, "/excuse"), &Once { request_id }).await
     }
 
     pub async fn retire(&self, host: &str) -> Result<Retirement> {
-        self.post_once(path("hosts", host, "/retire")).await
+        self.retire_with(host, None).await
+    }
+
+    pub async fn retire_with(
+        &self,
+        host: &str,
+        mut request_id: Option<String>,
+    ) -> Result<Retirement> {
+        stamp(&mut request_id);
+        self.post(Pace::Ordinary, path("hosts", host, "/retire"), &Once { request_id }).await
     }
 
     pub async fn certification(&self, host: &str) -> Result<Certification> {

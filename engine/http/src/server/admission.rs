@@ -96,7 +96,11 @@ async fn screen_and_serve(
         Side::Controller(controller) => {
             let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
             let subject = percent_decode_str(subject).decode_utf8_lossy();
-            controller.tokens.check_token(&claims.id, concern(route, &subject), due.0).await?;
+            let concern = concern(route, &subject);
+            controller.tokens.check_token(&claims.id, concern, due.0).await?;
+            if concern != Concern::Metrics {
+                controller.tokens.check_origin(&claims.id, claims.founding)?;
+            }
         }
         Side::Host(host) => host.check_token(&claims.id).await?,
     }

@@ -179,8 +179,7 @@ async fn uncordon(
 #[utoipa::path(post, path = "/v1/hosts/{host}/retire", request_body = Option<Once>,
     responses((status = OK, body = Retirement)))]
 async fn retire(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Retirement> {
-    request_id(once.request_id)?;
-    Ok(Json(api.fleet()?.retire(&host).await?))
+    Ok(Json(api.fleet()?.retire(&host, &request_id(once.request_id)?).await?))
 }
 
 /// Stop waiting for a host that has not answered since the ledger started
@@ -189,8 +188,7 @@ async fn retire(State(api): Shared, Name(host): Name, Body(once): Body<Once>) ->
 #[utoipa::path(post, path = "/v1/hosts/{host}/excuse", request_body = Option<Once>,
     responses((status = OK, body = Host)))]
 async fn excuse(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Host> {
-    request_id(once.request_id)?;
-    Ok(Json(api.fleet()?.excuse(&host).await?))
+    Ok(Json(api.fleet()?.excuse(&host, &request_id(once.request_id)?).await?))
 }
 
 /// Read what a host's daemon has counted

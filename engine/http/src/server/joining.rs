@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use stillpoint_api::{Code, Filter, HostState, Problem, Span, Token, check_name};
+use stillpoint_api::{Code, Filter, HostState, Problem, Span, check_name};
 use stillpoint_transport::pki::{Authority, Subject, check_address};
 use tokio::time::{Instant, sleep};
 use utoipa_axum::router::OpenApiRouter;
@@ -61,17 +61,16 @@ impl Api {
         Ok(found.iter().any(|host| host.state == HostState::Retired))
     }
 
-    async fn revoke_generation(&self, host: &str, generation: u32) -> Result<(), Problem> {
-        let id = Subject::host(host, generation).revocation_id();
-        // Says what this id is, to the list of tokens and to the choice of a host that stores it.
-        let (name, scope) = (Some(host.into()), Some("certificate".into()));
-        let token = Token { id: id.clone(), name, scope, ..Token::default() };
-        _ = self.fleet()?.record_token(token).await;
-        self.fleet()?.revoke_token(&id).await?;
-        Ok(())
+    /// Returns the generation that it has revoked. A join that got there first holds the next.
+    async fn revoke_generation(&self, host: &str, mut generation: u32) -> Result<u32, Problem> {
+        let id = |generation| Subject::host(host, generation).revocation_id();
+        while !self.fleet()?.revoke_certificates(host, &id(generation)).await? {
+            generation += 1;
+        }
+        Ok(generation)
     }
 
-    /// The revocation spends the invitation, so all that a repeat could cure comes before it.
+    /// Reinstating spends the invitation, so all that a repeat could cure comes before it.
     async fn replace_retired(&self, host: &str, generation: u32) -> Result<(), Problem> {
         let deadline = Instant::now() + BURIAL;
         while self.fleet()?.host(host).await?.guests > 0 {
@@ -80,15 +79,7 @@ impl Api {
             }
             sleep(Duration::from_millis(50)).await;
         }
-        // In this order, so that at no time would the retired machine be heard.
-        let replaced = async {
-            self.revoke_generation(host, generation).await?;
-            self.fleet()?.reinstate(host).await
-        };
-        replaced.await.map_err(|cause| {
-            let detail = format!("the invitation may be spent, so make a new one: {cause}");
-            Problem::new(Code::Unauthorized, detail)
-        })
+        self.fleet()?.reinstate(host, &Subject::host(host, generation).revocation_id()).await
     }
 
     async fn certification(&self, host: String) -> Result<Certification, Problem> {
@@ -126,7 +117,8 @@ async fn invite(
     let reinstates = api.is_retired(&host).await?;
     let id = id_for(&format!("{host}/{}", request_id(given_id)?));
     let claims = Claims::new(&host, Scope::Join, Some(ttl));
-    let claims = Claims { id, addresses, generation, reinstates, ..claims };
+    let founding = api.fleet()?.census().await.map(|it| it.hosts_up + it.hosts_silent == 0)?;
+    let claims = Claims { id, addresses, generation, reinstates, founding, ..claims };
     tracing::info!(host, token = claims.id, "invited a host");
     let token = api.controller()?.signer.sign(&claims);
     Ok(Json(Invitation { token, id: claims.id, expires_in_s: ttl.as_secs() }))
@@ -199,7 +191,7 @@ async fn revoke_host(
     if revoke.generation > generation {
         Err(Problem::invalid(format!("{host} has only reached generation {generation}")))?;
     }
-    api.revoke_generation(&host, revoke.generation).await?;
-    tracing::warn!(by = by.name, host, revoke.generation, "revoked a host's certificates");
-    Ok(Json(Certification { generation: generation.max(revoke.generation + 1), host }))
+    let revoked = api.revoke_generation(&host, revoke.generation).await?;
+    tracing::warn!(by = by.name, host, generation = revoked, "revoked a host's certificates");
+    Ok(Json(Certification { generation: generation.max(revoked + 1), host }))
 }

@@ -36,7 +36,7 @@ async fn create_token(
 ) -> Reply<IssuedToken> {
     let controller = api.controller()?;
     let mut claims = new.claims()?;
-    claims.id = id_for(&request_id(new.request_id)?);
+    (claims.id, claims.founding) = (id_for(&request_id(new.request_id)?), false);
     let wanted = Token::from(&claims);
     let record = controller.fleet.record_token(wanted.clone()).await?;
     if (&record.name, &record.scope) != (&wanted.name, &wanted.scope) {
@@ -68,7 +68,8 @@ async fn own_token(Extension(claims): Bearer) -> Json<Token> {
 
 /// Revoke a token
 ///
-/// Controllers refuse it at once, and each host from its next heartbeat. Its holds stay.
+/// Controllers refuse it at once. The call succeeds once every host does, and otherwise names those
+/// that have not heard. Its holds stay.
 #[utoipa::path(post, path = "/v1/tokens/{id}/revoke", request_body = Option<Once>,
     responses((status = OK, body = Token)))]
 async fn revoke_token(

@@ -49,16 +49,27 @@ pub enum Command {
         repeatable: Repeatable,
     },
     /// Declare a dead host dead for good. Its guests are lost, and only a new invitation reuses its name
-    Retire { host: String },
+    Retire {
+        host: String,
+        #[command(flatten)]
+        repeatable: Repeatable,
+    },
     /// Start each lost guest of a host again: from its saved copy, or else afresh from its definition
     Recover {
         host: String,
         /// Go on if this host does not answer. If it has one of the guests, that will run twice
         #[arg(long, value_name = "HOST", value_delimiter = ',')]
         excuse: Vec<String>,
+        /// State that this host's machine is off, or has been since it fell silent
+        #[arg(long, value_name = "HOST", value_delimiter = ',')]
+        powered_off: Vec<String>,
     },
     /// Stop waiting for a host that has not answered since the ledger started. It may still return
-    Excuse { host: String },
+    Excuse {
+        host: String,
+        #[command(flatten)]
+        repeatable: Repeatable,
+    },
     /// Shut out whoever has a host's key. Its guests run on, out of reach until `join --replace`
     Revoke {
         host: String,
@@ -103,12 +114,19 @@ impl Command {
                 let now = if host.cordoned { "has other cordons" } else { "takes guests again" };
                 (host, now)
             }
-            Self::Retire { host } => {
-                session.show(&client.retire(&host).await?, describe_retirement);
+            Self::Retire { host, repeatable: Repeatable { request_id } } => {
+                session.show(&client.retire_with(&host, request_id).await?, describe_retirement);
                 return Ok(());
             }
-            Self::Recover { host, excuse } => return recover_guests(session, host, excuse).await,
-            Self::Excuse { host } => (client.excuse(&host).await?, "is not waited for"),
+            Self::Recover { host, excuse, powered_off } => {
+                let word = Recover { excuse, powered_off, ..Recover::default() };
+                return recover_guests(session, host, word).await;
+            }
+            Self::Excuse { host, repeatable: Repeatable { request_id } } => {
+                let host = client.excuse(&host, request_id).await?;
+                let now = if host.awaited { "is waited for again" } else { "is not waited for" };
+                (host, now)
+            }
             Self::Revoke { host, unlisted } => {
                 let Certification { generation, .. } = client.certification(&host).await?;
                 let revoke = Revoke { generation, unlisted, request_id: None };
@@ -126,17 +144,21 @@ impl Command {
 }
 
 /// One that fails does not keep the others down.
-async fn recover_guests(session: &Session, host: String, excuse: Vec<String>) -> Result<()> {
+async fn recover_guests(session: &Session, host: String, word: Recover) -> Result<()> {
     let (client, only) =
         (&session.client, Filter { host: Some(host.clone()), ..Filter::default() });
     let listed = client.hosts(only.clone()).await?.items;
     require_listed(&host, &listed)?;
     let page = client.guests(only).await?;
-    let awaited = Vec::from_iter(page.awaited.into_iter().filter(|it| !excuse.contains(it)));
+    let awaited = Vec::from_iter(
+        page.awaited
+            .into_iter()
+            .filter(|it| !word.excuse.contains(it) && !word.powered_off.contains(it)),
+    );
     if !awaited.is_empty() {
         return Err(Problem::unsent(format!(
             "the guests of {host} may be on a host that has not answered since the ledger started: \
-             {}. Wait for it, retire it, or add --excuse if you know that they are not there",
+             {}. Wait for it, retire it, or add --powered-off if its machine is off",
             awaited.join(", ")
         ))
         .into());
@@ -154,7 +176,7 @@ async fn recover_guests(session: &Session, host: String, excuse: Vec<String>) ->
             continue;
         }
         let afresh = guest.rescued.is_none();
-        let order = Recover { excuse: excuse.clone(), afresh, ..Recover::default() };
+        let order = Recover { afresh, ..word.clone() };
         match client.recover(&guest.id, order).await {
             Ok(guest) => guests.push(guest),
             Err(problem) if guest.lost => {

@@ -6,7 +6,7 @@ pub mod host;
 mod local;
 pub mod log;
 pub mod machine;
-mod revocations;
+pub mod revocations;
 pub mod settings;
 mod user;
 mod vms;

@@ -1,38 +1,73 @@
-//! A controller's own copy of the revoked ids. It lies beside the key, since that outlives the ledger.
+//! A controller's own copies of the revoked ids and of what it knows of hosts. They lie beside the
+//! key, since that outlives the ledger.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use stillpoint_controller::ControllerConfig;
+use stillpoint_controller::{ControllerConfig, KnownHosts};
+use stillpoint_os::read_if_present;
 use stillpoint_transport::pki::write_private;
 use tokio::sync::watch;
 
-const FILE: &str = "revoked";
+const REVOKED_FILE: &str = "revoked";
+const HOSTS_FILE: &str = "hosts.json";
+
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+
+fn read(identity: &Path, file: &str) -> Result<Option<String>> {
+    let path = identity.join(file);
+    read_if_present(&path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Gives a new controller what another has kept.
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
+    for file in [REVOKED_FILE, HOSTS_FILE] {
+        read(from, file)?.map(|text| write_private(to, file, text)).transpose()?;
+    }
+    Ok(())
+}
 
 pub fn keep_in(identity: &Path, config: ControllerConfig) -> Result<ControllerConfig> {
-    let path = identity.join(FILE);
-    let text = match fs::read_to_string(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        read => read.with_context(|| format!("cannot read {}", path.display()))?,
-    };
+    let ids = read(identity, REVOKED_FILE)?.unwrap_or_default();
     let revoked =
-        text.lines().filter(|id| stillpoint_api::is_token_id(id)).map(Into::into).collect();
-    let (latest, mut changes) = watch::channel(text);
-    let identity = identity.to_owned();
+        ids.lines().filter(|id| stillpoint_api::is_token_id(id)).map(Into::into).collect();
+    let known_hosts = read(identity, HOSTS_FILE)?.map(|text| serde_json::from_str(&text));
+    let known_hosts = known_hosts
+        .transpose()
+        .with_context(|| format!("{} is damaged", identity.join(HOSTS_FILE).display()))?;
+
+    let (ids, hosts) = (writer(identity, REVOKED_FILE), writer(identity, HOSTS_FILE));
+    let store_ids = move |all: &BTreeSet<String>| {
+        ids.send_replace(all.iter().flat_map(|id| [id, "\n"]).collect());
+    };
+    let store_hosts = move |known: &KnownHosts| {
+        hosts.send_replace(serde_json::to_string(known).expect("it has only string keys"));
+    };
+    Ok(ControllerConfig {
+        revoked,
+        on_revocation: Some(Arc::new(store_ids)),
+        known_hosts: known_hosts.unwrap_or_default(),
+        on_known_hosts: Some(Arc::new(store_hosts)),
+        ..config
+    })
+}
+
+/// Writes the latest text that it is sent, and tries until the disk has it.
+fn writer(identity: &Path, file: &'static str) -> watch::Sender<String> {
+    let ((latest, mut changes), identity) = (watch::channel(String::new()), identity.to_owned());
     tokio::spawn(async move {
         while changes.changed().await.is_ok() {
             let (identity, text) = (identity.clone(), changes.borrow_and_update().clone());
-            let write = tokio::task::spawn_blocking(move || write_private(&identity, FILE, text));
+            let write = tokio::task::spawn_blocking(move || write_private(&identity, file, text));
             if let Ok(Err(error)) = write.await {
-                tracing::warn!(%error, "only the ledger and the hosts have the revocations");
+                tracing::warn!(%error, file, "only the ledger and the hosts have what belongs there");
+                tokio::time::sleep(RETRY_AFTER).await;
+                changes.mark_changed();
             }
         }
     });
-    let store = move |ids: &BTreeSet<String>| {
-        latest.send_replace(ids.iter().flat_map(|id| [id, "\n"]).collect());
-    };
-    Ok(ControllerConfig { revoked, on_revocation: Some(Arc::new(store)), ..config })
+    latest
 }

@@ -213,6 +213,7 @@ impl Add {
             NewRole::Controller => {
                 let draft = Draft::begin(CONTROLLER, &out)?;
                 let settings = keys.make_controller(&draft, &addresses, ledger)?;
+                crate::daemon::revocations::copy(&dir.join(CONTROLLER.name), draft.identity())?;
                 let url = url(CONTROLLER, &addresses[0]);
                 (
                     CONTROLLER,

@@ -8,8 +8,9 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Limit, Problem, Rate, Size, Span};
-use stillpoint_http::access::CHECKING_KEY_FILE;
+use stillpoint_http::access::{CHECKING_KEY_FILE, Claims};
 use stillpoint_http::{Client, ClientConfig, Joined};
+use stillpoint_protocol::Identity;
 use stillpoint_transport::pki::{
     CA_FILE, Credentials, NewKey, Subject, cluster_id_in, describe, write_private,
 };
@@ -156,18 +157,29 @@ impl Join {
     }
 }
 
+/// Whom a token claims to be for.
+fn unverified_name(token: &str) -> Result<String, Problem> {
+    let json = token.split('.').nth(1).and_then(|part| URL_SAFE_NO_PAD.decode(part).ok());
+    let claims = json.and_then(|json| serde_json::from_slice::<Claims>(&json).ok());
+    claims.map(|it| it.name).ok_or_else(|| Problem::invalid("the invitation is damaged"))
+}
+
 /// Guests are adopted by cluster and host name, so neither may change.
 async fn replace(envelope: Envelope, dir: &Path) -> Result<Outcome> {
     let (identity, config) = (dir.join(HOST.name), HOST.config_in(dir));
     let old = Subject::in_folder(&identity).map_err(Problem::invalid)?.identity;
-    if std::fs::read_to_string(identity.join(CA_FILE))? != envelope.ca_pem {
+    // A copy of the authority may have other line ends.
+    let own_ca = std::fs::read_to_string(identity.join(CA_FILE))?;
+    if !own_ca.split_whitespace().eq(envelope.ca_pem.split_whitespace()) {
         Err(Problem::invalid("the invitation is to another cluster than this host's"))?;
     }
-    let (joined, new) = envelope.redeem(&identity).await?;
-    if *new.identity() != old {
-        let (invited, here) = (describe(new.identity()), describe(&old));
+    // Before it is redeemed, which may spend it.
+    let invited = Identity::Host(unverified_name(&envelope.token)?);
+    if invited != old {
+        let (invited, here) = (describe(&invited), describe(&old));
         Err(Problem::invalid(format!("the invitation is for {invited}, and this is {here}")))?;
     }
+    let (joined, new) = Envelope { ca_pem: own_ca, ..envelope }.redeem(&identity).await?;
     new.in_cluster(&cluster_id_in(&identity)?)?.save(&identity)?;
     let (name, restart) = (joined.name, HOST.how_to_restart(dir));
     Ok(Outcome { config, advice: format!("{name} has a new key. Next:\n  {restart}") })

@@ -101,7 +101,7 @@ async fn a_saved_copy_is_never_passed_over() {
     let refusal = refused(lab.api.recover("g", afresh("first")).await, Code::AlreadyExists);
     assert!(refusal.detail.contains(&saved.id), "{refusal}");
     let home = lab.show("g").await.host;
-    lab.cli(&format!("host recover {home}")).await.done();
+    lab.cli(&format!("host recover {home} --powered-off {B}")).await.done();
     assert_eq!(lab.assert_runs("g").await.id, old.id);
 }
 
@@ -157,6 +157,8 @@ async fn lab_that_awaits_a_host() -> Lab {
 async fn a_boot_that_excuses_an_awaited_host_replaces_the_lost_guest() {
     let lab = lab_that_awaits_a_host().await;
     let order = Recover { excuse: vec![C.into()], ..afresh("first") };
+    refused(lab.api.recover("g", order).await, Code::Unreachable);
+    let order = Recover { powered_off: vec![C.into()], ..afresh("first") };
     let new = lab.api.recover("g", order).await.unwrap().guest;
     assert_listed(&lab, &[&new.id]).await;
 }
@@ -165,10 +167,10 @@ async fn a_boot_that_excuses_an_awaited_host_replaces_the_lost_guest() {
 async fn recovering_a_host_says_whom_it_waits_for() {
     let lab = lab_that_awaits_a_host().await;
     lab.cli(&format!("host recover {A}")).await.assert_fails(3, C);
-    lab.cli(&format!("host recover {A} --excuse {C}")).await.done();
+    lab.cli(&format!("host recover {A} --powered-off {C}")).await.done();
     lab.assert_runs("g").await;
     lab.fault(FaultKind::PowerOff, A).await;
-    lab.cli(&format!("host recover {A} --excuse {C}")).await.assert_fails(3, A);
+    lab.cli(&format!("host recover {A} --powered-off {C}")).await.assert_fails(3, A);
 }
 
 #[tokio::test]

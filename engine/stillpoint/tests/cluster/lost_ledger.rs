@@ -1,5 +1,8 @@
 //! What a ledger that has lost its disk, or has an old one, may say and believe.
 
+mod retirements;
+mod revocations;
+
 use std::path::PathBuf;
 
 use anyhow::ensure;
@@ -21,8 +24,23 @@ impl Lab {
         self.gathered().await;
     }
 
+    /// Also its own copy of the retirements, so that only hosts can give those back.
+    async fn lose_all_that_the_controller_knows(&self) -> Fault {
+        let lost = self.fault(FaultKind::Wipe, CONTROLLER).await;
+        std::fs::remove_file(self.identity_of(CONTROLLER).join("hosts.json")).unwrap();
+        lost
+    }
+
     async fn gathered(&self) {
-        eventually("changes work", async || Ok(self.api.guests(Filter::default()).await?)).await;
+        eventually("the ledger has stopped gathering", async || {
+            match self.api.guests(Filter::default()).await {
+                Err(problem) if !problem.detail.contains("the ledger is empty") => {
+                    Err(problem.into())
+                }
+                _ => Ok(()),
+            }
+        })
+        .await;
     }
 
     fn identity_of(&self, node: &str) -> PathBuf {
@@ -303,7 +321,7 @@ async fn a_retired_hosts_deleted_guest_does_not_answer_for_its_successor() {
 
     // The retired host is the first to reach the empty ledger.
     let late = [lab.fault(FaultKind::Freeze, B).await, lab.fault(FaultKind::Freeze, C).await];
-    let lost = lab.fault(FaultKind::Wipe, CONTROLLER).await;
+    let lost = lab.lose_all_that_the_controller_knows().await;
     let answers = || std::fs::read_to_string(lab.log_of(A)).unwrap().matches("answers").count();
     let before = answers();
     lab.undo(retired).await.unwrap();
@@ -375,7 +393,7 @@ async fn a_retired_host_that_has_heard_so_tells_an_empty_ledger_by_itself() {
     for host in [B, C] {
         lab.fault(FaultKind::Kill, host).await;
     }
-    lab.restart_controller(FaultKind::Wipe).await;
+    lab.undo(lab.lose_all_that_the_controller_knows().await).await.unwrap();
     lab.until_host_is(A, HostState::Retired).await;
     refused(lab.api.guest("web").await, Code::Unreachable);
 }

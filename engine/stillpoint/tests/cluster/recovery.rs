@@ -52,14 +52,18 @@ pub async fn lab_with_a_lost_guest() -> (Lab, Snapshot) {
     (lab, saved)
 }
 
+/// For a guest that was lost with B.
 fn on(host: &str) -> Recover {
-    Recover { host: Some(host.into()), ..Recover::default() }
+    Recover { host: Some(host.into()), powered_off: vec![B.into()], ..Recover::default() }
 }
 
-/// Waits out refusals that may pass.
+/// Waits out refusals that may pass, and says of each retired host that its machine is off.
 pub async fn recover(lab: &Lab, order: Recover) -> Result<Guest> {
     eventually("the recovery is answered", async || {
-        match lab.api.recover("g", order.clone()).await {
+        let retired = Filter { state: Some("retired".into()), ..Filter::default() };
+        let powered_off =
+            lab.api.hosts(retired).await?.items.into_iter().map(|it| it.name).collect();
+        match lab.api.recover("g", Recover { powered_off, ..order.clone() }).await {
             Err(problem) if problem.retryable => Err(problem.into()),
             outcome => Ok(outcome.map(|recovered| recovered.guest)),
         }
@@ -81,7 +85,7 @@ async fn a_lost_guest_comes_back_on_another_host_with_its_id_holds_receipts_and_
     assert_eq!(listed[0].rescued.as_ref(), Some(&saved.id));
     lab.api.cordon(A).await.unwrap();
 
-    let recovered = lab.cli("guest recover g").await;
+    let recovered = lab.cli(&format!("guest recover g --powered-off {B}")).await;
     assert!(recovered.done().contains("later writes"), "{recovered:?}");
     let after = lab.assert_still("g").await;
     assert!([C, D].contains(&&*after.host) && after.epoch > before.epoch + (1 << 30), "{after:?}");
@@ -146,9 +150,9 @@ async fn a_saved_copy_outlives_the_ledger_and_a_host_that_does_not_answer_is_nam
     let _down = lab.fault(FaultKind::Kill, D).await;
     let problem = refused(lab.api.recover("g", on(C)).await, Code::Unreachable);
     assert!(problem.detail.contains(D), "{problem}");
-    assert_ne!(lab.cli(&format!("guest recover g --excuse {C}")).await.code, 0);
+    assert_ne!(lab.cli(&format!("guest recover g --powered-off {B} --excuse {C}")).await.code, 0);
     assert_eq!(lab.guest_processes(None).len(), 0);
-    lab.cli(&format!("guest recover g --excuse {D}")).await.done();
+    lab.cli(&format!("guest recover g --powered-off {B} --excuse {D}")).await.done();
     assert_eq!(lab.assert_at("g", A, GuestState::Running).await.id, saved.guest_id);
 }
 

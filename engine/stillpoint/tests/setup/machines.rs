@@ -24,8 +24,10 @@ fn is_lost(site: &Site, guest: &str) -> bool {
 
 /// For host a, whose daemon is stopped and whose guest runs.
 fn assert_not_safe(site: &Site) {
-    site.ok("host cordon a");
+    // It is in force, though the call fails if no machine is there to store it.
+    site.output("host cordon a");
     site.run("host list --state silent", |hosts| hosts.contains("\na "));
+    assert_eq!(site.host("a")["cordoned"], true);
     assert!(site.host("a")["safe_to_reboot"] == false && !is_lost(site, "vm"));
 }
 
@@ -92,6 +94,7 @@ fn two_machines_with_guests_under_one_name_are_flagged_and_both_drained() {
     first.stop_daemon();
     site.stop(0);
     fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    fs::remove_file(site.path("first/controller/hosts.json")).unwrap();
     site.start("controller --config first/controller.toml");
     site.join("a", "again");
     let second = Machine::boot(&site, "second");

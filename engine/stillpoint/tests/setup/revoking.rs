@@ -1,5 +1,7 @@
 //! `host revoke` and `join --replace`.
 
+mod succession;
+
 use std::fs;
 use std::time::Duration;
 

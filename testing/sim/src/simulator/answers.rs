@@ -127,7 +127,8 @@ impl Operator {
             return Ok(());
         }
         let name = self.mortal_host();
-        let retired = self.ask("retire", |api| async move { api.retire(&name).await }).await?.host;
+        let retired =
+            self.ask("retire", |api| async move { api.retire(&name, "retire").await }).await?.host;
         if retired.state == HostState::Retired && !self.fleet.storm.is_deceived() {
             self.fleet.stage.fail(format_args!("{} answers, and is retired", retired.name));
         }

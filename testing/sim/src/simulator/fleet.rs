@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use stillpoint_api::{FleetService, GuestService, Problem, Result, TokenCheck};
-use stillpoint_controller::{Controller, ControllerConfig};
+use stillpoint_controller::{Controller, ControllerConfig, KnownHosts};
 use stillpoint_handoff::GuestId;
 use stillpoint_host::{DiskShelf, Host, HostConfig};
 use stillpoint_protocol::{Entropy, HostFacts, Identity, SigningKey};
@@ -56,6 +56,7 @@ pub struct Node {
     pub is_dead: AtomicBool,
     /// The revocations that a controller keeps beside the ledger.
     pub revoked: Arc<Mutex<BTreeSet<String>>>,
+    known_hosts: Arc<Mutex<KnownHosts>>,
     daemon: Mutex<Daemon>,
 }
 
@@ -132,6 +133,7 @@ impl Fleet {
                 written_off: false.into(),
                 is_dead: false.into(),
                 revoked: Arc::default(),
+                known_hosts: Arc::default(),
                 daemon: Mutex::new(Daemon { outages: 1, ..Daemon::default() }),
             })
         };
@@ -251,7 +253,10 @@ impl Fleet {
             SystemTime::UNIX_EPOCH + since_1970 + Duration::from_nanos(stage.now())
         });
         let (revoked, stored) = (node.revoked.lock().clone(), node.revoked.clone());
+        let (known_hosts, kept) = (node.known_hosts.lock().clone(), node.known_hosts.clone());
         let config = ControllerConfig {
+            known_hosts,
+            on_known_hosts: Some(Arc::new(move |known| kept.lock().clone_from(known))),
             revoked,
             on_revocation: Some(Arc::new(move |all| stored.lock().clone_from(all))),
             wall_clock,

@@ -295,9 +295,9 @@ impl Operator {
         let mut outcome = Ok(());
         for host in self.fleet.hosts.iter().filter(|host| host.is_written_off()) {
             let name = host.name.clone();
-            let what = format!("retire {name}");
+            let (what, request) = (format!("retire {name}"), format!("retire {name}"));
             self.given_up.lock().insert(name.clone());
-            match self.ask(&what, |api| async move { api.retire(&name).await }).await {
+            match self.ask(&what, |api| async move { api.retire(&name, &request).await }).await {
                 Err(problem) if problem.code != Code::NotFound => outcome = Err(problem),
                 Err(_) => {}
                 Ok(_) => drop(self.retired.lock().insert(host.name.clone())),

@@ -19,11 +19,8 @@ impl Operator {
         let is_eager = dice.percent(60);
         while is_eager && (fleet.stage.is_stormy() || fleet.storm.in_force.load(Relaxed) > 0) {
             sleep(dice.millis(3000)).await;
-            // Nobody may retire a host that still runs, and then recover its guests.
-            let may_run =
-                fleet.hosts.iter().any(|it| it.is_written_off() && !it.is_dead.load(Relaxed));
             let client = dice.pick(&self.clients.lock());
-            if !may_run && !client.tried_to_delete.load(Relaxed) && fleet.has_rescue(client.guest) {
+            if !client.tried_to_delete.load(Relaxed) && fleet.has_rescue(client.guest) {
                 let again = async {
                     sleep(dice.millis(300)).await;
                     self.recover(&client).await
@@ -33,10 +30,18 @@ impl Operator {
         }
     }
 
+    /// What a truthful operator can say. A host that was retired may only be cut off.
+    pub fn powered_off(&self) -> Vec<String> {
+        let dead = self.fleet.hosts.iter().filter(|host| host.is_dead.load(Relaxed));
+        dead.map(|host| host.name.clone()).filter(|name| self.has_tried_to_retire(name)).collect()
+    }
+
     pub async fn recover(&self, client: &Client) -> Result<Guest> {
         let (dice, id) = (&self.fleet.stage.dice, client.created.id.clone());
         let host = self.fleet.stage.strikes(50).then(|| dice.pick(&self.fleet.hosts).name.clone());
-        let order = Recover { host, request_id: Some(self.name("recover")), ..Recover::default() };
+        let request_id = Some(self.name("recover"));
+        let order =
+            Recover { host, request_id, powered_off: self.powered_off(), ..Recover::default() };
         let what = format!("recover {}", client.created.name);
         let guest =
             self.ask(&what, |api| async move { api.recover_guest(&id, order).await }).await?;

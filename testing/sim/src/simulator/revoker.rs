@@ -27,9 +27,13 @@ impl Operator {
             return;
         }
         sleep(stage.dice.millis(2000)).await;
-        while self.ask("revoke", |api| async move { api.revoke_token(TOKEN).await }).await.is_err()
-        {
-            sleep(RETRY_AFTER).await;
+        loop {
+            match self.ask("revoke", |api| async move { api.revoke_token(TOKEN).await }).await {
+                Ok(_) => break self.check_all_have_heard(),
+                // A host has stored it, and it names those that have not heard.
+                Err(problem) if problem.detail.contains("these hosts have not heard") => break,
+                Err(_) => sleep(RETRY_AFTER).await,
+            }
         }
         self.has_revoked.store(true, Relaxed);
         let is_kept = fleet.hosts.iter().any(|host| host.notes_contain(TOKEN));
@@ -60,6 +64,21 @@ impl Operator {
                 stage.charge(Cost::Lapse(format!("{} takes a revoked token", controller.name)));
             }
             sleep(stage.dice.millis(1000)).await;
+        }
+    }
+
+    /// A ledger that forgot may not know every host.
+    fn check_all_have_heard(&self) {
+        let fleet = &self.fleet;
+        let is_due = |host: &&Arc<Node>| {
+            !fleet.storm.ledger_forgot.load(Relaxed)
+                && !host.is_written_off()
+                && !fleet.was_wiped(&host.name, |_| true)
+        };
+        for host in fleet.hosts.iter().filter(is_due) {
+            if host.guest_door().is_ok_and(|door| !door.service.is_revoked(TOKEN)) {
+                fleet.stage.fail(format_args!("{} takes a token that was revoked", host.name));
+            }
         }
     }
 

@@ -92,6 +92,9 @@ pub enum Command {
         /// Go on if this host does not answer. If it has the guest, the guest will run twice
         #[arg(long, value_name = "HOST", value_delimiter = ',')]
         excuse: Vec<String>,
+        /// State that this host's machine is off, or has been since it fell silent
+        #[arg(long, value_name = "HOST", value_delimiter = ',')]
+        powered_off: Vec<String>,
         /// It has no saved copy: boot a new guest from its definition, under its name
         #[arg(long)]
         afresh: bool,
@@ -166,8 +169,9 @@ impl Command {
                 let taken = snapshot::take(client, &target.guest, target.request_id(), max_hold);
                 session.show(&taken.await?, snapshot::describe);
             }
-            Self::Recover { target, host, excuse, afresh } => {
-                let order = Recover { host, excuse, afresh, request_id: target.request_id() };
+            Self::Recover { target, host, excuse, powered_off, afresh } => {
+                let order =
+                    Recover { host, excuse, powered_off, afresh, request_id: target.request_id() };
                 session
                     .show(&start("guest", client.recover(&target.guest, order)).await?, recovered);
             }

@@ -99,7 +99,7 @@ async fn a_damaged_copy_is_called_damaged_and_stays_its_guests() {
 #[tokio::test]
 async fn recovering_the_dead_host_starts_the_copy_that_the_other_has_saved() {
     let (lab, saved) = lab_with_a_lost_guest().await;
-    let recovered = lab.cli(&format!("host recover {B}")).await;
+    let recovered = lab.cli(&format!("host recover {B} --powered-off {B}")).await;
     assert!(recovered.done().contains("saved copy"), "{recovered:?}");
     assert_eq!(lab.assert_runs("g").await.id, saved.guest_id);
 }

@@ -13,7 +13,7 @@ async fn namesakes() -> (Lab, Snapshot, Guest) {
     lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
     let new = NewGuest { host: Some(C.into()), request_id: Some("made".into()), ..small("g") };
     let living = eventually("the name is taken again", async || {
-        lab.api.excuse(A).await?;
+        lab.api.excuse(A, None).await?;
         Ok(lab.api.create_guest(new.clone()).await?)
     })
     .await;

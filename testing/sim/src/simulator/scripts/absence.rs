@@ -102,7 +102,7 @@ fn one_controllers_bad_path_retires_no_host() {
             let cut = scene.cut(Some(controller), Some(A), ms(12_000)).await;
             scene.cut(Some(A), Some(controller), ms(12_000)).await;
             let door = scene.node(controller).fleet_door().unwrap();
-            let retired = door.life.spawn(async move { door.service.retire(A).await });
+            let retired = door.life.spawn(async move { door.service.retire(A, "retire").await });
             retired.await.unwrap().unwrap_err();
             cut.await.unwrap();
         }
@@ -174,7 +174,7 @@ fn a_host_that_is_heard_is_not_retired_though_the_ledger_has_yet_to_record_it() 
         scene.fleet.wires.lose_all(r#"h0 {"inventory""#, ms(20_000));
         scene.roll_back(Backup::default()).await;
         sleep(ms(8000)).await;
-        let retire = |api: Arc<dyn FleetService>| async move { api.retire(A).await };
+        let retire = |api: Arc<dyn FleetService>| async move { api.retire(A, "retire").await };
         let problem = scene.operator.ask("retire", retire).await.unwrap_err();
         assert!(problem.detail.contains("is alive"), "{problem}");
     });

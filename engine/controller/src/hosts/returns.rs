@@ -1,0 +1,108 @@
+//! A retired machine that is heard again.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use stillpoint_api::{Code, Problem, Result};
+use stillpoint_protocol::{CopyReport, Heartbeat, Identity, Peer, Role, spawn};
+use stillpoint_runstate::{Command, Request};
+
+use super::mark;
+use crate::Controller;
+use crate::record::Subject;
+use crate::records::Life;
+use crate::view::View;
+
+const CALL_BUDGET: Duration = Duration::from_millis(1500);
+const HOLDER: &str = "its host is retired";
+
+fn peer_of(name: &str, beat: &Heartbeat) -> Peer {
+    Peer { identity: Identity::Host(name.into()), address: beat.facts.address.clone() }
+}
+
+/// Whether the guest has been recovered, booted afresh or deleted since its host was given up.
+fn is_superseded(view: &View, copy: &CopyReport) -> bool {
+    match view.guests.get(&copy.guest.id) {
+        Some(known) if known.life == Life::Deleted => true,
+        Some(known) if known.life == Life::Live => known.generation > copy.generation,
+        _ => view.guests_named(&copy.guest.name).any(|it| it.life == Life::Live),
+    }
+}
+
+pub fn still_runs_guests(name: &str) -> Problem {
+    let detail = format!("this machine still runs guests from before {name} was retired");
+    Problem::new(Code::Forbidden, detail + "; reboot it")
+}
+
+impl Controller {
+    /// A retired host that still calls gets its own entry, and then tells any ledger that forgets.
+    pub(crate) fn tell_retired(&self, from: &Identity, beat: &Heartbeat) {
+        let Identity::Host(name) = from.clone() else { return };
+        let (this, peer) = (self.shared(), peer_of(&name, beat));
+        let (has, has_guests) = (beat.record, beat.digest != 0);
+        spawn(async move {
+            let has = this.tell_own(&name, &peer, has).await?;
+            // One that keeps a later entry is a successor, of which the ledger has yet to hear.
+            let agrees = has.own == this.store.view().record.own(&name).label.digest;
+            if has_guests && agrees { this.stop_superseded(&name, &peer).await } else { Ok(()) }
+        });
+    }
+
+    /// Keeps out a retired machine that has been given a new key, until it has no guests.
+    pub(super) fn check_not_retiree(&self, name: &str, beat: &Heartbeat) -> Result<()> {
+        let boot = beat.facts.machine.boot;
+        let is_retiree = move |view: &View, name: &str| {
+            view.host_is(name, |host| host.mark.retirees.has_boot(boot))
+        };
+        if !is_retiree(&self.store.view(), name) {
+            return Ok(());
+        }
+        let (this, host, peer) = (self.shared(), name.to_owned(), peer_of(name, beat));
+        let (has, has_guests) = (beat.record, beat.digest != 0);
+        spawn(async move {
+            // Its own entry may say that it was let in, to a ledger that has forgotten that.
+            this.recall_from(&host, &peer, has).await?;
+            let is_still = is_retiree(&this.store.view(), &host);
+            match (is_still, has_guests) {
+                (false, _) => Ok(()),
+                (true, true) => this.stop_superseded(&host, &peer).await,
+                (true, false) => this.let_in(&host, boot).await,
+            }
+        });
+        Err(match has_guests {
+            true => still_runs_guests(name),
+            false => Problem::unsent(format!("{name} is being taken back")),
+        })
+    }
+
+    async fn let_in(&self, name: &str, boot: u64) -> Result<()> {
+        self.caught_up().await?;
+        let write = self.store.transact(|edit| {
+            let host = self.host_named(edit.view, name)?;
+            if !host.mark.retired && host.mark.retirees.has_boot(boot) {
+                mark::amend(edit, host, self.wall_ms(), |mark| mark.retirees.forget_boot(boot));
+            }
+            Ok(())
+        });
+        write.await?;
+        self.publish([Subject::Host(name.into())]).await;
+        Ok(())
+    }
+
+    /// With a hold, since the copy may have the only trace of what it did meanwhile.
+    async fn stop_superseded(&self, name: &str, peer: &Peer) -> Result<()> {
+        let host = self.host_client(peer, CALL_BUDGET);
+        let mut copies = host.inventory(false, Vec::new(), None).await?.copies;
+        {
+            let view = self.store.view();
+            let runs = |copy: &CopyReport| matches!(copy.role, Role::Owner(_));
+            copies.retain(|it| runs(it) && !view.is_gathering() && is_superseded(&view, it));
+        }
+        let pause = |copy: &CopyReport| {
+            let pause = Command::Pause { ttl: None, holder: HOLDER.into() };
+            host.command(copy.guest.id, Request::new(format!("{name} is retired"), pause))
+        };
+        // The next heartbeat tries again.
+        join_all(copies.iter().map(pause)).await.into_iter().try_for_each(|it| it.map(drop))
+    }
+}

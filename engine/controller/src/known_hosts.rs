@@ -1,0 +1,89 @@
+//! What a controller keeps of the hosts beside its keys, for a ledger that is lost while the hosts
+//! that carry it are down.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stillpoint_protocol::record::Entry;
+use tokio::time::Instant;
+
+use crate::Controller;
+use crate::key::Key;
+use crate::view::View;
+
+/// How soon it learns of what another controller has written.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct KnownHosts {
+    /// So an empty ledger is a lost one, and not a new cluster's.
+    pub has_had_any: bool,
+    /// The entry of each host that was ever retired, as of when that last began or ended.
+    retirements: BTreeMap<String, Entry>,
+}
+
+impl View {
+    /// Until one has, an empty ledger lacks every revocation that only hosts have.
+    pub fn has_heard_a_host(&self) -> bool {
+        self.hosts.values().any(|host| host.record.is_some())
+    }
+}
+
+impl KnownHosts {
+    /// Returns whether anything was news.
+    fn learn(&mut self, view: &View) -> bool {
+        let mut is_news = !self.has_had_any && view.has_heard_a_host();
+        self.has_had_any |= is_news;
+        for host in view.hosts.values().filter(|host| host.mark.retired || host.mark.lives > 0) {
+            let now = &view.record.own(&host.name).entry;
+            let known = self.retirements.get(&host.name);
+            if known.is_none_or(|known| known.version.rank < now.version.rank) {
+                self.retirements.insert(host.name.clone(), now.clone());
+                is_news = true;
+            }
+        }
+        is_news
+    }
+
+    fn forgotten_by(&self, view: &View) -> Vec<Entry> {
+        let is_forgotten = |(name, entry): &(&String, &Entry)| {
+            view.record.own(name).label.version.rank < entry.version.rank
+        };
+        self.retirements.iter().filter(is_forgotten).map(|(_, entry)| entry.clone()).collect()
+    }
+}
+
+impl Controller {
+    pub(crate) fn note_known_hosts(&self) {
+        let view = self.store.view();
+        let mut known = self.known_hosts.lock();
+        if known.learn(&view) {
+            self.config.on_known_hosts.iter().for_each(|observer| observer(&known));
+        }
+    }
+
+    /// Keeps every retirement that this controller has seen, and gives a ledger those that it lacks.
+    pub(crate) async fn remember_hosts(self: Arc<Self>) {
+        let mut seen = None;
+        loop {
+            let is_another = |view: &View| Some(view.incarnation) != seen;
+            self.store.wait_for(Key::Stage, Instant::now() + LOOK_EVERY, is_another).await;
+            if self.store.check_loaded().is_err() {
+                continue;
+            }
+            self.note_known_hosts();
+            let forgotten = {
+                let view = self.store.view();
+                seen = Some(view.incarnation);
+                self.known_hosts.lock().forgotten_by(&view)
+            };
+            if !forgotten.is_empty() {
+                // If this fails, the next look tries again.
+                let _ = self.restore_retirements(&forgotten).await;
+            }
+        }
+    }
+}

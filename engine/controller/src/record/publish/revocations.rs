@@ -1,0 +1,110 @@
+//! Takes a revocation to every host, since each serves tokens by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use stillpoint_api::{Problem, Result};
+use stillpoint_protocol::Peer;
+use stillpoint_protocol::record::Offer;
+use tokio::time::{Instant, sleep};
+
+use super::{REST, STORING};
+use crate::Controller;
+use crate::record::{Item, Subject};
+
+const HOSTS_AT_ONCE: usize = 256;
+/// About what a handshake costs. The client waits for 30 s.
+const PER_HOST: Duration = Duration::from_micros(500);
+const LONGEST: Duration = Duration::from_secs(20);
+const MAX_NAMED: usize = 20;
+const MAX_UNFINISHED: usize = 16;
+
+/// The hosts that have a revocation, and whether on disk. A sick one has it until it reboots.
+type Reached = BTreeMap<String, bool>;
+
+impl Controller {
+    /// Succeeds once every host but `spared` has the revocation, and one of them on disk.
+    pub(crate) async fn announce_revocation(&self, id: &str, spared: Option<&str>) -> Result<()> {
+        let item = self.store.view().record.get(&Subject::Revoked(id.into())).cloned();
+        let item = item.ok_or_else(|| Problem::unreachable("the ledger has just restarted"))?;
+        let mut reached = self.unfinished_revocations.lock().remove(id).unwrap_or_default();
+        let mut due = self.yet_to_hear(spared, &reached);
+        let deadline = Instant::now() + LONGEST.min(STORING + PER_HOST * due.len() as u32);
+        let is_stored = |reached: &Reached| reached.values().any(|on_disk| *on_disk);
+        loop {
+            let mut calls = Vec::new();
+            for (name, peer) in due {
+                calls.extend(peer.map(|peer| self.tell_revocation(name, peer, &item, deadline)));
+            }
+            let answers: Vec<_> =
+                stream::iter(calls).buffer_unordered(HOSTS_AT_ONCE).collect().await;
+            reached.extend(answers.into_iter().flatten());
+            let has_heard = !reached.is_empty();
+            if !is_stored(&reached) {
+                reached.clear();
+            }
+            due = self.yet_to_hear(spared, &reached);
+            if due.is_empty() && (is_stored(&reached) || !has_heard) {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                break;
+            }
+            sleep(REST).await;
+        }
+        if !is_stored(&reached) {
+            return Err(Problem::unreachable(
+                "controllers refuse it now, but no host has stored that, so a lost ledger would \
+                 undo it; repeat this when a host is up",
+            ));
+        }
+        let unfinished = &mut self.unfinished_revocations.lock();
+        if unfinished.len() >= MAX_UNFINISHED {
+            unfinished.pop_first();
+        }
+        unfinished.insert(id.into(), reached);
+        Err(unheard(due.into_iter().map(|(name, _)| name).collect()))
+    }
+
+    /// Those that are up come first.
+    fn yet_to_hear(&self, spared: Option<&str>, reached: &Reached) -> Vec<(String, Option<Peer>)> {
+        let view = self.store.view();
+        let is_due = |name: &&str| Some(*name) != spared && !reached.contains_key(*name);
+        let mut hosts: Vec<_> =
+            view.members_of_the_ring().filter(is_due).map(|name| &view.hosts[name]).collect();
+        hosts.sort_by_key(|host| !host.is_up());
+        hosts.into_iter().map(|host| (host.name.clone(), host.peer())).collect()
+    }
+
+    async fn tell_revocation(
+        &self,
+        name: String,
+        peer: Peer,
+        item: &Arc<Item>,
+        deadline: Instant,
+    ) -> Option<(String, bool)> {
+        for durably in [true, false] {
+            if Instant::now() >= deadline + REST * 2 {
+                break;
+            }
+            let offer = Offer { durably, ..Offer::default() };
+            if self.offer(&peer, std::slice::from_ref(item), offer).await.is_ok() {
+                return Some((name, durably));
+            }
+        }
+        None
+    }
+}
+
+fn unheard(hosts: BTreeSet<String>) -> Problem {
+    let mut named = Vec::from_iter(hosts.iter().take(MAX_NAMED).map(String::as_str)).join(", ");
+    if let more @ 1.. = hosts.len().saturating_sub(MAX_NAMED) {
+        named += &format!(" and {more} more");
+    }
+    Problem::unreachable(format!(
+        "controllers refuse it now, but these hosts have not heard, and take it until they do: \
+         {named}. Repeat this when they are up or retired"
+    ))
+}

@@ -1,0 +1,95 @@
+//! A retirement stands, and proves no death.
+
+use super::*;
+
+impl Lab {
+    async fn retire_in_time(&self, host: &str) {
+        eventually("the host is retired", async || Ok(self.api.retire(host).await?)).await;
+    }
+
+    async fn cli_in_time(&self, line: &str) {
+        eventually("the command succeeds", async || {
+            let ran = self.cli(line).await;
+            ensure!(ran.code == 0, "{ran:?}");
+            Ok(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_retirement_outlives_the_ledger_while_the_hosts_that_carry_it_are_down() {
+    let lab = Lab::with(|config| config.hosts = 2).await;
+    let retired = lab.fault(FaultKind::Kill, B).await;
+    lab.retire_in_time(B).await;
+    let refusals = || {
+        let log = std::fs::read_to_string(lab.log_of(B)).unwrap();
+        (log.matches("a controller answers").count(), log.contains("has been retired"))
+    };
+    let (answers, _) = refusals();
+    lab.fault(FaultKind::Kill, A).await;
+    lab.restart_controller(FaultKind::Wipe).await;
+    lab.undo(retired).await.unwrap();
+    eventually("its heartbeat is answered", async || {
+        ensure!(refusals() != (answers, false));
+        Ok(())
+    })
+    .await;
+    assert_eq!(refusals(), (answers, true), "the retired host is taken back");
+}
+
+#[tokio::test]
+async fn a_guest_that_a_retired_host_may_have_started_waits_for_word_that_the_machine_is_off() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    crate::recovery::lose_in_a_move(&lab).await;
+    let ask = format!("--powered-off {B}");
+    for loses_ledger in [false, true] {
+        if loses_ledger {
+            lab.restart_controller(FaultKind::Wipe).await;
+            lab.assert_lost("g").await;
+        }
+        lab.cli("guest recover g").await.assert_fails(3, &ask);
+        lab.cli(&format!("guest recover g --excuse {B}")).await.assert_fails(3, &ask);
+    }
+    assert!(lab.guest_processes(None).is_empty());
+    lab.cli_in_time(&format!("guest recover g {ask}")).await;
+    lab.assert_runs("g").await;
+}
+
+#[tokio::test]
+async fn a_retired_machine_that_is_heard_again_stops_the_guests_that_were_recovered() {
+    let lab = Lab::start().await;
+    for name in ["recovered", "spared"] {
+        lab.create(on(A, name)).await;
+    }
+    let hidden = lab.fault(FaultKind::Kill, A).await;
+    lab.retire_in_time(A).await;
+    lab.cli(&format!("host recover {A}")).await.assert_fails(1, &format!("--powered-off {A}"));
+    lab.cli_in_time(&format!("guest recover recovered --afresh --powered-off {A}")).await;
+
+    // The operator was wrong.
+    lab.undo(hidden).await.unwrap();
+    let retired = lab.host_client(A).unwrap();
+    eventually("the old copy has stopped", async || {
+        ensure!(retired.guest("recovered").await?.state == GuestState::Paused);
+        Ok(())
+    })
+    .await;
+    assert_eq!(retired.guest("spared").await.unwrap().state, GuestState::Running);
+    let again = lab.cli(&format!("guest recover spared --afresh --powered-off {A}")).await;
+    again.assert_fails(3, &format!("is alive on {A}"));
+    lab.assert_runs("recovered").await;
+}
+
+#[tokio::test]
+async fn a_repeated_excuse_excuses_nobody_on_a_later_ledger() {
+    let lab = Lab::start().await;
+    lab.until_noted(A, C).await;
+    lab.fault(FaultKind::Kill, C).await;
+    for is_repeat in [false, true] {
+        lab.restart_controller(FaultKind::Wipe).await;
+        lab.cli(&format!("host excuse {C} --request-id once")).await.done();
+        assert_eq!(lab.host(C).await.awaited, is_repeat);
+    }
+}

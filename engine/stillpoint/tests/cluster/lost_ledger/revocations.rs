@@ -1,0 +1,69 @@
+//! No node takes a token on the word of a list that may lack its revocation.
+
+use std::fs;
+
+use super::*;
+
+#[tokio::test]
+async fn a_revocation_fails_and_names_each_host_that_has_not_stored_it() {
+    let lab = Lab::start().await;
+    let leaver = lab.new_token("leaver").await;
+    let away = lab.fault(FaultKind::Kill, C).await;
+    let problem = refused(lab.api.revoke_token(&leaver.record.id).await, Code::Unreachable);
+    assert!(problem.detail.contains(C), "{problem}");
+    refused(lab.client_with(&leaver).census().await, Code::Unauthorized);
+
+    lab.recover(away).await;
+    lab.api.revoke_token(&leaver.record.id).await.unwrap();
+    for host in [A, B, C] {
+        assert!(fs::read_to_string(lab.notes_of(host)).unwrap().contains(&leaver.record.id));
+    }
+}
+
+#[tokio::test]
+async fn a_restart_forgets_no_revocation_that_a_slow_disk_has_yet_to_take() {
+    let lab = Lab::start().await;
+    let leaver = lab.new_token("leaver").await;
+    let before = lab.until_noted(A, &leaver.record.id).await;
+    lab.api.revoke_token(&leaver.record.id).await.unwrap();
+    lab.fault(FaultKind::Kill, CONTROLLER).await;
+
+    let api = vec![lab.node(A).unwrap().api];
+    let config = ClientConfig { api, token: leaver.token, ..lab.client_config().clone() };
+    // As such a disk leaves them, and then as a damaged one does.
+    for on_disk in [&before[..], "{"] {
+        let down = lab.fault(FaultKind::Kill, A).await;
+        fs::write(lab.notes_of(A), on_disk).unwrap();
+        lab.undo(down).await.unwrap();
+        let admin = lab.host_client(A).unwrap();
+        eventually("the daemon answers", async || Ok(admin.own_token().await?)).await;
+        refused(Client::new(&config).unwrap().own_token().await, Code::Unauthorized);
+    }
+}
+
+#[tokio::test]
+async fn a_controller_that_is_rebuilt_from_its_keys_takes_no_token_until_a_host_answers() {
+    let lab = Lab::start().await;
+    let leaver = lab.new_token("leaver").await;
+    lab.api.revoke_token(&leaver.record.id).await.unwrap();
+    let mut hosts = Vec::new();
+    for host in [A, B, C] {
+        hosts.push(lab.fault(FaultKind::Kill, host).await);
+    }
+
+    // A backup from before the revocation, and then one from before any host had joined.
+    for (missing, takes_the_first_token) in [("revoked", false), ("hosts.json", true)] {
+        let lost = lab.fault(FaultKind::Wipe, CONTROLLER).await;
+        fs::remove_file(lab.identity_of(CONTROLLER).join(missing)).unwrap();
+        lab.undo(lost).await.unwrap();
+        lab.gathered().await;
+        refused(lab.client_with(&leaver).tokens().await, Code::Unreachable);
+        assert_eq!(lab.api.tokens().await.is_ok(), takes_the_first_token);
+    }
+
+    for fault in hosts {
+        lab.undo(fault).await.unwrap();
+    }
+    lab.ready().await.unwrap();
+    refused(lab.client_with(&leaver).census().await, Code::Unauthorized);
+}

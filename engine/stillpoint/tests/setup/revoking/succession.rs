@@ -1,0 +1,119 @@
+//! A name passes from a retired or drained machine to one successor.
+
+use std::fs;
+use std::process::Stdio;
+
+use serde_json::json;
+use stillpoint_http::{Client, ClientConfig, Revoke};
+
+use crate::isolation::Machine;
+use crate::site::Site;
+
+/// Host a on a machine of its own with a guest, and host b.
+fn site() -> (Site, Machine) {
+    let mut site = Site::with_controller();
+    site.join("a", "a");
+    let machine = Machine::boot(&site, "first");
+    machine.start(&site, "a", 11, "");
+    site.ok("guest create vm --host a --memory 1MiB");
+    site.join_and_start("b", "@21");
+    (site, machine)
+}
+
+fn site_with_a_retired() -> (Site, Machine) {
+    let (site, machine) = site();
+    machine.stop_daemon();
+    site.ok("host retire a");
+    (site, machine)
+}
+
+#[test]
+fn of_joins_that_share_one_invitation_for_a_retired_name_one_succeeds() {
+    let (site, _retired) = site_with_a_retired();
+    let invitation = site.ok("invite a --address @12");
+    let join = |number| {
+        let mut join = site.command(&format!("join {invitation} --dir new-{number}"));
+        join.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let joins: Vec<_> = (0..8).map(join).collect();
+    let statuses = joins.into_iter().map(|mut join| join.wait().unwrap());
+    assert_eq!(statuses.filter(|status| status.success()).count(), 1);
+}
+
+#[tokio::test]
+async fn a_revocation_that_a_join_has_overtaken_shuts_out_the_joiner() {
+    let (site, _retired) = site_with_a_retired();
+    let api = Client::new(&ClientConfig::load(&site.path("first/client.json")).unwrap()).unwrap();
+    let generation = api.certification("a").await.unwrap().generation;
+    site.join("a", "new");
+    let joiners = api.certification("a").await.unwrap().generation;
+    for _repeat in 0..2 {
+        let revoke = Revoke { generation, unlisted: false, request_id: None };
+        assert_eq!(api.revoke_host("a", revoke).await.unwrap().generation, joiners + 1);
+    }
+}
+
+#[test]
+fn a_join_on_the_wrong_host_spends_nothing() {
+    let (site, _retired) = site_with_a_retired();
+    let invitation = site.ok("invite a --address @12");
+    site.refused(&format!("join {invitation} --dir b --replace"), 2, "this is host b");
+    assert_eq!(site.host("a")["state"], "retired");
+    assert!(site.output(&format!("join {invitation} --dir new")).status.success());
+}
+
+#[test]
+fn a_new_key_is_given_whatever_the_line_ends_of_the_inviters_authority() {
+    let site = Site::with_controller();
+    site.join("a", "a");
+    let pem = fs::read_to_string(site.path("first/ca.pem")).unwrap();
+    fs::write(site.path("first/ca.pem"), pem.trim_end().replace('\n', "\r\n")).unwrap();
+    let invitation = site.ok("invite a --address @11");
+    let joined = site.output(&format!("join {invitation} --dir a --replace"));
+    assert!(joined.status.success(), "{joined:?}");
+}
+
+#[test]
+fn a_repeated_retirement_spares_the_successor() {
+    let (site, retired) = site();
+    retired.stop_daemon();
+    site.ok("host retire a --request-id once");
+    site.join("a", "new");
+    let successor = Machine::boot(&site, "successor");
+    successor.start(&site, "new", 12, "");
+    site.ok("guest create db --host a --memory 1MiB");
+    successor.stop_daemon();
+    let repeat = site.json("host retire a --request-id once");
+    assert!(repeat["state"] != "retired" && repeat["gave_up"].is_null(), "{repeat}");
+}
+
+#[test]
+fn a_retired_machine_stays_out_with_its_guests_though_the_ledger_is_lost() {
+    let (mut site, retired) = site_with_a_retired();
+    site.stop(0);
+    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    site.start("controller --config first/controller.toml");
+    site.run("host list --state retired", |hosts| hosts.contains("\na "));
+    site.join("a", "new");
+    retired.start(&site, "new", 11, "");
+    retired.wait_for_log("still runs guests from before");
+    assert_eq!(site.json("guest list")["guests"], json!([]));
+
+    let rebooted = Machine::boot(&site, "first");
+    drop(retired);
+    rebooted.start(&site, "new", 11, "");
+    site.wait_until_up_at("a", 11);
+}
+
+#[test]
+fn a_drained_host_keeps_its_name_through_a_reinstall_and_a_restart_of_the_ledger() {
+    let (mut site, old) = site();
+    site.ok("drain a");
+    let reinstalled = Machine::boot(&site, "reinstalled");
+    drop(old);
+    site.stop(0);
+    site.start("controller --config first/controller.toml");
+    site.join("a", "new");
+    reinstalled.start(&site, "new", 12, "");
+    site.wait_until_up_at("a", 12);
+}
