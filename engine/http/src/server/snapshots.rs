@@ -54,10 +54,13 @@ async fn delete_snapshot(
     Name(id): Name,
     Extension(by): Extension<Arc<Claims>>,
 ) -> Reply<Deleted> {
+    let is_admin = by.scope == Scope::Admin;
+    // A read error may pass, so others are told to try again. An administrator need not wait.
+    let is_damage = |code| code == Code::Invalid || code == Code::Unreachable && is_admin;
     match api.snapshot(&id).await {
         Ok(snapshot) if !snapshot.last_copy => {}
-        Err(problem) if problem.code != Code::Invalid => return Err(problem.into()),
-        _ if by.scope != Scope::Admin => {
+        Err(problem) if !is_damage(problem.code) => return Err(problem.into()),
+        _ if !is_admin => {
             let detail =
                 format!("{id} may be a lost guest's last copy, so it takes an admin token");
             return Err(Problem::new(Code::Forbidden, detail).into());

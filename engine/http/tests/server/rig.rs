@@ -26,6 +26,8 @@ use tokio_rustls::client::TlsStream;
 
 pub const GUEST_ID: &str = "000000000000000000000000000000ab";
 pub const CONTESTED_ID: &str = "000000000000000000000000000000cd";
+/// A snapshot whose file has a bad sector. It can be deleted.
+pub const UNREADABLE: &str = "host.unreadable";
 
 /// The guest `vm`. Calls to `slow` reach it too, but only while `gate` is open. Those to `mute`
 /// reach it at once, and are answered only then.
@@ -98,12 +100,15 @@ impl HostSide for OneGuest {
         Ok(())
     }
 
-    async fn snapshot(&self, _: &str) -> Result<Snapshot> {
-        Err(Problem::new(Code::NotFound, "no such snapshot"))
+    async fn snapshot(&self, id: &str) -> Result<Snapshot> {
+        Err(match id {
+            UNREADABLE => Problem::unsent("cannot read it: Input/output error"),
+            _ => Problem::new(Code::NotFound, "no such snapshot"),
+        })
     }
 
     async fn delete_snapshot(&self, id: &str) -> Result<()> {
-        self.snapshot(id).await.map(drop)
+        if id == UNREADABLE { Ok(()) } else { self.snapshot(id).await.map(drop) }
     }
 
     fn handoffs(&self) -> Vec<stillpoint_api::Handoff> {

@@ -6,7 +6,7 @@ use stillpoint_api::Code;
 use stillpoint_http::access::{self, Checker, Claims, Scope, Signer};
 use stillpoint_http::{Plain, Resume};
 
-use crate::rig::{GUEST_ID, Rig, forever};
+use crate::rig::{GUEST_ID, Rig, UNREADABLE, forever};
 
 #[tokio::test]
 async fn every_route_but_health_needs_a_token() {
@@ -90,4 +90,12 @@ fn hosts_can_check_tokens_but_not_make_them() {
     Signer::load(&controller).unwrap().checker().check(&token).unwrap();
     let key = controller.join(access::SIGNING_KEY_FILE).metadata().unwrap();
     assert_eq!(key.permissions().mode() & 0o777, 0o600);
+}
+
+#[tokio::test]
+async fn only_an_administrator_can_delete_a_snapshot_that_cannot_be_read() {
+    let rig = Rig::start().await;
+    let job = rig.client_with(rig.token("backup", Scope::Holds), &[rig.address]);
+    assert_eq!(job.delete_snapshot(UNREADABLE).await.unwrap_err().code, Code::Unreachable);
+    rig.client().delete_snapshot(UNREADABLE).await.unwrap();
 }
