@@ -83,6 +83,18 @@ async fn a_signal_ends_all_that_the_command_has_started_before_the_hold() {
 }
 
 #[tokio::test]
+async fn a_command_that_ignores_the_signal_is_killed_after_the_ttl() {
+    let lab = with_guest().await;
+    let script = "trap '' TERM; echo; sleep 20; echo survived";
+    let mut holding = under_hold(&lab, "--ttl 2s", script).spawn().unwrap();
+    holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    Process::find(holding.id().unwrap()).unwrap().signal(Signal::TERM);
+    let ran = finish(holding).await;
+    assert_eq!((ran.code, ran.stdout.as_str()), (1, ""));
+    assert_eq!(lab.show("vm").await.holds, []);
+}
+
+#[tokio::test]
 async fn an_empty_command_is_bad_usage_and_takes_no_hold() {
     let lab = with_guest().await;
     lab.cli("guest pause vm --").await.assert_fails(2, "no command");

@@ -118,7 +118,10 @@ impl Hold<'_> {
             _ = interruption => note("interrupted: ending the command, and then the hold"),
             status = job.status() => return Ok(status?),
         }
-        job.end().await.context("interrupted, and cannot find what the command has started")?;
+        let Span(grace) = self.ttl.0.unwrap_or(DEFAULT_TTL);
+        job.end(grace)
+            .await
+            .context("interrupted, and cannot find what the command has started")?;
         Err(anyhow!("interrupted; the hold has ended"))
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
 use stillpoint_os::{descendants, interrupted};
 use tokio::signal::unix::{self, SignalKind};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Only processes that may not be stopped can go on making new ones.
@@ -43,14 +43,15 @@ impl Job {
         }
     }
 
-    /// Asks every process to end, and returns when all have. Another interruption kills them.
-    pub async fn end(&self) -> io::Result<()> {
-        let mut impatience = std::pin::pin!(interrupted());
+    /// Asks every process to end, and returns when all have. They are killed after `grace`, or at
+    /// another interruption.
+    pub async fn end(&self, grace: Duration) -> io::Result<()> {
+        let mut impatience = std::pin::pin!(timeout(grace, interrupted()));
         self.signal(Signal::TERM)?;
         while !self.processes()?.is_empty() {
             tokio::select! {
                 () = sleep(LOOK_EVERY) => {}
-                () = &mut impatience => return self.signal(Signal::KILL),
+                _ = &mut impatience => return self.signal(Signal::KILL),
             }
         }
         Ok(())
