@@ -1,4 +1,4 @@
-//! Attempt records as version 0.2 stored them.
+//! Attempt records as version 0.2 stored them, and hosts of version 0.3.
 
 use serde_json::json;
 use stillpoint_handoff::Verdict::{Aborted, Committed};
@@ -83,4 +83,21 @@ fn its_sealed_source_alone_gives_it_no_outcome() {
         decision.hear(Side::Destination, Mark::Ran.into());
         assert_eq!(decision.verdict(), Some(Committed));
     }
+}
+
+// Known issue: mixed-move-has-no-outcome.
+#[test]
+#[should_panic(expected = "no outcome at the deadline")]
+fn a_source_that_knows_no_pledges_gives_an_outcome_while_its_destination_is_silent() {
+    let current = Incarnation(7);
+    let mut decision = Decision::pending(current);
+    assert!(decision.clear(current));
+    decision.call_off(current);
+    decision.hear(Side::Source, Mark::Given.into());
+    decision.expire();
+    decision.appoint(Side::Source, current);
+    // Asked to pledge, version 0.3 repeats its mark.
+    decision.hear(Side::Source, Mark::Given.into());
+    decision.expire();
+    assert!(decision.verdict().is_some(), "no outcome at the deadline");
 }

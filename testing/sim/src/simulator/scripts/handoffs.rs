@@ -1,5 +1,6 @@
 //! Faults in the switch-over.
 
+mod known_issues;
 mod last_copies;
 mod marks;
 mod outcomes;
