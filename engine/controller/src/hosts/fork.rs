@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use stillpoint_protocol::record::Label;
 
+use super::absence;
 use super::cordons::{MAX_CORDONS, REMEMBERED_REQUESTS};
 use super::mark::{self, ANCESTORS, Cordon, Mark};
 use crate::records::Stamp;
@@ -19,6 +20,7 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Labe
     let receipts = &edit.view.receipts;
     forgotten.lineage.add(label);
     mark::amend(edit, host, forgotten.stamp + 1, |mark| {
+        let missed = absence::ended(mark);
         let parted = last_common(mark, &forgotten);
         mark.settings.merge(forgotten.settings, parted);
         mark.lives = mark.lives.max(forgotten.lives);
@@ -42,8 +44,11 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Labe
         merge_cordons(&mut mark.cordons, forgotten.cordons);
 
         let has_ended = |cordon: &&Cordon| {
+            // A rollout takes its cordon again under the same id.
+            let has_turn = cordon.drain.is_some_and(|id| mark.turn(id).is_some());
             mark.ended.iter().any(|ended| ended.id == cordon.id)
                 || mark.ended_ids.contains(&cordon.id)
+                || missed.contains(&cordon.id) && !has_turn
                 || receipts.ended_cordon(cordon.id..=cordon.id).is_some()
                 || cordon.drain.is_some_and(|id| mark.is_done_in(id))
                 || cordon.is_shared() && cordon.since < mark.lifted

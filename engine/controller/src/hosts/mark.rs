@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use stillpoint_protocol::record::Lineage;
 
+use super::absence::Absence;
 pub use super::host_settings::Settings;
 use super::retirees::Retirees;
 use crate::key::Key;
@@ -51,6 +52,8 @@ pub struct Mark {
     /// The same for the last few others, for a ledger that has lost its receipts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub ended_ids: Vec<CordonId>,
+    #[serde(skip_serializing_if = "Absence::is_empty")]
+    pub absence: Absence,
     /// Its parts in rollouts, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub turns: Vec<crate::rollouts::record::Turn>,
@@ -183,6 +186,7 @@ pub fn amend<T>(
     mark.cordons.extend(unwritten_cordons(edit.view, host));
     mark.ancestors.push(host.mark.stamp);
     mark.lineage.add(edit.view.record.own(&host.name).label);
+    mark.absence.note(host);
     let result = change(&mut mark);
     if mark.lives > host.mark.lives {
         crate::rollouts::turns::keep_done(edit.view, host, &mut mark, wall_ms);

@@ -3,6 +3,7 @@
 //! Hosts are the truth. A heartbeat is only a hint that the ledger may be wrong; an audit asks for a
 //! fresh inventory and puts the ledger right.
 
+mod absence;
 mod api;
 mod audit;
 mod confirm;

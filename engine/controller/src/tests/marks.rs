@@ -147,9 +147,7 @@ fn each_setting_comes_from_the_mark_that_has_changed_it_whatever_the_clock_says(
     }
 }
 
-// Known issue: ended-cordon-returns-with-a-host-that-was-off.
 #[test]
-#[should_panic(expected = "the ended cordon is back")]
 fn a_cordon_that_was_ended_while_its_host_was_off_stays_ended_however_many_followed() {
     let (mut heard, mut fleet) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
     heard.cordon_a(1 << 40, 100);
