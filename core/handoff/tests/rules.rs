@@ -122,6 +122,7 @@ fn a_whole_copy_ends_only_while_the_guest_lives_on_and_is_else_saved() {
             assert_eq!(next(side, waiting, word), Action::Save);
         }
     }
+    assert_eq!(next(Source, Given, Ran), Action::Mark(Left));
 }
 
 #[test]
@@ -159,6 +160,7 @@ fn at_the_deadline_one_word_gives_an_outcome_only_if_nothing_can_overturn_it() {
     ] {
         let mut decision = cleared();
         decision.hear(side, word);
+        assert!(word.pledged || decision.verdict().is_none(), "{word:?}");
         decision.expire();
         assert_eq!((decision.verdict(), decision.landed()), (verdict, None), "{word:?}");
     }

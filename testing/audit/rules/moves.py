@@ -40,12 +40,17 @@ def verdict_may_wait(history: History, first: Sighting, seen: Sighting) -> bool:
     if hosts <= away:
         return True
     # The source died sealed, the ledger may have lost a pledge, or the silent host was asked for one.
-    second = (
-        history.was_killed(seen.fields["guest_id"], *span)
-        or history.faults_during(*span, ("controller", "ledger"))
-        or all(history.struck({host}, *span) for host in hosts)
+    source, faults = seen.fields["from"], history.faults_during(*span)
+    # Known issue: hung-destination-holds-outcome. So a frozen process counts as a silent host.
+    silent = hosts & {host for it in silenced if it.kind != "kill_guest" for host in it.nodes}
+    died = any(source in it.nodes and seen.fields["guest_id"] in it.killed_guests for it in faults)
+    restarted = any(
+        it.role == "ledger" or (it.role == "controller" and it.kind in KILLS) for it in faults
     )
-    return bool(second and history.struck(hosts, lately, now))
+    due = first.call.done - first.fields["elapsed_s"] + first.fields["deadline_s"]
+    late = [it for it in history.faults_during(due - 1, now) if it.kind != "cut_path"]
+    asked = hosts <= {host for it in late for host in it.nodes}
+    return bool((silent and (restarted or asked)) or (died and seen.fields["to"] in silent))
 
 
 def final_pauses_are_few(history: History, tally: Tally) -> None:
@@ -72,7 +77,9 @@ def outcome_is_true(history: History, tally: Tally) -> None:
         tally.forbid(aborted and not last.fields["reason"], "an abort has no reason", last)
         if arrival := history.arrivals.get(migration):
             # An abort also closes a move whose destination has lost the guest, and its marks.
-            gone = last.fields["landed"] == "lost"
+            faults = history.faults_during(history.began(last), last.call.done)
+            wiped = any(last.fields["to"] in it.nodes and it.kind in POWER_CUTS for it in faults)
+            gone = last.fields["landed"] == "lost" and wiped
             tally.check(not aborted or gone, "an aborted copy ran", last, arrival)
         for cancel in history.by_subject[migration]:
             if cancel.verb == "cancel" and (cancel.ok or cancel.code == "too_late"):

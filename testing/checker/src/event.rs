@@ -248,7 +248,7 @@ pub enum Harm {
     ControlDisturbed,
     /// As `ControlDisturbed`, and the ledger may have forgotten decisions.
     LedgerForgot,
-    /// The ledger took a new incarnation. By itself that excuses nothing.
+    /// The ledger took a new incarnation. That excuses a late outcome only while a host is silent.
     LedgerRestarted,
 }
 

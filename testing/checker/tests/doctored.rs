@@ -419,7 +419,11 @@ fn a_deadline_waits_while_neither_host_can_say_what_it_did() {
     late().and(cut("a", 10, 16_000)).and(cut("b", 9000, 30_000)).passes();
     late().and(cut("a", 10, 14_000)).and(cut("b", 9000, 30_000)).breaks(P2, "after its deadline");
     late().and(fault("a", Harm::HostDied, 10, Some(20))).and(cut("b", 9000, 30_000)).passes();
+    late().and(cut("a", 10, 30_000)).and(cut("b", 25_000, 26_000)).breaks(P2, "after its deadline");
+    let stumble = fault("c", Harm::ControlDisturbed, 1000, Some(2000));
+    late().and(stumble).and(cut("b", 10, 30_000)).breaks(P2, "after its deadline");
     let killed = |host| fault(host, Harm::ProcessDied, 10, None);
+    late().and(killed("a")).and(cut("a", 9000, 30_000)).breaks(P2, "after its deadline");
     late().and(killed("a")).breaks(P2, "after its deadline");
     late().and(killed("a")).and(cut("b", 9000, 30_000)).passes();
     late().and(killed("b")).and(cut("a", 9000, 30_000)).breaks(P2, "after its deadline");

@@ -32,6 +32,11 @@ pub fn harm_of(kind: FaultKind, role: Role) -> Harm {
     }
 }
 
+/// Whether the ledger may take a new incarnation. etcd does once no controller's connection stands.
+pub fn may_restart_ledger(kind: FaultKind, role: Role, on_etcd: bool) -> bool {
+    role != Role::Host && (on_etcd || kind.kills_daemon() || kind == FaultKind::FailSyncs)
+}
+
 #[derive(Clone, Default)]
 pub struct Damage {
     pub fired: usize,
@@ -102,7 +107,11 @@ impl Saboteur<'_> {
             harm => harm,
         };
         let hit = self.cluster.nodes_hit(fault.kind, &node)?;
-        let marks: Vec<_> = hit.iter().map(|node| self.recorder.fault_begins(node, harm)).collect();
+        let mut marks: Vec<_> =
+            hit.iter().map(|node| self.recorder.fault_begins(node, harm)).collect();
+        if may_restart_ledger(fault.kind, role, on_etcd) {
+            marks.push(self.recorder.fault_begins(&node, Harm::LedgerRestarted));
+        }
         let aim = Aim {
             node: &node,
             copies: None,

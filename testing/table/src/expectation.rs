@@ -100,11 +100,17 @@ impl Expectation {
         } else if self.case.step > Step::Copying && !is_heard(Source) && !is_heard(Destination) {
             Some("both hosts were silent after the clearance")
         } else if self.case.step >= Step::Sealed
+            && (self.case.step < Step::Given || self.is_overdue)
             && self.has(Source, KillGuest)
-            && (!is_heard(Destination)
-                || self.case.step == Step::Sealed && self.has(Destination, FreezeGuest))
+            && !is_heard(Destination)
         {
             Some("the source died sealed, and only its silent destination knows what follows")
+        } else if self.case.step == Step::Sealed
+            && self.has(Source, KillGuest)
+            && self.has(Destination, FreezeGuest)
+        {
+            // Known issue: hung-destination-holds-outcome.
+            Some("a known issue: the source died sealed, and the destination's process hangs")
         } else {
             None
         }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use stillpoint_checker::Harm;
 use stillpoint_lab::{Aim, Cluster, FaultKind, OldDisk, Process, Role};
-use stillpoint_scenario::{FaultMark, Recorder, harm_of};
+use stillpoint_scenario::{FaultMark, Recorder, harm_of, may_restart_ledger};
 use tokio::time::{Instant, sleep};
 
 use crate::case::{DESTINATION, Fault, Kind, MOVER, SOURCE, Target};
@@ -150,13 +150,18 @@ impl<'a> Saboteur<'a> {
     }
 
     fn record(&mut self, kind: FaultKind) -> Result<()> {
-        let harm = match harm_of(kind, self.cluster.node(&self.node)?.role) {
+        let role = self.cluster.node(&self.node)?.role;
+        let harm = match harm_of(kind, role) {
             // etcd must remember through the loss of any one disk.
             Harm::LedgerForgot if !self.is_whole_ledger => Harm::ControlDisturbed,
             harm => harm,
         };
         let hit = self.cluster.nodes_hit(kind, &self.node)?;
         self.marks.extend(hit.iter().map(|node| self.recorder.fault_begins(node, harm)));
+        let on_etcd = self.cluster.nodes().iter().any(|node| node.role == Role::Ledger);
+        if may_restart_ledger(kind, role, on_etcd) {
+            self.marks.push(self.recorder.fault_begins(&self.node, Harm::LedgerRestarted));
+        }
         Ok(())
     }
 }

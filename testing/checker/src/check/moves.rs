@@ -95,17 +95,20 @@ impl World<'_> {
         let asked_from = began + deadline - (deadline / 10).min(SECOND);
         let is_second = |fault: &&&Fault| match fault.harm {
             Harm::ProcessDied => fault.node == *from && fault.from >= began,
-            Harm::HostDisturbed | Harm::HostDied => false,
-            _ => fault.is_felt_in(began..=NEVER),
+            Harm::HostDisturbed | Harm::HostDied | Harm::ControlDisturbed => false,
+            Harm::LedgerForgot | Harm::LedgerRestarted => fault.is_felt_in(began..=NEVER),
         };
-        let second = self.faults.iter().filter(is_second).map(|fault| fault.from).min();
         let mut spans = Vec::new();
         for (host, other) in [(from, to), (to, from)] {
+            // A destination that answers can pledge, though its source has died.
+            let causes = self.faults.iter().filter(is_second);
+            let causes = causes.filter(|fault| host == to || fault.harm != Harm::ProcessDied);
+            let second = causes.map(|fault| fault.from).min();
             for silence in self.faults_of(host).filter(|fault| fault.harm != Harm::ProcessDied) {
                 let was_asked = silence.from > asked_from
                     && self.faults_of(other).any(|it| it.is_felt_in(asked_from..=silence.from));
                 let since = if was_asked {
-                    Some(asked_from)
+                    Some(silence.from)
                 } else {
                     second.map(|at| at.max(silence.from))
                 };

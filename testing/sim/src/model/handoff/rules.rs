@@ -78,6 +78,10 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
     all
 }
 
+fn has_died_sealed(decision: &Decision) -> bool {
+    decision.word(Side::Source).is_some_and(Word::died_stopped)
+}
+
 impl World {
     fn has_mark(&self, mark: Mark) -> bool {
         self.seats().any(|seat| self.role(seat).mark == Some(mark))
@@ -123,7 +127,7 @@ impl World {
         let is_forgotten = destination.mark.is_none() || self.has_retired(attempt);
         let has_only_a_file = source.mark.is_none() && source.file.is_some();
         let is_false = facts.was_committed && source.went_on && !has_only_a_file
-            || facts.was_aborted && destination.went_on && !is_forgotten;
+            || facts.was_aborted && destination.went_on && !(is_forgotten && facts.was_revived);
         !is_false || self.lost_writes_unnoticed
     }
 
@@ -147,7 +151,7 @@ impl World {
         }
     }
 
-    /// The deadline comes, and only this host answers. A destination's process may hang.
+    /// The deadline comes, and only this host answers. Its process may hang.
     fn decides_alone(&self, seat: Seat) -> bool {
         let (attempt, role) = (&self.attempts[seat.0], self.role(seat));
         let decision = attempt.decision.as_ref().expect("there is a ledger");
@@ -160,14 +164,38 @@ impl World {
         if is_excused || decision.verdict().is_some() {
             return true;
         }
-        let mut world = self.clone();
+        let is_done = |decision: &Decision| {
+            // Only the destination knows whether it has kept such a guest alive.
+            let cannot_know = seat.1 == Side::Source && has_died_sealed(decision);
+            decision.verdict().is_some() || cannot_know || self.has_retired(attempt)
+        };
+        let decision = self.at_deadline(seat, false);
+        is_done(&decision)
+            || match (seat.1, decision.mark(seat.1)) {
+                // Known issue: hung-destination-holds-outcome.
+                (Side::Destination, Some(Mark::Open)) => has_died_sealed(&decision),
+                // Known issue: hung-recalled-source-holds-outcome.
+                (Side::Source, Some(Mark::Recalled)) => is_done(&self.at_deadline(seat, true)),
+                _ => false,
+            }
+    }
+
+    /// The record, once this host has been asked at the deadline. Its process hangs unless it `works`.
+    fn at_deadline(&self, seat: Seat, works: bool) -> Decision {
+        let (mut world, process) = (self.clone(), self.role(seat).process);
         world.call_off(seat.0);
+        if seat.1 == Side::Destination {
+            let (word, part) = (self.recorded_word(seat.other()), &mut world.role_mut(seat).part);
+            part.as_mut().zip(word).into_iter().for_each(|(part, word)| part.rules.hear(word));
+        }
         for _ in 0..3 {
             world.time_out(seat);
             if seat.1 == Side::Source {
-                world.notice_death(role.process);
+                world.notice_death(process);
+            }
+            if works {
                 world.attempt_to(Action::Work(seat));
-                world.read_inbox(role.process, false);
+                world.read_inbox(process, false);
             }
             let word = world.answer(seat, true);
             let decision = world.attempts[seat.0].decision.as_mut().expect("there is a ledger");
@@ -175,10 +203,7 @@ impl World {
             decision.expire();
             world.appoint(seat);
         }
-        let decision = world.attempts[seat.0].decision.as_ref().expect("there is a ledger");
-        // Only the destination knows whether it can keep such a guest alive.
-        let has_died_sealed = decision.word(Side::Source).is_some_and(Word::died_stopped);
-        decision.verdict().is_some() || has_died_sealed || self.has_retired(attempt)
+        world.attempts[seat.0].decision.take().expect("there is a ledger")
     }
 
     /// Timers fire, and questions are asked and answered, until nothing changes.
