@@ -114,6 +114,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_administrator_is_refused_only_a_hold_that_something_else_ended() {
+        let guest = OldGuest::new();
+        let cancel = async |id: &str, pause: &str| {
+            let request = by(None, id, Command::CancelPause { request_id: pause.into() });
+            cancel(&request, pause, async |request: Request| guest.submit(&request)).await
+        };
+        for id in ["broken", "whole"] {
+            let pause = Command::Pause { ttl: None, holder: String::new() };
+            guest.submit(&by(None, id, pause)).unwrap();
+        }
+        guest.submit(&by(None, "break", Command::Resume { epoch: 1 })).unwrap();
+        for _ in 0..2 {
+            let refusal = cancel("a", "broken").await.unwrap_err();
+            assert!(matches!(refusal, Refused(Refusal::StaleEpoch(1))));
+            cancel("a-whole", "whole").await.unwrap();
+            cancel("a-unsent", "unsent").await.unwrap();
+        }
+        assert_eq!(guest.0.lock().state().epoch, 4, "no other hold was taken");
+    }
+
+    #[tokio::test]
     async fn a_resume_that_races_its_pause_succeeds_and_leaves_no_hold() {
         for calls_before_the_pause in 0..4 {
             let (guest, calls) = (OldGuest::new(), Mutex::new(0..));
