@@ -117,3 +117,17 @@ fn a_drained_host_keeps_its_name_through_a_reinstall_and_a_restart_of_the_ledger
     reinstalled.start(&site, "new", 12, "");
     site.wait_until_up_at("a", 12);
 }
+
+#[test]
+fn a_retired_machine_stays_out_with_its_guests_after_a_spare_has_had_its_name() {
+    let (site, retired) = site_with_a_retired();
+    site.join("a", "new");
+    let spare = Machine::boot(&site, "spare");
+    spare.start(&site, "new", 12, "");
+    site.wait_until_up_at("a", 12);
+    spare.stop_daemon();
+    site.join("a", "again");
+    retired.start(&site, "again", 11, "");
+    retired.wait_for_log("still runs guests from before");
+    assert!(site.ok("guest list --state lost").contains("vm"));
+}
