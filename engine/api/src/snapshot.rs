@@ -77,8 +77,13 @@ pub struct Recovered {
 
 impl Recovered {
     pub fn new(guest: Guest, is_afresh: bool) -> Self {
+        let writes_disks = guest.vm.iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only);
         let how = match is_afresh {
             true => "has booted afresh, with a new id. Its memory and holds are lost.",
+            false if writes_disks => {
+                "boots again from its disks, with its id and holds. Its memory is lost, as are any \
+                 later writes and commands."
+            }
             false => "goes on from its saved copy. Any later writes and commands are lost.",
         };
         Self { warning: format!("{} {how}", guest.name), guest }

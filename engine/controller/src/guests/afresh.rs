@@ -84,7 +84,18 @@ impl Controller {
         for host in survey.unanswered.keys() {
             warn!(guest = name, host, "booting afresh without the word of an excused host");
         }
-        let booted = self.create_in_place_of(self.successor(&lost, order)?, Some(id)).await?;
+        let is_host_named = order.host.is_some();
+        let new = self.successor(&lost, order)?;
+        let may_go_elsewhere = new.host.is_some() && !is_host_named && !new.pinned;
+        let booted = match self.create_in_place_of(new.clone(), Some(id)).await {
+            // Only a host itself knows whether it has a VM's files.
+            Err(refusal) if refusal.code == Code::NoCapacity && may_go_elsewhere => {
+                let booted =
+                    self.create_in_place_of(NewGuest { host: None, ..new }, Some(id)).await;
+                booted.map_err(|it| if it.code == Code::NoCapacity { refusal } else { it })?
+            }
+            booted => booted?,
+        };
         warn!(guest = name, host = booted.host, "a lost guest has been booted afresh");
         Ok(booted)
     }

@@ -24,18 +24,14 @@ async fn what_a_vm_has_written_to_a_raw_disk_does_not_block_its_recovery() {
     assert!(refused(mistake, Code::NoCapacity).detail.contains("not raw"));
 }
 
-// Known issue: recovery-insists-on-a-host-that-refuses-the-vm.
 #[tokio::test]
-#[should_panic(expected = "no other host was tried")]
 async fn a_vm_whose_old_host_refuses_it_is_booted_on_another() {
     let root = scratch();
     let (real, folder) = (root.path().join("real"), root.path().join("vms"));
     fs::create_dir(&real).unwrap();
     symlink(&real, &folder).unwrap();
     let allow = |config: &mut LabConfig| config.vm_folders.push(folder.clone());
-    let Some(lab) = lab_for("a VM's recovery", allow).await else {
-        panic!("no other host was tried: left out")
-    };
+    let Some(lab) = lab_for("a VM's recovery", allow).await else { return };
     let disk = folder.join("disk");
     fs::copy(idle_image(&lab, "disk"), &disk).unwrap();
     lab.create(on_disk("g", disk.to_str().unwrap(), false, None)).await;
@@ -52,13 +48,9 @@ async fn a_vm_whose_old_host_refuses_it_is_booted_on_another() {
     assert_ne!(booted.host, A);
 }
 
-// Known issue: recover-says-a-rebooted-vm-goes-on.
 #[tokio::test]
-#[should_panic(expected = "the loss of memory is not told")]
 async fn the_recovery_of_a_saved_vm_with_a_writable_disk_says_that_its_memory_is_lost() {
-    let Some(lab) = lab_for("a VM's recovery", |_| {}).await else {
-        panic!("the loss of memory is not told: left out")
-    };
+    let Some(lab) = lab_for("a VM's recovery", |_| {}).await else { return };
     lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
     lose_in_a_move(&lab).await;
     let order = Recover { request_id: Some("once".into()), ..Recover::default() };
