@@ -158,6 +158,8 @@ pub trait FleetService: GuestService + RolloutService {
     async fn cordon(&self, host: &str, new: NewCordon, caller: &str) -> Result<Cordoned>;
     async fn uncordon(&self, host: &str, which: Uncordon, caller: &str) -> Result<Host>;
     async fn host(&self, host: &str) -> Result<Host>;
+    /// Its own HTTPS address, as last known. It needs no ledger.
+    fn api_of(&self, host: &str) -> Result<String>;
     async fn change_host(&self, host: &str, change: HostChange) -> Result<Host>;
     async fn retire(&self, host: &str, request_id: &str) -> Result<Retirement>;
     async fn excuse(&self, host: &str, request_id: &str) -> Result<Host>;

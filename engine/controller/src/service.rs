@@ -108,6 +108,10 @@ impl FleetService for Controller {
         self.admitted(self.confirmed(show)).await
     }
 
+    fn api_of(&self, host: &str) -> Result<String> {
+        self.peer_named(host).and_then(|_| self.show_host(host)).map(|host| host.api)
+    }
+
     async fn change_host(&self, host: &str, change: HostChange) -> Result<Host> {
         self.admitted(self.confirmed(self.set_host(host, change))).await
     }

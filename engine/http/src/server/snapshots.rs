@@ -135,17 +135,17 @@ impl ControllerSide {
     /// Asks the snapshot's host, which is shown a token for this file alone rather than the caller's.
     /// It opens nothing that the host lacks, so it need not expire, and no clock can refuse it.
     async fn fetch(&self, host: &str, id: &str, relay: Relay) -> Result<Download> {
-        let host = self.host_named(host).await?;
+        let api = vec![self.fleet.api_of(host)?];
         let only = Some(format!("/v1/snapshots/{id}/file"));
         let claims = Claims { only, ..Claims::new("controller", Scope::Holds, None) };
         let token = self.signer.sign(&claims);
-        let config = ClientConfig { api: vec![host.api], ca: self.ca.clone(), token };
+        let config = ClientConfig { api, ca: self.ca.clone(), token };
         let (fleet, snapshot) = (self.fleet.clone(), id.to_owned());
         let probe = move || {
             let (fleet, id) = (fleet.clone(), snapshot.clone());
             // A snapshot may be deleted while its file is being sent.
             async move { !fleet.snapshot(&id).await.is_err_and(|problem| problem.retryable) }
         };
-        relay.pace(host.name, Client::new(&config)?.snapshot_file_to_relay(id), probe).await
+        relay.pace(host.into(), Client::new(&config)?.snapshot_file_to_relay(id), probe).await
     }
 }

@@ -338,9 +338,7 @@ async fn a_retirement_names_a_snapshot_of_the_hosts_last_moment() {
     assert_eq!(kept.snapshot_count, 2);
 }
 
-// Known issue: fetch-needs-the-ledger.
 #[tokio::test]
-#[should_panic(expected = "the ledger did not answer")]
 async fn a_controller_serves_a_file_while_etcd_has_no_majority() {
     let lab = Lab::with(|config| config.ledger = stillpoint_lab::LedgerKind::Etcd).await;
     lab.create(small("g")).await;
