@@ -35,9 +35,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
-use stillpoint_api::{
-    Code, FleetService, GuestService, Host, Problem, Result, Snapshot, TokenCheck,
-};
+use stillpoint_api::{Code, FleetService, GuestService, Problem, Result, Snapshot, TokenCheck};
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 
@@ -160,13 +158,6 @@ impl Api {
 
     fn fleet(&self) -> Result<&dyn FleetService> {
         Ok(&*self.controller()?.fleet)
-    }
-}
-
-impl ControllerSide {
-    /// Reads the ledger, so afterwards this controller is not behind.
-    async fn host_named(&self, name: &str) -> Result<Host> {
-        self.fleet.host(name).await
     }
 }
 
