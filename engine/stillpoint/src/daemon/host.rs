@@ -161,8 +161,9 @@ impl Daemon {
             platform: Some(Arc::new(platform)),
         };
         let (network, entropy) = (node.network.clone(), Arc::new(Entropy::from_os()));
+        let link = config.link.clone();
         let host = Host::start(config, network, Arc::new(hypervisor), folder.disk, entropy).await?;
-        tokio::spawn(survey_holds(host.clone()));
+        tokio::spawn(survey_holds(host.clone(), link));
         let api = Api::of_host(host.clone(), Arc::new(Local(host.clone())), checker);
         stillpoint_synthetic::drop_startup_pages();
         let runtime = tokio::runtime::Handle::current();

@@ -8,6 +8,7 @@ use stillpoint_api::{Guest, Handoff, OldestHold, Result, Snapshot};
 use stillpoint_host::Host;
 use stillpoint_http::{HostSide, Reading};
 use stillpoint_protocol::{Context, HostService, Identity};
+use stillpoint_transfer::Link;
 
 const SURVEY_EVERY: Duration = Duration::from_secs(2);
 
@@ -48,14 +49,15 @@ impl HostSide for Local {
 
 /// Keeps the heartbeats' word on the oldest hold fresh. A guest that is slow to answer delays only
 /// this, and never a heartbeat.
-pub async fn survey_holds(host: Arc<Host>) {
-    let (mut seen, mut has_worked) = (Vec::new(), true);
+pub async fn survey_holds(host: Arc<Host>, link: Arc<Link>) {
+    let (mut seen, mut has_worked) = ((Vec::new(), None), true);
     loop {
         tokio::time::sleep(SURVEY_EVERY).await;
         let guests = host.guests().await;
         host.report_oldest_hold(oldest_hold(&guests));
         // Once guests have stopped coming and going, the code for that need not stay mapped.
-        let now = Vec::from_iter(guests.into_iter().map(|guest| guest.id));
+        // One may have come and gone between two looks, which only its copy shows.
+        let now = (Vec::from_iter(guests.into_iter().map(|guest| guest.id)), link.copies().pop());
         let is_settled = now == seen;
         if std::mem::replace(&mut has_worked, !is_settled) && is_settled {
             stillpoint_synthetic::drop_startup_pages();

@@ -25,7 +25,10 @@ fn is_lost(site: &Site, guest: &str) -> bool {
 /// For host a, whose daemon is stopped and whose guest runs.
 fn assert_not_safe(site: &Site) {
     // It is in force, though the call fails if no machine is there to store it.
-    site.output("host cordon a");
+    site.ok("host list");
+    let cordon = site.output("host cordon a");
+    let is_unstored = String::from_utf8_lossy(&cordon.stderr).contains("no host has stored it");
+    assert!(cordon.status.success() || is_unstored, "{cordon:?}");
     site.run("host list --state silent", |hosts| hosts.contains("\na "));
     assert_eq!(site.host("a")["cordoned"], true);
     assert!(site.host("a")["safe_to_reboot"] == false && !is_lost(site, "vm"));

@@ -65,6 +65,12 @@ impl Operator {
             }
             sleep(stage.dice.millis(1000)).await;
         }
+        // With every host well again, it must succeed.
+        while !fleet.hosts.iter().any(|host| host.is_written_off())
+            && self.ask("revoke", |api| async move { api.revoke_token(TOKEN).await }).await.is_err()
+        {
+            sleep(RETRY_AFTER).await;
+        }
     }
 
     /// A ledger that forgot may not know every host.

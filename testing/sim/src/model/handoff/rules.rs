@@ -169,6 +169,9 @@ impl World {
             let cannot_know = seat.1 == Side::Source && has_died_sealed(decision);
             decision.verdict().is_some() || cannot_know || self.has_retired(attempt)
         };
+        if seat.1 == Side::Source && !is_done(&self.at_deadline(seat, true)) {
+            return false;
+        }
         let decision = self.at_deadline(seat, false);
         is_done(&decision)
             || match (seat.1, decision.mark(seat.1)) {
@@ -185,7 +188,8 @@ impl World {
         let (mut world, process) = (self.clone(), self.role(seat).process);
         world.call_off(seat.0);
         if seat.1 == Side::Destination {
-            let (word, part) = (self.recorded_word(seat.other()), &mut world.role_mut(seat).part);
+            let word = self.recorded_word(seat.other()).filter(|it| it.died_stopped());
+            let part = &mut world.role_mut(seat).part;
             part.as_mut().zip(word).into_iter().for_each(|(part, word)| part.rules.hear(word));
         }
         for _ in 0..3 {
