@@ -123,10 +123,7 @@ impl Host {
         turn: Turn,
     ) -> Result<Snapshot> {
         let (epoch, machine) = (turn.hold, turn.machine.clone());
-        let slot = slot.with_buffer(&*self.hypervisor, machine.shape().memory_bytes).await;
-        let slot = slot.check_affordable()?;
-        let mut draft = slot.begin(snapshot_id(&self.config.name, &guest.to_string(), epoch));
-        draft.request_id = Some(current.request_id.clone());
+        // First, since whoever sees the hold may call it off.
         let (call_off, mut called_off) = watch::channel(false);
         {
             let mut takings = self.snapshots.takings.lock();
@@ -134,6 +131,10 @@ impl Host {
             takings.retain(|_, it| it.is_under_way() || has_room && it.was_called_off());
             takings.insert((guest, epoch), Taking { current: current.clone(), call_off });
         }
+        let slot = slot.with_buffer(&*self.hypervisor, machine.shape().memory_bytes).await;
+        let slot = slot.check_affordable()?;
+        let mut draft = slot.begin(snapshot_id(&self.config.name, &guest.to_string(), epoch));
+        draft.request_id = Some(current.request_id.clone());
 
         let overran = |_| {
             let detail = format!(

@@ -63,6 +63,8 @@ async fn a_hung_guest_is_deleted_by_name_also_after_its_daemon_has_restarted() {
         if restarts {
             lab.bounce(FaultKind::Kill, A).await;
         }
+        // A lab does not wait for a host that has a fault, as this one's guest is.
+        eventually("its daemon is back", async || Ok(lab.api.host_stats(A).await?)).await;
         lab.cli("guest delete g").await.done();
         assert!(process.is_gone());
         refused(lab.api.guest("g").await, Code::NotFound);
