@@ -175,7 +175,14 @@ fn split_while(text: &str, belongs: impl Fn(char) -> bool) -> (&str, &str) {
 
 impl fmt::Display for Span {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        humantime::format_duration(self.0).fmt(f)
+        // The API's pattern has no `days`, `months` or `years`.
+        const DAY_S: u64 = 86_400;
+        let days = self.0.as_secs() / DAY_S;
+        match (days, self.0 - Duration::from_secs(days * DAY_S)) {
+            (0, rest) => humantime::format_duration(rest).fmt(f),
+            (days, Duration::ZERO) => write!(f, "{days}d"),
+            (days, rest) => write!(f, "{days}d {}", humantime::format_duration(rest)),
+        }
     }
 }
 
@@ -225,6 +232,13 @@ impl<T: Liftable> fmt::Display for Limit<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_duration_is_written_in_the_units_of_the_api() {
+        for text in ["1d", "400d", "36d 19h 46m 26s 65ms 88us 669ns", "23h"] {
+            assert_eq!(text.parse::<Span>().unwrap().to_string(), text);
+        }
+    }
 
     #[test]
     fn the_units_of_kubernetes_and_of_network_cards_are_read() {
