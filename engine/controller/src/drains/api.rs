@@ -106,7 +106,8 @@ impl Controller {
             let order = self.draft(&self.store.view(), &new, caller)?;
             let mut rehearsal = {
                 let view = self.store.view();
-                Rehearsal::new(&view, self.model(&view, &order.hosts), DrainId(fresh.value), &order)
+                let model = self.model_at_rest(&view, &order.hosts);
+                Rehearsal::new(&view, model, DrainId(fresh.value), &order)
             };
             let refusals = rehearsal.plan();
             return Ok(rehearsal.finish(&self.store.view(), &order, &refusals));

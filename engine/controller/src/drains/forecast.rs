@@ -8,6 +8,9 @@ use super::report::add_blockers;
 use crate::records::{DrainId, DrainRecord};
 use crate::view::{HostEntry, View};
 
+/// Bounds the time that a dry run takes.
+const MAX_ROUNDS: u32 = 4;
+
 /// In seconds, if every page of the guests that are not blocked crosses once and no link idles.
 pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Option<f64> {
     let mut times = Vec::new();
@@ -40,7 +43,6 @@ pub struct Rehearsal {
 
 impl Rehearsal {
     pub fn new(view: &View, mut model: Model, id: DrainId, order: &DrainRecord) -> Self {
-        model.land_moves(view);
         let sources: Vec<&HostEntry> = order.hosts.iter().map(|name| &view.hosts[name]).collect();
         let (up, down): (Vec<&HostEntry>, Vec<_>) = sources.iter().partition(|host| host.is_up());
         let hosts: Vec<usize> = up.iter().filter_map(|host| model.index(&host.name)).collect();
@@ -85,12 +87,23 @@ impl Rehearsal {
             });
         let mut refusals: Vec<_> =
             pinned.map(|(guest, _)| Refusal { guest, why: Why::Pinned }).collect();
-        let asked: Vec<_> = self.hosts.iter().map(|host| (*host, &self.terms)).collect();
-        let outcomes = match self.is_together {
-            true => fleet.evacuate_together(&self.hosts, &self.terms),
-            false => fleet.evacuate(&asked),
-        };
-        refusals.extend(outcomes.into_iter().filter_map(Result::err).flatten());
+        // As in the real run, a host without a plan is tried again once the others' guests have moved.
+        let mut left = self.hosts.clone();
+        for round in 1.. {
+            let asked: Vec<_> = left.iter().map(|host| (*host, &self.terms)).collect();
+            let outcomes = match self.is_together {
+                true => fleet.evacuate_together(&left, &self.terms),
+                false => fleet.evacuate(&asked),
+            };
+            let has_moved = outcomes.iter().flatten().any(|plan| !plan.steps.is_empty());
+            if !has_moved || round == MAX_ROUNDS || outcomes.iter().all(Result::is_ok) {
+                refusals.extend(outcomes.into_iter().filter_map(Result::err).flatten());
+                break;
+            }
+            outcomes.iter().flatten().for_each(|plan| fleet.finish(plan));
+            let refused = left.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_err());
+            left = refused.map(|(host, _)| *host).collect();
+        }
         refusals
     }
 

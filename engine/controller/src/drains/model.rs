@@ -69,6 +69,16 @@ impl Controller {
     ) -> Model {
         Model::new(view, &self.setbacks.lock(), names)
     }
+
+    /// The same for a dry run, once the moves that are under way or planned have landed.
+    pub(crate) fn model_at_rest(&self, view: &View, names: &[String]) -> Model {
+        let moves = view.open.iter().map(|(_, id)| &view.attempts[id].ticket().from);
+        let steps = view.evacuations.plans.values().flat_map(|plan| &plan.steps);
+        let senders = moves.chain(steps.map(|step| &step.from));
+        let mut model = self.model(view, names.iter().chain(senders));
+        model.land_moves(view);
+        model
+    }
 }
 
 impl Model {
@@ -149,8 +159,8 @@ impl Model {
         model
     }
 
-    /// For a dry run: makes the moves that are under way or planned, but for those that are stuck.
-    pub fn land_moves(&mut self, view: &View) {
+    /// Makes the moves that are under way or planned, but for those that are stuck.
+    fn land_moves(&mut self, view: &View) {
         let now = Instant::now();
         let is_stuck = |id| {
             !is_movable(view, &view.guests[&id])

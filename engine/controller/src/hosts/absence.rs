@@ -2,15 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::mark::{CordonId, Mark};
+use super::mark::{Cordon, CordonId, Mark};
 use crate::view::HostEntry;
 
 /// A host's latest silence. It is kept afterwards, since the host is heard before its mark is merged.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Absence {
-    /// Those that stood when it began, or had just been ended.
-    cordons: Vec<CordonId>,
+    /// Those that stood when it began, or had just been ended. A rollout takes its cordon again under
+    /// the same id, so a drain's has its time too.
+    cordons: Vec<(CordonId, Option<u64>)>,
     /// The boot in which the host fell silent. None once it has been heard again.
     boot: Option<u64>,
 }
@@ -25,15 +26,19 @@ impl Absence {
         let boot = host.record.as_ref().filter(|record| record.silent).map(|record| record.boot);
         if boot.is_some() && boot != self.boot {
             let Mark { cordons, ended, ended_ids, .. } = &host.mark;
-            let ids = cordons.iter().chain(ended).map(|cordon| cordon.id);
-            self.cordons = ids.chain(ended_ids.iter().copied()).collect();
+            let plain = ended_ids.iter().map(|id| (*id, None));
+            self.cordons = cordons.iter().chain(ended).map(identity).chain(plain).collect();
         }
         self.boot = boot;
     }
 }
 
-/// The cordons that the host may have held while it was silent, and that have been ended.
-pub fn ended(mark: &Mark) -> Vec<CordonId> {
-    let stands = |id: &CordonId| mark.cordons.iter().any(|cordon| cordon.id == *id);
-    mark.absence.cordons.iter().copied().filter(|id| !stands(id)).collect()
+fn identity(cordon: &Cordon) -> (CordonId, Option<u64>) {
+    (cordon.id, cordon.drain.map(|_| cordon.since))
+}
+
+/// Whether the host may have held the cordon while it was silent, and it has been ended.
+pub fn has_ended(mark: &Mark, cordon: &Cordon) -> bool {
+    mark.absence.cordons.contains(&identity(cordon))
+        && mark.cordons.iter().all(|standing| standing.id != cordon.id)
 }

@@ -20,7 +20,7 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Labe
     let receipts = &edit.view.receipts;
     forgotten.lineage.add(label);
     mark::amend(edit, host, forgotten.stamp + 1, |mark| {
-        let missed = absence::ended(mark);
+        drop_missed(mark, &mut forgotten);
         let parted = last_common(mark, &forgotten);
         mark.settings.merge(forgotten.settings, parted);
         mark.lives = mark.lives.max(forgotten.lives);
@@ -44,11 +44,8 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Labe
         merge_cordons(&mut mark.cordons, forgotten.cordons);
 
         let has_ended = |cordon: &&Cordon| {
-            // A rollout takes its cordon again under the same id.
-            let has_turn = cordon.drain.is_some_and(|id| mark.turn(id).is_some());
             mark.ended.iter().any(|ended| ended.id == cordon.id)
                 || mark.ended_ids.contains(&cordon.id)
-                || missed.contains(&cordon.id) && !has_turn
                 || receipts.ended_cordon(cordon.id..=cordon.id).is_some()
                 || cordon.drain.is_some_and(|id| mark.is_done_in(id))
                 || cordon.is_shared() && cordon.since < mark.lifted
@@ -60,6 +57,19 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Labe
         }
         // So that the mark still fits one transaction.
         mark.cordons.iter_mut().skip(MAX_CORDONS).for_each(|cordon| cordon.reason = None);
+    });
+}
+
+/// Drops the cordons that were ended while the host was silent, unless their turn has got further
+/// than the ledger knows.
+fn drop_missed(mark: &Mark, forgotten: &mut Mark) {
+    let Mark { cordons, turns, .. } = forgotten;
+    cordons.retain(|cordon| {
+        let is_its = |turn: &Turn| cordon.drain == Some(turn.rollout);
+        let reached = |turns: &[Turn]| turns.iter().find(|it| is_its(it)).map_or(0, progress);
+        let stands = !absence::has_ended(mark, cordon) || reached(turns) > reached(&mark.turns);
+        turns.retain(|turn| stands || !is_its(turn));
+        stands
     });
 }
 
@@ -93,14 +103,17 @@ fn merge_cordons(cordons: &mut Vec<Cordon>, forgotten: Vec<Cordon>) {
     cordons.sort_by_key(|cordon| cordon.since);
 }
 
-fn merge_turns(turns: &mut Vec<Turn>, forgotten: Vec<Turn>) {
-    let progress = |turn: &Turn| match turn.stage {
+fn progress(turn: &Turn) -> u8 {
+    match turn.stage {
         Stage::Emptying => 0,
         Stage::Patching => 1,
         Stage::Returning => 2,
         Stage::Failed => 3,
         Stage::Done => 4,
-    };
+    }
+}
+
+fn merge_turns(turns: &mut Vec<Turn>, forgotten: Vec<Turn>) {
     for turn in forgotten {
         match turns.iter_mut().find(|known| known.rollout == turn.rollout) {
             Some(known) if progress(known) > progress(&turn) => {}

@@ -167,11 +167,7 @@ impl Controller {
                 able.extend(blockers.is_empty().then(|| host.name.clone()));
                 reply.blockers.extend(blockers);
             }
-            let moves = view.open.iter().map(|(_, id)| &view.attempts[id].ticket().from);
-            let steps = view.evacuations.plans.values().flat_map(|plan| &plan.steps);
-            let senders = moves.chain(steps.map(|step| &step.from));
-            let mut model = self.model(&view, able.iter().chain(senders));
-            model.land_moves(&view);
+            let mut model = self.model_at_rest(&view, &able);
             model.pace_as(&view, id, order);
             let selection = model.terms(&view, order);
             (reply, model, selection)

@@ -166,3 +166,24 @@ fn a_cordon_that_was_ended_while_its_host_was_off_stays_ended_however_many_follo
     assert!(later.meet(&heard));
     assert!(!later.host("a").is_cordoned(), "the ended cordon is back");
 }
+
+#[test]
+fn a_turn_that_was_taken_back_while_its_host_was_off_stays_so_unless_it_had_got_further() {
+    use crate::rollouts::turns;
+    for (was_handed_out, began_ms, stands) in [(false, 0, false), (true, 0, true), (false, 9, true)]
+    {
+        let (mut heard, mut fleet) = (Fleet::new(&HOSTS), Fleet::new(&HOSTS));
+        let [id, _] = [&mut heard, &mut fleet].map(|it| it.roll(&["a"]));
+        [&mut heard, &mut fleet].into_iter().for_each(|it| it.give_turn(id, "a"));
+        heard.change_mark("a", 0, |mark| mark.cordons[0].since = began_ms);
+        if was_handed_out {
+            heard.edit(|edit| turns::hand_out(edit, id, &edit.view.hosts["a"], 1, 0));
+        }
+        fleet.silence("a");
+        fleet.edit(|edit| turns::take_back(edit, id, &edit.view.hosts["a"], 100));
+        (0..40).for_each(|_| fleet.change_mark("a", 200, |_| {}));
+        assert!(fleet.meet(&heard));
+        let mark = &fleet.host("a").mark;
+        assert_eq!([mark.is_cordoned(), mark.turn(id).is_some()], [stands; 2], "{mark:?}");
+    }
+}

@@ -32,7 +32,7 @@ impl Fleet {
         std::iter::from_fn(next).collect()
     }
 
-    fn roll(&mut self, hosts: &[&str]) -> DrainId {
+    pub(super) fn roll(&mut self, hosts: &[&str]) -> DrainId {
         let terms = Rollout {
             max_hosts_down: 3,
             max_emptying: None,
@@ -49,7 +49,7 @@ impl Fleet {
         Standing::of(&self.view, id).unwrap()
     }
 
-    fn give_turn(&mut self, id: DrainId, name: &str) {
+    pub(super) fn give_turn(&mut self, id: DrainId, name: &str) {
         self.edit(|edit| {
             turns::start(edit, Standing::of(edit.view, id).unwrap(), &edit.view.hosts[name], 0)
         });

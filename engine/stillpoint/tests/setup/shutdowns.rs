@@ -103,3 +103,28 @@ fn remote_storage_outlasts_the_wait() {
         unit.lines().filter_map(|it| it.strip_prefix("After=")).flat_map(|it| it.split(' '));
     assert!(after.any(|unit| unit == "remote-fs.target"));
 }
+
+/// Its own is 30 minutes, and a large host takes longer to empty.
+#[test]
+fn the_package_lifts_systemds_limit_on_a_shutdown() {
+    let settings = include_str!("../../../../packaging/systemd/no-shutdown-limit.conf");
+    assert!(settings.contains("[Unit]\nJobTimeoutSec=infinity\n"));
+    let build = include_str!("../../../../packaging/build-deb");
+    assert!(build.contains("in reboot poweroff ") && build.contains("no-shutdown-limit.conf"));
+}
+
+/// systemd restarts nothing during a shutdown, and no guest moves without a daemon.
+#[test]
+fn the_wait_starts_a_daemon_in_place_of_one_that_has_died() {
+    let (site, machine) = site("drain");
+    let unit = include_str!("../../../../packaging/systemd/stillpoint-shutdown.service");
+    let stop = unit.lines().rfind(|line| line.starts_with("ExecStop=")).unwrap();
+    let script = stop.split('\'').nth(1).unwrap().replace("/usr/bin/stillpoint", "$program");
+    let at = format!("{}.11", site.network);
+    let addresses = format!("--listen {at}:7403 --advertise {at}:7403 --api-listen {at}:7402");
+    let settings = format!("a/host.toml --memory 1GiB {addresses}");
+    machine.stop_daemon();
+    shut_down(&machine, &script.replace("/etc/stillpoint/host.toml", &settings));
+    until("the shutdown goes on", || machine.exit_code() == Some(0));
+    assert_eq!(site.json("guest show web")["host"], "b");
+}

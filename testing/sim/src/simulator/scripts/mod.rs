@@ -8,6 +8,7 @@ mod captures;
 mod control;
 mod deletions;
 mod drains;
+mod dry_runs;
 mod handoffs;
 mod recoveries;
 mod repeats;

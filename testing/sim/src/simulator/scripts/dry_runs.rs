@@ -1,0 +1,193 @@
+//! A dry run says what the real run then does, on random fleets with rules, cordons, limits and
+//! moves under way.
+
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::simulator::operator::OWNER;
+use crate::simulator::placement::draw_rules;
+
+/// A run that is blocked for this long, with nothing in flight, stays so.
+const SETTLED: Duration = Duration::from_secs(20);
+const LANDING: Duration = Duration::from_secs(5);
+const PATCH_TIME: Duration = Duration::from_secs(30);
+const LONGEST: Duration = Duration::from_secs(900);
+
+/// The hosts that are, or would be, left with guests.
+type Stuck = BTreeSet<String>;
+
+fn stuck(blockers: &[Blocker]) -> Stuck {
+    blockers.iter().map(|blocker| blocker.host.clone()).collect()
+}
+
+/// `FLEETS=FIRST..END` tries other seeds.
+fn seeds() -> Vec<u64> {
+    let seeds = std::env::var("FLEETS").unwrap_or("0..300".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).collect()
+}
+
+/// The real run starts after the `gap`.
+fn compare<F: Future<Output = [Stuck; 2]> + Send + 'static>(
+    runs: fn(Arc<Operator>, NewRollout, Duration) -> F,
+    gap: Duration,
+    seeds: Vec<u64>,
+) {
+    let calm = |dice: &Dice| Profile {
+        hosts: dice.range(4..=7),
+        guests: dice.range(3..=14),
+        has_rules: true,
+        link_bytes_s: Some(512 << 10),
+        storm: Duration::ZERO,
+        noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1, keeps_order: true },
+        ..Profile::draw(dice)
+    };
+    let (mut failures, mut marks) = (Vec::new(), BTreeSet::new());
+    for seed in seeds {
+        let records = crate::simulator::run(seed, false, calm, |fleet| async move {
+            let operator = Operator::new(fleet.clone());
+            let order = arrange(&operator).await;
+            let [foretold, happened] = runs(operator, order, gap).await;
+            fleet.stage.mark(if happened.is_empty() { "done" } else { "blocked" });
+            if foretold.is_empty() != happened.is_empty() {
+                fleet.stage.fail(format_args!("{foretold:?} would stick, and {happened:?} did"));
+            }
+        });
+        failures.extend(records.failures.iter().map(|failure| format!("seed {seed}: {failure}")));
+        marks.extend(records.marks);
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(marks.contains("done") && marks.contains("blocked"));
+}
+
+/// Fills the fleet as far as its rules and limits allow, and returns an order for some of its hosts.
+async fn arrange(operator: &Operator) -> NewRollout {
+    let (fleet, dice) = (&operator.fleet, &operator.fleet.stage.dice);
+    while !operator.sees_all_hosts().await {
+        sleep(ms(100)).await;
+    }
+    let names = Vec::from_iter(fleet.hosts.iter().map(|host| host.name.clone()));
+    let some = |percent| Vec::from_iter(names.iter().filter(|_| dice.percent(percent)).cloned());
+    let limit = async |host: String, most| {
+        let change = HostChange { vcpus: Some(Some(dice.range(1..=most))), ..Default::default() };
+        let set = |api: Arc<dyn FleetService>| async move { api.change_host(&host, change).await };
+        operator.ask("limit", set).await.unwrap();
+    };
+    for host in some(70) {
+        limit(host, 12).await;
+    }
+    let mut guests = Vec::new();
+    for _ in 0..fleet.profile.guests {
+        let name = operator.name("g");
+        let mut guest = NewGuest {
+            request_id: Some(format!("create-{name}")),
+            host: Some(dice.pick(&names)),
+            workload: Workload { write_rate: Limit(Some(Rate(4 << 10))), ..the_guest().workload },
+            ..NewGuest::new(&name, dice.range(1..=4), Size(GUEST_BYTES))
+        };
+        if dice.percent(50) {
+            draw_rules(dice, &mut guest);
+        }
+        fleet.truth.note_rules(&guest);
+        guests.extend(operator.create_as(guest).await.ok().map(|_| name));
+    }
+    for host in some(10) {
+        limit(host, 4).await;
+    }
+    for host in some(10) {
+        let take = |api: Arc<dyn FleetService>| async move {
+            api.cordon(&host, NewCordon::default(), "another").await
+        };
+        operator.ask("cordon", take).await.unwrap();
+    }
+    sleep(ms(3000)).await;
+    for guest in guests.into_iter().filter(|_| dice.percent(15)) {
+        let order = NewMigration { guest, ..NewMigration::default() };
+        drop(operator.ask("migrate", |api| async move { api.migrate(order).await }).await);
+    }
+    NewRollout {
+        hosts: [some(35), vec![dice.pick(&names)]].concat(),
+        avoid: some(10),
+        max_in_flight: dice.pick(&[None, Some(1)]),
+        max_hosts_at_once: dice.pick(&[None, None, Some(1)]),
+        max_hosts_down: Some(dice.range(1..=3)),
+        patch_time: Some(Span(PATCH_TIME)),
+        ..NewRollout::default()
+    }
+}
+
+/// `look` gives None while the run gets on.
+async fn until_settled<F: Future<Output = Option<Stuck>>>(look: impl Fn() -> F) -> Stuck {
+    let (began, mut busy) = (Instant::now(), Instant::now());
+    loop {
+        match look().await {
+            Some(stuck) if stuck.is_empty() || busy.elapsed() >= SETTLED => return stuck,
+            Some(_) => {}
+            None => busy = Instant::now(),
+        }
+        assert!(began.elapsed() < LONGEST, "it neither ends nor says why");
+        sleep(ms(250)).await;
+    }
+}
+
+async fn drain(operator: Arc<Operator>, order: NewRollout, gap: Duration) -> [Stuck; 2] {
+    let start = |dry_run| {
+        let order = NewDrain { dry_run, ..order.drain() };
+        operator.ask("drain", |api| async move { api.start_drain(order, OWNER).await })
+    };
+    let foretold = stuck(&start(true).await.unwrap().blockers);
+    sleep(gap).await;
+    let id = start(false).await.unwrap().id;
+    let look = || async {
+        let id = id.clone();
+        let drain = operator.ask("look", |api| async move { api.drain(&id).await }).await;
+        drain.ok().filter(|it| it.state != DrainState::Running).map(|it| stuck(&it.blockers))
+    };
+    [foretold, until_settled(look).await]
+}
+
+async fn roll(operator: Arc<Operator>, order: NewRollout, gap: Duration) -> [Stuck; 2] {
+    let start = |dry_run| {
+        let order = NewRollout { dry_run, ..order.clone() };
+        operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await })
+    };
+    let foretold = stuck(&start(true).await.unwrap().blockers);
+    sleep(gap).await;
+    let id = start(false).await.unwrap().id;
+    let look = || async {
+        let id = id.clone();
+        let patch_all = |api: Arc<dyn FleetService>| async move {
+            let rollout = api.rollout(&id, Seen::default()).await?;
+            for host in rollout.hosts_in(TurnState::Ready) {
+                api.begin_patch(&id, &host.name, "patch").await?;
+            }
+            let patched = rollout.since + rollout.elapsed_s - PATCH_TIME.as_secs_f64();
+            let hosts = rollout.hosts_in(TurnState::Patching);
+            for host in hosts.filter(|host| host.patching_at <= Some(patched)) {
+                api.finish_patch(&id, &host.name, Finish::new(Ok(()))).await?;
+            }
+            Ok(rollout)
+        };
+        let rollout = operator.ask("look", patch_all).await.ok();
+        rollout.filter(|it| it.state != RolloutState::Running).map(|it| stuck(&it.blockers))
+    };
+    [foretold, until_settled(look).await]
+}
+
+#[test]
+fn a_drain_ends_as_its_dry_run_said() {
+    // With a guest that comes from a cordoned host, and with room that an earlier host's moves make.
+    compare(drain, LANDING, [seeds(), vec![616, 1665, 1654]].concat());
+}
+
+#[test]
+fn a_rollout_ends_as_its_dry_run_said() {
+    compare(roll, LANDING, seeds());
+}
+
+// Known issue: night-begun-beside-a-move-ends-otherwise.
+#[test]
+#[should_panic(expected = "would stick")]
+fn a_rollout_that_starts_before_other_moves_have_landed_ends_as_its_dry_run_said() {
+    compare(roll, Duration::ZERO, Vec::from_iter((0..100).chain([588, 1080, 1880, 2270, 2307])));
+}
