@@ -1,15 +1,17 @@
-# One crash leaves a move with no outcome in a half-upgraded cluster (open)
+# One crash left a move with no outcome in a half-upgraded cluster
 
 **Found by** the tester of this round's fixes, a model. A cluster of either release alone meets the deadline.
 
-**How it showed.** With a new controller and hosts of 0.3.0, either daemon died as the source said go. With a controller
-of 0.3.0 and new hosts, the source's daemon died after the last pages. The move had no outcome until that daemon returned.
+**How it showed.** With a controller of 0.3.0 and new hosts, the source's daemon died after the last pages. With a new controller
+and hosts of 0.3.0, either daemon died as the source said go. The move had no outcome until that daemon returned.
 
-**Cause.** A new controller waits for a [pledge](pledges.md), which an old host never gives. An old controller waits for
-`dropped`, which a new destination with a filled copy does not say.
+**Cause.** An old controller waits for `dropped`, which a new destination with a filled copy did not say. A new controller waits
+for a [pledge](pledges.md), which an old host never gives.
 
-**Why it is open.** It was found too late to change the handoff's rules, which change only with the model. Untried: decide
-as 0.3.0 does if the arbiter is old, though that outcome can prove false; keep a filled copy only under a new controller.
+**Fix.** The destination now [drops the pages of a dead daemon](bug-dead-source-keeps-the-destination-from-draining.md), which ends the first case.
 
-**Test.** `a_source_that_knows_no_pledges_gives_an_outcome_while_its_destination_is_silent`, marked, in
-`core/handoff/tests/released.rs`. The case of the old controller has none.
+**The second has no fix.** An old host cannot be bound. Release 0.3.0 meets that deadline by a guess, and in this very case the guess is
+wrong: it says `committed`, the destination's new daemon renounces, and the source takes the guest back. So [the outcome waits](limit-late-outcomes.md).
+
+**Test.** `the_last_pages_are_kept_until_the_daemon_that_has_the_state_is_known_to_be_dead`, and
+`the_outcome_waits_for_the_silent_destination_of_a_source_that_knows_no_pledges`, which shows both endings.

@@ -1,13 +1,19 @@
-# An old disk and two power cuts can turn a commit into an abort
+# An old disk and two power cuts turned a commit into an abort
 
-Open. A model that reviewed the changed tests found it by reading.
+**Found by** a model that reviewed the changed tests, by reading.
 
-A move commits, and its guest runs on the destination. The ledger then comes back on a disk from before the clearance, and both
-hosts lose power, and with it the guest and their marks. The move closes as `lost`, which is true, and as `aborted`, which is not.
+**How it showed.** A move committed. The ledger came back on a disk from before the clearance, and both hosts lost power, and with it
+the guest and their marks. The move closed as `lost`, which was true, and as `aborted`, which was not.
 
-`Decision::close` takes a record without a clearance for one that was never cleared. That holds only in the incarnation that
-recorded it, and `close` does not ask. It takes three faults, and the handoff's model is run with two at most.
+**Cause.** `Decision::close` took a record without a clearance for one that was never cleared. That holds only in the incarnation that recorded it.
 
-The likely fix is to give such a move no outcome. It changes the handoff's rules, and was not tried.
+**Fix.** It now asks for that incarnation. That alone would leave every move without an outcome after a plain power cut of all three machines,
+since a ledger cannot tell a good disk from an old one. So a source notes on its own disk that a copy has yet to ask for clearance, and takes
+that back before the final pause. A source that comes back with the note gives the abort.
 
-The marked test is in `core/handoff/tests/outcomes.rs`. It shows the record's rule; nobody has staged this on real processes.
+**Test.** `a_move_that_an_old_disk_shows_uncleared_gets_no_outcome_once_both_hosts_lost_their_marks` on the rules, and
+`a_move_that_committed_is_not_called_aborted_by_an_old_disk_after_a_power_cut` in the simulator.
+
+**Cost.** A copy of over 0.2 s writes the notes twice more, and waits for the second write while the guest runs: 0.1 s and a flush, and at most 1 s.
+A power cut of all three in a copy's first 0.3 s leaves no outcome. A sick disk must not pin a guest, so the move goes on after that second,
+and the old note can then still give a false abort after the other three faults.

@@ -15,7 +15,9 @@ mark's label, and the outcome follows the pledged word. A pledge only takes a ri
 
 A pledged source says `given` and `died`. To its destination that is the same thing, so one of version 0.3 obeys without knowing of pledges.
 
-A new incarnation of the ledger appoints nobody, since it may have lost an arbiter whose outcome was shown. That makes the outcome late when a restart meets a
+If the other copy then proves never to have run, the pledger saves its own, and a controller recovers that unasked.
+
+A new incarnation of the ledger appoints only a destination that has not said ready, since it may have lost an arbiter whose outcome was shown. That makes the outcome late when a restart meets a
 silent host, which we prefer to a false one. If a ledger loses writes unnoticed and both hosts pledge, the commit wins, and the guest runs.
 
 A source that died sealed cannot pledge an abort: its destination may already have heard of the death, and run. Its destination is not asked to, since that

@@ -114,6 +114,12 @@ impl Decision {
         self.verdict.get_or_insert(Verdict::Aborted);
     }
 
+    /// Records that the source has lost its mark, and that its disk shows a copy that had yet to ask
+    /// for clearance.
+    pub fn never_cleared(&mut self) {
+        self.verdict.get_or_insert(Verdict::Aborted);
+    }
+
     /// The deadline has come. One host's word will do if the source can never have the guest back.
     pub fn expire(&mut self) {
         let has_died_given = self.source.is_some_and(|it| it.died && it.mark == Mark::Given);
@@ -123,19 +129,20 @@ impl Decision {
     }
 
     /// Whether this host may become the arbiter. There is one at most, or their pledges would
-    /// contradict each other, and another incarnation may have had one. A destination whose source
-    /// has died stopped is not asked, since only it can keep the guest alive.
+    /// contradict each other. Another incarnation may have had the source, unless the destination
+    /// has yet to say ready. A destination whose source has died stopped is not asked, since only it
+    /// can keep the guest alive.
     pub fn may_appoint(&self, side: Side, current: Incarnation) -> bool {
         self.called_off
             && self.is_undecided()
             && self.arbiter.is_none()
-            && !self.is_orphan(current)
+            && (!self.is_orphan(current) || self.mark(side) == Some(Mark::Open))
             && !self.unmarked
             && !self.source.is_some_and(Word::died_stopped)
             && self.word(side).is_some_and(|word| !word.finished && word.mark.can_pledge(side))
     }
 
-    /// The deadline has come, and this host answers. Its pledge is to give the outcome.
+    /// The deadline has come, and this host has just been heard. Its pledge is to give the outcome.
     pub fn appoint(&mut self, side: Side, current: Incarnation) {
         if self.may_appoint(side, current) {
             self.arbiter = Some(side);
@@ -157,7 +164,7 @@ impl Decision {
 
     /// Ends a stranded attempt. `is_lost` says that no host has the guest, and that it made no
     /// later move.
-    pub fn close(&mut self, is_lost: bool) {
+    pub fn close(&mut self, is_lost: bool, current: Incarnation) {
         let is_saved = Side::BOTH.iter().any(|side| self.mark(*side) == Some(Mark::Saved));
         if self.is_stranded() {
             self.closed = Some(match (is_lost, is_saved) {
@@ -166,12 +173,25 @@ impl Decision {
                 (false, _) => Landing::Unknown,
             });
             // Of any other, nobody is left who knows whether the source gave the guest away.
-            let was_never_given = !self.cleared && self.recorder.is_some()
+            let was_never_given = !self.cleared && !self.is_orphan(current)
                 || self.source.is_some_and(|it| it.died_stopped() && it.mark != Mark::Given);
             if is_lost && was_never_given {
                 self.verdict.get_or_insert(Verdict::Aborted);
             }
         }
+    }
+
+    /// The side whose pledge has made it save a copy that lacks nothing, since the other never ran.
+    /// That is recovered without an operator.
+    pub fn saved_for_pledge(&self) -> Option<Side> {
+        let is_latest = |side| match side {
+            Side::Source => self.never_ran_there(),
+            Side::Destination => self.source.is_some_and(Word::died_stopped),
+        };
+        let has_saved = |word: Word| word.pledged && word.mark == Mark::Saved;
+        Side::BOTH
+            .into_iter()
+            .find(|side| self.word(*side).is_some_and(has_saved) && is_latest(*side))
     }
 
     pub fn verdict(&self) -> Option<Verdict> {

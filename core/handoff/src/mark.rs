@@ -143,8 +143,8 @@ impl Word {
     /// The word of a host that has pledged. Such a source is as good as dead to its destination,
     /// and says so, which makes a destination of version 0.3 obey too.
     pub fn with_pledge(self, side: Side) -> Self {
-        let pledged = self.mark.can_pledge(side);
-        Self { pledged, died: self.died || pledged && side == Side::Source, ..self }
+        let pledged = self.mark.can_pledge(side) || self.mark == Mark::Saved;
+        Self { pledged, died: self.died || self.mark == Mark::Given, ..self }
     }
 
     /// Whether the source's process died while it was stopped for this attempt. Only that process

@@ -181,11 +181,13 @@ impl Part {
             || !matches!(peer.mark, Mark::Open | Mark::Frozen | Mark::Given);
         // Nobody could take the guest back, so even a copy that is slow to start is its best hope.
         let is_needed = self.is_alone && peer.mark == Mark::Given && !gives_up;
+        // Only the daemon that sealed the guest has its state. One that has told of a death may still.
+        let awaits_state = peer.may_send_state() && (!self.is_alone || peer.died);
         match (mark, copy) {
             (_, Condition::Gone) => Action::Mark(Mark::Dropped),
             (Mark::Open, Condition::Verified) if self.is_pledged => Action::Mark(Mark::Renounced),
             (Mark::Open, Condition::Verified) => Action::Mark(Mark::Ready),
-            (Mark::Open, Condition::Filled) if peer.may_send_state() => Action::Wait(None),
+            (Mark::Open, Condition::Filled) if awaits_state => Action::Wait(None),
             (Mark::Open, Condition::Filled) => Action::Mark(Mark::Dropped),
             (Mark::Open, Condition::Verifying) => Action::Wait(None),
             (Mark::Open, _) if gives_up || copy == Condition::Broken => Action::Mark(Mark::Dropped),

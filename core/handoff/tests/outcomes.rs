@@ -1,44 +1,79 @@
 //! Outcomes that the record owes, or must not give, after several faults.
 
 use stillpoint_handoff::Side::{Destination, Source};
+use stillpoint_handoff::Verdict::{Aborted, Committed};
 use stillpoint_handoff::{Decision, Incarnation, Mark, Side, Word};
 
 const NOW: Incarnation = Incarnation(1);
 
-/// Whether a cleared move has an outcome at its deadline, or a host to ask for one.
-fn can_end(words: &[(Side, Word)]) -> bool {
+/// A cleared move that has been called off.
+fn heard(words: &[(Side, Word)]) -> Decision {
     let mut decision = Decision::pending(NOW);
     assert!(decision.clear(NOW));
     decision.call_off(NOW);
     words.iter().for_each(|(side, word)| decision.hear(*side, *word));
+    decision
+}
+
+/// Whether it has an outcome at its deadline, or a host to ask for one.
+fn can_end(words: &[(Side, Word)]) -> bool {
+    let mut decision = heard(words);
     decision.expire();
     decision.verdict().is_some() || Side::BOTH.iter().any(|side| decision.may_appoint(*side, NOW))
 }
 
-// Known issue: hung-destination-holds-outcome.
+/// It may wake and run, or die unverified.
 #[test]
-#[should_panic(expected = "both hosts answer, and no outcome comes")]
-fn a_move_ends_though_its_source_died_sealed_and_its_destinations_process_hangs() {
+fn the_outcome_waits_for_a_hung_destination_whose_source_died_sealed() {
     let hung = (Destination, Mark::Open.into());
     assert!(can_end(&[(Source, Mark::Frozen.into()), hung]));
     let dead = Word { died: true, finished: true, ..Mark::Frozen.into() };
-    assert!(can_end(&[(Source, dead), hung]), "both hosts answer, and no outcome comes");
+    assert!(!can_end(&[(Source, dead), hung]));
+    for (next, verdict) in [(Mark::Ran, Committed), (Mark::Dropped, Aborted)] {
+        let decision = heard(&[(Source, dead), hung, (Destination, next.into())]);
+        assert_eq!(decision.verdict(), Some(verdict));
+    }
 }
 
-// Known issue: hung-recalled-source-holds-outcome.
+/// It may wake and run, or die and leave the guest to its destination.
 #[test]
-#[should_panic(expected = "the source answers, and no outcome comes")]
-fn a_move_ends_though_its_destination_is_silent_and_its_recalled_sources_process_hangs() {
+fn the_outcome_waits_for_a_hung_source_that_takes_its_guest_back() {
     assert!(can_end(&[(Source, Mark::Given.into())]));
-    assert!(
-        can_end(&[(Source, Mark::Recalled.into())]),
-        "the source answers, and no outcome comes"
-    );
+    let hung = (Source, Mark::Recalled.into());
+    assert!(!can_end(&[hung]));
+    for (side, next, verdict) in
+        [(Source, Mark::Kept, Aborted), (Destination, Mark::Ran, Committed)]
+    {
+        assert_eq!(heard(&[hung, (side, next.into())]).verdict(), Some(verdict));
+    }
 }
 
-// Known issue: old-disk-aborts-forgotten-move.
 #[test]
-#[should_panic(expected = "it may have been committed")]
+fn a_later_incarnation_takes_a_pledge_only_from_a_destination_that_has_not_said_ready() {
+    let later = Incarnation(2);
+    assert!(heard(&[(Destination, Mark::Open.into())]).may_appoint(Destination, later));
+    assert!(!heard(&[(Destination, Mark::Renounced.into())]).may_appoint(Destination, later));
+    assert!(!heard(&[(Source, Mark::Open.into())]).may_appoint(Source, later));
+}
+
+#[test]
+fn only_a_pledged_copy_whose_other_never_ran_is_recovered_unasked() {
+    let saved = |side| (side, Word::from(Mark::Saved).with_pledge(side));
+    let died = |mark: Mark| Word { died: true, finished: true, ..mark.into() };
+    for (words, side) in [
+        ([saved(Source), (Destination, Mark::Dropped.into())], Some(Source)),
+        ([saved(Source), (Destination, died(Mark::Ran))], None),
+        ([saved(Source), (Destination, died(Mark::Renounced))], None),
+        ([saved(Source), (Destination, Mark::NoTrace.into())], None),
+        ([saved(Destination), (Source, died(Mark::Given))], Some(Destination)),
+        ([saved(Destination), (Source, died(Mark::Kept))], None),
+        ([(Destination, Mark::Saved.into()), (Source, died(Mark::Given))], None),
+    ] {
+        assert_eq!(heard(&words).saved_for_pledge(), side, "{words:?}");
+    }
+}
+
+#[test]
 fn a_move_that_an_old_disk_shows_uncleared_gets_no_outcome_once_both_hosts_lost_their_marks() {
     let mut decision = Decision::pending(Incarnation(0));
     decision.call_off(NOW);
@@ -46,6 +81,6 @@ fn a_move_that_an_old_disk_shows_uncleared_gets_no_outcome_once_both_hosts_lost_
         decision.hear(side, Word { finished: true, ..Mark::NoTrace.into() });
     }
     assert_eq!(decision.verdict(), None);
-    decision.close(true);
+    decision.close(true, NOW);
     assert_eq!(decision.verdict(), None, "it may have been committed");
 }

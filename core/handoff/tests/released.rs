@@ -68,7 +68,7 @@ fn one_whose_source_has_nothing_and_whose_destination_never_ran_is_stranded() {
     let mut presumed = stored(Some("committed"), Some("sealed"), Some("nothing"));
     assert!(!presumed.is_stranded());
     presumed.hear(Side::Source, Word { finished: true, ..Mark::Saved.into() });
-    presumed.close(true);
+    presumed.close(true, Incarnation(7));
     assert_eq!(presumed.landed(), Some(Landing::Saved));
 }
 
@@ -85,10 +85,9 @@ fn its_sealed_source_alone_gives_it_no_outcome() {
     }
 }
 
-// Known issue: mixed-move-has-no-outcome.
+/// It takes the guest back if it hears `renounced`, and its destination may have run.
 #[test]
-#[should_panic(expected = "no outcome at the deadline")]
-fn a_source_that_knows_no_pledges_gives_an_outcome_while_its_destination_is_silent() {
+fn the_outcome_waits_for_the_silent_destination_of_a_source_that_knows_no_pledges() {
     let current = Incarnation(7);
     let mut decision = Decision::pending(current);
     assert!(decision.clear(current));
@@ -99,5 +98,10 @@ fn a_source_that_knows_no_pledges_gives_an_outcome_while_its_destination_is_sile
     // Asked to pledge, version 0.3 repeats its mark.
     decision.hear(Side::Source, Mark::Given.into());
     decision.expire();
-    assert!(decision.verdict().is_some(), "no outcome at the deadline");
+    assert_eq!(decision.verdict(), None);
+    for (next, verdict) in [(Mark::Left, Committed), (Mark::Kept, Aborted)] {
+        let mut decision = decision.clone();
+        decision.hear(Side::Source, next.into());
+        assert_eq!(decision.verdict(), Some(verdict));
+    }
 }

@@ -199,7 +199,7 @@ fn two_hosts_without_a_trace_give_no_outcome() {
     let mut decision = cleared();
     Side::BOTH.into_iter().for_each(|side| decision.hear(side, NoTrace.into()));
     decision.expire();
-    decision.close(true);
+    decision.close(true, NOW);
     assert_eq!((decision.verdict(), decision.landed()), (None, Some(Landing::Lost)));
 }
 
@@ -208,10 +208,10 @@ fn a_guest_is_not_called_lost_on_the_strength_of_a_missing_clearance() {
     let mut decision = Decision::pending(NOW);
     decision.call_off(NOW);
     decision.hear(Source, NoTrace.into());
-    decision.close(true);
+    decision.close(true, NOW);
     assert_eq!(decision.landed(), None);
     decision.hear(Destination, Dropped.into());
-    decision.close(true);
+    decision.close(true, NOW);
     assert_eq!(decision.landed(), Some(Landing::Lost));
 }
 
@@ -236,4 +236,16 @@ fn a_destination_that_never_began_gives_an_outcome_but_no_leave_to_resume() {
 #[test]
 fn a_whole_copy_outlasts_a_source_that_has_yet_to_confirm_that_it_keeps_the_guest() {
     assert_eq!(next(Destination, Renounced, Kept), Action::Wait(None));
+}
+
+#[test]
+fn the_last_pages_are_kept_until_the_daemon_that_has_the_state_is_known_to_be_dead() {
+    let mut part = Part::new(Destination);
+    part.call_off();
+    assert_eq!(part.next(Condition::Filled, Open, START), Action::Wait(None));
+    part.lose_peer();
+    assert_eq!(part.next(Condition::Filled, Open, START), Action::Mark(Dropped));
+    part.hear(Word { died: true, ..Frozen.into() });
+    part.lose_peer();
+    assert_eq!(part.next(Condition::Filled, Open, START), Action::Wait(None));
 }

@@ -124,6 +124,8 @@ impl Controller {
         let hosts = hosts.chain(view.evacuations.plans.keys());
         hosts.for_each(|name| self.attend_host(view, name, true));
         view.open.iter().for_each(|(_, id)| self.attend_attempt(view, *id));
+        let last_moves = view.losses.guests().filter_map(|it| view.losses.attempts(it).next_back());
+        last_moves.for_each(|id| self.attend_saved_guest(view, id));
         view.running_drains().for_each(|(id, _)| self.attend_drain(view, id));
         view.withdrawals.keys().for_each(|key| self.take_up_withdrawal(view, *key));
         self.attend_trimming(view);
@@ -159,6 +161,7 @@ impl Controller {
             self.wake(Chore::Oversee(id));
             self.wake_questions(view, record);
         }
+        self.attend_saved_guest(view, id);
     }
 
     fn attend_drain(&self, view: &View, id: DrainId) {

@@ -97,6 +97,7 @@ impl Host {
             copies: registry.reports().collect(),
             attempts: registry.attempts.under_way(),
             arrivals: registry.arrivals(),
+            departures: registry.notes.latest_departures(),
             deleted: registry.notes.deleted.iter().copied().collect(),
             graves: registry.notes.graves(with_graves).cloned().collect(),
             rescues: self.snapshots.rescues(),

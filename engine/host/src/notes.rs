@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_protocol::GuestFacts;
 use stillpoint_protocol::record::Carried;
 use tokio::time::Instant;
@@ -21,6 +21,8 @@ use crate::record::Standing;
 /// As long as the ledger remembers a deletion.
 const KEEP_GRAVES: Duration = Duration::from_secs(12 * 3600);
 const MAX_GRAVES: usize = 1024;
+/// Each inventory carries them.
+const MAX_DEPARTURES_TOLD: usize = 128;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -42,6 +44,10 @@ pub struct Notes {
     graves: VecDeque<Grave>,
     /// Guests that have left, and where to, unless they were deleted.
     pub departed: Recent<GuestId, Option<String>>,
+    /// The attempt by which each last left, for a ledger that has lost that move.
+    pub departures: Recent<GuestId, Ticket>,
+    /// Of long copies from here: true until one may ask for clearance.
+    pub is_uncleared: Recent<AttemptId, bool>,
     /// Attempts whose copy here ended without having run, which may have no mark.
     pub shut_out: Recent<AttemptId, ()>,
     /// Those that heartbeats have named, newest first, since the configured ones may be gone.
@@ -67,6 +73,10 @@ impl Notes {
             self.graves.pop_front();
         }
         self.graves.push_back(Grave { guest, dug: Instant::now() });
+    }
+
+    pub fn latest_departures(&self) -> Vec<(GuestId, Ticket)> {
+        self.departures.newest_first().take(MAX_DEPARTURES_TOLD).cloned().collect()
     }
 
     /// Those that the ledger has not noted, or `all`.

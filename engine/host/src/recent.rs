@@ -20,6 +20,10 @@ impl<K: PartialEq, V> Recent<K, V> {
         self.0.iter().rev().find(|(other, _)| other == key).map(|(_, value)| value)
     }
 
+    pub fn newest_first(&self) -> impl Iterator<Item = &(K, V)> {
+        self.0.iter().rev()
+    }
+
     pub fn insert(&mut self, key: K, value: V) {
         self.0.retain(|(other, _)| *other != key);
         if self.0.len() >= CAPACITY {

@@ -46,6 +46,9 @@ pub struct Report {
     /// This run of the daemon has had no part in the attempt, and will take none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub never_began_in: Option<u64>,
+    /// The source has lost its mark, and its disk shows that it had yet to ask for clearance.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_never_cleared: bool,
     /// The snapshot in which this host has saved its copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,
@@ -59,6 +62,7 @@ impl Report {
             progress: None,
             rescued: None,
             never_began_in: None,
+            was_never_cleared: false,
         }
     }
 

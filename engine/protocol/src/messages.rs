@@ -136,6 +136,9 @@ pub struct Inventory {
     pub attempts: Vec<crate::Signed<Attempt>>,
     /// Those that brought its guests.
     pub arrivals: Vec<crate::Signed<Attempt>>,
+    /// The latest guests to have left, and by which attempts. It outlasts a reboot.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departures: Vec<(GuestId, Ticket)>,
     /// Guests that were deleted here, until `forget_deleted`.
     pub deleted: Vec<GuestId>,
     /// The same for a ledger that does not know them and, on request, all of the last 12 hours.

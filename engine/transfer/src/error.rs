@@ -58,10 +58,12 @@ fn mebibytes(bytes: u64) -> f64 {
     bytes as f64 / f64::from(1 << 20)
 }
 
+pub(crate) const CLOSED: &str = "the other host closed the stream";
+
 impl From<std::io::Error> for TransferError {
     fn from(cause: std::io::Error) -> Self {
         Self::LinkLost(match cause.kind() {
-            std::io::ErrorKind::UnexpectedEof => "the other host closed the stream".into(),
+            std::io::ErrorKind::UnexpectedEof => CLOSED.into(),
             _ => cause.to_string(),
         })
     }

@@ -223,6 +223,7 @@ impl HostService for LightHost {
             copies,
             attempts: Vec::new(),
             arrivals: Vec::new(),
+            departures: Vec::new(),
             deleted: Vec::new(),
             graves: Vec::new(),
             unfinished_snapshots: 0,

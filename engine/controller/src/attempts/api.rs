@@ -8,7 +8,7 @@ use stillpoint_api::{
     Code, Filter, Landed, Migration, NewMigration, Outcome, Page, Phase, Problem, Result, Size,
     word,
 };
-use stillpoint_handoff::{AttemptId, GuestId, Landing, Side, Verdict};
+use stillpoint_handoff::{AttemptId, GuestId, Landing, Mark, Side, Verdict};
 use stillpoint_runstate::moves_of;
 use tokio::time::{Instant, sleep};
 
@@ -95,6 +95,9 @@ fn reason(record: &AttemptRecord) -> Option<String> {
         (Some(Verdict::Committed), Some(Landing::Destination)) => None,
         (Some(Verdict::Aborted), _) => record.reason.clone().or(Some("a host ended it".into())),
         (_, Some(Landing::Source)) => after(format!("{to} gave the guest back")),
+        _ if decision.mark(Side::Destination) == Some(Mark::Dropped) => {
+            after(format!("the copy on {to} died before it ran"))
+        }
         _ if !decision.is_in_transit() => {
             after(format!("{to} has no trace of the guest, which may have run there"))
         }
@@ -152,6 +155,7 @@ impl Controller {
     pub(crate) async fn start_migration(&self, order: NewMigration) -> Result<Migration> {
         check_times(order.deadline.map(|span| span.0), order.max_blackout.map(|span| span.0))?;
         self.caught_up().await?;
+        self.recall_first_delivery(&order).await?;
         // The attempts whose destinations have refused the guest, and those hosts.
         let mut refusals: Vec<(AttemptId, String)> = Vec::new();
         let id = loop {

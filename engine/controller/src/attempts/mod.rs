@@ -1,10 +1,12 @@
 //! Attempts to move a guest, from their recording until both hosts have finished their parts.
 
 mod api;
+mod bring_back;
 mod calls;
 mod launch;
 mod oversee;
 mod question;
+mod repeats;
 mod rules;
 mod unseen;
 mod words;

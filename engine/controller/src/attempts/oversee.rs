@@ -237,6 +237,7 @@ impl Controller {
                 alarm.sleep(RETRY_AFTER).await;
             }
         }
+        self.bring_back(id).await;
     }
 
     fn duty(&self, id: AttemptId, checked: &[(Side, u64)]) -> Option<Duty> {
@@ -258,7 +259,9 @@ impl Controller {
             }
             return Some(match is_lost(&view, record) {
                 Some(_) => Duty::Amend(|view, record| {
-                    is_lost(view, record).into_iter().for_each(|lost| record.decision.close(lost));
+                    if let Some(is_lost) = is_lost(view, record) {
+                        record.decision.close(is_lost, view.incarnation);
+                    }
                 }),
                 None => Duty::Audit(record.ticket().from.clone(), record.attempt.guest.id),
             });

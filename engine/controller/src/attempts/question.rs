@@ -131,6 +131,9 @@ impl Controller {
                     true => record.decision.never_began(side),
                     false => record.decision.hear(side, word),
                 }
+                if report.was_never_cleared && side == Side::Source {
+                    record.decision.never_cleared();
+                }
                 record.explain(report.reason.as_deref());
                 if let (Mark::Saved, Some(reason)) = (word.mark, &report.reason) {
                     // It says where the copy went.

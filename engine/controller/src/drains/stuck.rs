@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Blocker, HostState};
 use stillpoint_handoff::part::Part;
-use stillpoint_handoff::{GuestId, Side};
+use stillpoint_handoff::{GuestId, Mark, Side};
 use tokio::time::Instant;
 
 use crate::attempts::is_movable;
@@ -38,6 +38,10 @@ pub fn retire_it(host: &str) -> String {
 /// The silent host without whose word this side cannot go on.
 pub fn awaited<'r>(view: &View, record: &'r AttemptRecord, side: Side) -> Option<&'r str> {
     let needs_other = match record.decision.mark(side) {
+        // It has the last pages, and keeps them for a state that the source may yet send.
+        Some(Mark::Open) if side == Side::Destination => {
+            record.decision.is_cleared() && !record.decision.has_finished(side)
+        }
         Some(mark) => Part::depends_on_peer(mark),
         None => record.is_undecided() && record.decision.is_over(),
     };

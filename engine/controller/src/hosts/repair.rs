@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stillpoint_handoff::{GuestId, Incarnation};
+use stillpoint_handoff::{GuestId, Incarnation, Ticket};
 use stillpoint_protocol::{Attempt, Inventory, Role};
 use stillpoint_store::Revision;
 use tokio::time::Instant;
@@ -85,7 +85,8 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
                 ownership::yield_to_dispute(edit, guest);
             }
         } else if guest.life == Life::Live || evidence.barred.contains(id) {
-            give_up(edit, guest);
+            let departure = inventory.departures.iter().find(|(guest, _)| guest == id);
+            give_up(edit, guest, departure.map(|(_, ticket)| ticket));
         }
     }
 }
@@ -108,21 +109,38 @@ pub fn bury(edit: &mut Edit, name: &str) {
     rescues::recoveries_on(view, name).for_each(|guest| rescues::release(edit, guest, name));
     for (_, id) in view.hosts.get(name).into_iter().flat_map(|host| host.guests.iter()) {
         if !edit.is_full() {
-            give_up(edit, &view.guests[id]);
+            give_up(edit, &view.guests[id], None);
         }
     }
 }
 
-/// The guest is not on its host. It is lost, unless an attempt may have taken it elsewhere.
-fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>) {
+/// The guest is not on its host. It is lost, unless an attempt may have taken it elsewhere, or its
+/// last `departure` from that host is one that the ledger has lost.
+fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>, departure: Option<&Ticket>) {
     if ownership::yield_to_dispute(edit, guest) {
         return;
     }
-    if guest.life == Life::Starting {
+    // A host that has yet to answer this ledger is waited for in any case.
+    let departure = departure.filter(|ticket| {
+        ticket.generation >= guest.generation && edit.view.host_is(&ticket.to, |it| it.audited)
+    });
+    if guest.life == Life::Starting && departure.is_none() {
         edit.delete(Key::Guest(guest.facts.id));
     } else if edit.view.has_grave(guest.facts.id) {
         graves::honour(edit, guest.facts.id);
-    } else if !is_in_transit(edit.view, guest.facts.id) {
+    } else if is_in_transit(edit.view, guest.facts.id) {
+        // That attempt will place it.
+    } else if let Some(Ticket { to, generation, .. }) = departure {
+        let moved = GuestRecord::new(
+            guest.facts.clone(),
+            to.clone(),
+            generation.saturating_add(1),
+            Life::Live,
+        );
+        let moved = GuestRecord { inferred_in: Some(edit.view.incarnation), ..moved };
+        edit.touch(Key::HostGuard(to.clone()));
+        edit.put(Key::Guest(guest.facts.id), &moved.with_workload_from(edit.view));
+    } else {
         tracing::warn!(guest = guest.facts.name, host = guest.host, "the guest's process is gone");
         set_life(edit, guest, Life::Lost);
     }

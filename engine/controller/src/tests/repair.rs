@@ -11,6 +11,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         rescues: None,
         attempts: Vec::new(),
         arrivals: Vec::new(),
+        departures: Vec::new(),
         machine_boot: 0,
         boot: 1,
         copies,

@@ -179,6 +179,7 @@ impl Host {
             biased;
             saved = inbound.saved() => saved?,
             never = self.ask_for_the_state(part) => never,
+            never = self.watch_for_a_dead_source(part, inbound) => never,
         };
         part.find(Condition::Verifying);
         let arrived = self.while_needed(part, part.copy.machine.arrive(&saved)).await;
@@ -202,7 +203,23 @@ impl Host {
         Ok(())
     }
 
-    /// Only the source's word lets a filled copy end, so it is asked if its state is slow to come.
+    /// The state dies with the source's daemon. A firewall can refuse connections too, but it closes
+    /// no stream. The wait gives a daemon that lives time to be heard through a controller.
+    async fn watch_for_a_dead_source<T>(&self, part: &Part, inbound: &Inbound) -> T {
+        let mut refusals = 0;
+        while let Some(peer) = &part.trace.label.peer {
+            sleep(STATE_WITHIN).await;
+            let is_dead = inbound.is_closed().await && self.is_refused_by(peer).await;
+            refusals = if is_dead { refusals + 1 } else { 0 };
+            if refusals > 1 {
+                part.trace.explain(Failure::SourceDied);
+                part.lose_peer();
+            }
+        }
+        pending().await
+    }
+
+    /// No silence lets a filled copy end, so the source is asked if its state is slow to come.
     async fn ask_for_the_state<T>(&self, part: &Part) -> T {
         let _ = timeout(STATE_WITHIN, part.until(|part| part.is_called_off().then_some(()))).await;
         self.ask_peer_until(part, |_| false).await;

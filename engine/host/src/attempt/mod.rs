@@ -69,6 +69,8 @@ enum Failure {
     Renounced,
     #[error("the host's daemon was restarted")]
     Restarted,
+    #[error("the source's daemon died before it sent the guest's state")]
+    SourceDied,
     #[error("its mark in /dev/shm was damaged")]
     DamagedMark,
 }

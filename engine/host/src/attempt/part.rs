@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stillpoint_api::Vm;
 use stillpoint_handoff::part::{self as rules, Action, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side, Word};
 use stillpoint_machine::MachineError;
@@ -123,8 +124,13 @@ impl Part {
         self.known.lock().0.is_called_off()
     }
 
-    /// Does nothing unless the mark allows it, and the next daemon will know of it.
+    /// Does nothing unless the mark allows it, and the next daemon will know of it. A pledged copy
+    /// may have to go on from a file, which would cost a VM with a writable disk its memory.
     pub fn pledge(&self) {
+        let vm = Vm::shown(&self.copy.machine.shape().machine);
+        if vm.iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only) {
+            return;
+        }
         let (trace, is_pledged) = (&self.trace, &self.trace.label.is_pledged);
         self.learn(|rules, _| {
             if !rules.is_pledged() && self.mark().can_pledge(self.side()) && trace.is_genuine() {

@@ -100,6 +100,7 @@ impl Host {
                 let to = &part.attempt().ticket.to;
                 *part.copy.moved_to.lock() = Some(to.clone());
                 notes.departed.insert(part.attempt().guest.id, Some(to.clone()));
+                notes.departures.insert(part.attempt().guest.id, part.attempt().ticket.clone());
             }),
             (Mark::Renounced, Some(inbound)) => inbound.announce(Ok(Mark::Renounced.into())),
             (Mark::Dropped, Some(inbound)) => {

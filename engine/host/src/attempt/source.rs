@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_api::{Code, Phase, Problem, Result, checksum_text};
-use stillpoint_handoff::{Mark, Side};
+use stillpoint_handoff::{AttemptId, Mark, Side};
 use stillpoint_machine::MachineError;
 use stillpoint_protocol::{COMMAND_BUDGET, Mandate, Peer, Plan, spawn};
 use stillpoint_runstate::{Answer, Epoch, HoldKind, Order, Refusal, Tenure};
@@ -21,6 +21,9 @@ use super::{Failure, Part, Step};
 use crate::Host;
 
 const CLEAR_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// A shorter one is spared two writes to the disk.
+const LONG_COPY: Duration = Duration::from_millis(200);
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
 /// How many final pauses may be too slow before the attempt is given up.
 const FINAL_PAUSE_TRIES: u32 = 4;
 /// The share of the blackout limit after which a final pause is lifted, unless it is the last. A
@@ -43,6 +46,7 @@ struct FinalPause {
 /// How the ledger's clearance stands.
 #[derive(Default)]
 struct Clearance {
+    is_wanted: AtomicBool,
     is_given: AtomicBool,
     /// While it is awaited: what holds it up.
     hindrance: Mutex<Option<String>>,
@@ -117,6 +121,7 @@ impl Host {
             pause = self.copy_until_paused(part, plan, &mut outbound, &clearance) => pause,
             () = machine.gone() => Err(MachineError::Gone.into()),
             () = sleep_until(deadline) => Err(Failure::Deadline),
+            never = self.note_a_long_copy(part, &clearance) => never,
         };
         let pause =
             pause.map_err(|failure| match (failure, clearance.hindrance.lock().take()) {
@@ -224,12 +229,34 @@ impl Host {
         }
     }
 
+    /// Lets the move have an outcome after a power cut, when neither marks nor the ledger can show
+    /// that it was never cleared.
+    async fn note_a_long_copy<T>(&self, part: &Part, clearance: &Clearance) -> T {
+        sleep(LONG_COPY).await;
+        if !clearance.is_wanted.load(Relaxed) && self.disk_lag() < DISK_PATIENCE {
+            self.note(|notes| notes.is_uncleared.insert(part.id(), true));
+        }
+        std::future::pending().await
+    }
+
+    /// A sick disk must not keep a guest on its host, so the wait for it is short.
+    async fn take_back_the_note(&self, id: AttemptId) {
+        if self.registry.lock().notes.is_uncleared.get(&id) == Some(&true) {
+            self.note(|notes| notes.is_uncleared.insert(id, false));
+            let is_stored =
+                self.until(|it| it.stored_notes.is_uncleared.get(&id).filter(|it| !**it).map(drop));
+            let _ = timeout(DISK_PATIENCE, is_stored).await;
+        }
+    }
+
     /// Waits for the ledger's clearance, and then for running captures to end.
     async fn clear_the_way(
         &self,
         part: &Part,
         clearance: &Clearance,
     ) -> Result<OwnedMutexGuard<()>> {
+        clearance.is_wanted.store(true, Relaxed);
+        self.take_back_the_note(part.id()).await;
         while !clearance.is_given.load(Relaxed) {
             clearance
                 .hindrance

@@ -8,7 +8,7 @@ use std::time::Duration;
 use stillpoint_api::{Code, Problem, Progress, Result};
 use stillpoint_handoff::part::{self as rules, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side};
-use stillpoint_protocol::{Attempt, PeerClient, Report, Statement, spawn};
+use stillpoint_protocol::{Attempt, Peer, PeerClient, Report, Statement, spawn};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Part;
@@ -68,12 +68,16 @@ impl Host {
         while let Some(peer) = part.trace.label.peer.as_ref().filter(|_| part.mark() == Mark::Ready)
         {
             sleep(LOOK_EVERY).await;
-            let dialled = self.network.open_stream(peer).await;
-            if dialled.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused) {
+            if self.is_refused_by(peer).await {
                 part.lose_peer();
             }
         }
         pending().await
+    }
+
+    pub(super) async fn is_refused_by(&self, peer: &Peer) -> bool {
+        let dialled = self.network.open_stream(peer).await;
+        dialled.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
     }
 
     /// Asks directly and through a controller.
@@ -172,9 +176,14 @@ impl Host {
             Ok(trace) => trace,
             Err(mark) => {
                 let is_new = mark == Mark::NoTrace;
-                let is_sure = is_new && !self.registry.lock().attempts.may_have_forgotten();
-                let never_began_in = is_sure.then_some(self.boot);
-                return Ok(Report { never_began_in, ..Report::finished(mark) });
+                let registry = self.registry.lock();
+                let is_sure = is_new && !registry.attempts.may_have_forgotten();
+                let is_uncleared = registry.notes.is_uncleared.get(&attempt.ticket.attempt);
+                return Ok(Report {
+                    never_began_in: is_sure.then_some(self.boot),
+                    was_never_cleared: is_new && is_uncleared == Some(&true),
+                    ..Report::finished(mark)
+                });
             }
         };
         if trace.label.attempt.ticket != attempt.ticket {

@@ -363,6 +363,9 @@ impl Host {
             return Ok(None);
         }
         registry.attempts.barred.insert(ticket.attempt, ());
+        if side == Side::Source && registry.notes.departures.get(&guest) == Some(ticket) {
+            return Ok(Some(Err(Mark::Left)));
+        }
         let shut_out = registry.notes.shut_out.get(&ticket.attempt);
         Ok(Some(Err(shut_out.map_or(Mark::NoTrace, |()| Mark::Dropped))))
     }
@@ -416,6 +419,7 @@ impl Host {
             reason: trace.reason(),
             progress,
             never_began_in: None,
+            was_never_cleared: false,
         }
     }
 }

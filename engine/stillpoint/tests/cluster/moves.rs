@@ -206,9 +206,7 @@ async fn a_guest_that_out_writes_its_link_is_throttled_and_arrives() {
     lab.assert_at("g", B, GuestState::Running).await;
 }
 
-// Known issue: finished-migration-repeats-after-a-lost-ledger.
 #[tokio::test]
-#[should_panic(expected = "the repeat has begun another move")]
 async fn a_finished_migration_is_not_repeated_after_a_lost_ledger() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
@@ -222,5 +220,5 @@ async fn a_finished_migration_is_not_repeated_after_a_lost_ledger() {
             Err(problem) if problem.retryable => Err(problem.into()),
             outcome => Ok(outcome),
         });
-    assert!(repeat.await.ok().is_none_or(|it| it.id == first), "the repeat has begun another move");
+    assert_eq!(repeat.await.unwrap().id, first, "the repeat has begun another move");
 }

@@ -4,6 +4,7 @@ mod inlet;
 mod stream;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -37,6 +38,8 @@ pub struct Inbound {
     fence: RwLock<Fence>,
     inlet: tokio::sync::Mutex<Inlet>,
     gives_up_at: Mutex<Instant>,
+    /// The latest generation of which the source has closed a stream, or -1.
+    closed: AtomicI64,
     has_seen_final_pause: watch::Sender<bool>,
     saved: watch::Sender<Option<Saved>>,
     is_ready: watch::Sender<bool>,
@@ -69,6 +72,7 @@ impl Inbound {
             fence: RwLock::default(),
             inlet: Default::default(),
             gives_up_at: Mutex::new(Instant::now() + TIME_TO_BEGIN + SOURCE_GONE),
+            closed: AtomicI64::new(-1),
             has_seen_final_pause: watch::Sender::default(),
             saved: watch::Sender::default(),
             is_ready: watch::Sender::default(),
@@ -114,6 +118,11 @@ impl Inbound {
             word = self.last_word() => Err(word.err().unwrap_or(TransferError::Stopped)),
             Ok(saved) = saved.wait_for(Option::is_some) => Ok(saved.clone().expect("it was just seen")),
         }
+    }
+
+    /// Whether the source has closed one of its latest streams. A cut or a reset does not count.
+    pub async fn is_closed(&self) -> bool {
+        i64::from(self.fence.read().await.generation) == self.closed.load(Relaxed)
     }
 
     /// Tells the source that the copy is verified, and returns its go. That may never come.

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -13,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Inbound;
-use crate::error::{Result, TransferError, lane_refused, within};
+use crate::error::{CLOSED, Result, TransferError, lane_refused, within};
 use crate::frame::{self, Cargo, Frame, Reply};
 use crate::link::Alarm;
 use crate::packing::{BLOCK_BYTES, unpack};
@@ -66,6 +67,9 @@ pub(super) async fn serve(inbound: &Inbound, greeting: Greeting, mut stream: Box
         Err(cause) = receiver.receive() => match cause {
             TransferError::LinkLost(cause) => {
                 tracing::debug!(attempt = %inbound.ticket.attempt, cause, "a page stream ended");
+                if cause == CLOSED {
+                    inbound.closed.fetch_max(receiver.greeting.generation.into(), Relaxed);
+                }
                 return;
             }
             cause => Err(cause),

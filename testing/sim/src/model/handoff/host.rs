@@ -52,6 +52,7 @@ impl World {
             it.1 == Side::Source && self.role(it).part.is_some() && self.role(it).process == owner
         });
         (attempt.is_prepared && generation == attempt.generation && !is_busy).then_some(())?;
+        self.attempts[seat.0].source_boot = self.hosts[host].boot;
         self.begin(seat, owner, Mark::Open, true);
         Some(())
     }
@@ -97,6 +98,14 @@ impl World {
             _ => {}
         }
         self.advance(seat, LATE).map(drop)
+    }
+
+    /// A filled destination finds that the daemon which sent its pages has died.
+    pub fn miss_source(&mut self, attempt: usize) -> Option<()> {
+        let Attempt { hosts, source_boot, roles: [_, destination], .. } =
+            &mut self.attempts[attempt];
+        let part = destination.part.as_mut().filter(|it| it.condition == Condition::Filled)?;
+        (self.hosts[hosts[0]].boot != *source_boot).then(|| part.rules.lose_peer())
     }
 
     /// The daemon does the next thing that takes time.
@@ -299,6 +308,14 @@ impl World {
         for seat in self.seats() {
             if self.host_of(seat) != host {
                 continue;
+            }
+            let is_uncleared = |part: &Playing| part.is_own && !part.is_cleared;
+            let Role { mark, part, .. } = self.role(seat);
+            if loses_power
+                && (seat.1, *mark) == (Side::Source, Some(Mark::Open))
+                && part.as_ref().is_some_and(is_uncleared)
+            {
+                self.attempts[seat.0].was_never_cleared = self.attempts[seat.0].decision.is_some();
             }
             let role = self.role_mut(seat);
             role.is_barred = false;

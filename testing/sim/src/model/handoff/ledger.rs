@@ -28,8 +28,10 @@ impl World {
             hosts: [owner.host, to],
             generation: owner.image?.authority.state().generation,
             boot: self.hosts[to].boot,
+            source_boot: 0,
             is_prepared: false,
             has_said_never_began: false,
+            was_never_cleared: false,
             may_pledge: [false; 2],
             stream: None,
             parcel: None,
@@ -64,6 +66,11 @@ impl World {
         Some(())
     }
 
+    pub fn hear_never_cleared(&mut self, attempt: usize) -> Option<()> {
+        let Attempt { decision, was_never_cleared, .. } = &mut self.attempts[attempt];
+        decision.as_mut().filter(|_| *was_never_cleared).map(Decision::never_cleared)
+    }
+
     pub fn is_over(&self, attempt: usize) -> bool {
         self.attempts[attempt].decision.as_ref().is_none_or(Decision::is_over)
     }
@@ -75,7 +82,12 @@ impl World {
 
     pub fn appoint(&mut self, seat: Seat) -> Option<()> {
         let current = self.current();
+        let word = self.word(seat);
         let decision = self.attempts[seat.0].decision.as_mut()?;
+        if decision.is_orphan(current) {
+            // Only here does it matter that the host has answered this incarnation.
+            decision.hear(seat.1, word?);
+        }
         decision.may_appoint(seat.1, current).then(|| decision.appoint(seat.1, current))?;
         self.attempts[seat.0].may_pledge[seat.1 as usize] = true;
         Some(())
@@ -94,7 +106,8 @@ impl World {
         let place = owner.and_then(|it| Some((it.host, it.image?.authority.state().generation)));
         (place != Some((source, generation)) || self.hosts[source].is_retired).then_some(())?;
         let is_lost = place.is_none() && self.deleted_on.is_none();
-        self.attempts[attempt].decision.as_mut()?.close(is_lost);
+        let current = self.current();
+        self.attempts[attempt].decision.as_mut()?.close(is_lost, current);
         Some(())
     }
 

@@ -50,9 +50,11 @@ pub enum Action {
     Hear(Seat, Word),
     Ask(Seat),
     TimeOut(Seat),
+    MissSource(usize),
     MissDaemon(usize),
     LedgerHears(Seat, Word),
     LedgerHearsNeverBegan(usize),
+    LedgerHearsNeverCleared(usize),
     CallOff(usize),
     Expire(usize),
     Appoint(Seat),
@@ -100,6 +102,8 @@ impl World {
                 self.role_mut(seat).said.insert(merged);
             }
             Action::LedgerHearsNeverBegan(attempt) => self.hear_never_began(attempt)?,
+            Action::LedgerHearsNeverCleared(attempt) => self.hear_never_cleared(attempt)?,
+            Action::MissSource(attempt) => self.miss_source(attempt)?,
             Action::CallOff(attempt) => self.call_off(attempt)?,
             Action::Expire(attempt) => self.expire(attempt)?,
             Action::Appoint(seat) => self.appoint(seat)?,
@@ -230,8 +234,12 @@ impl Model for Bounds {
                 actions.push(Appoint(seat));
             }
             if self.ledger && seat.1 == Side::Source {
+                let news = [LedgerHearsNeverBegan, LedgerHearsNeverCleared];
                 actions
-                    .extend([LedgerHearsNeverBegan, CallOff, Expire, Close].map(|it| it(seat.0)));
+                    .extend(news.into_iter().chain([CallOff, Expire, Close]).map(|it| it(seat.0)));
+            }
+            if seat.1 == Side::Destination {
+                actions.push(MissSource(seat.0));
             }
             faults.extend([self::Fault::DaemonDies(host), self::Fault::PowerFails(host)]);
             faults.extend([self::Fault::Retire(host), self::Fault::Forget(seat)]);

@@ -5,7 +5,7 @@ use stillpoint_handoff::part::Part;
 use stillpoint_handoff::{Decision, Landing, Mark, Side, Verdict, Word};
 use stillpoint_runstate::{Admission, HoldKind, Tenure};
 
-use super::world::{Attempt, Seat, World};
+use super::world::{Attempt, Role, Seat, World};
 use super::{Action, Bounds};
 
 /// Far more than any run needs.
@@ -67,6 +67,17 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
             Property::always("an outcome that was shown stays true", |_, world: &World| {
                 world.attempts.iter().all(|it| world.has_true_outcome(it))
             }),
+            Property::always(
+                "a copy that is recovered unasked lacks nothing",
+                |_, world: &World| {
+                    world.each_record(|world, it, decision| {
+                        // A retired host's file is given up.
+                        let is_kept = |side: Side| !world.hosts[it.hosts[side as usize]].is_retired;
+                        !decision.saved_for_pledge().is_some_and(is_kept)
+                            || it.roles.iter().all(|it| !it.went_on)
+                    })
+                },
+            ),
             Property::always("room is freed only once it is unused", |_, world: &World| {
                 world.seats().all(|seat| world.is_room_counted(seat))
             }),
@@ -160,6 +171,7 @@ impl World {
         let is_excused = role.mark.is_none()
             || attempt.facts.is_released
             || decision.is_orphan(self.current())
+                && (seat.1 == Side::Source || attempt.facts.was_ready)
             || attempt.may_pledge[seat.1.other() as usize];
         if is_excused || decision.verdict().is_some() {
             return true;
@@ -175,9 +187,8 @@ impl World {
         let decision = self.at_deadline(seat, false);
         is_done(&decision)
             || match (seat.1, decision.mark(seat.1)) {
-                // Known issue: hung-destination-holds-outcome.
+                // The only copy hangs. An outcome would be a guess, or would cost that process.
                 (Side::Destination, Some(Mark::Open)) => has_died_sealed(&decision),
-                // Known issue: hung-recalled-source-holds-outcome.
                 (Side::Source, Some(Mark::Recalled)) => is_done(&self.at_deadline(seat, true)),
                 _ => false,
             }
@@ -222,7 +233,9 @@ impl World {
         for _ in 0..ROUNDS {
             if world.is_settled() {
                 let is_saved = world.attempts.last().is_some_and(|it| it.facts.was_saved);
-                return world.has_kept_guest(bounds) && (is_saved || !self.owes_a_save());
+                return world.has_kept_guest(bounds)
+                    && world.needs_no_operator_for_a_pledge()
+                    && (is_saved || !self.owes_a_save());
             }
             for at in 0..world.processes.len() {
                 world.notice_death(at);
@@ -242,6 +255,17 @@ impl World {
             world.catch_up();
         }
         false
+    }
+
+    /// A copy that would have gone on but for its pledge is recovered unasked.
+    fn needs_no_operator_for_a_pledge(&self) -> bool {
+        self.each_record(|world, it, decision| {
+            let has_saved = |role: &Role| role.is_pledged && role.mark == Some(Mark::Saved);
+            let is_proven = it.roles.iter().all(|role| role.mark.is_some() && !role.went_on);
+            !(it.roles.iter().any(has_saved) && is_proven)
+                || world.has_retired(it)
+                || decision.saved_for_pledge().is_some()
+        })
     }
 
     /// Whether the guest went on and died, and a whole copy is left that has yet to hear of it.

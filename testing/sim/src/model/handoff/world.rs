@@ -140,9 +140,13 @@ pub struct Attempt {
     pub generation: u64,
     /// The run of the destination's daemon that its prepare names.
     pub boot: u8,
+    /// The run of the source's daemon that sends the pages.
+    pub source_boot: u8,
     pub is_prepared: bool,
     /// The destination's daemon had run since the recording, and had no trace.
     pub has_said_never_began: bool,
+    /// The source lost power before it had its clearance, and its disk shows that.
+    pub was_never_cleared: bool,
     /// A question that asks this side for its pledge may be on its way.
     pub may_pledge: [bool; 2],
     /// The process that has the source's pages.

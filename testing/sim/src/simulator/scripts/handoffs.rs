@@ -1,6 +1,6 @@
 //! Faults in the switch-over.
 
-mod known_issues;
+mod dead_daemons;
 mod last_copies;
 mod marks;
 mod outcomes;
@@ -101,7 +101,10 @@ fn a_move_that_ran_is_not_called_aborted_when_all_three_machines_lose_power() {
         for host in [A, B] {
             scene.fault(Kind::PowerOff, host, ms(500)).await;
         }
-        assert_eq!(scene.end_of(&id).await, (None, Landed::Lost));
+        // The source's disk may have noted that the guest left.
+        let truths = [(None, Landed::Lost), (Some(Outcome::Committed), Landed::Destination)];
+        let end = scene.end_of(&id).await;
+        assert!(truths.contains(&end), "{end:?}");
     });
 }
 

@@ -67,11 +67,29 @@ fn the_outcome_waits_for_the_destination_of_a_source_that_died_sealed() {
 fn a_move_that_was_never_cleared_aborts_when_all_three_machines_lose_power() {
     play(|scene| async move {
         let (id, _reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        // Until the source's disk shows the copy, the ledger's may as well be an old one.
+        sleep(ms(500)).await;
         scene.fault(Kind::KillController, CONTROLLER, ms(500)).await;
         for host in [A, B] {
             scene.fault(Kind::PowerOff, host, ms(500)).await;
         }
         assert_eq!(scene.end_of(&id).await, (Some(Outcome::Aborted), Landed::Lost));
+    });
+}
+
+#[test]
+fn a_move_that_committed_is_not_called_aborted_by_an_old_disk_after_a_power_cut() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        sleep(ms(500)).await;
+        let old = scene.fleet.store.memory.backup();
+        drop(reached);
+        scene.until_copy(B, runs).await;
+        for host in [A, B] {
+            scene.fault(Kind::PowerOff, host, ms(500)).await;
+        }
+        scene.roll_back(old).await;
+        assert_ne!(scene.end_of(&id).await.0, Some(Outcome::Aborted));
     });
 }
 
@@ -92,9 +110,7 @@ fn a_report_that_outlasts_the_record_of_its_move_does_not_bring_a_deleted_guest_
     });
 }
 
-// Known issue: living-guest-lands-lost-after-etcd-goes-back.
 #[test]
-#[should_panic(expected = "a guest that lives has landed")]
 fn a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_that_lives_on_a_silent_host() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
@@ -116,6 +132,8 @@ fn a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_that_lives_on_a_silent_
             let (all, _) = scene.operator.watch().await.unwrap_or_default();
             let is_lost = all.iter().any(|it| it.landed == Some(Landed::Lost));
             assert!(!is_lost, "a guest that lives has landed `lost`");
+            let guest = scene.client.show().await;
+            assert!(!guest.is_ok_and(|it| it.state == GuestState::Lost), "it is shown as lost");
         }
     });
 }

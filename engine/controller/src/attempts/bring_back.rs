@@ -1,0 +1,74 @@
+//! Recovers a guest whose copy was saved only because its host had pledged the outcome. The other
+//! copy never ran, so nothing is lost, and there is nothing for an operator to weigh.
+
+use std::time::Duration;
+
+use stillpoint_api::{Code, Problem, Recover, Result};
+use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_runstate::moves_of;
+use tokio::time::sleep;
+use tracing::warn;
+
+use super::question::QUESTION_BUDGET;
+use crate::Controller;
+use crate::chores::Chore;
+use crate::records::{AttemptRecord, Life};
+use crate::view::View;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// Each try asks every host.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// The host with the saved copy, while the guest is lost by this attempt.
+fn keeper<'r>(view: &View, record: &'r AttemptRecord) -> Option<&'r str> {
+    let side = record.decision.saved_for_pledge()?;
+    let guest = view.guests.get(&record.attempt.guest.id).filter(|it| it.life == Life::Lost)?;
+    let recoveries = |generation| generation - moves_of(generation);
+    let is_by_this = recoveries(guest.generation) == recoveries(record.ticket().generation);
+    let is_given_up = view.host_is(record.host(side), |host| host.mark.retired);
+    (is_by_this && !is_given_up).then(|| record.host(side))
+}
+
+impl Controller {
+    pub(crate) fn attend_saved_guest(&self, view: &View, id: AttemptId) {
+        if view.attempts.get(&id).is_some_and(|record| keeper(view, record).is_some()) {
+            self.wake(Chore::Oversee(id));
+        }
+    }
+
+    /// Tries until the guest is back, or its file is no longer of use.
+    pub(super) async fn bring_back(&self, id: AttemptId) {
+        let due = || {
+            let view = self.store.view();
+            let record = view.attempts.get(&id).filter(|record| self.oversees(&view, record))?;
+            Some((record.attempt.guest.clone(), keeper(&view, record)?.to_owned()))
+        };
+        let mut pause = FIRST_PAUSE;
+        while let Some((guest, keeper)) = due() {
+            let Err(problem) = self.recover_unasked(id, guest.id, &keeper).await else { return };
+            warn!(guest = guest.name, %problem, "a guest that a move has saved is not back yet");
+            if matches!(problem.code, Code::Lost | Code::TooLate | Code::Invalid) {
+                return;
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    async fn recover_unasked(&self, id: AttemptId, guest: GuestId, keeper: &str) -> Result<()> {
+        let peer = self.store.view().hosts.get(keeper).and_then(|host| host.peer());
+        let peer = peer.ok_or_else(|| Problem::unsent(format!("{keeper} has not reported")))?;
+        let traces = self.host_client(&peer, QUESTION_BUDGET).traces(guest, None).await?;
+        let mut order = Recover { request_id: Some(format!("after-{id}")), ..Recover::default() };
+        {
+            let view = self.store.view();
+            let began_at = view.attempts.get(&id).map_or(0, |record| record.ticket().generation);
+            // No other host can have the guest unless a recovery has claimed this file.
+            if traces.claimed <= began_at {
+                let silent = view.hosts.values().filter(|it| !it.is_up() && it.name != keeper);
+                order.excuse = silent.map(|host| host.name.clone()).collect();
+            }
+        }
+        self.recover(&guest.to_string(), order).await.map(drop)
+    }
+}

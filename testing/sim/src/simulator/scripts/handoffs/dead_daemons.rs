@@ -1,0 +1,99 @@
+//! A daemon that dies in the switch-over, and returns after the deadline.
+
+use super::*;
+use crate::simulator::operator::OWNER;
+
+fn within(deadline: u64) -> NewMigration {
+    NewMigration { deadline: Some(Span(ms(deadline))), ..move_to(B) }
+}
+
+impl Scene {
+    /// How a drain of the destination stands after 30 s.
+    async fn drain_destination(&self) -> Drain {
+        let order = NewDrain { hosts: vec![B.into()], ..NewDrain::default() };
+        let start = |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+        let drain = self.operator.ask("drain", start).await.unwrap().id;
+        sleep(ms(30_000)).await;
+        let show = |api: Arc<dyn FleetService>| async move { api.drain(&drain).await };
+        self.operator.ask("show the drain", show).await.unwrap()
+    }
+
+    /// The copy on `victim` dies with its daemon, and nobody asks for a recovery.
+    async fn assert_goes_on_without(&self, victim: &str, outcome: Outcome) {
+        let (id, reached) = self.hold_at(Step::Given, within(3000)).await;
+        self.fault(Kind::KillHost, victim, ms(8000)).await;
+        self.fault(Kind::KillGuest, victim, ms(0)).await;
+        drop(reached);
+        assert_eq!(self.end_of(&id).await, (Some(outcome), Landed::Saved));
+        self.until_copy(if victim == A { B } else { A }, runs).await;
+    }
+}
+
+#[test]
+fn the_destination_of_a_source_whose_daemon_died_before_it_sent_the_state_can_be_drained() {
+    play(|scene| async move {
+        let (id, _reached) = scene.hold_at(Step::Sealed, within(3000)).await;
+        scene.fault(Kind::KillHost, A, ms(60_000)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+        let drain = scene.drain_destination().await;
+        assert!(drain.hosts[0].safe_to_reboot, "the destination of an aborted move is not drained");
+    });
+}
+
+/// It may as well be cut off, with the state of a process that has died.
+#[test]
+fn a_drain_names_a_source_that_lost_power_before_it_sent_the_state() {
+    play(|scene| async move {
+        let (id, _reached) = scene.hold_at(Step::Sealed, within(3000)).await;
+        scene.fault(Kind::PowerOff, A, ms(60_000)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+        let blockers = scene.drain_destination().await.blockers;
+        assert!(
+            blockers[0].reason.contains("h0 is silent; if it is dead for good, retire it"),
+            "{blockers:?}"
+        );
+    });
+}
+
+#[test]
+fn a_guest_runs_on_if_its_unstarted_copy_dies_with_a_daemon_that_returns_late() {
+    play(|scene| async move { scene.assert_goes_on_without(B, Outcome::Committed).await });
+}
+
+#[test]
+fn a_guest_runs_on_if_its_sealed_copy_dies_with_a_daemon_that_returns_late() {
+    play(|scene| async move { scene.assert_goes_on_without(A, Outcome::Aborted).await });
+}
+
+#[test]
+fn a_silent_bystander_does_not_keep_such_a_guest_lost() {
+    play(|scene| async move {
+        scene.cut_off("h2", ms(100_000)).await;
+        scene.assert_goes_on_without(B, Outcome::Committed).await;
+    });
+}
+
+#[test]
+fn a_move_has_an_outcome_though_the_sources_daemon_is_down_and_the_controller_restarts() {
+    play(|scene| async move {
+        let (id, _reached) = scene.hold_at(Step::Sealed, within(5000)).await;
+        scene.fault(Kind::KillHost, A, ms(60_000)).await;
+        sleep(ms(1000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        sleep(ms(30_000)).await;
+        let migration = scene.until_migration(&id, |_| true).await;
+        assert!(migration.outcome.is_some(), "no outcome long after the deadline");
+    });
+}
+
+#[test]
+fn a_move_has_an_outcome_though_its_source_is_cut_off_and_the_controller_restarts() {
+    play(|scene| async move {
+        let (id, _reached) = scene.hold_at(Step::Sealed, within(5000)).await;
+        scene.cut_off(A, ms(60_000)).await;
+        sleep(ms(1000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        sleep(ms(5000)).await;
+        assert_eq!(scene.until_migration(&id, |_| true).await.outcome, Some(Outcome::Aborted));
+    });
+}
