@@ -88,6 +88,14 @@ pub enum Command {
     },
 }
 
+impl Command {
+    /// Whether only its request id keeps a repeat from acting. The others name what they end, or
+    /// leave a file.
+    pub fn could_act_twice(&self) -> bool {
+        matches!(self, Self::Pause { .. } | Self::Renew { .. } | Self::Suspend | Self::Reboot)
+    }
+}
+
 /// What the engine can ask. Each order names its hold or attempt, so a repeat is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Order {
@@ -177,6 +185,8 @@ pub enum Refusal {
     Capturing,
     #[error("the guest has as many holds as it can take")]
     TooManyHolds,
+    #[error("the guest must remember too many request ids of the last 12 hours; leave yours out")]
+    TooManyIds,
     #[error("the pause was cancelled before it arrived, or its hold has ended")]
     Cancelled,
     #[error("the request is older than the guest remembers; it is now at epoch {0}")]

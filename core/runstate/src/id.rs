@@ -1,5 +1,18 @@
 //! Random 128-bit names.
 
+const AUTOMATIC: &str = "auto.";
+
+/// A request id for one call of a caller who chose none. Nobody repeats it hours later, so a guest
+/// does not keep it that long, and can take any number.
+pub fn automatic_id(random: u128) -> String {
+    format!("{AUTOMATIC}{random:032x}")
+}
+
+/// Whether it has the form of an [`automatic_id`].
+pub fn is_automatic_id(id: &str) -> bool {
+    id.strip_prefix(AUTOMATIC).is_some_and(|digits| digits.parse::<DeliveryId>().is_ok())
+}
+
 /// Defines a 128-bit id that is written as 32 hex digits.
 #[doc(hidden)]
 #[macro_export]

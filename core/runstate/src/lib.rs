@@ -43,6 +43,6 @@ pub use control::RunControl;
 pub use digests::DIGESTED_WINDOWS;
 pub use gate::{Admission, Gate, Pass};
 pub use history::{Change, Event, HISTORY_LENGTH, HoldName};
-pub use id::{AttemptId, DeliveryId};
+pub use id::{AttemptId, DeliveryId, automatic_id, is_automatic_id};
 pub use receipts::{RECEIPT_WINDOW, ReceiptBatch};
 pub use state::{Epoch, Hold, HoldKind, RunState, State, Tenure, Ticket};

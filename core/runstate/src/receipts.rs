@@ -4,11 +4,12 @@
 //! and only the newest entries in the final pause. Of older entries it keeps only digests.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use crate::digests::{Digest, Digests, Run};
+use crate::digests::{Digest, Digests, Remnant, Run, Sorted};
 use crate::{Answer, AttemptId, Command, DeliveryId, Epoch, Refusal, RunState};
 
 /// How many receipts a guest keeps. A command leaves one, and a withdrawal two.
@@ -95,6 +96,8 @@ struct Entry {
     key: Key,
     epoch: Epoch,
     receipt: Receipt,
+    /// Its digest is kept by time, and not by number. It travels beside the entry.
+    is_lasting: bool,
 }
 
 /// A window's worth of field names would treble what a move carries, so the usual receipts travel
@@ -114,7 +117,7 @@ enum Packed {
 }
 
 impl From<Entry> for PackedEntry {
-    fn from(Entry { key, epoch: filed_at, receipt }: Entry) -> Self {
+    fn from(Entry { key, epoch: filed_at, receipt, .. }: Entry) -> Self {
         let packed = match receipt {
             Receipt::Answered { fingerprint, outcome: Ok(ref answer) } => match *answer {
                 Answer::Held { epoch, was_executing } => {
@@ -147,7 +150,9 @@ impl From<PackedEntry> for Entry {
                 answered(fingerprint, Answer::Released { epoch, state, holds_left })
             }
         };
-        Self { key, epoch: filed_at, receipt }
+        // For a sender that does not say.
+        let is_lasting = matches!(receipt, Receipt::Answered { .. });
+        Self { key, epoch: filed_at, receipt, is_lasting }
     }
 }
 
@@ -163,6 +168,12 @@ pub struct ReceiptBatch {
     runs: Vec<Run>,
     #[serde(default)]
     oblivion: Option<Epoch>,
+    /// For each entry, 1 if it is lasting.
+    #[serde(default, with = "serde_bytes")]
+    lasting: Vec<u8>,
+    /// Set if the receiver lacks runs that are gone. These and `runs` then replace all that it has.
+    #[serde(default)]
+    remnants: Option<VecDeque<Remnant>>,
 }
 
 impl ReceiptBatch {
@@ -220,7 +231,19 @@ impl Receipts {
         self.horizon.is_none_or(|horizon| horizon < epoch)
     }
 
+    pub fn has_room_for_lasting(&self) -> bool {
+        self.digests.has_room(self.window)
+    }
+
+    pub fn advance(&mut self, now: Duration) {
+        self.digests.advance(now);
+    }
+
     pub fn file(&mut self, key: Key, epoch: Epoch, receipt: Receipt) {
+        self.file_as(false, key, epoch, receipt);
+    }
+
+    pub fn file_as(&mut self, is_lasting: bool, key: Key, epoch: Epoch, receipt: Receipt) {
         if self.entries.len() == self.window
             && let Some(oldest) = self.entries.pop_front()
         {
@@ -231,13 +254,16 @@ impl Receipts {
             self.first += 1;
         }
         self.newest.insert(key, self.end());
-        self.entries.push_back(Entry { key, epoch, receipt });
+        self.entries.push_back(Entry { key, epoch, receipt, is_lasting });
         // The window now holds all that the last run does not.
         if self.end().is_multiple_of(self.window as u64) {
-            let is_valid =
-                |at: u64| self.entries[(at - self.first) as usize].receipt != Receipt::Void;
-            let keys = self.newest.iter().filter(|(_, position)| is_valid(**position));
-            self.digests.add(Run::new(self.end(), epoch, keys.map(|(key, _)| key.digest())));
+            let entries = self.newest.values().map(|at| &self.entries[(at - self.first) as usize]);
+            let valid = entries.filter(|entry| entry.receipt != Receipt::Void);
+            let digest = |entry: &Entry| entry.key.digest();
+            let lasting = Sorted::new(valid.clone().filter(|entry| entry.is_lasting).map(digest));
+            let run =
+                Run { end: self.end(), epoch, sorted: Sorted::new(valid.map(digest)), lasting };
+            self.digests.add(run, self.window);
         }
     }
 
@@ -246,10 +272,16 @@ impl Receipts {
         let fills_the_gap = |run: &&Run| {
             position < first.min(run.end) && run.end.saturating_sub(self.window as u64) < first
         };
+        let entries = self.entries.range((first - self.first) as usize..);
+        let oldest = self.digests.runs.front();
+        let has_missed_runs =
+            oldest.is_some_and(|run| position < run.end.saturating_sub(self.window as u64));
         ReceiptBatch {
             first,
             horizon: self.horizon.filter(|_| first == self.first),
-            entries: self.entries.range((first - self.first) as usize..).cloned().collect(),
+            lasting: entries.clone().map(|entry| entry.is_lasting.into()).collect(),
+            entries: entries.cloned().collect(),
+            remnants: has_missed_runs.then(|| self.digests.remnants.clone()),
             runs: self.digests.runs.iter().filter(fills_the_gap).cloned().collect(),
             oblivion: self.digests.oblivion,
         }
@@ -265,13 +297,17 @@ impl Receipts {
             // A sender of 0.3.0 or earlier has kept nothing of the gap.
             let oblivion = if batch.runs.is_empty() { batch.horizon } else { batch.oblivion };
             digests.oblivion = digests.oblivion.max(oblivion);
-            batch.runs.into_iter().for_each(|run| digests.add(run));
+            if let Some(remnants) = batch.remnants {
+                (digests.remnants, digests.runs) = (remnants, VecDeque::new());
+            }
+            batch.runs.into_iter().for_each(|run| digests.add(run, self.window));
             let (first, horizon) = (batch.first, batch.horizon);
             *self = Self { first, horizon, digests, ..Self::new(self.window) };
         }
         let known = (self.end() - batch.first) as usize;
-        for entry in batch.entries.into_iter().skip(known) {
-            self.file(entry.key, entry.epoch, entry.receipt);
+        for (place, entry) in batch.entries.into_iter().enumerate().skip(known) {
+            let is_lasting = batch.lasting.get(place).map_or(entry.is_lasting, |flag| *flag != 0);
+            self.file_as(is_lasting, entry.key, entry.epoch, entry.receipt);
         }
         Ok(())
     }

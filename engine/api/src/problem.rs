@@ -152,7 +152,7 @@ impl From<Refusal> for Problem {
             Refusal::Suspended(_) => Code::Suspended,
             Refusal::VcpuUnresponsive => Code::VcpuUnresponsive,
             Refusal::SwitchingOver => Code::SwitchingOver,
-            Refusal::Capturing | Refusal::TooManyHolds => Code::Overloaded,
+            Refusal::Capturing | Refusal::TooManyHolds | Refusal::TooManyIds => Code::Overloaded,
             Refusal::Cancelled | Refusal::WrongAttempt => Code::TooLate,
             Refusal::TooOld(epoch) => {
                 return Self { epoch: Some(epoch), ..Self::new(Code::TooOld, refusal) };

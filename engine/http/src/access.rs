@@ -172,12 +172,17 @@ impl Checker {
 
     /// The claims of a token that this cluster signed and that has not expired.
     pub fn check(&self, token: &str) -> Result<Arc<Claims>, Problem> {
-        let known = self.remembered.read().get(token).cloned();
-        let claims = known.map_or_else(|| self.verify(token), Ok)?;
+        let claims = self.check_signature(token)?;
         if claims.expires_at.is_some_and(|end| end < jsonwebtoken::get_current_timestamp()) {
             return Err(Problem::new(Code::Unauthorized, "the token has expired"));
         }
         Ok(claims)
+    }
+
+    /// The same, but it may have expired.
+    pub(crate) fn check_signature(&self, token: &str) -> Result<Arc<Claims>, Problem> {
+        let known = self.remembered.read().get(token).cloned();
+        known.map_or_else(|| self.verify(token), Ok)
     }
 
     fn verify(&self, token: &str) -> Result<Arc<Claims>, Problem> {

@@ -16,6 +16,15 @@ pub fn new_request_id() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 
+/// For one call of a command whose caller chose no id.
+pub(crate) fn new_automatic_id() -> String {
+    stillpoint_runstate::automatic_id(rand::random())
+}
+
+/// Says that a command's automatic id was made for this very call. One that comes without it was
+/// copied from a reply, perhaps long ago.
+pub(crate) const OWN_ID: &str = "stillpoint-own-id";
+
 /// Defines a command's body, with the keys that make it safe to repeat.
 macro_rules! command {
     ($(#[$meta:meta])* $name:ident { $($fields:tt)* }) => {

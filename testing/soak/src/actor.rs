@@ -199,7 +199,8 @@ impl<'a> Actor<'a> {
 
     fn submit(&mut self, command: Command) -> Outcome {
         self.requests += 1;
-        let request = Request::new((self.requests << 8 | self.index as u64).to_string(), command);
+        let id = stillpoint_runstate::automatic_id((self.requests << 8 | self.index as u64).into());
+        let request = Request::new(id, command);
         self.guest.control.submit(&request, Instant::now() + BUDGET)
     }
 

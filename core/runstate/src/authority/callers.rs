@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use super::{Authority, MAX_HOLDS};
 use crate::receipts::{Key, Receipt, fingerprint};
-use crate::{Answer, Change, Command, DeliveryId, Epoch, Hold, HoldKind, Refusal, Request};
+use crate::{
+    Answer, Change, Command, DeliveryId, Epoch, Hold, HoldKind, Refusal, Request, is_automatic_id,
+};
 
 /// How many deliveries a hold lists. Release 0.3.0 withdraws no hold whose list is full.
 const LISTED_DELIVERIES: usize = 16;
@@ -85,10 +87,16 @@ impl Authority {
             !self.receipts.reach_back_to(seen)
                 && !self.state.holds.iter().any(|hold| hold.is_ended_by(&request.command))
         };
-        too_old.filter(|_| {
-            self.receipts.has_faded(Key::request(&request.id))
-                || request.seen_epoch.is_some_and(may_be_forgotten)
-        })
+        if self.receipts.has_faded(Key::request(&request.id))
+            || request.seen_epoch.is_some_and(may_be_forgotten)
+        {
+            return too_old;
+        }
+        // Its repeat would be taken for new.
+        let lacks_room = request.command.could_act_twice()
+            && !is_automatic_id(&request.id)
+            && !self.receipts.has_room_for_lasting();
+        lacks_room.then_some(Err(Refusal::TooManyIds))
     }
 
     /// Whether the first answer to a pause would be taken for a hold that is gone.
@@ -181,15 +189,19 @@ impl Authority {
             }
             return Ok(self.released());
         }
+        let too_old = Err(Refusal::TooOld(self.state.epoch));
         match self.receipts.get(Key::request(pause)) {
             Some(Receipt::Answered { outcome: Ok(Answer::Held { epoch, .. }), .. })
                 if !self.receipts.has_noted(Key::cancelled(*epoch)) =>
             {
                 return Err(self.no_such_hold(*epoch));
             }
+            Some(Receipt::Answered { outcome: Err(Refusal::TooOld(_)), .. }) => return too_old,
             Some(_) => {}
-            None if self.receipts.has_faded(Key::request(pause)) => {
-                return Err(Refusal::TooOld(self.state.epoch));
+            None if self.receipts.has_faded(Key::request(pause)) => return too_old,
+            None if is_automatic_id(pause) && !self.receipts.recognise_back_to(0) => {
+                self.remember(pause, &Command::Withdraw, too_old.clone());
+                return too_old;
             }
             None => self.remember(pause, &Command::Withdraw, Err(Refusal::Cancelled)),
         }
@@ -259,10 +271,13 @@ impl Authority {
     }
 
     fn remember(&mut self, id: &str, command: &Command, outcome: Result<Answer, Refusal>) {
-        self.file(
-            Key::request(id),
-            Receipt::Answered { fingerprint: fingerprint(command), outcome },
-        );
+        // A withdrawal stands for the pause that it bars. It and a snapshot go without, if need be.
+        let is_lasting = (command.could_act_twice()
+            || matches!(command, Command::Snapshot { .. } | Command::Withdraw))
+            && !is_automatic_id(id)
+            && self.receipts.has_room_for_lasting();
+        let receipt = Receipt::Answered { fingerprint: fingerprint(command), outcome };
+        self.file_as(is_lasting, Key::request(id), receipt);
     }
 
     pub(super) fn require_room(&self) -> Result<(), Refusal> {

@@ -86,6 +86,7 @@ impl Authority {
         }
         let now = self.state.clock.saturating_add(elapsed);
         self.state.clock = now;
+        self.receipts.advance(now);
         self.lapse(|hold| hold.until.is_some_and(|until| until <= now));
     }
 
@@ -207,7 +208,11 @@ impl Authority {
     }
 
     fn file(&mut self, key: Key, receipt: Receipt) {
-        self.receipts.file(key, self.state.epoch, receipt);
+        self.file_as(false, key, receipt);
+    }
+
+    fn file_as(&mut self, is_lasting: bool, key: Key, receipt: Receipt) {
+        self.receipts.file_as(is_lasting, key, self.state.epoch, receipt);
         // A flood of refusals must not close the window on the current epoch, or no request could
         // be recent enough.
         if !self.receipts.reach_back_to(self.state.epoch) {

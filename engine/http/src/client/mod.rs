@@ -31,8 +31,8 @@ use stillpoint_handoff::GuestId;
 use self::failover::Servers;
 pub use self::failover::weightier;
 use self::server::{Call, Pace};
-pub use self::withdrawal::Unconfirmed;
 use self::withdrawal::Withdrawals;
+pub use self::withdrawal::{Owed, Unconfirmed};
 use crate::*;
 
 /// How a client finds its cluster. A lab's `lab.json` is such a file.
@@ -90,6 +90,13 @@ fn stamp(request_id: &mut Option<String>) -> String {
     request_id.get_or_insert_with(new_request_id).clone()
 }
 
+/// Returns whether the caller had chosen no id.
+fn stamp_command(request_id: &mut Option<String>) -> bool {
+    let is_own = request_id.is_none();
+    request_id.get_or_insert_with(new_automatic_id);
+    is_own
+}
+
 impl Client {
     /// Connects to nothing yet. Proxy settings in the environment are ignored.
     pub fn new(config: &ClientConfig) -> Result<Self> {
@@ -105,10 +112,13 @@ impl Client {
         &self,
         guest: &str,
         verb: &str,
+        has_own_id: bool,
         body: &impl Serialize,
     ) -> Result<T> {
         let under_way = self.servers.traffic.enter(guest.into());
-        let outcome = self.post(Pace::Command, path("guests", guest, verb), body).await;
+        let mut call = Call::post(Pace::Command, path("guests", guest, verb), body);
+        call.has_own_id = has_own_id;
+        let outcome = self.servers.call(&call).await;
         under_way.finish(&outcome);
         outcome
     }
@@ -258,29 +268,39 @@ impl Client {
         self.withdrawals.take_unconfirmed()
     }
 
+    /// The withdrawals under way, for a process that ends before they do.
+    pub fn owed(&self) -> Owed {
+        self.withdrawals.owed()
+    }
+
+    /// Goes on with the withdrawals of another client of the same token.
+    pub fn take_over(&self, owed: Owed) {
+        self.withdrawals.take_over(owed);
+    }
+
     pub async fn renew(&self, guest: &str, mut renew: Renew) -> Result<Accepted> {
-        stamp(&mut renew.request_id);
-        self.command(guest, "/renew", &renew).await
+        let is_own = stamp_command(&mut renew.request_id);
+        self.command(guest, "/renew", is_own, &renew).await
     }
 
     pub async fn resume(&self, guest: &str, mut resume: Resume) -> Result<Released> {
         stamp(&mut resume.request_id);
-        self.command(guest, "/resume", &resume).await
+        self.command(guest, "/resume", false, &resume).await
     }
 
     pub async fn suspend(&self, guest: &str, mut suspend: Plain) -> Result<Accepted> {
-        stamp(&mut suspend.request_id);
-        self.command(guest, "/suspend", &suspend).await
+        let is_own = stamp_command(&mut suspend.request_id);
+        self.command(guest, "/suspend", is_own, &suspend).await
     }
 
     pub async fn wake(&self, guest: &str, mut wake: Wake) -> Result<Released> {
         stamp(&mut wake.request_id);
-        self.command(guest, "/wake", &wake).await
+        self.command(guest, "/wake", false, &wake).await
     }
 
     pub async fn reboot(&self, guest: &str, mut reboot: Plain) -> Result<Accepted> {
-        stamp(&mut reboot.request_id);
-        self.command(guest, "/reboot", &reboot).await
+        let is_own = stamp_command(&mut reboot.request_id);
+        self.command(guest, "/reboot", is_own, &reboot).await
     }
 
     /// Returns once the file is safe on disk.

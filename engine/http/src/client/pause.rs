@@ -3,8 +3,10 @@
 //! Under a request id of the caller's choosing, an earlier call may have been given the hold, and a
 //! later one may want it. So each trip names itself, and only those tries are withdrawn.
 
+use hyper::Method;
 use parking_lot::Mutex;
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, Guest, Problem, Result};
+use stillpoint_runstate::Refusal;
 use tokio::time::Instant;
 
 use super::failover::parse;
@@ -29,8 +31,8 @@ impl Client {
     #[doc(hidden)]
     pub async fn pause_however_far_behind(&self, guest: &str, mut pause: Pause) -> Result<Paused> {
         self.withdrawals.check_room(guest)?;
-        let (is_new, request_id) =
-            (pause.request_id.is_none(), super::stamp(&mut pause.request_id));
+        let is_new = super::stamp_command(&mut pause.request_id);
+        let request_id = pause.request_id.clone().unwrap_or_default();
         let unsettled =
             Unsettled { client: self, guest, request_id, is_new, open: Mutex::default() };
         let under_way = self.servers.traffic.enter(guest.into());
@@ -50,7 +52,8 @@ impl Unsettled<'_> {
     ) -> Result<bytes::Bytes, Failure> {
         let send = async |try_id: Option<String>| {
             let pause = Pause { try_id: try_id.clone(), ..pause.clone() };
-            let call = Call::post(Pace::Command, path("guests", self.guest, "/pause"), &pause);
+            let mut call = Call::post(Pace::Command, path("guests", self.guest, "/pause"), &pause);
+            call.has_own_id = self.is_new;
             self.open.lock().push(try_id.clone());
             let outcome = server.fetch(&call, deadline).await;
             if outcome.as_ref().is_err_and(|failure| !failure.may_have_acted()) {
@@ -64,7 +67,8 @@ impl Unsettled<'_> {
             Err(Failure::Refused(Problem { code: Code::Invalid, detail, .. }))
                 if detail.contains("unknown field `try_id`") =>
             {
-                send(None).await
+                let body = send(None).await?;
+                check_in_force(server, &body, deadline).await.map(|()| body)
             }
             outcome => outcome,
         }
@@ -92,6 +96,22 @@ impl Unsettled<'_> {
             }
         }
     }
+}
+
+/// Without a try id, a repeat gets the first answer whatever has become of its hold.
+async fn check_in_force(server: &Server, answer: &[u8], deadline: Instant) -> Result<(), Failure> {
+    let Paused { epoch, guest_id, .. } = parse(answer).map_err(Failure::Refused)?;
+    let show = Call::bare(Method::GET, Pace::Command, path("guests", &guest_id, ""));
+    let problem = match server.fetch(&show, deadline).await {
+        Ok(body) => match parse::<Guest>(&body) {
+            Ok(guest) if guest.holds.iter().any(|hold| hold.epoch == epoch) => return Ok(()),
+            Ok(_) => return Err(Failure::Refused(Refusal::Cancelled.into())),
+            Err(problem) => problem,
+        },
+        Err(Failure::Refused(problem) | Failure::Broken(problem)) => problem,
+    };
+    let doubt = format!("cannot tell whether the hold at epoch {epoch} is in force: {problem}");
+    Err(Failure::Refused(Problem::unreachable(doubt)))
 }
 
 impl Drop for Unsettled<'_> {

@@ -55,6 +55,8 @@ impl Pace {
 
 pub struct Call {
     pub pace: Pace,
+    /// The client made the command's request id, or that of the pause which it withdraws.
+    pub has_own_id: bool,
     method: Method,
     path: String,
     body: Bytes,
@@ -62,7 +64,7 @@ pub struct Call {
 
 impl Call {
     pub fn bare(method: Method, pace: Pace, path: String) -> Self {
-        Self { pace, method, path, body: Bytes::new() }
+        Self { pace, has_own_id: false, method, path, body: Bytes::new() }
     }
 
     pub fn post(pace: Pace, path: String, body: &impl Serialize) -> Self {
@@ -71,7 +73,7 @@ impl Call {
 
     pub fn new(method: Method, pace: Pace, path: String, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("bodies have only string keys").into();
-        Self { pace, method, path, body }
+        Self { pace, has_own_id: false, method, path, body }
     }
 }
 
@@ -160,7 +162,11 @@ impl Server {
         call: &Call,
         deadline: Instant,
     ) -> Result<Response<Incoming>, Failure> {
-        let request = Request::builder()
+        let mut request = Request::builder();
+        if call.has_own_id {
+            request = request.header(crate::OWN_ID, HeaderValue::from_static("1"));
+        }
+        let request = request
             .method(&call.method)
             .uri(format!("{}{}", self.url, call.path))
             .header(AUTHORIZATION, &self.authorization)

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result};
 use tokio::sync::watch;
 
@@ -24,7 +25,17 @@ pub struct Unconfirmed {
     pub request_id: String,
 }
 
-#[derive(Clone)]
+/// Withdrawals that one client hands to another.
+#[derive(Serialize, Deserialize)]
+pub struct Owed(HashMap<String, VecDeque<Withdrawal>>);
+
+impl Owed {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Withdrawal {
     pub request_id: String,
     /// None takes back the whole request.
@@ -67,6 +78,16 @@ impl Withdrawals {
             owed.entry(guest.into()).or_default().push_back(withdrawal);
         });
         self.attend();
+    }
+
+    pub fn owed(&self) -> Owed {
+        Owed(self.debts.borrow().owed.clone())
+    }
+
+    pub fn take_over(self: &Arc<Self>, Owed(owed): Owed) {
+        for (guest, withdrawals) in owed {
+            withdrawals.into_iter().for_each(|withdrawal| self.send(&guest, withdrawal));
+        }
     }
 
     /// Starts the tasks that are missing, if there is a runtime.
@@ -122,7 +143,8 @@ impl Withdrawals {
             request_id: Some(new_request_id()),
             ..Resume::default()
         };
-        let call = Call::post(Pace::Command, super::path("guests", guest, "/resume"), &resume);
+        let mut call = Call::post(Pace::Command, super::path("guests", guest, "/resume"), &resume);
+        call.has_own_id = withdrawal.try_id.is_none();
         let mut wait = RETRY_AFTER;
         loop {
             let Err(refusal) = self.servers.ask_each::<Released>(&call, proves_no_hold).await
@@ -175,5 +197,5 @@ impl Drop for Attendant {
 
 /// Any other refusal speaks only for its own try. A lost guest may be recovered with its holds.
 fn proves_no_hold(refusal: &Problem) -> bool {
-    matches!(refusal.code, Code::HoldLapsed | Code::StaleEpoch | Code::NotFound)
+    matches!(refusal.code, Code::HoldLapsed | Code::StaleEpoch | Code::TooOld | Code::NotFound)
 }

@@ -25,6 +25,8 @@ use super::{Api, Side};
 use crate::access::{Claims, Scope};
 use crate::clock::CLOCK;
 
+const RESUME: &str = "/v1/guests/{guest}/resume";
+
 const PROMPT: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(2);
 const BODY_WITHIN: Duration = Duration::from_secs(5);
@@ -78,8 +80,18 @@ async fn screen_and_serve(
     // The body comes before the lane, so that a slow sender takes up no room there.
     let screened = async {
         check_head(&parts)?;
-        let claims = authorize(api, &parts, policy.scope).await?;
-        Ok::<_, Refusal>((claims, read_body(api, &mut unread, policy.max_body_bytes).await?))
+        let (claims, lapse) = match authorize(api, &parts, policy.scope).await {
+            Err(lapse) if route == RESUME && lapse.code == Code::Unauthorized => {
+                (api.checker.check_signature(bearer_token(&parts.headers)?)?, Some(lapse))
+            }
+            claims => (claims?, None),
+        };
+        let body = read_body(api, &mut unread, policy.max_body_bytes).await;
+        let is_excused = |body: &Bytes| api.tries.is_withdrawn_by(&claims, &parts, body);
+        match lapse {
+            Some(lapse) if !body.as_ref().is_ok_and(is_excused) => Err(lapse.into()),
+            _ => Ok::<_, Refusal>((claims, body?)),
+        }
     };
     let (claims, body) = match screened.await {
         Ok(screened) => screened,
@@ -92,17 +104,10 @@ async fn screen_and_serve(
     inputs.check(route, &parts, &body)?;
     let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
-    match &api.side {
-        Side::Controller(controller) => {
-            let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
-            let subject = percent_decode_str(subject).decode_utf8_lossy();
-            let concern = concern(route, &subject);
-            controller.tokens.check_token(&claims.id, concern, due.0).await?;
-            if concern != Concern::Metrics {
-                controller.tokens.check_origin(&claims.id, claims.founding)?;
-            }
-        }
-        Side::Host(host) => host.check_token(&claims.id).await?,
+    if let Err(refusal) = check_revocation(api, route, &parts, &claims, due.0).await
+        && !(route == RESUME && api.tries.is_withdrawn_by(&claims, &parts, &body))
+    {
+        return Err(refusal.into());
     }
     parts.extensions.insert(claims);
     parts.extensions.insert(due);
@@ -117,6 +122,28 @@ async fn screen_and_serve(
         next.run(Request::from_parts(parts, body.into())).await
     }));
     call.await.map_err(|_| Problem::unreachable("the server failed while serving the call").into())
+}
+
+async fn check_revocation(
+    api: &Api,
+    route: &str,
+    parts: &Parts,
+    claims: &Claims,
+    due: Instant,
+) -> Result<(), Problem> {
+    let tokens = match &api.side {
+        Side::Controller(controller) => &controller.tokens,
+        Side::Host(host) => return host.check_token(&claims.id).await,
+    };
+    let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
+    let subject = percent_decode_str(subject).decode_utf8_lossy();
+    let concern = concern(route, &subject);
+    tokens.check_token(&claims.id, concern, due).await?;
+    if concern == Concern::Metrics {
+        Ok(())
+    } else {
+        tokens.check_origin(&claims.id, claims.founding)
+    }
 }
 
 fn concern<'a>(route: &str, subject: &'a str) -> Concern<'a> {

@@ -7,10 +7,11 @@ use std::time::Duration;
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::Json;
 use axum::extract::FromRequestParts;
+use axum::http::Uri;
 use axum::http::request::Parts;
 use stillpoint_api::{Code, CommandCall, GuestCall, GuestReply, Limit, Problem, Result, Span};
 use stillpoint_handoff::GuestId;
-use stillpoint_runstate::{Answer, Command, DeliveryId};
+use stillpoint_runstate::{Answer, Command, DeliveryId, is_automatic_id};
 use tracing::warn;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -143,6 +144,8 @@ struct Caller {
     api: Arc<Api>,
     claims: Arc<Claims>,
     due: Due,
+    uri: Uri,
+    has_own_id: bool,
     try_id: Option<String>,
 }
 
@@ -152,7 +155,8 @@ impl FromRequestParts<Arc<Api>> for Caller {
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Infallible> {
         let claims = parts.extensions.remove().expect("admission has checked the token");
         let due = parts.extensions.remove().expect("admission has checked the deadline");
-        Ok(Self { api: api.clone(), claims, due, try_id: None })
+        let (uri, has_own_id) = (parts.uri.clone(), parts.headers.contains_key(OWN_ID));
+        Ok(Self { api: api.clone(), claims, due, uri, has_own_id, try_id: None })
     }
 }
 
@@ -163,14 +167,34 @@ impl Caller {
         guest: &str,
         command: Command,
         given_id: Option<String>,
-        seen_epoch: Option<u64>,
+        mut seen_epoch: Option<u64>,
     ) -> Result<Answered> {
         let Claims { id: token, name, scope, .. } = &*self.claims;
         let (caller, deadline) = (Some(name.clone()), Some(self.due.0));
-        let request_id = request_id(given_id)?;
+        let request_id = match given_id {
+            None if command.could_act_twice() => new_automatic_id(),
+            // A guest does not keep such an id for long, so it must not take this for new.
+            Some(id) if command.could_act_twice() && is_automatic_id(&id) && !self.has_own_id => {
+                seen_epoch.get_or_insert(0);
+                id
+            }
+            given => request_id(given)?,
+        };
+        if matches!(command, Command::Pause { .. }) && (self.has_own_id || self.try_id.is_some()) {
+            self.api.tries.note(&self.claims, self.uri.path(), &request_id, self.try_id.as_deref());
+        }
         let delivery = self.try_id.as_ref().map(|try_id| delivery([name, &request_id, try_id]));
         let call = CommandCall { command, request_id, seen_epoch, caller, delivery, deadline };
-        match self.send(guest, call.clone()).await {
+        let outcome = self.send(guest, call.clone()).await;
+        let withdrawn = match &call.command {
+            Command::Withdraw => Some(&call.request_id),
+            Command::CancelPause { request_id } => Some(request_id),
+            _ => None,
+        };
+        if let Some(pause) = withdrawn.filter(|_| !outcome.as_ref().is_err_and(|it| it.retryable)) {
+            self.api.tries.forget(&self.claims, self.uri.path(), pause, self.try_id.as_deref());
+        }
+        match outcome {
             Err(problem) if problem.code == Code::Forbidden && *scope == Scope::Admin => {
                 let command = &call.command;
                 warn!(by = name, token, guest, ?command, "overriding another caller's hold");

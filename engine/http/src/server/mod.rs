@@ -27,6 +27,7 @@ mod snapshots;
 mod spec;
 mod strangers;
 mod tokens;
+mod tries;
 mod turnstile;
 
 use std::path::PathBuf;
@@ -89,6 +90,7 @@ pub struct Api {
     bulk: Arc<Bulk>,
     files: files::Files,
     relay: Relay,
+    tries: tries::Tries,
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -120,6 +122,7 @@ impl Api {
             bulk: Arc::new(Bulk::new()),
             files: Default::default(),
             relay: Relay::new(),
+            tries: Default::default(),
         }
     }
 

@@ -1,8 +1,10 @@
 //! A pause that is run again under its caller's request id.
 
+use std::sync::atomic::Ordering;
+
 use stillpoint_api::Code;
 use stillpoint_http::access::Scope;
-use stillpoint_http::{Client, Pause, Resume};
+use stillpoint_http::{Client, Pause, Plain, Resume};
 
 use crate::rig::{Rig, forever, until};
 
@@ -70,4 +72,57 @@ async fn only_its_own_caller_can_withdraw_a_try() {
     let other = rig.client_with(rig.token("other", Scope::Holds), &[rig.address]);
     assert_eq!(other.resume("vm", withdrawal.clone()).await.unwrap().holds_left, 1);
     assert_eq!(rig.client().resume("vm", withdrawal).await.unwrap().holds_left, 0);
+}
+
+#[tokio::test]
+async fn a_rerun_through_a_server_without_try_ids_succeeds_only_with_a_hold() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    let paused = client.pause("old", nightly()).await.unwrap();
+    assert_eq!(client.pause("old", nightly()).await.unwrap(), paused);
+    client.resume("old", Resume::of(&paused)).await.unwrap();
+    assert_eq!(client.pause("old", nightly()).await.unwrap_err().code, Code::TooLate);
+    assert_eq!((client.withdrawn().await, rig.guest.holds()), (vec![], 0));
+}
+
+#[tokio::test]
+async fn an_id_from_a_reply_does_not_act_again_once_the_guest_has_forgotten_it() {
+    let rig = Rig::start().await;
+    let client = rig.client();
+    let by_server = rig.call("POST /v1/guests/vm/reboot", "").await.json["request_id"].clone();
+    let by_client = client.reboot("vm", Plain::default()).await.unwrap().request_id;
+    rig.guest.forget();
+    for id in [by_server.as_str().unwrap(), &by_client] {
+        let repeat = Plain { request_id: Some(id.into()), ..Plain::default() };
+        assert_eq!(client.reboot("vm", repeat).await.unwrap_err().code, Code::TooOld);
+    }
+    client.reboot("vm", Plain::default()).await.unwrap();
+    assert_eq!(rig.call("POST /v1/guests/vm/reboot", "").await.status, 200);
+    lose_the_reply(&rig, &client).await;
+    client.pause("slow", forever()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_token_that_is_revoked_during_a_pause_can_withdraw_that_pause_and_no_other() {
+    for pause in [forever(), nightly()] {
+        let rig = Rig::start().await;
+        let others = r#"{"ttl": "forever", "request_id": "other", "try_id": "1"}"#;
+        assert_eq!(rig.call("POST /v1/guests/vm/pause", others).await.status, 200);
+        let client = rig.client();
+        let granted = client.pause("vm", forever()).await.unwrap();
+        let revoke = async {
+            until(|| rig.guest.holds() == 3).await;
+            rig.guest.revokes_all.store(true, Ordering::SeqCst);
+        };
+        let (outcome, ()) = tokio::join!(client.pause("mute", pause), revoke);
+        assert!(outcome.unwrap_err().outcome_unknown());
+        rig.guest.gate.send_replace(true);
+        assert_eq!((client.withdrawn().await, rig.guest.holds()), (vec![], 2));
+
+        let by_id = |id: &str| Resume { pause_request_id: Some(id.into()), ..Resume::default() };
+        let anothers_try = Resume { try_id: Some("1".into()), ..by_id("other") };
+        for resume in [Resume::of(&granted), by_id(&granted.request_id), anothers_try] {
+            assert_eq!(client.resume("vm", resume).await.unwrap_err().code, Code::Unauthorized);
+        }
+    }
 }

@@ -2,27 +2,30 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use serde_json::Value;
+use serde_json::{Value, json};
 use stillpoint_api::{
-    Code, CommandCall, GuestCall, GuestReply, GuestService, Limit, Problem, Result, Snapshot,
+    Code, CommandCall, Guest, GuestCall, GuestReply, GuestService, GuestState, Limit, Problem,
+    Result, Snapshot,
 };
 use stillpoint_http::access::{Claims, Scope, Signer};
 use stillpoint_http::{Api, Client, ClientConfig, HostSide, Pause, Reading};
 use stillpoint_protocol::Identity;
-use stillpoint_runstate::{DeliveryId, Request};
+use stillpoint_runstate::{Command, DIGESTED_WINDOWS, DeliveryId, Request};
 use stillpoint_transport::pki::{Authority, CA_FILE, Credentials};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_rustls::client::TlsStream;
+
+const WINDOW: usize = 1024;
 
 pub const GUEST_ID: &str = "000000000000000000000000000000ab";
 pub const CONTESTED_ID: &str = "000000000000000000000000000000cd";
@@ -37,6 +40,7 @@ pub struct OneGuest {
     pub arrived: AtomicUsize,
     /// Of the latest command.
     pub deadline: Mutex<Option<Instant>>,
+    pub revokes_all: AtomicBool,
 }
 
 impl OneGuest {
@@ -46,6 +50,27 @@ impl OneGuest {
 
     pub fn epoch(&self) -> u64 {
         self.authority.lock().state().epoch
+    }
+
+    /// Serves so many commands that it forgets all but its callers' own ids.
+    pub fn forget(&self) {
+        for number in 0..(DIGESTED_WINDOWS + 2) * WINDOW {
+            let resume = Request::new(format!("other-{number}"), Command::Resume { epoch: 0 });
+            self.authority.lock().submit(&resume).unwrap_err();
+        }
+    }
+
+    fn show(&self) -> Box<Guest> {
+        let state = self.authority.lock().state().clone();
+        let holds = state.holds.iter().map(
+            |hold| json!({"epoch": hold.epoch, "holder": hold.holder, "kind": hold.kind, "age_s": 0}),
+        );
+        let shown = json!({
+            "id": GUEST_ID, "name": "vm", "host": "host", "vcpus": 2, "memory_bytes": 0,
+            "state": GuestState::from(state.run_state()), "executing": state.holds.is_empty(),
+            "epoch": state.epoch, "holds": Vec::from_iter(holds), "steps": [], "reboots": 0, "moves": 0,
+        });
+        serde_json::from_value(shown).unwrap()
     }
 }
 
@@ -64,6 +89,9 @@ impl GuestService for OneGuest {
                 return Err(Problem::new(code, "not now"));
             }
             "vm" | "mute" | GUEST_ID => {}
+            // As through a server of 0.3.0.
+            "old" if matches!(&call, GuestCall::Command(it) if it.delivery.is_none()) => {}
+            "old" => return Err(Problem::invalid("unknown field `try_id`")),
             "slow" => drop(self.gate.subscribe().wait_for(|open| *open).await),
             "cursed" if stillpoint_http::is_panic_confined() => panic!("on purpose"),
             // It takes a pause, and leaves before it answers.
@@ -71,12 +99,16 @@ impl GuestService for OneGuest {
             "sealed" => return Err(stillpoint_runstate::Refusal::SwitchingOver.into()),
             _ => return Err(Problem::new(Code::NotHere, "no such guest")),
         }
+        if call == GuestCall::Show {
+            return Ok(GuestReply::Guest(self.show()));
+        }
         let GuestCall::Command(call) = call else {
             return Ok(GuestReply::Meter(Value::Null));
         };
-        let CommandCall { command, request_id, caller, delivery, deadline, .. } = call;
+        let CommandCall { command, request_id, seen_epoch, caller, delivery, deadline } = call;
         *self.deadline.lock() = deadline;
         let request = Request {
+            seen_epoch,
             caller,
             needs_hold: delivery.is_some(),
             delivery: delivery.unwrap_or_else(|| DeliveryId(rand::random())),
@@ -90,7 +122,7 @@ impl GuestService for OneGuest {
     }
 
     fn is_revoked(&self, _: &str) -> bool {
-        false
+        self.revokes_all.load(Ordering::SeqCst)
     }
 }
 
@@ -157,10 +189,13 @@ impl Rig {
         let dir = tempfile::tempdir().unwrap();
         credentials.save(dir.path()).unwrap();
         let guest = Arc::new(OneGuest {
-            authority: Mutex::new(stillpoint_runstate::Authority::owner()),
+            authority: Mutex::new(
+                stillpoint_runstate::Authority::owner().with_receipt_window(WINDOW),
+            ),
             gate: watch::Sender::new(false),
             arrived: AtomicUsize::new(0),
             deadline: Mutex::default(),
+            revokes_all: AtomicBool::new(false),
         });
         let (listener, address) = listener().await;
         let rig = Self { guest, signer: Signer::generate(), address, credentials, dir };

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::harness::*;
 
-/// Stands in front of the controller. It passes on no reply, and then no connection, until it is
+/// Stands in front of a server. It passes on no reply, and then no connection, until it is
 /// mended. It ends TLS nowhere, so it takes the second flight from the client for a request.
 struct Gap {
     config: PathBuf,
@@ -19,8 +19,12 @@ struct Gap {
 
 impl Gap {
     async fn before(lab: &Lab) -> Self {
+        Self::before_node(lab, CONTROLLER).await
+    }
+
+    async fn before_node(lab: &Lab, node: &str) -> Self {
         let mut config = ClientConfig::load(&lab.lab_file()).unwrap();
-        let server = config.api[0].trim_start_matches("https://").to_owned();
+        let server = lab.node(node).unwrap().api.trim_start_matches("https://").to_owned();
         let listener = TcpListener::bind((server.rsplit_once(':').unwrap().0, 0)).await.unwrap();
         config.api = vec![format!("https://{}", listener.local_addr().unwrap())];
         let path = lab.lab_file().with_file_name("gap.json");
@@ -88,6 +92,31 @@ async fn a_drain_rides_out_an_outage_that_takes_its_first_answer() {
     gap.is_broken.send_replace(false);
     assert_eq!(finish(draining).await.done(), "host-0 is safe to reboot");
     assert_eq!(drains().await, 1);
+}
+
+#[tokio::test]
+async fn a_failed_pause_is_withdrawn_after_the_cli_has_ended_and_the_guest_has_moved() {
+    for (node, flags) in [(CONTROLLER, ""), (A, ""), (A, " --request-id nightly")] {
+        let lab = Lab::start().await;
+        lab.create(small("g")).await;
+        let gap = Gap::before_node(&lab, node).await;
+        let until_holds = async |what, count| {
+            eventually(what, async || {
+                anyhow::ensure!(lab.show("g").await.holds.len() == count);
+                Ok(())
+            })
+            .await
+        };
+        let mut command = lab.command(&format!("guest pause g{flags}"));
+        let pausing = command.env("STILLPOINT_CONFIG", &gap.config).spawn().unwrap();
+        until_holds("the hold is taken", 1).await;
+        gap.is_broken.send_replace(true);
+        assert_ne!(finish(pausing).await.code, 0);
+        lab.move_to("g", B).await;
+        assert_eq!(lab.show("g").await.holds.len(), 1);
+        gap.is_broken.send_replace(false);
+        until_holds("the hold has ended", 0).await;
+    }
 }
 
 #[tokio::test]
