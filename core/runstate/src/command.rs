@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, DeliveryId, Epoch, RunState, Ticket};
+use crate::{AttemptId, DeliveryId, Epoch, RunState, Ticket, is_automatic_id};
 
 /// A caller's command, with what makes it safe to repeat.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -93,6 +93,14 @@ impl Command {
     /// leave a file.
     pub fn could_act_twice(&self) -> bool {
         matches!(self, Self::Pause { .. } | Self::Renew { .. } | Self::Suspend | Self::Reboot)
+    }
+
+    /// Whether it takes back a pause by a name that only the pause's caller can know.
+    pub fn is_withdrawal(&self) -> bool {
+        match self {
+            Self::CancelPause { request_id } => is_automatic_id(request_id),
+            command => *command == Self::Withdraw,
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The records of tokens. A token itself is signed, and is stored nowhere.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -52,4 +52,17 @@ pub trait TokenCheck: Send + Sync {
     /// Refuses a token that an empty ledger cannot vouch for, since only hosts may know that it was
     /// revoked. One that `is_founding` is taken in a cluster that has never had a host.
     fn check_origin(&self, id: &str, is_founding: bool) -> Result<()>;
+
+    /// Refuses if it may have missed revocations for longer than [`OUT_OF_TOUCH_AFTER`].
+    fn check_in_touch(&self) -> Result<()>;
+}
+
+/// A node that has had no current word of revocations for so long destroys no guest for any token.
+pub const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(60);
+
+pub fn out_of_touch() -> Problem {
+    Problem::unsent(format!(
+        "this node has had no word of revoked tokens for over {OUT_OF_TOUCH_AFTER:?}, so it \
+         deletes no guest and no last copy until it has"
+    ))
 }

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures_util::future::select_ok;
-use stillpoint_api::{Concern, Problem, Result, TokenCheck, revoked_token, snapshot_host};
+use stillpoint_api::{
+    Concern, OUT_OF_TOUCH_AFTER, Problem, Result, TokenCheck, out_of_touch, revoked_token,
+    snapshot_host,
+};
 use tokio::time::{Instant, timeout};
 
 use crate::Controller;
@@ -65,6 +68,10 @@ impl TokenCheck for Controller {
             "the ledger is empty, and cannot tell whether the token was revoked until a host has \
              answered it. {way_out}"
         )))
+    }
+
+    fn check_in_touch(&self) -> Result<()> {
+        self.store.was_confirmed_within(OUT_OF_TOUCH_AFTER).then_some(()).ok_or_else(out_of_touch)
     }
 }
 

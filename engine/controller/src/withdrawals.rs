@@ -3,11 +3,12 @@
 //! keeps its own on its disk, in case it dies before the ledger has them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Problem, Result};
+use stillpoint_api::{Code, CommandCall, GuestCall, GuestReply, GuestService, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{Deliver, Shelf};
+use stillpoint_protocol::{COMMAND_BUDGET, Deliver, Shelf};
 use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use tokio::time::Instant;
 
@@ -58,6 +59,23 @@ impl Controller {
     /// Call it once, before any client is served.
     pub fn keep_withdrawals_on(&self, shelf: Arc<dyn Shelf>) {
         self.courier.keep_withdrawals_on(&self.shared(), shelf);
+    }
+
+    /// From a host that a client has asked, and that no longer has the guest.
+    pub(crate) async fn pass_on_withdrawal(
+        &self,
+        guest: &str,
+        call: CommandCall,
+        within: Duration,
+    ) -> Result<(String, Answer)> {
+        if !call.command.is_withdrawal() {
+            return Err(Problem::new(Code::Forbidden, "a host may pass on only withdrawals"));
+        }
+        let deadline = Some((Instant::now() + within.min(COMMAND_BUDGET)).into_std());
+        match self.guest_call(guest, GuestCall::Command(CommandCall { deadline, ..call })).await? {
+            GuestReply::Answer { guest_id, answer } => Ok((guest_id, answer)),
+            _ => Err(Problem::unreachable("the reply does not fit the call")),
+        }
     }
 
     pub(crate) fn take_up_withdrawal(&self, view: &View, key: (GuestId, DeliveryId)) {

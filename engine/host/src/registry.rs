@@ -28,6 +28,8 @@ pub struct Registry {
     /// As the disk is known to have them.
     pub stored_notes: Notes,
     pub comparison: Comparison,
+    /// When a controller with a current view last answered a heartbeat.
+    pub in_touch: Option<tokio::time::Instant>,
     /// A controller has given or confirmed the guests' names in the notes since this daemon started.
     /// Until then they may lack the guests that were made while it was down.
     pub has_names: bool,

@@ -84,14 +84,16 @@ impl Host {
 #[async_trait]
 impl GuestService for Host {
     async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
-        let GuestCall::Snapshot { request_id, .. } = &call else {
-            return self.call_guest(guest, call).await;
-        };
-        match self.call_guest(guest, call.clone()).await {
-            Err(left) if left.code == Code::NotHere => {
-                self.snapshot_for(guest, request_id).await?.map(GuestReply::Snapshot).ok_or(left)
+        match (self.call_guest(guest, call.clone()).await, call) {
+            (Err(left), GuestCall::Snapshot { request_id, .. }) if left.code == Code::NotHere => {
+                self.snapshot_for(guest, &request_id).await?.map(GuestReply::Snapshot).ok_or(left)
             }
-            outcome => outcome,
+            (Err(left), GuestCall::Command(call))
+                if left.code == Code::NotHere && call.command.is_withdrawal() =>
+            {
+                self.pass_on_withdrawal(guest, call).await.unwrap_or(Err(left))
+            }
+            (outcome, _) => outcome,
         }
     }
 

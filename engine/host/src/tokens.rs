@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Problem, Result, revoked_token};
+use stillpoint_api::{OUT_OF_TOUCH_AFTER, Problem, Result, out_of_touch, revoked_token};
 use stillpoint_protocol::Pulse;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use crate::Host;
 use crate::registry::Registry;
@@ -74,9 +74,18 @@ impl Host {
         Ok(())
     }
 
+    /// Refuses if it may have missed revocations for long.
+    pub fn check_in_touch(&self) -> Result<()> {
+        let last = self.registry.lock().in_touch.unwrap_or(self.started);
+        (last.elapsed() < OUT_OF_TOUCH_AFTER).then_some(()).ok_or_else(out_of_touch)
+    }
+
     pub(crate) fn note_pulse(&self, pulse: Option<&Pulse>) {
         let has_ended = self.update(|registry| {
             let lacked = registry.notes.lacks_revocations;
+            if pulse.is_some_and(|pulse| !pulse.is_stale) {
+                registry.in_touch = Some(Instant::now());
+            }
             registry.has_names |= pulse.is_some_and(|pulse| pulse.has_names);
             registry.hear_revocations(&self.config.name, pulse.and_then(|it| it.revocations));
             lacked && !registry.notes.lacks_revocations

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use stillpoint_api::{Code, CommandCall, GuestReply, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::Shelf;
+use stillpoint_protocol::{COMMAND_BUDGET, Shelf};
 use stillpoint_runstate::{DeliveryId, Request};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::{Disk, Host};
@@ -62,6 +63,25 @@ impl Host {
             }
         }
         self.shelf().read_all(&|guest, request| self.courier.take_up(&self, guest, request)).await;
+    }
+
+    /// For a client that may know no other server. None if the controllers do not take it: they are
+    /// of 0.3.0, or this host is retired.
+    pub(crate) async fn pass_on_withdrawal(
+        &self,
+        guest: &str,
+        call: CommandCall,
+    ) -> Option<Result<GuestReply>> {
+        let passed = self
+            .uplink
+            .call(|to| Box::pin(to.withdraw_for_client(guest.into(), call.clone(), call.delivery)));
+        let late = |_| Problem::unreachable("the guest has left, and no controller answers");
+        match timeout(COMMAND_BUDGET, passed).await.map_err(late).flatten() {
+            Ok((guest_id, answer)) => Some(Ok(GuestReply::Answer { guest_id, answer })),
+            Err(refusal) if matches!(refusal.code, Code::Invalid | Code::Forbidden) => None,
+            // An earlier controller may have been reached.
+            Err(problem) => Some(Err(Problem { unsent: false, ..problem })),
+        }
     }
 
     fn shelf(&self) -> DiskShelf {

@@ -12,10 +12,10 @@ use bytes::Bytes;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{
-    Checksums, Event, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot,
+    Checksums, CommandCall, Event, Guest, HostStats, NewGuest, Problem, Progress, Result, Snapshot,
 };
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
-use stillpoint_runstate::{Answer, Request};
+use stillpoint_runstate::{Answer, DeliveryId, Request};
 
 use crate::*;
 
@@ -171,6 +171,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn settled(attempts: Vec<AttemptId>) -> Vec<AttemptId>;
     /// Carries a withdrawal after a guest that has left the caller.
     fn withdraw(guest: GuestId, request: Request) -> Answer;
+    /// The same for a client's withdrawal, which may give the guest's name.
+    fn withdraw_for_client(guest: String, call: CommandCall, delivery: Option<DeliveryId>) -> (String, Answer);
     /// Drains the caller, whose machine is shutting down, unless something does already.
     fn drain_for_shutdown() -> ();
     /// Ends the cordon of such a drain, if the caller has one.

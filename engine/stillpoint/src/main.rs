@@ -66,6 +66,8 @@ enum Command {
     Openapi,
     /// Print completions for a shell
     Completions { shell: clap_complete::Shell },
+    #[command(hide = true)]
+    Withdraw,
 }
 
 #[derive(Subcommand)]
@@ -134,6 +136,7 @@ impl Cli {
                 return on_all_cores(stillpoint_scenario::demo(machine, self.json));
             }
             Command::Soak(args) => return Ok(stillpoint_soak::run(&args, self.json)),
+            Command::Withdraw => on_one_thread(client::withdrawer::run())?,
             Command::Openapi => terminal::print(format!("{:#}", stillpoint_http::openapi())),
             Command::Completions { shell } => {
                 let mut script = Vec::new();

@@ -1,13 +1,13 @@
 //! What hosts ask of a controller.
 
 use async_trait::async_trait;
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, CommandCall, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Context, ControllerService, Deliver, Heartbeat, Identity, Pulse,
     Report, Signed, SnapshotTry, Statement, spawn,
 };
-use stillpoint_runstate::{Answer, Command, Request};
+use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use tokio::time::{Instant, timeout};
 
 use crate::Controller;
@@ -79,6 +79,17 @@ impl ControllerService for Controller {
             ));
         }
         self.deliver(guest, &request, Instant::now() + context.budget.min(COMMAND_BUDGET)).await
+    }
+
+    async fn withdraw_for_client(
+        &self,
+        context: Context,
+        guest: String,
+        call: CommandCall,
+        delivery: Option<DeliveryId>,
+    ) -> Result<(String, Answer)> {
+        self.caller(&context)?;
+        self.pass_on_withdrawal(&guest, CommandCall { delivery, ..call }, context.budget).await
     }
 
     async fn drain_for_shutdown(&self, context: Context) -> Result<()> {

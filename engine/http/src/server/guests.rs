@@ -46,6 +46,7 @@ async fn show_guest(State(api): Shared, Name(guest): Name) -> Reply<Guest> {
 /// Delete a guest
 #[utoipa::path(delete, path = "/v1/guests/{guest}", responses((status = OK, body = Deleted)))]
 async fn delete_guest(State(api): Shared, Name(guest): Name) -> Reply<Deleted> {
+    api.check_in_touch()?;
     ask!(api, guest, GuestCall::Delete, GuestReply::Deleted => Deleted { deleted: guest })
 }
 

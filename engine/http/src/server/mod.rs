@@ -66,6 +66,8 @@ pub struct ControllerSide {
 pub trait HostSide: Send + Sync {
     /// Refuses a token that is revoked, or may be.
     async fn check_token(&self, id: &str) -> Result<()>;
+    /// Refuses if it may have missed revocations for long.
+    fn check_in_touch(&self) -> Result<()>;
     /// One of this host's own snapshots.
     async fn snapshot(&self, id: &str) -> Result<Snapshot>;
     async fn delete_snapshot(&self, id: &str) -> Result<()>;
@@ -156,6 +158,14 @@ impl Api {
                 Code::NotHere,
                 "a host serves only its own guests and snapshots; ask a controller",
             )),
+        }
+    }
+
+    /// Before what cannot be undone, and no outage needs.
+    fn check_in_touch(&self) -> Result<()> {
+        match &self.side {
+            Side::Controller(controller) => controller.tokens.check_in_touch(),
+            Side::Host(host) => host.check_in_touch(),
         }
     }
 

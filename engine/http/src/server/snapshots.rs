@@ -65,7 +65,10 @@ async fn delete_snapshot(
                 format!("{id} may be a lost guest's last copy, so it takes an admin token");
             return Err(Problem::new(Code::Forbidden, detail).into());
         }
-        _ => tracing::warn!(snapshot = id, by = by.name, "deleting a last copy or a damaged file"),
+        _ => {
+            api.check_in_touch()?;
+            tracing::warn!(snapshot = id, by = by.name, "deleting a last copy or a damaged file");
+        }
     }
     match &api.side {
         Side::Controller(controller) => controller.fleet.delete_snapshot(&id).await?,

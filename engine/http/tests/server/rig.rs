@@ -41,6 +41,7 @@ pub struct OneGuest {
     /// Of the latest command.
     pub deadline: Mutex<Option<Instant>>,
     pub revokes_all: AtomicBool,
+    pub is_out_of_touch: AtomicBool,
 }
 
 impl OneGuest {
@@ -132,6 +133,13 @@ impl HostSide for OneGuest {
         Ok(())
     }
 
+    fn check_in_touch(&self) -> Result<()> {
+        match self.is_out_of_touch.load(Ordering::SeqCst) {
+            true => Err(stillpoint_api::out_of_touch()),
+            false => Ok(()),
+        }
+    }
+
     async fn snapshot(&self, id: &str) -> Result<Snapshot> {
         Err(match id {
             UNREADABLE => Problem::unsent("cannot read it: Input/output error"),
@@ -196,6 +204,7 @@ impl Rig {
             arrived: AtomicUsize::new(0),
             deadline: Mutex::default(),
             revokes_all: AtomicBool::new(false),
+            is_out_of_touch: AtomicBool::new(false),
         });
         let (listener, address) = listener().await;
         let rig = Self { guest, signer: Signer::generate(), address, credentials, dir };

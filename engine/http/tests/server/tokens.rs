@@ -99,3 +99,17 @@ async fn only_an_administrator_can_delete_a_snapshot_that_cannot_be_read() {
     assert_eq!(job.delete_snapshot(UNREADABLE).await.unwrap_err().code, Code::Unreachable);
     rig.client().delete_snapshot(UNREADABLE).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_node_that_is_out_of_touch_serves_commands_and_destroys_no_guest() {
+    let rig = Rig::start().await;
+    rig.guest.is_out_of_touch.store(true, std::sync::atomic::Ordering::SeqCst);
+    for doomed in ["guests/vm".to_owned(), format!("snapshots/{UNREADABLE}")] {
+        let reply = rig.call(&format!("DELETE /v1/{doomed}"), "").await;
+        reply.assert_problem(503, "unreachable", "no word of revoked tokens");
+    }
+    let job = rig.client_with(rig.token("job", Scope::Holds), &[rig.address]);
+    let hold = job.pause("vm", forever()).await.unwrap();
+    rig.client().resume("vm", Resume::of(&hold)).await.unwrap();
+    rig.client().suspend("vm", Plain::default()).await.unwrap();
+}

@@ -9,6 +9,7 @@ mod rollout;
 mod snapshot;
 pub mod token;
 mod waiting;
+pub mod withdrawer;
 
 use std::fmt::Display;
 use std::path::PathBuf;

@@ -24,6 +24,10 @@ impl HostSide for Local {
         self.0.check_token(id).await
     }
 
+    fn check_in_touch(&self) -> Result<()> {
+        self.0.check_in_touch()
+    }
+
     async fn snapshot(&self, id: &str) -> Result<Snapshot> {
         self.0.snapshot(context(), id.into()).await
     }

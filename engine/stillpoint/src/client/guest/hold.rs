@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use self::job::Job;
 use super::Target;
-use crate::client::Session;
+use crate::client::{Session, withdrawer};
 use crate::terminal::{Tame, check_printed, note};
 
 /// Around a command: if this process dies, the guest runs again within this long.
@@ -57,8 +57,13 @@ impl Command {
                 if let Some(left) = session.client.withdrawn_within(WITHDRAW_WITHIN).await.first() {
                     let even =
                         pause.request_id.as_ref().map_or("", |_| ", not even an earlier run's");
+                    let sequel = match withdrawer::start(session, ttl.0.map(|Span(ttl)| ttl)) {
+                        Ok(Some(pid)) => format!(", so process {pid} goes on with it"),
+                        Ok(None) => String::new(),
+                        Err(cause) => format!(", and no process can go on with it: {cause:#}"),
+                    };
                     note(Tame(format!(
-                        "The withdrawal is not confirmed. To make sure that no hold is left{even}: \
+                        "The withdrawal is not confirmed{sequel}. To make sure that no hold is left{even}: \
                          stillpoint guest resume {guest} --pause-request-id {}",
                         left.request_id
                     )));

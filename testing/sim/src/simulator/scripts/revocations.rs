@@ -1,6 +1,7 @@
 //! A revocation holds on a host that has lost its disk.
 
 use super::*;
+use crate::simulator::ledger::LEDGER;
 use crate::simulator::operator::OWNER;
 use crate::simulator::revoker::TOKEN;
 
@@ -27,5 +28,32 @@ fn a_wiped_host_that_is_cordoned_before_its_first_audit_takes_no_revoked_token()
         check(TOKEN).await.unwrap_err();
         sleep(ms(5000)).await;
         assert_eq!((check(TOKEN).await, check("another").await), (Err(revoked_token()), Ok(())));
+    });
+}
+
+#[test]
+fn only_a_node_that_has_long_had_no_current_word_is_out_of_touch() {
+    play_on_etcd(|scene| async move {
+        let in_touch = || {
+            let controller = scene.node(CONTROLLER).token_door().unwrap().service.check_in_touch();
+            let host = |name| scene.node(name).host_door().unwrap().service.check_in_touch();
+            [controller, host(A), host(B)].map(|verdict| verdict.is_ok())
+        };
+        let cut = scene.cut(Some(A), None, ms(65_000)).await;
+        sleep(ms(55_000)).await;
+        assert_eq!(in_touch(), [true; 3]);
+        sleep(ms(7000)).await;
+        assert_eq!(in_touch(), [true, false, true]);
+        cut.await.unwrap();
+        sleep(ms(3000)).await;
+        assert_eq!(in_touch(), [true; 3]);
+
+        // The controller still answers its hosts.
+        let outage = scene.cut(Some(CONTROLLER), Some(LEDGER), ms(70_000)).await;
+        sleep(ms(65_000)).await;
+        assert_eq!(in_touch(), [false; 3]);
+        outage.await.unwrap();
+        sleep(ms(8000)).await;
+        assert_eq!(in_touch(), [true; 3]);
     });
 }

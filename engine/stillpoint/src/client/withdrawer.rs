@@ -1,0 +1,52 @@
+//! A process that goes on withdrawing a failed pause, since `guest pause` must end in 2 s.
+
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use stillpoint_http::{Client, ClientConfig, Owed};
+use tokio::time::{Instant, timeout};
+
+use super::Session;
+
+const LONGEST: Duration = Duration::from_secs(12 * 3600);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// It comes on stdin, since it has the token.
+#[derive(Serialize, Deserialize)]
+struct Task {
+    config: ClientConfig,
+    owed: Owed,
+    limit: Duration,
+}
+
+/// Returns the process's id, or None if nothing is owed. A hold lapses by itself after `ttl`.
+pub fn start(session: &Session, ttl: Option<Duration>) -> Result<Option<u32>> {
+    let owed = session.client.owed();
+    if owed.is_empty() {
+        return Ok(None);
+    }
+    let task = Task { config: session.config.clone(), owed, limit: ttl.unwrap_or(LONGEST) };
+    // It must not keep a pipe or a lock of whoever ran this command.
+    close_fds::set_fds_cloexec(3, &[]);
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("withdraw").process_group(0);
+    let mut child =
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    serde_json::to_writer(child.stdin.take().context("it has no stdin")?, &task)?;
+    Ok(Some(child.id()))
+}
+
+pub async fn run() -> Result<()> {
+    let Task { config, owed, limit } = serde_json::from_reader(std::io::stdin())?;
+    let (client, end) = (Client::new(&config)?, Instant::now() + limit.min(LONGEST));
+    client.take_over(owed);
+    // A cluster whose files are gone, as a lab's soon are, will never answer.
+    while timeout(LOOK_EVERY, client.withdrawn()).await.is_err()
+        && Instant::now() < end
+        && config.ca.try_exists().unwrap_or(true)
+    {}
+    Ok(())
+}
