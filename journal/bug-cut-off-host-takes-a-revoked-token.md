@@ -17,7 +17,16 @@ success.
 **Cost.** While any host is silent, a revocation takes 3 s and fails, though all other nodes obey it. In a large fleet it costs a
 call to each host, for up to 20 s a try. That was not measured.
 
-**What a host that hears no controller may do.** It serves tokens as before. Its API exists for outages: ending a hold, a backup
-job's pause and snapshot, and stopping a guest. Refusing those after some time would turn each long outage of the controllers into
-one of the guests, to guard against a token that the operator has now been told still works there. The operator can act on that
-name.
+**What a node that hears no ledger may do.** It cannot tell being cut off from an outage, so whatever it refuses a thief it
+refuses the operator too. Each kind of call was weighed:
+
+| Calls | After 60 s | Why |
+| --- | --- | --- |
+| Resumes, wakes, reads | Served | A hold must always be endable. |
+| Pauses, snapshots and their files | Served | Backups are promised in an outage, and must clean up after themselves. |
+| Suspends and reboots | Served | They are promised too, and mend a sick guest. It keeps its disks and its name. |
+| Deleting a guest or a last copy | Refused | Nothing undoes it, and no outage needs it: a suspend stops a guest. |
+
+A controller without a ledger does the same, and its answers do not count as word for a host. The minute starts anew with
+the daemon. `only_a_node_that_has_long_had_no_current_word_is_out_of_touch` in the simulator and
+`a_node_that_is_out_of_touch_serves_commands_and_destroys_no_guest` in `engine/http` test it. [The rest is a limit](limit-unheard-revocations.md).

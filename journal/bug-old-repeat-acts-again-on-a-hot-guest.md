@@ -19,6 +19,14 @@ checker found P1 broken on 0.3.0, and all promises kept now, with 1,239 answers 
 **Cost.** 256 KiB of memory and of each move for every 32,768 receipts, up to 16 MiB. A command searches up to 64 runs.
 A host of 0.3.0 skips the digests, so a move there loses them, and its guests get them only after a move.
 
-**What is left.** After 2 million receipts, a repeated pause, suspend or reboot without `seen_epoch` is new again.
-Bounded memory cannot tell every old id of a caller's choosing from a new one. A filter that never forgets fills up, and
-then refuses every new command. Refusing commands until the digests are 12 hours old would limit a guest to 48 a second.
+**The second fix: by time.** That left a repeat new again after 2 million receipts. Now the digests of pauses, renewals,
+suspends and reboots outlive their run by 12 hours of the guest's clock. While 2 million of those wait, new ones are
+refused as `overloaded`. Refusing alone would let one hot client shut everybody out for hours. So ids that a daemon or the
+Rust client makes are marked `auto.`, are not kept, and are never refused. One that a caller copies from a reply gets a
+`seen_epoch` of 0, so it cannot act again either. `a_repeat_never_acts_for_12_hours_however_many_came_between` and the
+three after it test that, with `an_id_from_a_reply_does_not_act_again_once_the_guest_has_forgotten_it` in `engine/http`.
+
+**Its cost.** 8 to 16 bytes for each such command, up to 32 MiB more, and a byte for each receipt in a move. A guest that
+gets over 48 such commands a second for hours can meet the refusal. Automatic ids are no longer 32 hex digits.
+
+**Rejected.** A filter that never forgets fills up, and then refuses every new command. A time inside the id needs clocks that agree.

@@ -8,9 +8,9 @@
 one until it moves.
 
 **Fix.** The driver looks at the holds after such an answer, and refuses for a process of another build. Through a
-controller of 0.3.0 the bug remains, so controllers are upgraded before clients.
+server of 0.3.0, which takes no try id, the client looks at the holds itself.
 
 **Test.** `driver::old_pauses::tests` in `machines/supervisor`, which came with the fix. The tester's script shows it on
-a real process of 0.3.0.
+a real process of 0.3.0. `a_rerun_through_a_server_without_try_ids_succeeds_only_with_a_hold` in `engine/http` has the server.
 
-**Cost.** One more call to the guest's process for a pause under the caller's own request id.
+**Cost.** One more call to the guest's process for a pause under the caller's own request id, and one more request to a server of 0.3.0.
