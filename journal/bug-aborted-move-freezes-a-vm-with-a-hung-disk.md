@@ -12,7 +12,7 @@ first, `stop` is never sent.
 **Rejected,** by reading. `query-blockstats` shows no request in flight. A virtqueue's counts go on changing while one write is stuck and reads pass.
 A flush through the monitor blocks the main loop, as `stop` does.
 
-**What cannot be fixed.** A disk may begin to hang between the check and the stop. Stock QEMU has no way to halt vCPUs for a move without that drain.
+**What is [left](bug-disk-that-hangs-in-the-stop-halts-its-vm.md).** A disk may begin to hang between the check and the stop. Stock QEMU has no way to halt vCPUs for a move without that drain.
 For this, a copy's status says how long its vCPUs have not run although they may. `executing` is false after 250 ms of that, and an aborted move's
 blackout stays open until the VM runs.
 

@@ -8,4 +8,4 @@ answered with a refusal that can be retried until then.
 
 **Test.** `a_vm_is_not_deleted_until_its_qemu_has_ended`.
 
-**Left.** A daemon that restarts meanwhile looks only for supervisors, and does not see such a QEMU. It has been killed, and runs no guest code.
+A daemon that restarts meanwhile [finds it too](bug-restarted-daemon-overlooks-a-stuck-qemu.md).

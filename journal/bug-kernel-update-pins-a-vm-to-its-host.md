@@ -6,7 +6,8 @@
 
 **Cause.** Every move demanded the same bytes.
 
-**Fix.** Only a move in the first ten seconds for which the VM has run since a reset does.
+**Fix.** [The files travel with the VM](a-vms-files-travel.md).
 
-**Test.**
-`cluster::vm_files::a_vm_reboots_from_the_initrd_that_it_started_with_and_moves_to_another_once_it_has_booted`.
+**Test.** `cluster::vm_files::a_vm_boots_from_its_own_initrd_after_an_update_a_move_and_a_recovery`.
+
+**Tried first.** Only a move in the first ten seconds after a reset demanded them. That [changed a VM's kernel](bug-vm-moves-onto-another-kernel.md).

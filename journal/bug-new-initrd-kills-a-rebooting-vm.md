@@ -6,10 +6,9 @@
 
 **Cause.** QEMU maps the file, and reads it at each reset.
 
-**Fix.** QEMU gets a sealed copy in memory of the kernel and the initrd. A move that comes while the firmware may be reading
-them is refused if the destination has other bytes.
+**Fix.** QEMU gets a sealed copy in memory of the kernel and the initrd. They [travel with the VM](a-vms-files-travel.md).
 
-**Test.** `cluster::vm_files::a_vm_reboots_from_the_initrd_that_it_started_with_and_moves_to_another_once_it_has_booted`.
+**Test.** `cluster::vm_files::a_vm_boots_from_its_own_initrd_after_an_update_a_move_and_a_recovery`.
 
 **Cost.** Each VM keeps both files in memory.
 

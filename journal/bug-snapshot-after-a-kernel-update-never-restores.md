@@ -6,9 +6,10 @@
 
 **Cause.** The digests of the files that the VM started with went into every snapshot.
 
-**Fix.** A snapshot names no kernel or initrd. A guest that has booted does not read them, and its next reboot uses the
-new ones.
+**Fix.** A snapshot [has the files themselves](a-vms-files-travel.md).
 
 **Test.** `cluster::vm_files::a_snapshot_that_follows_an_update_of_a_vms_files_can_be_restored`.
 
-**Cost.** A snapshot of a VM in its firmware, restored with another kernel, may need a reboot.
+**Cost.** It is larger by their size.
+
+**Tried first.** It named no files. That [changed a VM's kernel](bug-vm-moves-onto-another-kernel.md).

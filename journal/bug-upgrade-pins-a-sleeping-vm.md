@@ -1,4 +1,4 @@
-# Open: a sleeping VM of 0.3.0 cannot move to a later host
+# A sleeping VM of 0.3.0 could not move to a later host
 
 **Found by.** The tester of the fixes to reboots and VMs, a model.
 
@@ -8,8 +8,10 @@ woken.
 **Cause.** The [check for a namesake](bug-move-swaps-a-read-only-disk.md) needs some lock of the source's on the disk,
 and such a VM holds none.
 
-**Fix.** None yet. The refusal stays, since the bug that the check mends gave a guest wrong data. The next try is to
-decide at the arrival, when the source's release and the guest's run state are known.
+**Fix.** A destination no longer refuses a read-only disk when it opens it. A later source names its editions at the start of its stream,
+and those decide. A stream without them is from 0.3.0, and is judged at the arrival: a guest that was running must have had a QEMU's lock on the disk.
 
-**Test.** `definition::tests::a_read_only_disk_without_a_lock_is_not_refused_before_its_source_is_known` in
-`machines/qemu`, which is expected to fail.
+**Test.** `definition::tests::a_read_only_disk_without_a_lock_is_refused_only_if_its_old_source_was_running` in `machines/qemu`.
+
+**Cost.** A paused or suspended VM of 0.3.0 whose image was replaced gets the new one, as it does between hosts of 0.3.0: its source leaves no trace on
+the file and tells nothing of it. A running one is refused only in its final pause. A replaced disk now aborts a move, where the host had refused to prepare it.

@@ -1,6 +1,7 @@
 //! Starting, adopting and ending guest processes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
@@ -141,7 +142,8 @@ impl Host {
         let state = loop {
             let adopted = match self.refresh(&copy).await {
                 Ok(state) => self.adopt_unmarked(&copy, &state).map(|()| state),
-                Err(MachineError::Gone) => return,
+                // Its hypervisor may linger, and a delete must wait for that.
+                Err(MachineError::Gone) => return copy.is_doomed.store(true, Relaxed),
                 Err(error) => Err(problem_of(error)),
             };
             match adopted {

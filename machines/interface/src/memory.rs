@@ -105,7 +105,7 @@ pub enum Purpose {
     /// The attempt that has begun. A guest that is resumed while its stream [is
     /// drained](Flow::is_drained) waits for the final pause, but only for `patience`.
     Move { patience: Duration },
-    /// A file of a held, sealed or arrived copy. It is empty if the guest is to boot afresh.
+    /// A file of a held, sealed or arrived copy. It has no memory if the guest is to boot afresh.
     Save,
 }
 

@@ -6,18 +6,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, RwLock};
 use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
 use stillpoint_supervisor::meter::Gauges;
-use stillpoint_supervisor::server::Doorbell;
+use stillpoint_supervisor::server::{Doorbell, Expendable};
 
-use crate::editions::Editions;
+use crate::incoming::Restart;
 use crate::memory::Ram;
 use crate::outgoing::Outgoing;
+use crate::preface::OwnFiles;
 use crate::saved::SavedVcpus;
-
-/// The firmware has read the kernel and the initrd once it has run for so many milliseconds.
-const BOOT_STEPS: u64 = 10_000;
 
 /// What the guest has done to itself. QEMU has stopped it by now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,10 +34,9 @@ pub struct Shared {
     pub signals: Arc<Signals>,
     pub control_bell: Doorbell,
     pub steps: Arc<AtomicU64>,
-    pub reset_at: AtomicU64,
-    pub ram: Ram,
+    pub ram: RwLock<Ram>,
     pub compares_memory: bool,
-    pub editions: Editions,
+    pub files: Mutex<OwnFiles>,
     /// The guest has put itself to sleep in this copy, and QEMU has not woken it since.
     pub is_asleep: AtomicBool,
 }
@@ -52,6 +49,11 @@ pub struct Board {
     pub outgoing: Option<Arc<Outgoing>>,
     /// How QEMU's loading has ended: with the sum of memory, if that is compared.
     pub loaded: Option<Result<Option<u64>, String>>,
+    /// The incoming stream has named its source's disks, and they are these.
+    pub knows_editions: bool,
+    pub restart: Option<Restart>,
+    /// Only until an incoming copy is verified, for it may then be the last.
+    pub expendable: Option<Expendable>,
     /// QEMU is to end, and its supervisor to stay.
     pub is_discarded: bool,
 }
@@ -80,7 +82,7 @@ impl Shared {
         authority: Authority,
         ram: Ram,
         compares_memory: bool,
-        editions: Editions,
+        files: OwnFiles,
     ) -> io::Result<Self> {
         let signals = Arc::new(Signals {
             wish: Mutex::new(Wish { admission: Admission::Closed, is_tentative: false }),
@@ -113,10 +115,9 @@ impl Shared {
             signals,
             control_bell,
             steps,
-            reset_at: AtomicU64::new(0),
-            ram,
+            ram: ram.into(),
             compares_memory,
-            editions,
+            files: files.into(),
             is_asleep,
         })
     }
@@ -138,23 +139,15 @@ impl Shared {
     }
 
     pub fn sum_if_compared(&self) -> Result<Option<u64>, String> {
-        let sum = self.compares_memory.then(|| self.ram.sum()).transpose();
+        let sum = self.compares_memory.then(|| self.ram.read().sum()).transpose();
         sum.map_err(|cause| format!("cannot read the VM's memory: {cause}"))
     }
 
-    pub fn save_vcpus(&self, is_move: bool) -> SavedVcpus {
-        let (steps, reset_at) = (self.steps.load(Relaxed), self.reset_at.load(Relaxed));
-        let editions = match is_move {
-            true => {
-                self.editions.for_move((1..BOOT_STEPS).contains(&steps.saturating_sub(reset_at)))
-            }
-            false => self.editions.for_snapshot(),
-        };
-        SavedVcpus { steps, reset_at: Some(reset_at), editions }
+    pub fn save_vcpus(&self) -> SavedVcpus {
+        SavedVcpus { steps: self.steps.load(Relaxed) }
     }
 
     pub fn load_vcpus(&self, saved: SavedVcpus) {
         self.steps.store(saved.steps, Relaxed);
-        self.reset_at.store(saved.reset_at.unwrap_or(0), Relaxed);
     }
 }

@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stillpoint_api::{Accelerator, DiskFormat, Vm, VmDisk};
 
-use crate::editions::{Edition, Editions};
+use crate::editions::{Company, NOT_THE_SOURCES};
 use crate::files::Access;
 use crate::locks::Use;
+use crate::preface::{BootFiles, OwnFiles};
 use crate::{confine, files, locks, tap};
 
 /// What a host's operator allows.
@@ -44,40 +45,39 @@ pub enum Arrival {
 /// Keep it for as long as the copy lives, since its files carry the marks on the disks.
 #[derive(Debug)]
 pub struct Opened {
-    pub machine_type: String,
     pub cpu: String,
     pub accelerator: Accelerator,
-    /// The kernel, disks, network cards and serial port.
+    /// The kernel's command line, disks, network cards and serial port.
     args: Vec<String>,
     files: Vec<(File, Access)>,
-    /// Taps and sealed copies, which are on no file system.
-    pathless: Vec<OwnedFd>,
-    /// The originals of those copies.
+    taps: Vec<OwnedFd>,
+    /// The originals of the kernel and the initrd.
     marked: Vec<File>,
     /// Places in `files`.
     writable_disks: Vec<usize>,
-    pub(crate) editions: Editions,
+    log: Option<usize>,
+    pub(crate) own: OwnFiles,
 }
 
 /// `vm` must have been [completed](Vm::completed). An error is a sentence for the operator.
 pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Opened, String> {
     vm.check().map_err(|problem| problem.detail)?;
     let incomplete = || "the VM's definition is incomplete".to_owned();
+    let machine_type = vm.machine_type.clone().ok_or_else(incomplete)?;
     let mut opened = Opened {
-        machine_type: vm.machine_type.clone().ok_or_else(incomplete)?,
         cpu: vm.cpu.clone().ok_or_else(incomplete)?,
         accelerator: vm.accelerator.ok_or_else(incomplete)?,
         args: Vec::new(),
         files: Vec::new(),
-        pathless: Vec::new(),
+        taps: Vec::new(),
         marked: Vec::new(),
         writable_disks: Vec::new(),
-        editions: Editions::default(),
+        log: None,
+        own: OwnFiles { machine_type, ..OwnFiles::default() },
     };
     let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
-    for (flag, path) in [("-kernel", &vm.kernel), ("-initrd", &vm.initrd)] {
-        let Some(path) = path else { continue };
-        opened.add_boot_file(flag, path, id, policy).map_err(|it| naming(path, it))?;
+    for path in vm.kernel.iter().chain(&vm.initrd) {
+        opened.add_boot_file(path, id, policy).map_err(|it| naming(path, it))?;
     }
     if let Some(cmdline) = &vm.cmdline {
         opened.add("-append", cmdline);
@@ -96,12 +96,13 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
         let (name, mac) = (format!("nic{index}"), nic.mac.as_ref().ok_or_else(incomplete)?);
         opened.add("-netdev", format!("tap,id={name},fd={},vhost=off", tap.as_raw_fd()));
         opened.add("-device", format!("virtio-net-pci,netdev={name},romfile=,mac={mac}"));
-        opened.pathless.push(tap);
+        opened.taps.push(tap);
     }
     let backend = match &vm.serial_log {
         Some(path) => {
             let file = files::open_log(policy, path).map_err(|it| naming(path, it))?;
             locks::mark(&file, id, Use::Log).map_err(|it| naming(path, it))?;
+            opened.log = Some(opened.files.len());
             format!("file,append=on,path={}", opened.keep(file, Access::Write))
         }
         None => "null".into(),
@@ -111,14 +112,37 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
     Ok(opened)
 }
 
+fn name_of(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
 impl Opened {
     /// A confined QEMU with these devices. It also inherits `others`, under their numbers.
     pub fn command(&self, policy: &Policy, others: &[RawFd]) -> std::io::Result<Command> {
-        let pathless = self.pathless.iter().map(AsRawFd::as_raw_fd);
-        let inherited = pathless.chain(others.iter().copied()).collect();
+        let taps = self.taps.iter().map(AsRawFd::as_raw_fd);
+        let boot = self.own.boot.iter().map(AsRawFd::as_raw_fd);
+        let inherited = taps.chain(boot).chain(others.iter().copied()).collect();
         let mut command = confine::qemu(&policy.program, &self.files, inherited)?;
+        for (flag, file) in ["-kernel", "-initrd"].into_iter().zip(&self.own.boot) {
+            command.arg(flag).arg(name_of(file));
+        }
         command.args(&self.args);
         Ok(command)
+    }
+
+    /// The next QEMU gets these, whatever has become of the originals.
+    pub(crate) fn boot_from(&mut self, files: BootFiles) -> Result<(), String> {
+        if files.len() != self.own.boot.len() {
+            return Err("the stream is of a VM with other boot files".into());
+        }
+        self.own.boot = files;
+        Ok(())
+    }
+
+    /// The serial log, and QEMU's name for it.
+    pub(crate) fn log(&self) -> std::io::Result<Option<(File, String)>> {
+        let file = self.log.map(|place| &self.files[place].0);
+        file.map(|file| Ok((file.try_clone()?, name_of(file)))).transpose()
     }
 
     pub(crate) fn writable_disks(&self) -> std::io::Result<Vec<File>> {
@@ -131,24 +155,15 @@ impl Opened {
 
     /// Returns QEMU's name for the file.
     fn keep(&mut self, file: File, access: Access) -> String {
-        let name = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let name = name_of(&file);
         self.files.push((file, access));
         name
     }
 
-    fn add_boot_file(
-        &mut self,
-        flag: &str,
-        path: &str,
-        id: u128,
-        policy: &Policy,
-    ) -> std::io::Result<()> {
+    fn add_boot_file(&mut self, path: &str, id: u128, policy: &Policy) -> std::io::Result<()> {
         let file = files::open(policy, path, Access::Read)?;
         locks::mark(&file, id, Use::Read)?;
-        let copy = files::sealed_copy(&file)?;
-        self.editions.add(Edition::of_content(path, &copy)?, false);
-        self.add(flag, format!("/proc/self/fd/{}", copy.as_raw_fd()));
-        self.pathless.push(copy.into());
+        self.own.boot.push(files::sealed_copy(&file)?.into());
         self.marked.push(file);
         Ok(())
     }
@@ -172,14 +187,16 @@ impl Opened {
         let is_incoming = arrival == Arrival::Incoming;
         let is_sources =
             locks::mark(&file, id, if disk.read_only { Use::Read } else { Use::Write })?;
-        if is_incoming && !is_sources && !(disk.read_only && locks::is_open_in_a_qemu(&file)?) {
-            return Err(std::io::Error::other(
-                "the guest's source does not have this file open, so it has been replaced, or the \
-                 folder or its locks are not shared",
-            ));
-        }
         if disk.read_only {
-            self.editions.add(Edition::of_disk(&disk.path, &file)?, is_incoming && is_sources);
+            // It is judged when the stream says what the source has.
+            let company = match is_incoming && is_sources {
+                true => Company::Source,
+                false if locks::is_open_in_a_qemu(&file)? => Company::SomeQemu,
+                false => Company::Nobody,
+            };
+            self.own.editions.add(&disk.path, &file, company)?;
+        } else if is_incoming && !is_sources {
+            return Err(std::io::Error::other(NOT_THE_SOURCES));
         } else {
             self.writable_disks.push(self.files.len());
         }
@@ -285,10 +302,8 @@ mod tests {
     }
 
     /// A VM of 0.3.0 that has not run since it moved has no lock on a read-only disk.
-    // Known issue: upgrade-pins-a-sleeping-vm.
     #[test]
-    #[should_panic(expected = "does not have this file open")]
-    fn a_read_only_disk_without_a_lock_is_not_refused_before_its_source_is_known() {
+    fn a_read_only_disk_without_a_lock_is_refused_only_if_its_old_source_was_running() {
         let rig = Rig::new();
         fs::write(rig.path("vms/base"), "").unwrap();
         let vm = json!({"disks": [{"path": rig.path("vms/base"), "read_only": true}]});
@@ -296,7 +311,9 @@ mod tests {
         let (machine_type, accelerator) = (Some("q35".into()), Some(Accelerator::Tcg));
         let vm = Vm { machine_type, accelerator, ..vm }.completed(1, &Default::default());
         let policy = Policy { folders: vec![rig.path("vms")], ..Policy::default() };
-        open(&vm, 1, Arrival::Incoming, &policy).unwrap();
+        let editions = open(&vm, 1, Arrival::Incoming, &policy).unwrap().own.editions;
+        editions.require_of_old_source(false).unwrap();
+        assert!(editions.require_of_old_source(true).unwrap_err().contains("has been replaced"));
     }
 
     #[test]

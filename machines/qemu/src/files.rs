@@ -26,7 +26,8 @@ pub fn open(policy: &Policy, path: &str, access: Access) -> Result<File> {
 }
 
 pub fn open_log(policy: &Policy, path: &str) -> Result<File> {
-    open_within(policy, path, OFlags::RDWR | OFlags::CREATE, Mode::RUSR | Mode::WUSR)
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::APPEND;
+    open_within(policy, path, flags, Mode::RUSR | Mode::WUSR)
 }
 
 fn open_within(policy: &Policy, path: &str, flags: OFlags, mode: Mode) -> Result<File> {
@@ -74,10 +75,10 @@ pub fn check_stands_alone(image: &File) -> Result<()> {
 }
 
 /// QEMU maps a kernel or an initrd and reads it at each reset, so it gets a copy that cannot change.
-pub fn sealed_copy(mut file: &File) -> Result<File> {
+pub fn sealed_copy(content: impl Read) -> Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let mut copy = File::from(memfd_create("boot-file", flags)?);
-    if std::io::copy(&mut (&mut file).take(LARGEST_BOOT_FILE + 1), &mut copy)? > LARGEST_BOOT_FILE {
+    if std::io::copy(&mut content.take(LARGEST_BOOT_FILE + 1), &mut copy)? > LARGEST_BOOT_FILE {
         return Err(Error::other("a kernel or an initrd may have at most 1 GiB"));
     }
     let seals = SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL;

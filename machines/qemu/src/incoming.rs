@@ -2,64 +2,134 @@
 
 use std::fs::File;
 use std::hash::Hasher;
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
-use stillpoint_machine::snapshot::Reader;
+use stillpoint_machine::snapshot::{Header, Reader};
 use stillpoint_machine::{MachineError, PAGE_BYTES, Result};
 use stillpoint_priority::Role;
 use stillpoint_supervisor::server::{cannot, thread};
 use twox_hash::XxHash3_64;
 
+use crate::board::Shared;
 use crate::outgoing::{DEEP_BYTES, RELAY_BYTES};
+use crate::preface::{self, BootFiles, Preface};
 
-/// How many bytes QEMU has been offered, and their digest.
+/// How many bytes have come, and their digest.
 pub type Fed = Arc<Mutex<(u64, XxHash3_64)>>;
 
-pub type Snapshot = Reader<BufReader<File>>;
+/// Asks for a QEMU that has these files, since it reads them only when it starts.
+pub struct Restart {
+    pub boot: BootFiles,
+    /// Gets the socket from which that QEMU loads.
+    pub inlet: mpsc::Sender<UnixStream>,
+}
+
+/// Counts first, so that whatever QEMU has loaded has been counted.
+struct Counted(UnixStream, Fed);
+
+impl Read for Counted {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = rustix::io::retry_on_intr(|| rustix::io::read(&self.0, &mut *buffer))?;
+        let (count, digest) = &mut *self.1.lock();
+        *count += length as u64;
+        digest.write(&buffer[..length]);
+        Ok(length)
+    }
+}
 
 /// Carries the daemon's bytes to QEMU until either hangs up.
-pub fn relay(pipe: OwnedFd, mut qemu: UnixStream, fed: Fed) -> io::Result<()> {
-    let _ = rustix::net::sockopt::set_socket_send_buffer_size(&qemu, DEEP_BYTES);
-    let mut carry = move |mut daemon: UnixStream| -> io::Result<()> {
+pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed) -> io::Result<()> {
+    let carry = move || -> io::Result<()> {
         Role::Bulk.assume();
-        let mut buffer = vec![0; RELAY_BYTES];
-        loop {
-            let piece = match daemon.read(&mut buffer) {
-                Ok(0) => return Ok(()),
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-                length => &buffer[..length?],
-            };
-            {
-                // First, so that whatever QEMU has loaded has been counted.
-                let (count, digest) = &mut *fed.lock();
-                *count += piece.len() as u64;
-                digest.write(piece);
-            }
-            qemu.write_all(piece)?;
+        let mut daemon = BufReader::with_capacity(RELAY_BYTES, Counted(pipe.into(), fed));
+        let start = take_up_files(&shared, &mut daemon, &mut qemu).inspect_err(|cause| {
+            shared.post(|board| _ = board.loaded.get_or_insert(Err(cause.to_string())));
+        })?;
+        let _ = rustix::net::sockopt::set_socket_send_buffer_size(&qemu, DEEP_BYTES);
+        qemu.write_all(&start)?;
+        while let piece @ [_, ..] = daemon.fill_buf()? {
+            let length = qemu.write_all(piece).map(|()| piece.len())?;
+            daemon.consume(length);
         }
+        Ok(())
     };
-    thread("relay").spawn(move || carry(pipe.into())).map(drop)
+    thread("relay").spawn(carry).map(drop)
 }
 
-pub fn open(path: &str) -> Result<Snapshot> {
-    File::open(path).map(BufReader::new).and_then(Reader::open).map_err(unreadable)
-}
-
-/// Reads the file to its end, which verifies it. If QEMU takes no more, it says why by itself.
-pub fn replay(mut snapshot: Snapshot, qemu: Option<&UnixStream>) -> Result<()> {
-    let mut writer = qemu.map(|qemu| BufWriter::with_capacity(RELAY_BYTES, qemu));
-    let mut page = [0; PAGE_BYTES];
-    while snapshot.next_page(&mut page).map_err(unreadable)?.is_some() {
-        writer.take_if(|writer| writer.write_all(&page).is_err());
+/// Returns the bytes that it has read of QEMU's.
+fn take_up_files(
+    shared: &Shared,
+    daemon: &mut impl Read,
+    qemu: &mut UnixStream,
+) -> io::Result<Vec<u8>> {
+    let ours = shared.files.lock().clone();
+    let (preface, start) = preface::read(daemon, &ours.machine_type)?;
+    let Some(Preface { editions, boot }) = preface else { return Ok(start) };
+    ours.editions.require(&editions).map_err(io::Error::other)?;
+    shared.board.lock().knows_editions = true;
+    if !ours.boots_alike(&boot)? {
+        let (inlet, restarted) = mpsc::channel();
+        shared.board.lock().restart = Some(Restart { boot, inlet });
+        shared.signals.runner_bell.ring();
+        *qemu = restarted.recv().map_err(io::Error::other)?;
     }
-    drop(writer);
-    let _ = qemu.map(|qemu| qemu.shutdown(Shutdown::Write));
-    Ok(())
+    Ok(start)
+}
+
+/// A snapshot file, as the stream that it keeps.
+pub struct Snapshot {
+    file: Reader<BufReader<File>>,
+    /// Comes before the file's next page.
+    unread: io::Cursor<Vec<u8>>,
+    has_ended: bool,
+}
+
+impl Read for Snapshot {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.fill_buf()?.is_empty() && !self.has_ended {
+            let mut page = [0; PAGE_BYTES];
+            match self.file.next_page(&mut page)? {
+                Some(_) => self.unread = io::Cursor::new(page.into()),
+                None => self.has_ended = true,
+            }
+        }
+        self.unread.read(buffer)
+    }
+}
+
+impl Snapshot {
+    pub fn open(path: &str) -> Result<Self> {
+        let file = File::open(path).map(BufReader::new).and_then(Reader::open);
+        Ok(Self { file: file.map_err(unreadable)?, unread: Default::default(), has_ended: false })
+    }
+
+    pub fn header(&self) -> &Header {
+        self.file.header()
+    }
+
+    pub fn take_preface(&mut self, machine_type: &str) -> Result<Option<Preface>> {
+        let (preface, mut start) = preface::read(self, machine_type).map_err(unreadable)?;
+        start.extend(self.unread.fill_buf().map_err(unreadable)?);
+        self.unread = io::Cursor::new(start);
+        Ok(preface)
+    }
+
+    /// Reads the file to its end, which verifies it. If QEMU takes no more, it says why by itself.
+    pub fn replay(mut self, qemu: Option<&UnixStream>) -> Result<()> {
+        let mut writer = qemu.map(|qemu| BufWriter::with_capacity(RELAY_BYTES, qemu));
+        let mut page = [0; PAGE_BYTES];
+        while let length @ 1.. = self.read(&mut page).map_err(unreadable)? {
+            writer.take_if(|writer| writer.write_all(&page[..length]).is_err());
+        }
+        drop(writer);
+        let _ = qemu.map(|qemu| qemu.shutdown(Shutdown::Write));
+        Ok(())
+    }
 }
 
 fn unreadable(cause: io::Error) -> MachineError {

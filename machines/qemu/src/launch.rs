@@ -11,6 +11,7 @@ use stillpoint_api::{Accelerator, Vm};
 use stillpoint_machine::Shape;
 
 use crate::definition::{self, Arrival, Opened, Policy};
+use crate::preface::BootFiles;
 
 const LAST_LINES: usize = 3;
 
@@ -22,23 +23,26 @@ pub struct Qemu {
     pub vm: Vm,
     complaints: UnixStream,
     pub(crate) opened: Opened,
+    policy: Policy,
 }
 
-/// `settings` are a [`Policy`] as JSON. QEMU is killed when the calling thread ends. An error is a
-/// sentence for the operator.
+/// `settings` are a [`Policy`] as JSON, and `boot` are the files that the guest has brought
+/// along. QEMU is killed when the calling thread ends. An error is a sentence for the operator.
 pub fn start(
     shape: &Shape,
     settings: &str,
     arrival: Arrival,
+    boot: Option<BootFiles>,
     is_loading: bool,
 ) -> Result<Qemu, String> {
     let policy: Policy = serde_json::from_str(settings).map_err(|_| "this host runs no VMs")?;
     let description = shape.machine.as_deref().unwrap_or_default();
     let vm = Vm::described_by(description).map_err(|problem| problem.detail)?;
-    let opened = definition::open(&vm, shape.id.0, arrival, &policy)?;
+    let mut opened = definition::open(&vm, shape.id.0, arrival, &policy)?;
+    boot.map(|files| opened.boot_from(files)).transpose()?;
     let (child, monitor, complaints) = spawn(shape, &opened, &policy, is_loading)
         .map_err(|cause| format!("cannot start {}: {cause}", policy.program.display()))?;
-    Ok(Qemu { child, monitor, vm, complaints, opened })
+    Ok(Qemu { child, monitor, vm, complaints, opened, policy })
 }
 
 #[allow(unsafe_code)]
@@ -57,7 +61,7 @@ fn spawn(
         Accelerator::Kvm => "kvm",
         Accelerator::Tcg => "tcg,thread=multi,tb-size=64",
     };
-    let machine = format!("{},sata=off,smbus=off,suppress-vmdesc=on", opened.machine_type);
+    let machine = format!("{},sata=off,smbus=off,suppress-vmdesc=on", opened.own.machine_type);
     let mut command = opened.command(policy, &[theirs.as_raw_fd()])?;
     command
         .args(["-S", "-machine", &machine, "-accel", accelerator, "-cpu", &opened.cpu])
@@ -82,6 +86,15 @@ fn spawn(
 }
 
 impl Qemu {
+    /// Ends a QEMU that has loaded nothing, and starts another with the same devices.
+    pub(crate) fn restart(&mut self, shape: &Shape, boot: BootFiles) -> io::Result<()> {
+        self.opened.boot_from(boot).map_err(io::Error::other)?;
+        self.child.kill().and_then(|()| self.child.wait())?;
+        (self.child, self.monitor, self.complaints) =
+            spawn(shape, &self.opened, &self.policy, true)?;
+        Ok(())
+    }
+
     /// The last lines that it has written to its standard error.
     pub fn last_words(&mut self) -> String {
         let mut bytes = Vec::new();
@@ -122,7 +135,7 @@ mod tests {
         let shape = Shape { id, name: "g".into(), vcpus: 1, memory_bytes: 32 << 20, machine };
         let supervise = move || {
             let mut qemu =
-                start(&shape, &json!(policy).to_string(), Arrival::Alone, false).unwrap();
+                start(&shape, &json!(policy).to_string(), Arrival::Alone, None, false).unwrap();
             _ = write!(
                 qemu.monitor,
                 r#"{{"execute":"qmp_capabilities"}}{{"execute":"query-status"}}"#

@@ -7,6 +7,7 @@
 //! | control | Serves the daemon and keeps the authority. It never talks to QEMU. |
 //! | runner | Has QEMU's only monitor. It holds one pass of the gate whenever QEMU may run a vCPU. |
 //! | relay | Carries a stream between QEMU and the daemon, and digests it. |
+//! | log | Watches the size of the serial log. |
 
 mod backend;
 mod board;
@@ -20,6 +21,7 @@ mod locks;
 mod memory;
 mod odometer;
 mod outgoing;
+mod preface;
 pub mod probe;
 mod qmp;
 mod runner;

@@ -22,7 +22,7 @@ pub struct Ram {
     process: io::Result<File>,
     /// QEMU keeps all of it in one mapping, even what the guest sees above a hole.
     start: u64,
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Ram {

@@ -4,7 +4,7 @@
 //! its disks released, and closing the socket takes it back to where it was, able to send again.
 
 use std::collections::VecDeque;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -23,6 +23,7 @@ use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
+use crate::preface::{self, OwnFiles};
 use crate::qmp::AskedAt;
 use crate::saved::Proof;
 
@@ -70,6 +71,8 @@ pub struct Outgoing {
 
 #[derive(Default)]
 pub struct Course {
+    /// QEMU does not begin before the daemon has it, so that no pass waits behind it.
+    pub is_in_preface: bool,
     /// The runner has given QEMU its socket.
     pub has_begun: bool,
     pub flow: Flow,
@@ -102,11 +105,12 @@ impl Course {
 
 impl Outgoing {
     pub fn start(shared: &Arc<Shared>, errand: Errand, pipe: OwnedFd) -> io::Result<Arc<Self>> {
-        let ((socket, qemus), course) = (UnixStream::pair()?, Mutex::default());
+        let ((socket, qemus), files) = (UnixStream::pair()?, shared.files.lock().clone());
+        let course = Course { is_in_preface: !files.is_empty(), ..Course::default() }.into();
         let outgoing = Arc::new(Self { errand, socket, qemus, daemons: pipe.into(), course });
         outgoing.daemons.set_write_timeout(Some(RELIEVE_EVERY))?;
         let (shared, relayed) = (shared.clone(), outgoing.clone());
-        thread("relay").spawn(move || relayed.finish(&shared, relayed.relay(&shared)))?;
+        thread("relay").spawn(move || relayed.finish(&shared, relayed.relay(&shared, &files)))?;
         Ok(outgoing)
     }
 
@@ -182,11 +186,40 @@ impl Outgoing {
         is_new || fails
     }
 
+    /// Gives the daemon the preface in place of QEMU's header. Returns how many bytes that were.
+    fn begin(&self, shared: &Shared, files: &OwnFiles, digest: &mut XxHash3_64) -> io::Result<u64> {
+        if files.is_empty() {
+            return Ok(0);
+        }
+        let (mut count, memory_bytes) = (0, shared.ram.read().bytes);
+        self.size_buffers(u64::MAX);
+        files.write(|mut piece, left_bytes| {
+            self.course.lock().flow.left_bytes = left_bytes + memory_bytes;
+            std::hash::Hasher::write(digest, piece);
+            count += piece.len() as u64;
+            while !piece.is_empty() {
+                piece = &piece[self.offer(piece).map_err(io::Error::other)?..];
+            }
+            Ok(())
+        })?;
+        self.course.lock().is_in_preface = false;
+        shared.signals.runner_bell.ring();
+        let expected = preface::header(&files.machine_type);
+        let mut found = vec![0; expected.len()];
+        match (&self.socket).read_exact(&mut found) {
+            Ok(()) if found == expected => Ok(count),
+            Ok(()) => Err(io::Error::other("QEMU's stream begins in an unknown way")),
+            Err(_) => Err(io::Error::other("QEMU broke off its stream")),
+        }
+    }
+
     /// Each pass carries a byte or waits for the daemon. Returns how many bytes there were, and their digest.
-    fn relay(&self, shared: &Shared) -> Result<(u64, u64), String> {
+    fn relay(&self, shared: &Shared, files: &OwnFiles) -> Result<(u64, u64), String> {
         Role::Bulk.assume();
         let (mut buffer, mut tail) = (vec![0; RELAY_BYTES], Vec::new());
-        let (mut digest, mut count) = (XxHash3_64::new(), 0);
+        let mut digest = XxHash3_64::new();
+        let mut count =
+            self.begin(shared, files, &mut digest).map_err(|cause| cause.to_string())?;
         let mut spool = VecDeque::new();
         loop {
             if !spool.is_empty() {

@@ -6,8 +6,6 @@ use stillpoint_machine::{MachineError, Result, encoding};
 use stillpoint_runstate::Parcel;
 use stillpoint_supervisor::meter::SavedGauges;
 
-use crate::editions::Edition;
-
 /// What a migration carries.
 #[derive(Serialize, Deserialize)]
 pub struct SavedVm {
@@ -21,12 +19,6 @@ pub struct SavedVm {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedVcpus {
     pub steps: u64,
-    /// Its steps at its last reset. Release 0.3.0 does not say.
-    #[serde(default)]
-    pub reset_at: Option<u64>,
-    /// The files that the guest reads.
-    #[serde(default)]
-    pub editions: Vec<Edition>,
 }
 
 /// What both ends of a move must find alike.

@@ -146,6 +146,11 @@ impl Cluster {
         self.member(node)?.daemon.syncs().map(|syncs| syncs.set_delay(delay))
     }
 
+    /// No sync returns from now on that this process makes, which the node's daemon has started.
+    pub fn hang_syncs_of(&self, node: &str, process: Process) -> Result<()> {
+        self.member(node)?.daemon.syncs().map(|syncs| syncs.hang_those_of(process.pid()))
+    }
+
     async fn begin(&self, kind: FaultKind, aim: Aim<'_>, ways: Vec<Way>) -> Result<Fault> {
         let member = self.member(aim.node)?;
         let daemon = &member.daemon;

@@ -6,7 +6,7 @@
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W};
@@ -17,6 +17,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 pub struct Syncs {
     failing: AtomicBool,
     delay_ms: AtomicU64,
+    hung_process: AtomicU32,
 }
 
 #[allow(unsafe_code)]
@@ -28,6 +29,15 @@ impl Syncs {
     /// They take that long one after another.
     pub fn set_delay(&self, delay: Duration) {
         self.delay_ms.store(delay.as_millis() as u64, Ordering::SeqCst);
+    }
+
+    pub fn hang_those_of(&self, process: u32) {
+        self.hung_process.store(process, Ordering::SeqCst);
+    }
+
+    fn hangs(&self, thread: u32) -> bool {
+        let process = self.hung_process.load(Ordering::SeqCst);
+        process != 0 && std::path::Path::new(&format!("/proc/{process}/task/{thread}")).exists()
     }
 
     /// For this thread and the processes that it starts. It cannot be undone.
@@ -75,7 +85,9 @@ impl Syncs {
             unsafe {
                 let (fd, mut call) =
                     (listener.as_raw_fd(), std::mem::zeroed::<libc::seccomp_notif>());
-                if libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) == 0 {
+                if libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) == 0
+                    && !self.hangs(call.pid)
+                {
                     let mut reply = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
                     libc::ioctl(fd, libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut reply);
                 }

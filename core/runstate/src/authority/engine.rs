@@ -17,6 +17,13 @@ pub struct Parcel {
     history: History,
 }
 
+impl Parcel {
+    /// As it was sealed.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+}
+
 impl Authority {
     /// Whether every vCPU must be out of guest code before [`order`](Self::order) is called.
     pub fn order_stops(order: &Order) -> bool {

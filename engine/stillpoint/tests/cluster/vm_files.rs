@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::recovery::{lose_in_a_move, recover};
 use crate::vm_copies::lab_for;
-use crate::vms::status_once;
 
 /// Asks the BIOS to write its second sector, prints `B` on the serial port, and halts.
 const WRITER: &[u8] = b"\x31\xc0\x8e\xc0\xb8\x01\x03\xb9\x02\x00\xba\x80\x00\xbb\x00\x80\xcd\x13\
@@ -35,7 +35,7 @@ pub fn idle_image(lab: &Lab, name: &str) -> String {
     publish(lab, name, b"\xf4\xeb\xfd")
 }
 
-fn vm(name: &str, memory: &str, vm: Value) -> NewGuest {
+pub fn vm(name: &str, memory: &str, vm: Value) -> NewGuest {
     let (vm, host) = (Some(serde_json::from_value(vm).unwrap()), Some(A.into()));
     NewGuest { machine: MachineKind::Qemu, vm, host, ..NewGuest::new(name, 1, unit(memory)) }
 }
@@ -71,44 +71,60 @@ async fn a_vm_is_neither_moved_nor_restored_onto_another_edition_of_its_read_onl
     try_to_move(&lab, "g", C).await.done();
 }
 
-#[tokio::test]
-async fn a_vm_reboots_from_the_initrd_that_it_started_with_and_moves_to_another_once_it_has_booted()
-{
-    let Some(lab) = lab().await else { return };
-    let (linux, initrd) = (lab.define_vm("g", "").unwrap(), path(&lab, "initrd"));
+/// Returns a Linux, and the path of its own initrd.
+fn linux_to_update(lab: &Lab) -> (Vm, String) {
+    let (linux, initrd) = (lab.define_vm("g", "").unwrap(), path(lab, "initrd"));
     fs::write(&initrd, fs::read(linux.initrd.as_ref().unwrap()).unwrap()).unwrap();
-    lab.create(vm("g", "128MiB", json!(Vm { initrd: Some(initrd.clone()), ..linux }))).await;
-    status_once(&lab, "g", |_| true).await;
+    (Vm { initrd: Some(initrd.clone()), ..linux }, initrd)
+}
+
+async fn assert_boots(lab: &Lab, boots: usize) {
+    let count = async {
+        loop {
+            let log = fs::read_to_string(lab.log_of_vm("g")).unwrap();
+            assert!(!log.contains("Kernel panic"), "it has booted from another initrd");
+            assert!(!lab.guest_processes(None).is_empty(), "the reboot has ended the VM");
+            if log.matches("checker: ready").count() == boots {
+                break;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(5 * PATIENCE, count).await.expect("it does not boot");
+}
+
+#[tokio::test]
+async fn a_vm_boots_from_its_own_initrd_after_an_update_a_move_and_a_recovery() {
+    let Some(lab) = lab().await else { return };
+    let (linux, initrd) = linux_to_update(&lab);
+    lab.create(vm("g", "128MiB", json!(linux))).await;
+    assert_boots(&lab, 1).await;
     fs::write(&initrd, "smaller").unwrap();
     lab.cli("guest reboot g").await.done();
-    tokio::select! {
-        status = status_once(&lab, "g", |now| now.boots == 2) => assert_eq!(status.errors, 0),
-        () = async {
-            while !lab.guest_processes(None).is_empty() {
-                sleep(Duration::from_millis(50)).await;
-            }
-        } => panic!("the reboot has ended the VM"),
-    }
-    // Only its steps say that it has booted, and a busy machine may have taken that long already.
-    let is_booting = |ran: Ran| ran.code != 0 && ran.stderr.contains(&initrd);
-    let rebooted = lab.show("g").await.steps[0];
-    lab.cli("guest reboot g").await.done();
-    eventually("it runs again", async || {
-        anyhow::ensure!(lab.show("g").await.reboots == 2);
-        Ok(())
-    })
-    .await;
-    lab.assert_runs("g").await;
-    let hold = lab.pause("g").await;
-    let paused = lab.show("g").await.steps[0];
-    assert!(paused - rebooted >= 10_000 || is_booting(try_to_move(&lab, "g", B).await));
-    lab.resume("g", hold.epoch).await;
-    eventually("it has run for ten seconds", async || {
-        anyhow::ensure!(lab.show("g").await.steps[0] > paused + 10_000);
-        Ok(())
-    })
-    .await;
+    // Its firmware may be reading the files just then.
     try_to_move(&lab, "g", C).await.done();
+    assert_boots(&lab, 2).await;
+    try_to_move(&lab, "g", A).await.done();
+    lab.cli("guest reboot g").await.done();
+    assert_boots(&lab, 3).await;
+    lose_in_a_move(&lab).await;
+    recover(&lab, Recover { host: Some(C.into()), ..Recover::default() }).await.unwrap();
+    assert_boots(&lab, 4).await;
+}
+
+#[tokio::test]
+async fn a_restored_vm_boots_from_the_initrd_that_its_snapshots_vm_had() {
+    let Some(lab) = lab().await else { return };
+    let (linux, initrd) = linux_to_update(&lab);
+    lab.create(vm("g", "128MiB", json!(Vm { disks: Vec::new(), ..linux }))).await;
+    assert_boots(&lab, 1).await;
+    fs::write(&initrd, "smaller").unwrap();
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    lab.api.delete_guest("g").await.unwrap();
+    let twin = Restore { name: "twin".into(), state: None, request_id: None };
+    lab.api.restore(&snapshot.id, twin).await.unwrap();
+    lab.cli("guest reboot twin").await.done();
+    assert_boots(&lab, 2).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! What an operator does with real VMs.
 
 mod faults;
+mod limits;
 mod links;
 mod recovery;
 

@@ -193,3 +193,30 @@ fn a_snapshot_buffers_only_in_memory_that_no_guest_needs() {
     let taken = peak_mib() - before;
     assert!(taken < 32, "the daemon took {taken} MiB more, and 32 were left");
 }
+
+#[test]
+fn memory_that_a_vm_and_its_qemu_have_yet_to_touch_is_not_given_twice() {
+    if let Err(cause) = stillpoint_lab::TestGuest::find(env!("CARGO_BIN_EXE_stillpoint").as_ref()) {
+        return stillpoint_qemu::probe::leave_out("a VM's real memory", &cause);
+    }
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (disk, vms) = (folder.path().join("disk"), folder.path().display());
+    fs::write(&disk, vec![0; MIB as usize]).unwrap();
+    let flags = format!("--memory 1TiB --vm-folder {vms}");
+    let (site, machine) = site(1000, &flags);
+    let create = |name: &str, mib: u64| {
+        let vm = format!("--machine qemu --vcpus 1 --disk read-only:{}", disk.display());
+        format!("guest create {name} --host a --memory {mib}MiB {vm}")
+    };
+    site.refused(&create("without-its-qemu", 920), 3, "real memory");
+    site.ok(&create("first", 512));
+    site.refused(&create("second", 512), 3, "real memory");
+    machine.stop_daemon();
+    machine.start(&site, "a", 12, &flags);
+    site.wait_until_up_at("a", 12);
+    site.refused(&create("second", 512), 3, "real memory");
+    site.ok(&create("small", 64));
+
+    site.ok("guest delete first");
+    site.ok(&create("second", 512));
+}

@@ -3,6 +3,7 @@
 mod start;
 
 use std::hash::Hasher;
+use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -12,12 +13,12 @@ use std::time::{Duration, Instant};
 use stillpoint_machine::encoding::encode;
 use stillpoint_machine::{Checksums, MachineError, Origin, Purpose, Result, Saved, Shape};
 use stillpoint_runstate::{
-    Admission, HoldKind, Order, Parcel, ReceiptBatch, Refusal, RunControl, Tenure,
+    Admission, HoldKind, Order, Parcel, ReceiptBatch, Refusal, RunControl, RunState, Tenure,
 };
 use stillpoint_supervisor::frame::Inbox;
 use stillpoint_supervisor::meter::Counts;
 use stillpoint_supervisor::protocol::{Call, Reply};
-use stillpoint_supervisor::server::{self, Doorbell, Expendable, Launch, cannot, out_of_place};
+use stillpoint_supervisor::server::{self, Doorbell, Launch, cannot, out_of_place, thread};
 
 use crate::board::{Board, Deed, Shared};
 use crate::incoming::{self, Fed};
@@ -34,10 +35,8 @@ pub struct Backend {
     /// Until an incoming copy's stream begins.
     inlet: Option<UnixStream>,
     fed: Fed,
-    /// Only until an incoming copy is verified, for it may then be the last.
-    expendable: Option<Expendable>,
     writes_disks: bool,
-    /// The latest outlet was empty.
+    /// The latest outlet had no memory.
     saves_nothing: bool,
 }
 
@@ -124,7 +123,7 @@ impl server::Backend for Backend {
     fn summer(&self) -> impl FnOnce() -> Result<Checksums> + Send + 'static {
         let shared = self.shared.clone();
         move || {
-            let memory = shared.ram.sum().map_err(cannot("read the VM's memory"))?;
+            let memory = shared.ram.read().sum().map_err(cannot("read the VM's memory"))?;
             Ok(Checksums { running: memory, memory })
         }
     }
@@ -144,7 +143,7 @@ impl server::Backend for Backend {
     fn save(&self, authority: Parcel) -> Result<Saved> {
         let proof = self.live_stream().filter(|it| it.is_move()).and_then(|it| it.proof());
         let proof = proof.ok_or(MachineError::Failed("the VM's stream is not whole".into()))?;
-        let (vcpus, gauges) = (self.shared.save_vcpus(true), self.shared.signals.gauges.save());
+        let (vcpus, gauges) = (self.shared.save_vcpus(), self.shared.signals.gauges.save());
         let bytes = encode(&SavedVm { authority, vcpus, gauges, proof });
         Ok(Saved { bytes, checksum: proof.checksum() })
     }
@@ -156,7 +155,6 @@ impl server::Backend for Backend {
             Tenure::Arrived(_) => true,
             _ => return Err(Refusal::WrongAttempt.into()),
         };
-        self.shared.editions.require(&vcpus.editions)?;
         let found = self.await_proof()?;
         if found != sent {
             let (expected, found) = match found.memory == sent.memory {
@@ -166,10 +164,15 @@ impl server::Backend for Backend {
             return Err(MachineError::Mismatch { expected, found });
         }
         if !is_repeat {
+            if !self.shared.board.lock().knows_editions {
+                let was_running = authority.state().run_state() == RunState::Running;
+                let editions = &self.shared.files.lock().editions;
+                editions.require_of_old_source(was_running).map_err(MachineError::Invalid)?;
+            }
             self.shared.control.with(|ours| ours.arrive(authority))?;
             self.shared.load_vcpus(vcpus);
             self.shared.signals.gauges.load(gauges);
-            self.expendable = None;
+            self.shared.board.lock().expendable = None;
         }
         Ok(found.checksum())
     }
@@ -183,7 +186,8 @@ impl server::Backend for Backend {
             Call::OpenOutlet(purpose) => self.open_outlet(purpose, pipe()?)?,
             Call::OpenInlet => {
                 let (pipe, qemu) = (pipe()?, self.inlet.take().ok_or_else(out_of_place)?);
-                incoming::relay(pipe, qemu, self.fed.clone()).map_err(cannot("start a thread"))?;
+                incoming::relay(self.shared.clone(), pipe, qemu, self.fed.clone())
+                    .map_err(cannot("start a thread"))?;
             }
             Call::Flow => {
                 let board = self.shared.board.lock();
@@ -201,7 +205,7 @@ impl server::Backend for Backend {
                 if self.tenure().has_right() {
                     self.check_snapshot()?;
                 }
-                let bytes = encode(&self.shared.save_vcpus(false));
+                let bytes = encode(&self.shared.save_vcpus());
                 return Ok(Reply::Saved(Saved { bytes, checksum: 0 }));
             }
             Call::Meter { restart, request_id } => {
@@ -264,7 +268,9 @@ impl Backend {
             // The other copy may have written to the disks, which this memory would then damage.
             (Purpose::Save, Tenure::Sealed(_) | Tenure::Arrived(_)) if self.writes_disks => {
                 self.saves_nothing = true;
-                return Ok(());
+                let (files, mut pipe) = (self.shared.files.lock().clone(), UnixStream::from(pipe));
+                let save = move || files.write(|piece, _| pipe.write_all(piece));
+                return thread("relay").spawn(save).map(drop).map_err(cannot("start a thread"));
             }
             (Purpose::Save, Tenure::Sealed(_) | Tenure::Arrived(_)) => Errand::Save(None),
             _ => return Err(Refusal::WrongAttempt.into()),

@@ -15,11 +15,13 @@ use stillpoint_supervisor::witness::Recorder;
 use super::{Backend, no_snapshot};
 use crate::board::Shared;
 use crate::definition::Arrival;
-use crate::incoming::{self, Snapshot};
+use crate::editions::Edition;
+use crate::incoming::{Restart, Snapshot};
 use crate::launch::{self, Qemu};
 use crate::memory::Ram;
+use crate::preface::{BootFiles, Preface};
 use crate::qmp::Qmp;
-use crate::runner::{self, Disks, Runner};
+use crate::runner::{self, Disks, Log, Runner};
 use crate::saved::{SavedVcpus, decode};
 
 /// What the runner's thread needs.
@@ -29,6 +31,9 @@ struct Plan {
     authority: Authority,
     vcpus: SavedVcpus,
     memory: Memory,
+    /// What a file has brought along.
+    boot: Option<BootFiles>,
+    editions: Vec<Edition>,
     writes_disks: bool,
 }
 
@@ -44,20 +49,21 @@ pub fn start(Launch { badge, origin, witness_dir, settings }: Launch) -> Result<
         Origin::Incoming(_) => Arrival::Incoming,
         _ => Arrival::Again,
     };
-    let plan = plan(badge, origin, witness_dir)?;
+    let mut plan = plan(badge, origin, witness_dir)?;
     let settings = settings.unwrap_or_default().to_owned();
     let (launched, outcome) = mpsc::channel();
     // QEMU ends with the thread that has started it.
     let run = move || {
         let is_loading = !matches!(plan.memory, Memory::Fresh);
-        let mut qemu = match launch::start(&plan.badge.shape, &settings, arrival, is_loading) {
+        let (shape, boot) = (&plan.badge.shape, plan.boot.take());
+        let mut qemu = match launch::start(shape, &settings, arrival, boot, is_loading) {
             Ok(qemu) => qemu,
             // Another host may have what this one lacks.
             Err(cause) => return drop(launched.send(Err(MachineError::NoRoom(cause)))),
         };
         Role::Control.assume();
         let mut launched = Some(launched);
-        let ending = supervise(&qemu, plan, |backend| {
+        let ending = supervise(&mut qemu, plan, |backend| {
             let _ = launched.take().map(|launched| launched.send(Ok(backend)));
         });
         let _ = (qemu.child.kill(), qemu.child.wait());
@@ -81,6 +87,12 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
     let vm = Vm::described_by(shape.machine.as_deref().unwrap_or_default());
     let vm = vm.map_err(|problem| MachineError::Invalid(problem.detail))?;
     let writes_disks = vm.disks.iter().any(|disk| !disk.read_only);
+    let mut preface = None;
+    let mut open = |path: &str| {
+        let mut snapshot = Snapshot::open(path)?;
+        preface = snapshot.take_preface(vm.machine_type.as_deref().unwrap_or_default())?;
+        Result::<_>::Ok(snapshot)
+    };
     let (authority, vcpus, memory) = match origin {
         Origin::New { start, first_epoch, .. } => {
             (first_authority(shape, start, first_epoch)?, SavedVcpus::default(), Memory::Fresh)
@@ -90,7 +102,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         }
         Origin::Snapshot { .. } if writes_disks => return Err(no_snapshot()),
         Origin::Snapshot { path, start, first_epoch } => {
-            let snapshot = incoming::open(&path)?;
+            let snapshot = open(&path)?;
             let header = snapshot.header();
             let like = |shape: &Shape| (shape.vcpus, shape.memory_bytes, shape.machine.is_some());
             if like(&header.shape) != like(shape) {
@@ -101,13 +113,13 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
             (first_authority(shape, start, first_epoch)?, vcpus, Memory::File(snapshot.into()))
         }
         Origin::Rescue { path, generation } => {
-            let snapshot = incoming::open(&path)?;
+            let snapshot = open(&path)?;
             let vcpus = decode(&snapshot.header().saved.bytes)?;
             let mut authority = snapshot.header().recover(shape, generation, decode)?;
             if !writes_disks {
                 (authority, vcpus, Memory::File(snapshot.into()))
             } else {
-                incoming::replay(snapshot, None)?;
+                snapshot.replay(None)?;
                 // Booting afresh counts as a reboot, which would also start a stopped guest.
                 if authority.state().run_state() != RunState::Stopped {
                     authority.order(&Order::Reboot)?;
@@ -117,56 +129,75 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         }
     };
     let (badge, witness_dir) = (badge.clone(), witness_dir.map(Path::to_owned));
-    Ok(Plan { badge, witness_dir, authority, vcpus, memory, writes_disks })
+    let (boot, editions) = preface.map(|Preface { boot, editions }| (boot, editions)).unzip();
+    let editions = editions.unwrap_or_default();
+    Ok(Plan { badge, witness_dir, authority, vcpus, memory, boot, editions, writes_disks })
+}
+
+/// Takes hold of a QEMU that has just been started.
+fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, Ram, Disks)> {
+    let pid = qemu.child.id();
+    let expendable = Expendable::new(pid)
+        .map_err(|cause| io::Error::other(format!("cannot set QEMU's oom_score_adj: {cause}")))?;
+    let mut qmp = qemu.monitor.try_clone().and_then(Qmp::greet)?;
+    runner::configure(&mut qmp)?;
+    let ram = Ram::find(&mut qmp, pid, shape.memory_bytes)?;
+    let disks = match qemu.vm.disks.is_empty() {
+        true => Disks::default(),
+        false => Disks::new(pid, qemu.opened.writable_disks()?),
+    };
+    Ok((expendable, qmp, ram, disks))
 }
 
 /// Returns when QEMU is of no further use.
-fn supervise(qemu: &Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<()> {
-    let Plan { badge, witness_dir, authority, vcpus, memory, writes_disks } = plan;
+fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<()> {
+    let Plan { badge, witness_dir, authority, vcpus, memory, editions, writes_disks, .. } = plan;
     let failed = |cause: io::Error| MachineError::Failed(cause.to_string());
-    let (pid, editions) = (qemu.child.id(), qemu.opened.editions.clone());
+    let files = qemu.opened.own.clone();
     if matches!(memory, Memory::File(_)) {
-        editions.require(&vcpus.editions)?;
+        files.editions.require(&editions).map_err(MachineError::Invalid)?;
     }
-    let expendable = Expendable::new(pid).map_err(cannot("set QEMU's oom_score_adj"))?;
-    let mut qmp = qemu.monitor.try_clone().and_then(Qmp::greet).map_err(failed)?;
-    runner::configure(&mut qmp).map_err(failed)?;
-    let ram = Ram::find(&mut qmp, pid, badge.shape.memory_bytes).map_err(failed)?;
+    let (expendable, qmp, ram, disks) = meet(qemu, &badge.shape).map_err(failed)?;
     let generation = authority.state().generation;
     let recorder = witness_dir.map(|dir| Recorder::create(&dir, &badge, generation));
     let recorder = recorder.transpose().map_err(cannot("create its witness file"))?;
     let shared =
-        Arc::new(Shared::new(authority, ram, qemu.vm.compare_memory, editions).map_err(failed)?);
+        Arc::new(Shared::new(authority, ram, qemu.vm.compare_memory, files).map_err(failed)?);
     shared.load_vcpus(vcpus);
-    let disks = match qemu.vm.disks.is_empty() {
-        true => Disks::default(),
-        false => Disks::new(pid, qemu.opened.writable_disks().map_err(failed)?),
-    };
     let mut runner = Runner::new(&shared, qmp, disks, recorder);
+    let log = qemu.opened.log().map_err(failed)?.map(|(file, name)| Log::watch(file, name));
+    runner.log = log.transpose().map_err(cannot("watch the serial log"))?;
     let inlet = match memory {
         Memory::Fresh => None,
         Memory::Incoming => Some(runner.listen().map_err(failed)?),
         Memory::File(snapshot) => {
             let expected = snapshot.header().saved.checksum;
-            incoming::replay(*snapshot, Some(&runner.listen().map_err(failed)?))?;
+            snapshot.replay(Some(&runner.listen().map_err(failed)?))?;
             runner.finish_loading().map_err(failed)?;
             shared.board.lock().loaded.take().transpose().map_err(MachineError::Invalid)?;
-            let found = shared.ram.sum().map_err(failed)?;
+            let found = shared.ram.read().sum().map_err(failed)?;
             if found != expected {
                 return Err(MachineError::Mismatch { expected, found });
             }
             None
         }
     };
-    let expendable = inlet.is_some().then_some(expendable);
+    shared.board.lock().expendable = inlet.is_some().then_some(expendable);
     let fed = Default::default();
-    launched(Backend {
-        shared: shared.clone(),
-        inlet,
-        fed,
-        expendable,
-        writes_disks,
-        saves_nothing: false,
-    });
-    runner.run().map_err(failed)
+    launched(Backend { shared: shared.clone(), inlet, fed, writes_disks, saves_nothing: false });
+    while let Some(Restart { boot, inlet }) = runner.run().map_err(failed)? {
+        // QEMU inherits this thread's place in the scheduler.
+        Role::Bulk.assume();
+        qemu.restart(&badge.shape, boot).map_err(failed)?;
+        Role::Control.assume();
+        let (expendable, qmp, ram, disks) = meet(qemu, &badge.shape).map_err(failed)?;
+        shared.board.lock().expendable = Some(expendable);
+        *shared.ram.write() = ram;
+        *shared.files.lock() = qemu.opened.own.clone();
+        runner.replace_qemu(qmp, disks);
+        let _ = inlet.send(runner.listen().map_err(failed)?);
+    }
+    // The supervisor may stay for long, and must keep neither their memory nor their marks.
+    *shared.files.lock() = Default::default();
+    Ok(())
 }

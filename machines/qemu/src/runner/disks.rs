@@ -37,7 +37,9 @@ pub struct Disks {
     /// While an answer is awaited: the threads that were in a request, and their calls.
     in_flight: Option<Vec<(PathBuf, String)>>,
     flush: Option<JoinHandle<()>>,
-    /// How many writes the guest had made when the last flush began.
+    /// How many writes the guest had made when it was last asked.
+    writes: u64,
+    /// The same before QEMU's last stop. Only its own flush spares it the next.
     flushed_writes: u64,
 }
 
@@ -61,6 +63,10 @@ impl Disks {
         self.in_flight = None;
     }
 
+    pub fn note_stop(&mut self) {
+        self.flushed_writes = self.writes;
+    }
+
     fn is_flushing(&self) -> bool {
         self.flush.as_ref().is_some_and(|flush| !flush.is_finished())
     }
@@ -68,8 +74,8 @@ impl Disks {
     fn flush_new_writes(&mut self, qmp: &mut Qmp) -> io::Result<()> {
         let disks = qmp.call("query-blockstats", json!({}))?;
         let counts = disks.as_array().into_iter().flatten().map(|it| &it["stats"]["wr_operations"]);
-        let writes = counts.filter_map(|count| count.as_u64()).fold(0, u64::wrapping_add);
-        if std::mem::replace(&mut self.flushed_writes, writes) != writes {
+        self.writes = counts.filter_map(|count| count.as_u64()).fold(0, u64::wrapping_add);
+        if self.writes != self.flushed_writes {
             let files = self.writable.clone();
             // An error is an answer too, and QEMU's own descriptor will get it.
             let flush = move || files.iter().for_each(|file| drop(file.sync_data()));
@@ -88,4 +94,30 @@ fn requests_of(process: u32) -> Vec<(PathBuf, String)> {
         DISK_CALLS.contains(&call.split(' ').next()?.parse().ok()?).then_some((path, call))
     };
     threads.filter_map(request).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[test]
+    fn a_disk_is_asked_for_a_flush_until_qemu_has_made_its_own() {
+        let (ours, mut theirs) = UnixStream::pair().unwrap();
+        let answer = json!({"return": [{"stats": {"wr_operations": 1}}]});
+        (0..5).for_each(|_| writeln!(theirs, "{answer}").unwrap());
+        let mut qmp = Qmp::greet(ours).unwrap();
+        let mut disks = Disks::new(0, vec![tempfile::tempfile().unwrap()]);
+        let mut flushes = |disks: &mut Disks| {
+            while !disks.have_answered(&mut qmp).unwrap() {}
+            disks.lose_interest();
+            disks.flush.take().is_some()
+        };
+        assert!(flushes(&mut disks));
+        assert!(flushes(&mut disks), "after a refused pause, the stop would flush unchecked");
+        disks.note_stop();
+        assert!(!flushes(&mut disks));
+    }
 }

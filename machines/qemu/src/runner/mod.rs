@@ -5,6 +5,7 @@
 //! that left too late: its pause has been refused, and the runner finds the gate open again.
 
 mod disks;
+mod log;
 mod sending;
 #[cfg(test)]
 mod tests;
@@ -19,9 +20,11 @@ use stillpoint_runstate::{Admission, HoldKind, Pass};
 use stillpoint_supervisor::witness::Recorder;
 
 pub use self::disks::Disks;
+pub use self::log::Log;
 use self::sending::Sending;
 pub use self::sending::configure;
 use crate::board::{Deed, Shared, Wish};
+use crate::incoming::Restart;
 use crate::odometer::Odometer;
 use crate::qmp::Qmp;
 
@@ -43,6 +46,7 @@ pub struct Runner<'a> {
     shared: &'a Shared,
     qmp: Qmp,
     disks: Disks,
+    pub log: Option<Log>,
     odometer: Odometer,
     pass: Option<Pass<'a>>,
     sending: Option<Sending>,
@@ -65,6 +69,7 @@ impl<'a> Runner<'a> {
             shared,
             qmp,
             disks,
+            log: None,
             odometer: Odometer::new(shared.steps.clone(), recorder),
             pass: None,
             sending: None,
@@ -76,6 +81,11 @@ impl<'a> Runner<'a> {
             has_ejected: false,
             refused_since: None,
         }
+    }
+
+    /// Follows another QEMU, in place of one that has loaded nothing.
+    pub fn replace_qemu(&mut self, qmp: Qmp, disks: Disks) {
+        (self.qmp, self.disks) = (qmp, disks);
     }
 
     /// Returns the socket from which QEMU loads.
@@ -94,13 +104,19 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
-    /// Returns when QEMU is to be discarded.
-    pub fn run(&mut self) -> io::Result<()> {
+    /// Returns when QEMU is to be discarded, or replaced.
+    pub fn run(&mut self) -> io::Result<Option<Restart>> {
         while !self.shared.board.lock().is_discarded {
+            if let Some(restart) = self.shared.board.lock().restart.take() {
+                return Ok(Some(restart));
+            }
             let timers = [self.follow_gate()?, self.tend_stream()?, self.odometer.tick()];
+            if let (Some(log), Some(_)) = (&mut self.log, &self.pass) {
+                log.tend(&mut self.qmp)?;
+            }
             self.wait(timers.into_iter().flatten().min())?;
         }
-        Ok(())
+        Ok(None)
     }
 
     fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
@@ -192,6 +208,7 @@ impl<'a> Runner<'a> {
                 "internal-error" => self.deeds.push(Deed::Halt(HoldKind::Panic)),
                 _ => {}
             }
+            self.disks.note_stop();
             self.leave();
             return Ok(());
         }
@@ -214,7 +231,6 @@ impl<'a> Runner<'a> {
             self.qmp
                 .call("human-monitor-command", json!({"command-line": format!("o /w {write}")}))?;
         }
-        self.shared.reset_at.store(self.shared.steps.load(SeqCst), SeqCst);
         // Otherwise QEMU takes every reset for a shutdown, even this one.
         (self.has_reset, self.needs_reset) = (false, false);
         self.qmp.call("set-action", json!({"reboot": "reset"}))?;
@@ -282,7 +298,8 @@ impl<'a> Runner<'a> {
             _ => return Ok(()),
         };
         self.is_loading = false;
-        self.shared.post(|board| board.loaded = Some(loaded));
+        // The relay may have known better why.
+        self.shared.post(|board| _ = board.loaded.get_or_insert(loaded));
         Ok(())
     }
 

@@ -182,7 +182,8 @@ impl Runner<'_> {
 
     fn begin_stream(&mut self) -> io::Result<Option<Duration>> {
         let Some(outgoing) = self.shared.board.lock().outgoing.clone() else { return Ok(None) };
-        if std::mem::replace(&mut outgoing.course.lock().has_begun, true) {
+        let is_in_preface = outgoing.course.lock().is_in_preface;
+        if is_in_preface || std::mem::replace(&mut outgoing.course.lock().has_begun, true) {
             return Ok(None);
         }
         if self.has_ejected {

@@ -40,7 +40,7 @@ pub struct ProcessMachine {
     process: Arc<Process>,
     calls: Arc<Calls>,
     connection: JoinHandle<()>,
-    /// Until an incoming copy has arrived.
+    /// Until an incoming stand-in has arrived. A real machine may touch its memory at any time.
     pub reservation: Mutex<Option<Reservation>>,
 }
 
@@ -200,7 +200,7 @@ impl Machine for ProcessMachine {
 
     async fn arrive(&self, saved: &Saved) -> Result<u64> {
         let checksum = ask!(self, Call::Arrive(saved.clone()), Reply::Arrived)?;
-        self.reservation.lock().take();
+        self.reservation.lock().take_if(|_| self.shape.machine.is_none());
         Ok(checksum)
     }
 

@@ -2,6 +2,7 @@
 
 mod calls;
 mod connection;
+mod groups;
 mod lane;
 mod machine;
 mod old_pauses;
@@ -137,18 +138,18 @@ impl Hypervisor for ProcessHypervisor {
         let (mut unfinished, socket) =
             self.spawn(&badge).await.map_err(|cause| failed("start a guest process", cause))?;
         let process = unfinished.0.clone().expect("it is taken only below");
+        groups::note(self.runtime_folder(), &badge, &process);
         let lock = Arc::downgrade(&self.runtime_folder);
         let machine = ProcessMachine::start(badge, process, Some(socket), lock);
-        let (room, pid, bytes) = (self.room.clone(), machine.pid(), shape.memory_bytes);
-        let is_incoming = matches!(origin, Origin::Incoming(_));
+        let (room, pid, bytes) = (self.room.clone(), machine.pid(), room::needed_by(shape));
+        let fills_later = matches!(origin, Origin::Incoming(_)) || shape.machine.is_some();
         let settings = shape.machine.as_ref().and(self.machine_settings.clone());
         let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone(), settings };
         let launched = async {
             let admitted = tokio::task::spawn_blocking(move || room.admit(pid, bytes)).await;
             let reservation = admitted.map_err(|cause| failed("make room", cause))??;
             machine.perform(launch).await?;
-            // Any other copy has filled its memory by now.
-            *machine.reservation.lock() = is_incoming.then_some(reservation);
+            *machine.reservation.lock() = fills_later.then_some(reservation);
             Ok(())
         };
         if let Err(error) = launched.await {
@@ -181,18 +182,25 @@ impl Hypervisor for ProcessHypervisor {
         let lock = Arc::downgrade(&self.runtime_folder);
         tokio::spawn(keep_folder(lock.clone()));
         let find = move || {
-            let mut machines: Vec<Arc<dyn Machine>> = Vec::new();
+            let mut found = Vec::new();
             for Found { pid, badge, .. } in own_guests(&cluster, Some(&host))? {
                 let Some(process) = Process::find(pid)? else { continue };
                 // Read again now that the process is pinned, in case its pid was reused.
                 if inspect(pid)?.is_some_and(|again| again.is_own() && again.badge == badge) {
-                    machines.push(Arc::new(ProcessMachine::start(
-                        badge,
-                        process,
-                        None,
-                        lock.clone(),
-                    )));
+                    found.push((badge, process));
                 }
+            }
+            let living = Vec::from_iter(found.iter().map(|(badge, _)| badge.clone()));
+            found.extend(groups::leaderless(self.runtime_folder(), &living));
+            let mut machines: Vec<Arc<dyn Machine>> = Vec::new();
+            for (badge, process) in found {
+                groups::note(self.runtime_folder(), &badge, &process);
+                let reserve =
+                    |_| self.room.clone().keep(process.pid(), room::needed_by(&badge.shape));
+                let reservation = badge.shape.machine.as_ref().map(reserve);
+                let machine = ProcessMachine::start(badge, process, None, lock.clone());
+                *machine.reservation.lock() = reservation;
+                machines.push(Arc::new(machine));
             }
             io::Result::Ok(machines)
         };

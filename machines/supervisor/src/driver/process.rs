@@ -15,14 +15,32 @@ use super::socket::watch;
 
 pub struct Process {
     pid: u32,
-    pidfd: AsyncFd<OwnedFd>,
+    /// None if it had ended before this daemon began.
+    pidfd: Option<AsyncFd<OwnedFd>>,
     /// From then on, its number may be another group's.
     group_has_gone: OnceCell<()>,
 }
 
-fn group_of(pid: u32) -> Option<u32> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    stat.rsplit_once(')')?.1.split_whitespace().nth(2)?.parse().ok()
+/// A process's place among the others.
+pub struct Standing {
+    group: u64,
+    pub session: u64,
+    pub started: u64,
+}
+
+impl Standing {
+    pub fn of(pid: u32) -> Option<Self> {
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let fields = stat.rsplit_once(')')?.1;
+        let field = |place| fields.split_whitespace().nth(place)?.parse().ok();
+        Some(Self { group: field(2)?, session: field(3)?, started: field(19)? })
+    }
+}
+
+pub fn members_of(group: u32) -> Vec<u32> {
+    let names = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    pids.filter(|pid| Standing::of(*pid).is_some_and(|it| it.group == u64::from(group))).collect()
 }
 
 impl Process {
@@ -33,8 +51,12 @@ impl Process {
             Err(Errno::SRCH) => return Ok(None),
             opened => opened?,
         };
-        let pidfd = watch(pidfd, Interest::READABLE)?;
+        let pidfd = Some(watch(pidfd, Interest::READABLE)?);
         Ok(Some(Arc::new(Self { pid, pidfd, group_has_gone: OnceCell::new() })))
+    }
+
+    pub fn ended(pid: u32) -> Arc<Self> {
+        Arc::new(Self { pid, pidfd: None, group_has_gone: OnceCell::new() })
     }
 
     /// Sees to it that `child` leaves no zombie, even if every handle is dropped first.
@@ -61,12 +83,7 @@ impl Process {
 
     async fn outlast_group(&self) {
         let leader = self.pid;
-        let members = stillpoint_os::off_thread(move || {
-            let names = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-            let pids = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
-            pids.filter(|pid| group_of(*pid) == Some(leader)).collect::<Vec<_>>()
-        });
-        for pid in members.await {
+        for pid in stillpoint_os::off_thread(move || members_of(leader)).await {
             if let Ok(Some(member)) = Self::find(pid) {
                 member.gone().await;
             }
@@ -75,12 +92,14 @@ impl Process {
 
     pub fn kill(&self) {
         // It fails only if the process has ended already.
-        let _ = pidfd_send_signal(self.pidfd.get_ref(), Signal::KILL);
+        let _ = self.pidfd.as_ref().map(|it| pidfd_send_signal(it.get_ref(), Signal::KILL));
     }
 
     pub async fn gone(&self) {
         // An error means that the runtime is shutting down, which says nothing about the process.
-        if self.pidfd.readable().await.is_err() {
+        if let Some(pidfd) = &self.pidfd
+            && pidfd.readable().await.is_err()
+        {
             std::future::pending().await
         }
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use stillpoint_machine::{Loan, MachineError, Result};
+use stillpoint_machine::{Loan, MachineError, Result, Shape};
 use stillpoint_os::{Cgroups, read_if_present};
 
 use super::failed;
@@ -19,6 +19,9 @@ const MIB: u64 = 1 << 20;
 
 /// A process's stacks and lanes.
 const PER_PROCESS: u64 = 4 * MIB;
+/// QEMU itself, its translated code, and a kernel and an initrd of the usual size.
+const PER_HYPERVISOR: u64 = 128 * MIB;
+const PER_REAL_VCPU: u64 = MIB;
 /// Page tables and the dirty log take one byte for this many.
 const BYTES_PER_TABLE_BYTE: u64 = 256;
 /// For the daemon's buffers and sockets.
@@ -28,7 +31,7 @@ const HEADROOM: u64 = 32 * MIB;
 pub struct Room {
     /// Where guests run, if not in the daemon's own cgroup.
     pub cgroup: Option<PathBuf>,
-    /// By pid, what each copy that is still filling will take in all.
+    /// By pid, what each copy that is still filling may take in all.
     reserved: Mutex<BTreeMap<u32, u64>>,
     /// To the daemon's buffers. What they use of it counts twice.
     lent: AtomicU64,
@@ -40,6 +43,13 @@ pub struct Reservation {
     pid: u32,
 }
 
+/// All that a copy may come to take.
+pub fn needed_by(shape: &Shape) -> u64 {
+    let hypervisor = PER_HYPERVISOR + u64::from(shape.vcpus) * PER_REAL_VCPU;
+    let own = PER_PROCESS + if shape.machine.is_some() { hypervisor } else { 0 };
+    shape.memory_bytes + shape.memory_bytes / BYTES_PER_TABLE_BYTE + own
+}
+
 impl Room {
     pub fn in_cgroup(cgroup: Option<PathBuf>) -> Arc<Self> {
         Arc::new(Self { cgroup, ..Self::default() })
@@ -47,12 +57,11 @@ impl Room {
 
     /// For a process that has not yet mapped its guest's memory, since a cgroup is charged only for
     /// what is touched in it. It blocks.
-    pub fn admit(self: Arc<Self>, pid: u32, memory_bytes: u64) -> Result<Reservation> {
+    pub fn admit(self: Arc<Self>, pid: u32, wanted: u64) -> Result<Reservation> {
         if let Some(cgroup) = &self.cgroup {
             fs::write(cgroup.join("cgroup.procs"), pid.to_string())
                 .map_err(|cause| failed(&format!("move it to {}", cgroup.display()), cause))?;
         }
-        let wanted = memory_bytes + memory_bytes / BYTES_PER_TABLE_BYTE + PER_PROCESS;
         let mut reserved = self.reserved.lock();
         let (left, limit) = memory_left(pid, &reserved)
             .map_err(|cause| failed("find how much memory is left", cause))?;
@@ -67,6 +76,12 @@ impl Room {
         reserved.insert(pid, wanted);
         drop(reserved);
         Ok(Reservation { room: self, pid })
+    }
+
+    /// For a copy that an earlier daemon admitted.
+    pub fn keep(self: Arc<Self>, pid: u32, wanted: u64) -> Reservation {
+        self.reserved.lock().insert(pid, wanted);
+        Reservation { room: self, pid }
     }
 
     /// Half of what is left at most, so that guests can still arrive and grow. It blocks.
@@ -98,8 +113,20 @@ fn memory_left(pid: u32, reserved: &BTreeMap<u32, u64>) -> io::Result<(u64, &'st
     Ok((left.saturating_sub(untouched), limit))
 }
 
-/// None if the process has ended.
+/// With its hypervisor's. None if the process has ended.
 fn touched_bytes(pid: u32) -> io::Result<Option<u64>> {
+    let Some(mut bytes) = own_bytes(pid)? else { return Ok(None) };
+    // A child that is missed counts as untouched.
+    for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+        for child in children.split_whitespace().flat_map(str::parse) {
+            bytes += own_bytes(child)?.unwrap_or(0);
+        }
+    }
+    Ok(Some(bytes))
+}
+
+fn own_bytes(pid: u32) -> io::Result<Option<u64>> {
     let status = match read_if_present(Path::new(&format!("/proc/{pid}/status"))) {
         Err(_) if !Path::new(&format!("/proc/{pid}")).try_exists()? => None,
         status => status?,

@@ -8,7 +8,8 @@ use stillpoint_lab::Process;
 
 use crate::harness::*;
 use crate::vm_copies::lab_for;
-use crate::vm_files::{idle_image, on_disk, path, publish};
+use crate::vm_files::{idle_image, on_disk, path, publish, vm};
+use crate::vms::status_once;
 
 /// Has the BIOS write its second sector and prints `B` on the serial port, for ever. The BIOS
 /// flushes each write, and spins meanwhile.
@@ -106,15 +107,18 @@ async fn a_blackout_lasts_until_the_destinations_qemu_runs() {
     assert!(blackout_ms >= at_least_ms, "{blackout_ms} ms leave out the start");
 }
 
-/// Another member of the supervisor's group stands for a QEMU that its disk keeps from ending.
+/// Another member of the supervisor's group stands for a QEMU that its disk keeps from ending. It
+/// ends when it is waited for.
+fn lingerer(group: u32) -> std::process::Child {
+    let mut cat = std::process::Command::new("cat");
+    cat.stdin(std::process::Stdio::piped()).process_group(group as i32).spawn().unwrap()
+}
+
 #[tokio::test]
 async fn a_vm_is_not_deleted_until_its_qemu_has_ended() {
     let Some(lab) = lab_for("a QEMU that lingers", |_| {}).await else { return };
     let disk = idle_image(&lab, "disk");
-    let group = lab.create(on_disk("g", &disk, false, None)).await.pid.unwrap();
-    let mut lingerer = std::process::Command::new("cat");
-    lingerer.stdin(std::process::Stdio::piped()).process_group(group as i32);
-    let mut lingerer = lingerer.spawn().unwrap();
+    let mut lingerer = lingerer(lab.create(on_disk("g", &disk, false, None)).await.pid.unwrap());
     let early = lab.api.delete_guest("g").await;
     lingerer.wait().unwrap();
     assert!(early.is_err_and(|problem| problem.retryable), "it is deleted, and its QEMU is there");
@@ -123,6 +127,53 @@ async fn a_vm_is_not_deleted_until_its_qemu_has_ended() {
         Ok(lab.api.create_guest(on_disk("again", &disk, false, None)).await?)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_daemon_that_restarts_still_waits_for_a_deleted_vms_qemu() {
+    let Some(lab) = lab_for("a QEMU that lingers", |_| {}).await else { return };
+    let guest = lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let mut lingerer = lingerer(guest.pid.unwrap());
+    lab.api.delete_guest("g").await.unwrap_err();
+    eventually("its supervisor has ended", async || {
+        ensure!(lab.guest_processes(Some(A)).is_empty());
+        Ok(())
+    })
+    .await;
+    lab.bounce(FaultKind::Kill, A).await;
+    // Its answer follows the new daemon's inventory.
+    let other = on_disk("other", &idle_image(&lab, "other"), false, None);
+    eventually("it serves again", async || Ok(lab.api.create_guest(other.clone()).await?)).await;
+    lab.api.delete_guest("other").await.unwrap();
+    let drain = lab.drain(&[A]).await;
+    let done = lab.wait_for_drain(&drain, DrainState::Done);
+    let is_safe = tokio::time::timeout(Duration::from_secs(3), done).await.is_ok();
+    lingerer.wait().unwrap();
+    assert!(!is_safe, "the host is safe, and a QEMU is there");
+    lab.wait_for_drain(&drain, DrainState::Done).await;
+}
+
+// Known issue: disk-that-hangs-in-the-stop-halts-its-vm.
+#[tokio::test]
+#[should_panic(expected = "the refused pause has left it halted")]
+async fn a_vm_runs_on_if_its_disk_hangs_only_when_it_is_stopped() {
+    let lab = lab_for("a disk that hangs late", |it| it.fallible_syncs = true).await;
+    // A test that is left out must end as this one does.
+    let lab = lab.expect("the refused pause has left it halted, or there is no QEMU");
+    lab.create(vm("g", "128MiB", serde_json::json!(lab.define_vm("g", "").unwrap()))).await;
+    status_once(&lab, "g", |now| now.writes > 256).await;
+    // This guest never flushes, so the disk answers everything before the stop's own flush.
+    lab.hang_syncs_of(A, qemu_on(&lab, A)).unwrap();
+    let runs = async || {
+        let before = lab.vm_status("g").ok().map(|it| it.writes);
+        let goes_on = status_once(&lab, "g", |now| Some(now.writes) > before);
+        tokio::time::timeout(Duration::from_secs(3), goes_on).await.is_ok()
+    };
+    // On a busy machine a pause may be refused before it has come to the stop.
+    for _ in 0..20 {
+        lab.api.pause("g", forever()).await.unwrap_err();
+        assert!(runs().await, "the refused pause has left it halted");
+    }
 }
 
 #[tokio::test]

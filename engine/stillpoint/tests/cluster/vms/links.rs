@@ -1,10 +1,11 @@
 //! A VM's move over a link that breaks, or is long.
 
-use stillpoint_lab::Network;
+use stillpoint_lab::{Network, Process};
 
 use crate::harness::*;
 use crate::vm_copies::lab_for;
-use crate::vm_files::{idle_image, on_disk};
+use crate::vm_files::{idle_image, on_disk, vm};
+use crate::vms::status_once;
 
 async fn lab_with_a_vm(network: Network, state: GuestState) -> Option<Lab> {
     let lab = lab_for("a VM's link", |config| config.network = Some(network)).await?;
@@ -34,6 +35,53 @@ async fn a_vms_stream_goes_on_after_a_cut_at_any_stage() {
         lab.assert_at("g", to, GuestState::Running).await;
     }
     lab.assert_tidy().await;
+}
+
+/// Its stream is long, and begins with its kernel. Memory is not compared, as by default.
+#[tokio::test]
+async fn a_linux_vms_stream_goes_on_after_a_cut_in_its_files_or_a_reset_at_any_step() {
+    let networked = |config: &mut LabConfig| config.network = Some(Network::default());
+    let Some(lab) = lab_for("a VM's link", networked).await else { return };
+    let linux = Vm { compare_memory: false, ..lab.define_vm("g", "").unwrap() };
+    lab.create(vm("g", "128MiB", serde_json::json!(linux))).await;
+    status_once(&lab, "g", |_| true).await;
+    let mut ways = [[A, B], [B, A]].into_iter().cycle();
+    for (bytes, [from, to]) in [2 << 20, 30 << 20].into_iter().zip(&mut ways) {
+        let mut cut = lab.cut_link_after(from, to, bytes).unwrap();
+        lab.assert_commits(&lab.api.migrate(unhurried("g", to)).await.unwrap().id).await;
+        assert!(cut.has_fired(), "no cut after {bytes} bytes");
+    }
+    let steps = [Step::FinalPause, Step::Sealed, Step::Verified, Step::Given, Step::Committed];
+    for (step, [from, to]) in steps.into_iter().zip(&mut ways) {
+        let (id, reached) = lab.hold_at(step, unhurried("g", to)).await;
+        lab.bounce(FaultKind::LinkReset, from).await;
+        drop(reached);
+        lab.assert_commits(&id).await;
+    }
+    // Within the devices' state, which only the final pause sends.
+    let [from, to] = ways.next().unwrap();
+    let (id, reached) = lab.hold_at(Step::FinalPause, unhurried("g", to)).await;
+    let mut cut = lab.cut_link_after(from, to, 1000).unwrap();
+    drop(reached);
+    lab.assert_commits(&id).await;
+    assert!(cut.has_fired(), "no cut in the final pause");
+    let before = status_once(&lab, "g", |_| true).await;
+    let after = status_once(&lab, "g", |now| now.writes > before.writes + 256).await;
+    assert_eq!((after.boots, after.errors), (1, 0));
+}
+
+#[tokio::test]
+async fn a_vms_stream_goes_on_after_a_reset_while_its_destination_opens_the_inlet() {
+    let Some(lab) = lab_with_a_vm(Network::default(), GuestState::Running).await else { return };
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    let supervisor = lab.guest_processes(Some(B))[0];
+    Process::freeze_all(&[supervisor]).unwrap();
+    drop(reached);
+    // The first piece has left, and cannot land until the supervisor answers.
+    lab.wait_for_progress(&id, |progress| progress.sent_bytes > 0).await;
+    lab.bounce(FaultKind::LinkReset, A).await;
+    supervisor.thaw();
+    lab.assert_commits(&id).await;
 }
 
 #[tokio::test]

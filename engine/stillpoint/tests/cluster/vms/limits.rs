@@ -1,0 +1,42 @@
+//! What a VM can take of its host.
+
+use std::fs::File;
+use std::time::Duration;
+
+use anyhow::ensure;
+
+use crate::harness::*;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{on_disk, path, publish};
+
+/// Prints `B` on the serial port, for ever.
+const CHATTERER: &[u8] = b"\xb0B\xba\xf8\x03\xee\xeb\xf8";
+const FULL_LOG_BYTES: u64 = 256 << 20;
+
+#[tokio::test]
+async fn a_full_serial_log_grows_no_further_until_it_is_emptied() {
+    let Some(lab) = lab_for("a VM's serial log", |_| {}).await else { return };
+    let name = path(&lab, "log");
+    let log = File::create(&name).unwrap();
+    log.set_len(FULL_LOG_BYTES - 100).unwrap();
+    let length = || log.metadata().unwrap().len();
+    lab.create(on_disk("g", &publish(&lab, "disk", CHATTERER), true, Some(&name))).await;
+    let stands = async || {
+        let before = (length(), lab.show("g").await.steps[0]);
+        while lab.show("g").await.steps[0] < before.1 + 500 {
+            sleep(Duration::from_millis(50)).await;
+        }
+        ensure!(before.0 >= FULL_LOG_BYTES && length() == before.0);
+        Ok(())
+    };
+    eventually("the full log stands", stands).await;
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    eventually("it stands on the next host", stands).await;
+
+    log.set_len(0).unwrap();
+    eventually("the VM prints again", async || {
+        ensure!(length() > 100);
+        Ok(())
+    })
+    .await;
+}
