@@ -42,10 +42,6 @@ impl Fleet {
         self.backlog.at_once = at_once;
     }
 
-    pub fn backlog(&self) -> &Backlog {
-        &self.backlog
-    }
-
     /// A copy that is under way or planned, and that later turns must share with.
     pub fn queue_copy(&mut self, from: usize, to: usize, bytes: u64) {
         for (shared, time) in self.claims(from, to, bytes) {

@@ -3,11 +3,13 @@
 use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
 use std::ops::{Add, Sub};
 
 use crate::backlog::Backlog;
 use crate::links::ASSUMED_BYTES_S;
 use crate::rules::{Breach, Labels, Needs, Offer, RACK, Spread, check};
+use crate::turns::Quorum;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Standing {
@@ -79,9 +81,10 @@ pub struct Fleet {
     pub(crate) by_load: BTreeSet<(bool, u64, Reverse<u64>, u32, usize)>,
     labelled: OnceCell<BTreeMap<(String, String), Vec<usize>>>,
     pub(crate) backlog: Backlog,
+    pub(crate) quorum: Quorum,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Hash)]
 struct Rack {
     hosts: Vec<usize>,
     uplink_bytes_s: Option<u64>,
@@ -89,6 +92,13 @@ struct Rack {
     inflow_bytes_s: Option<u64>,
     /// Its hosts' together, wherever that comes from.
     inbound_bytes: u64,
+}
+
+/// All that a plan depends on. The other fields are indexes.
+impl Hash for Fleet {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.hosts, &self.guests, &self.racks, &self.groups, &self.backlog).hash(state);
+    }
 }
 
 impl Fleet {

@@ -44,7 +44,25 @@ pub struct Rehearsal {
     pub refused: Vec<(usize, Vec<Refusal>)>,
 }
 
+/// The ledger's members on each host, and how many of all may be down at once.
+#[derive(Clone, Debug, Default)]
+pub struct Quorum {
+    pub members: BTreeMap<usize, usize>,
+    pub spare: usize,
+}
+
+impl Quorum {
+    fn on(&self, host: usize) -> usize {
+        self.members.get(&host).copied().unwrap_or(0)
+    }
+}
+
 impl Fleet {
+    /// For a rehearsal.
+    pub fn keep(&mut self, quorum: Quorum) {
+        self.quorum = quorum;
+    }
+
     /// Of the first few in `waiting` that can be emptied `within` this time, the one with the fewest
     /// bytes that would move twice or leave the rack; among equals, the heaviest.
     pub fn next_host(&mut self, waiting: &[usize], terms: &Terms, within: Duration) -> Choice {
@@ -104,7 +122,9 @@ impl Fleet {
         loop {
             while events.len() < max_down && emptying < max_emptying && !waiting.is_empty() {
                 let count = if events.is_empty() { waiting.len() } else { LOOKED_AT };
-                let next: Vec<usize> = waiting.iter().copied().take(count).collect();
+                let down: usize = events.keys().map(|(_, host)| self.quorum.on(*host)).sum();
+                let may_go = |host: &usize| down + self.quorum.on(*host) <= self.quorum.spare;
+                let next = Vec::from_iter(waiting.iter().copied().filter(may_go).take(count));
                 let Choice { plan, refused, .. } = self.next_host(&next, terms, Duration::MAX);
                 let chosen = plan.as_ref().map(|plan| plan.host);
                 for host in refused.iter().map(|(host, _)| *host).chain(chosen) {

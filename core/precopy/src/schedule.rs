@@ -113,6 +113,14 @@ impl Schedule {
 
     /// Counts a few bytes that cannot wait, such as an acknowledgement. Later claims pay for them.
     pub fn charge(&mut self, bytes: u64, now: Duration) {
+        // The link is not idle while a claim waits, but carries that claim's bytes.
+        match self.looks_back && !self.claims.is_empty() {
+            true => self.busy_until += time_for(bytes, self.bytes_s),
+            false => self.carry(bytes, now),
+        }
+    }
+
+    fn carry(&mut self, bytes: u64, now: Duration) {
         let took = time_for(bytes, self.bytes_s);
         let began = if self.looks_back { now.saturating_sub(took) } else { now };
         self.busy_until = self.busy_until.max(began) + took;
@@ -136,7 +144,7 @@ impl Schedule {
             return Turn::Wait(id, due);
         }
         self.claims.remove(index);
-        self.charge(claim.bytes, now);
+        self.carry(claim.bytes, now);
         self.paced_last = claim.is_paced.then_some(claim.owner);
         Turn::Go(id)
     }
@@ -276,6 +284,15 @@ mod tests {
         let parked = schedule.claim(claim(2, Urgency::Parked, Some(2)));
         schedule.rerank(2, Urgency::Tail);
         assert_eq!(schedule.turn(Duration::ZERO), Turn::Go(parked));
+    }
+
+    #[test]
+    fn small_frames_delay_a_waiting_claim_only_by_their_own_time() {
+        let (mut schedule, ms) = (Schedule::incoming(1_000_000), Duration::from_millis);
+        let id = schedule.claim(Claim { bytes: 1_000_000, ..claim(1, Urgency::Bulk, None) });
+        (1..5).for_each(|beat| schedule.charge(1000, ms(200 * beat)));
+        assert!(matches!(schedule.turn(ms(900)), Turn::Wait(..)));
+        assert_eq!(schedule.turn(ms(1004)), Turn::Go(id));
     }
 
     #[test]

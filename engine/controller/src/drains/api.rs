@@ -104,10 +104,11 @@ impl Controller {
         let fresh = FreshId::new(new.request_id.as_deref(), &self.entropy);
         if new.dry_run {
             let order = self.draft(&self.store.view(), &new, caller)?;
+            let members = self.members_now().await?;
             let mut rehearsal = {
                 let view = self.store.view();
                 let model = self.model_at_rest(&view, &order.hosts);
-                Rehearsal::new(&view, model, DrainId(fresh.value), &order)
+                Rehearsal::new(&view, model, DrainId(fresh.value), &order, &members)
             };
             let refusals = rehearsal.plan();
             return Ok(rehearsal.finish(&self.store.view(), &order, &refusals));

@@ -2,9 +2,11 @@
 
 use stillpoint_api::{Drain, DrainState, DrainedHost};
 use stillpoint_planning::{Mobility, Refusal, Standing, Terms, Why};
+use stillpoint_store::Member;
 
 use super::model::Model;
 use super::report::add_blockers;
+use crate::hosts::majority;
 use crate::records::{DrainId, DrainRecord};
 use crate::view::{HostEntry, View};
 
@@ -42,12 +44,19 @@ pub struct Rehearsal {
 }
 
 impl Rehearsal {
-    pub fn new(view: &View, mut model: Model, id: DrainId, order: &DrainRecord) -> Self {
+    pub fn new(
+        view: &View,
+        mut model: Model,
+        id: DrainId,
+        order: &DrainRecord,
+        members: &[Member],
+    ) -> Self {
         let sources: Vec<&HostEntry> = order.hosts.iter().map(|name| &view.hosts[name]).collect();
         let (up, down): (Vec<&HostEntry>, Vec<_>) = sources.iter().partition(|host| host.is_up());
         let hosts: Vec<usize> = up.iter().filter_map(|host| model.index(&host.name)).collect();
         hosts.iter().for_each(|host| model.fleet.set_standing(*host, Standing::Closed));
-        let mut blockers = Vec::new();
+        let mut blockers =
+            Vec::from_iter(up.iter().filter_map(|host| majority::blocker(view, host, members)));
         for host in down.iter().filter(|host| !host.mark.retired) {
             add_blockers(view, host, &mut blockers);
         }

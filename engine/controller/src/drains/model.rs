@@ -30,8 +30,6 @@ pub struct Model {
     shunned: BTreeSet<usize>,
     /// Why some host cannot run a VM.
     obstacles: BTreeMap<u128, String>,
-    /// Of all but the guests and hosts.
-    hasher: twox_hash::XxHash3_64,
 }
 
 fn standing(host: &HostEntry) -> Standing {
@@ -108,14 +106,8 @@ impl Model {
         };
         let mut fleet = Fleet::new(entries.iter().map(describe).collect(), |it| view.uplink(it));
         fleet.limit_inflows(|rack| setbacks.pace.inflow_bytes_s(rack, now));
-        let mut model = Self {
-            fleet,
-            shunned: BTreeSet::new(),
-            obstacles: BTreeMap::new(),
-            hasher: Default::default(),
-        };
+        let mut model = Self { fleet, shunned: BTreeSet::new(), obstacles: BTreeMap::new() };
         model.shunned = setbacks.resting(now).filter_map(|name| model.index(name)).collect();
-        model.shunned.hash(&mut model.hasher);
 
         let hosts = model.fleet.hosts();
         let mut roomy: Vec<usize> = (0..hosts.len()).collect();
@@ -152,7 +144,6 @@ impl Model {
             for (id, name) in view.places_of(group).chain(view.rules.group(group).flat_map(planned))
             {
                 let Some(host) = model.index(name) else { continue };
-                (id.0, host).hash(&mut model.hasher);
                 model.fleet.add_member(group, id.0, host);
             }
         }
@@ -217,8 +208,8 @@ impl Model {
 
     /// The same for the same question.
     pub fn fingerprint(&self, question: impl Hash) -> u64 {
-        let mut hasher = self.hasher.clone();
-        (self.fleet.hosts(), self.fleet.guests(), self.fleet.backlog(), question).hash(&mut hasher);
+        let mut hasher = twox_hash::XxHash3_64::default();
+        (&self.fleet, &self.shunned, question).hash(&mut hasher);
         hasher.finish()
     }
 

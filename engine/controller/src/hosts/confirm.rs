@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use stillpoint_api::{Cordoned, Drain, Host, Page, Result, Rollout, TurnState};
+use stillpoint_api::{
+    Blocker, Cordoned, Drain, Host, Page, Result, Rollout, RolloutHost, RolloutState, TurnState,
+};
 use stillpoint_protocol::spawn;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -19,6 +21,8 @@ use crate::records::Stamp;
 /// How long an answer waits for hosts. What they say later serves the next one.
 const PATIENCE: Duration = Duration::from_secs(1);
 const MAX_CALLS: usize = 256;
+
+const UNCONFIRMED: &str = "it has not confirmed to this controller that it is empty and cordoned";
 
 /// Answers share a host's word for this long, so that those who poll cost a fleet at most 500 calls
 /// a second. A lapse in hearing from the ledger ends that, since only then can it go back unnoticed.
@@ -115,6 +119,10 @@ impl Controller {
     }
 }
 
+fn blocker(host: &str) -> Blocker {
+    Blocker { guest: String::new(), host: host.into(), reason: UNCONFIRMED.into() }
+}
+
 impl Claims for Host {
     fn safe_hosts(&self) -> Vec<String> {
         Vec::from_iter(self.safe_to_reboot.then(|| self.name.clone()))
@@ -142,6 +150,9 @@ impl Claims for Drain {
 
     fn take_back(&mut self, doubted: &BTreeSet<String>) {
         self.hosts.iter_mut().for_each(|it| it.safe_to_reboot &= !doubted.contains(&it.name));
+        self.blockers.extend(
+            self.hosts.iter().filter(|it| doubted.contains(&it.name)).map(|it| blocker(&it.name)),
+        );
     }
 }
 
@@ -156,7 +167,22 @@ impl Claims for Rollout {
             self.hosts.iter_mut().filter(|it| is_ready(it.state) && doubted.contains(&it.name))
         {
             host.state = TurnState::Emptying;
-            host.detail = Some("it has not confirmed that it is empty and cordoned".into());
+            host.detail = Some(UNCONFIRMED.into());
+            self.blockers.push(blocker(&host.name));
+        }
+        let is_blocked = |host: &RolloutHost| self.blockers.iter().any(|it| it.host == host.name);
+        let down = self.hosts.iter().filter(|host| host.cordoned).count();
+        let gets_on = |host: &RolloutHost| match host.state {
+            TurnState::Waiting => down < self.max_hosts_down as usize && !is_blocked(host),
+            TurnState::Emptying => !is_blocked(host),
+            TurnState::Ready | TurnState::Patching => true,
+            TurnState::Done | TurnState::Failed => false,
+        };
+        if self.state == RolloutState::Running
+            && self.in_flight == 0
+            && !self.hosts.iter().any(gets_on)
+        {
+            self.state = RolloutState::Blocked;
         }
         self.version = crate::rollouts::report::version(self.state, &self.hosts);
     }

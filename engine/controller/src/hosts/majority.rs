@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use stillpoint_api::Result;
+use stillpoint_api::{Blocker, Result};
+use stillpoint_planning::Quorum;
 use stillpoint_store::{Member, keeps_majority};
 use tokio::time::Instant;
 
@@ -111,7 +112,31 @@ pub fn obstacle(
     Some(format!("the ledger would have no majority without {own}, on this machine{causes}"))
 }
 
+/// For a dry run: why the host would not be called safe once it is empty.
+pub fn blocker(view: &View, host: &HostEntry, members: &[Member]) -> Option<Blocker> {
+    let reason = obstacle(view, &host.name, &carried(view, host, members), members)?;
+    Some(Blocker { guest: String::new(), host: host.name.clone(), reason })
+}
+
+/// For a dry run of these hosts, each with its number in the planner.
+pub fn quorum<'a>(
+    view: &View,
+    hosts: impl Iterator<Item = (usize, &'a HostEntry)>,
+    members: &[Member],
+) -> Quorum {
+    let serving = Vec::from_iter(members.iter().filter(|member| member.is_serving).cloned());
+    Quorum {
+        members: hosts.map(|(at, host)| (at, carried(view, host, &serving).len())).collect(),
+        spare: serving.len().saturating_sub(members.len() / 2 + 1),
+    }
+}
+
 impl Controller {
+    pub(crate) async fn members_now(&self) -> Result<Vec<Member>> {
+        let asked = Instant::now();
+        self.store.members(|listed| listed >= asked).await
+    }
+
     /// The ledger's members, if the host may be called safe to reboot. For a host that carries one,
     /// they are as they were after `asked`.
     pub(super) async fn members_for(

@@ -143,7 +143,8 @@ impl Controller {
         if new.dry_run {
             let order = draft(&self.store.view())?;
             let patch_time = new.patch_time.map_or(PATCH_TIME, |span| span.0);
-            return Ok(self.rehearse_rollout(DrainId(fresh.value), &order, patch_time));
+            let members = self.members_now().await?;
+            return Ok(self.rehearse_rollout(DrainId(fresh.value), &order, patch_time, &members));
         }
         let recorded = self.transact_for_client(|edit| {
             if let Some((id, first)) = edit.view.drains.range(fresh.siblings(DrainId)).next() {

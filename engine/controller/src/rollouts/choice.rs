@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Blocker, Rollout, RolloutState, TurnState};
 use stillpoint_planning::Turn;
+use stillpoint_store::Member;
 use tokio::time::Instant;
 
 use super::report::describe;
@@ -12,6 +13,7 @@ use super::standing::{Count, Standing};
 use crate::Controller;
 use crate::drains::model::needs_a_place;
 use crate::drains::stuck;
+use crate::hosts::majority;
 use crate::records::{DrainId, DrainRecord};
 use crate::view::HostEntry;
 
@@ -152,6 +154,7 @@ impl Controller {
         id: DrainId,
         order: &DrainRecord,
         patch_time: Duration,
+        members: &[Member],
     ) -> Rollout {
         let terms = order.rollout.as_ref().expect("the order is a rollout's");
         let mut able = Vec::new();
@@ -160,7 +163,8 @@ impl Controller {
             let rollout = Standing { view: &view, id, order, terms };
             let mut reply = describe(rollout, self.wall_ms());
             for host in rollout.hosts().filter(|it| rollout.state_of(it) == TurnState::Waiting) {
-                let blockers = rollout.blocker(host).map_or_else(
+                let own = rollout.blocker(host).or_else(|| majority::blocker(&view, host, members));
+                let blockers = own.map_or_else(
                     || stuck::of_host(&view, host, Instant::now()),
                     |blocker| vec![blocker],
                 );
@@ -169,6 +173,9 @@ impl Controller {
             }
             let mut model = self.model_at_rest(&view, &able);
             model.pace_as(&view, id, order);
+            let hosts =
+                able.iter().filter_map(|name| Some((model.index(name)?, &view.hosts[name])));
+            model.fleet.keep(majority::quorum(&view, hosts, members));
             let selection = model.terms(&view, order);
             (reply, model, selection)
         };

@@ -240,3 +240,21 @@ async fn no_hosts_are_chosen_by_label_while_one_whose_labels_are_unknown_is_awai
     lab.recover(down).await;
     eventually("it has answered", async || Ok(lab.api.start_drain(by_label.clone()).await?)).await;
 }
+
+#[tokio::test]
+async fn a_dry_run_keeps_the_ledgers_majority() {
+    let lab = Lab::with(|config| (config.ledger, config.hosts) = (LedgerKind::Etcd, 4)).await;
+    let _daemons = [move_beside(&lab, A, "ledger-0").await, move_beside(&lab, B, "ledger-1").await];
+    let hosts = crate::rollouts::rolling(&[A, B, C]);
+    let new = NewRollout { dry_run: true, max_hosts_down: Some(3), ..hosts };
+    let waves = lab.api.start_rollout(new.clone()).await.unwrap().waves;
+    assert_eq!(Vec::from_iter(waves.iter().map(Vec::len)), [2, 1], "{waves:?}");
+
+    let _dead = lab.fault(FaultKind::Kill, "ledger-2").await;
+    let roll = async || Ok(lab.api.start_rollout(new.clone()).await?.blockers);
+    let drain = async || Ok(lab.api.start_drain(new.drain()).await?.blockers);
+    for blockers in [eventually("it answers", roll).await, eventually("it answers", drain).await] {
+        let blocked = blockers.iter().filter(|it| it.reason.contains("ledger-2 does not serve"));
+        assert_eq!(Vec::from_iter(blocked.map(|it| &it.host)), [A, B], "{blockers:?}");
+    }
+}

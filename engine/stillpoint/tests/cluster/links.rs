@@ -155,3 +155,11 @@ async fn a_copy_keeps_to_the_uplink_that_it_crosses() {
     let bits_s = moved.progress.sent_bytes as f64 * 8.0 / took.as_secs_f64();
     assert!(bits_s <= 21e6, "it sent {bits_s} bits a second");
 }
+
+#[tokio::test]
+async fn a_copy_gets_on_although_each_batch_takes_its_destination_long() {
+    let lab = Lab::with(|config| config.link = unit("1Gbit")).await;
+    lab.cli(&format!("host set {B} --link 384KiB/s")).await.done();
+    lab.create(NewGuest { state: Some(GuestState::Paused), ..full("g", "2MiB") }).await;
+    lab.move_to("g", B).await;
+}

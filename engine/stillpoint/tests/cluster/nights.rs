@@ -134,3 +134,38 @@ async fn no_more_hosts_begin_than_can_be_emptied_together_within_the_window() {
         lab.assert_tidy().await;
     }
 }
+
+#[tokio::test]
+async fn a_host_that_was_too_slow_gets_its_turn_once_its_uplink_is_raised() {
+    let lab = Lab::start().await;
+    lab.cli(&format!("host set {A} --label rack=r0")).await.done();
+    lab.cli("rack set r0 --uplink 1Mbit").await.done();
+    lab.create(full("g", "64MiB")).await;
+    let until = serde_json::from_value(serde_json::json!("5m")).unwrap();
+    let id = lab.roll(NewRollout { until, ..rolling(&[A]) }).await;
+    lab.until_rollout(&id, |it| it.state == Paused).await;
+    lab.cli("rack set r0 --uplink 1Gbit").await.done();
+    lab.cli(&format!("rollout resume {id}")).await.done();
+    lab.patch_next(&id).await;
+}
+
+#[tokio::test]
+async fn a_controller_that_cannot_ask_an_empty_host_says_so() {
+    let lab = Lab::with(|config| {
+        (config.ledger, config.controllers) = (stillpoint_lab::LedgerKind::Etcd, 2);
+        config.network = Some(Network::default());
+    })
+    .await;
+    let (id, drain) = (lab.roll(rolling(&[A])).await, lab.drain(&[A]).await);
+    lab.next_in(&id, TurnState::Ready).await;
+    lab.wait_for_drain(&drain, DrainState::Done).await;
+    let _cut = [lab.cut(&[CONTROLLER], &[A]).await, lab.cut(&[A], &[CONTROLLER]).await];
+    let alone = lab.host_client(CONTROLLER).unwrap();
+    eventually("it names the cause", async || {
+        let (rollout, drain) = (alone.rollout(&id).await?, alone.drain(&drain).await?);
+        let is_named = [&rollout.blockers, &drain.blockers].map(|it| names(it, "", "controller"));
+        anyhow::ensure!(rollout.state == Blocked && is_named == [true; 2], "{rollout:?} {drain:?}");
+        Ok(())
+    })
+    .await;
+}
