@@ -1,6 +1,7 @@
 # A drain's dry run was blocked where the drain was not
 
 **Found by.** The comparison of dry runs with real runs on random fleets, in the simulator.
+The tester of patch nights found it too, as `dry-run-says-no-room-for-a-drain-that-works`.
 
 **How it showed.** With `--max-hosts-at-once 1`, the real drain made room by moving a guest a second time.
 

@@ -37,7 +37,10 @@ impl<'a> Chooser<'a> {
     pub fn standstill(&self, drain: DrainId, source: &'a HostEntry) -> Option<Standstill> {
         let (view, now) = (self.view, self.now);
         let plan = view.evacuations.plans.get(&source.name).into_iter();
-        let steps = plan.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view));
+        // A schedule for several hosts is the plan of one of them.
+        let scheduled = source.guests.iter().flat_map(|(_, id)| view.steps_of(*id));
+        let steps = plan.flat_map(|plan| &plan.steps).chain(scheduled.map(|(_, step)| step));
+        let steps = Vec::from_iter(steps.filter(|step| step.is_pending(view))).into_iter();
         let unbegun = steps.clone().any(|step| !is_in_transit(view, step.guest));
         if let Some(reason) = stuck::of_seats(view, drain, now).filter(|_| unbegun) {
             return Some(Standstill::Behind(reason));
@@ -57,8 +60,13 @@ impl<'a> Chooser<'a> {
             }
         };
         let mut guests = source.guests.iter().map(|(_, id)| *id).chain(steps.map(|it| it.guest));
-        (!guests.any(is_due_soon))
-            .then(|| behind.map_or(Standstill::Unexplained, Standstill::Behind))
+        if guests.any(is_due_soon) {
+            return None;
+        }
+        // It may wait for a seat, or for a step that waits in turn.
+        let mut moves = view.in_flight.get(&drain).into_iter().flatten();
+        let is_idle = moves.all(|id| stuck::of_move(view, &view.attempts[id], now).is_some());
+        behind.map(Standstill::Behind).or(is_idle.then_some(Standstill::Unexplained))
     }
 
     /// The attempts on the step's hosts and uplinks, and those of its guest's group.

@@ -254,3 +254,22 @@ fn a_rollouts_last_host_waits_for_anothers_patch_of_a_host_that_is_done() {
     let report = crate::rollouts::report::describe(fleet.rollout(first), 0);
     assert_eq!(report.state, stillpoint_api::RolloutState::Running);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_source_is_at_no_standstill_while_a_move_of_its_drain_goes_well() {
+    use crate::drains::{choice::Chooser, outlook::Outlook};
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8), ("x", 8), ("y", 8)]);
+    ["a", "b"].into_iter().for_each(|host| _ = fleet.add_guest(host, 8));
+    let id = fleet.drain(&["a", "b"], DrainRecord { max_in_flight: Some(1), ..Default::default() });
+    let setbacks = &Setbacks::default();
+    let is_still = |fleet: &Fleet| {
+        let (view, now, limits) = (&fleet.view, Instant::now(), Default::default());
+        let outlook = &Outlook::new(view, |_| true, now);
+        let chooser = Chooser { view, outlook, setbacks, limits, is_claimed: &|_| false, now };
+        chooser.standstill(id, fleet.host("b")).is_some()
+    };
+    let attempt = fleet.step("a", setbacks).unwrap();
+    assert!(!is_still(&fleet), "it waits for a healthy move");
+    fleet.complete(&attempt);
+    assert!(is_still(&fleet), "with nothing in flight, it must begin or say why");
+}
