@@ -3,7 +3,32 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Host;
+use crate::{Host, LastCopy, Problem, Result};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Retire {
+    /// A repeat under the same id gets the first answer.
+    pub request_id: Option<String>,
+    /// Needed for a host that keeps `last_copies`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub give_up_last_copies: bool,
+}
+
+impl Retire {
+    pub fn check(&self, host: &Host) -> Result<()> {
+        if self.give_up_last_copies || host.last_copies.is_empty() {
+            return Ok(());
+        }
+        let named = |LastCopy { guest, snapshot }: &LastCopy| format!("{guest} ({snapshot})");
+        Err(Problem::invalid(format!(
+            "{} keeps the last copy of {}. Start it and recover from that, or if its disk is gone \
+             for good, add --give-up-last-copies",
+            host.name,
+            Vec::from_iter(host.last_copies.iter().map(named)).join(", "),
+        )))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Retirement {

@@ -1,5 +1,7 @@
 //! The host's folder: its snapshots and its notes.
 
+mod calls;
+
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -9,10 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::{fs, mem};
 
 use async_trait::async_trait;
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
-use stillpoint_os::try_on_thread;
-use tokio::sync::Semaphore;
+use stillpoint_machine::snapshot::Verifier;
+
+use self::calls::{Calls, Running};
 
 /// A flat set of files, each of which appears whole or not at all.
 #[async_trait]
@@ -53,6 +54,11 @@ pub trait Disk: Send + Sync {
 pub trait NewFile: Send {
     async fn append(&mut self, bytes: Vec<u8>) -> io::Result<()>;
 
+    /// Checks what was appended, as the device has it. A disk in memory has nothing to check.
+    async fn read_back(&mut self, _check: Verifier) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Returns once the file is durable, in place of any other of its name.
     async fn commit(self: Box<Self>) -> io::Result<()>;
 }
@@ -62,43 +68,20 @@ pub(crate) const PARTIAL: &str = ".partial";
 
 /// One long flush would hold up a ledger on the same disk, and with it other guests' blackouts.
 const FLUSH_EVERY: usize = 4 << 20;
+const READ_BYTES: usize = 1 << 20;
 
-/// A disk that hangs takes no more threads than this: half of those that a host keeps back.
-const MAX_CALLS: usize = 16;
-
-/// Each call runs on a thread of its own, so a disk that hangs holds up only those who need it.
+/// Each call runs on a thread of its own, so a disk that hangs holds up only those who need it,
+/// and those for a limited time.
 pub struct FileDisk {
     folder: PathBuf,
     calls: Calls,
     drafts: AtomicU64,
 }
 
-#[derive(Clone)]
-struct Calls(Arc<Semaphore>);
-
-type Running<T> = BoxFuture<'static, io::Result<T>>;
-
-impl Calls {
-    async fn start<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> io::Result<T> + Send + 'static,
-    ) -> io::Result<Running<T>> {
-        let permit = self.0.clone().acquire_owned().await.map_err(io::Error::other)?;
-        try_on_thread(move || (work(), permit).0).map(FutureExt::boxed).map_err(|(_, cause)| cause)
-    }
-
-    async fn run<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        self.start(work).await?.await
-    }
-}
-
 impl FileDisk {
     /// Touches nothing, and every call waits until [`open`](Self::open).
     pub fn new(folder: impl AsRef<Path>) -> io::Result<Self> {
-        let calls = Calls(Arc::new(Semaphore::new(0)));
+        let calls = Calls::default();
         Ok(Self { folder: std::path::absolute(folder)?, calls, drafts: AtomicU64::new(0) })
     }
 
@@ -109,7 +92,7 @@ impl FileDisk {
                 let _ = fs::remove_file(entry.path());
             }
         }
-        self.calls.0.add_permits(MAX_CALLS);
+        self.calls.open();
     }
 }
 
@@ -126,6 +109,7 @@ impl Disk for FileDisk {
         let create = move || {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
             let file = fs::File::options()
+                .read(true)
                 .write(true)
                 .create(true)
                 .truncate(true)
@@ -185,7 +169,7 @@ impl Disk for FileDisk {
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         let (folder, path) = (self.folder.clone(), self.folder.join(name));
-        self.calls.run(move || fs::remove_file(path).and_then(|()| sync_folder(&folder))).await
+        self.calls.change(move || fs::remove_file(path).and_then(|()| sync_folder(&folder))).await
     }
 
     fn path(&self, name: &str) -> String {
@@ -241,27 +225,47 @@ impl NewFile for Writer {
         Ok(())
     }
 
+    async fn read_back(&mut self, mut verifier: Verifier) -> io::Result<()> {
+        self.finish_flush().await?;
+        let draft = self.draft.clone();
+        let forget = move || {
+            draft.file().sync_all()?;
+            rustix::fs::fadvise(draft.file(), 0, None, rustix::fs::Advice::DontNeed)?;
+            Ok(draft.file().metadata()?.len())
+        };
+        let length = self.draft.calls.run(forget).await?;
+        for offset in (0..length).step_by(READ_BYTES) {
+            let draft = self.draft.clone();
+            let read = move || {
+                let mut bytes = vec![0; (length - offset).min(READ_BYTES as u64) as usize];
+                draft.file().read_exact_at(&mut bytes, offset)?;
+                verifier.add(&bytes).map(|()| verifier)
+            };
+            verifier = self.draft.calls.run(read).await?;
+        }
+        verifier.finish()
+    }
+
     async fn commit(mut self: Box<Self>) -> io::Result<()> {
         self.finish_flush().await?;
         let (calls, draft) = (self.draft.calls.clone(), self.draft);
+        // By itself, so that a file whose flush was given up never appears.
+        let draft = calls.run(move || draft.file().sync_all().map(|()| draft)).await?;
         let commit = move || {
-            draft.file().sync_all()?;
             fs::rename(&draft.partial, draft.folder.join(&draft.name))?;
             draft.is_kept.store(true, Relaxed);
             sync_folder(&draft.folder)
         };
-        calls.run(commit).await
+        calls.change(commit).await
     }
 }
 
 impl Drop for Draft {
     /// Closing and removing may both hang. With no thread for that, the next daemon clears the file.
     fn drop(&mut self) {
-        if !*self.is_kept.get_mut()
-            && let Ok(permit) = self.calls.0.clone().try_acquire_owned()
-        {
+        if !*self.is_kept.get_mut() {
             let (file, partial) = (self.file.take(), mem::take(&mut self.partial));
-            drop(try_on_thread(move || drop((fs::remove_file(partial), file, permit))));
+            self.calls.try_in_background(move || drop((fs::remove_file(partial), file)));
         }
     }
 }
@@ -269,22 +273,6 @@ impl Drop for Draft {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test]
-    async fn a_disk_that_hangs_leaves_half_of_a_hosts_reserve_of_threads() {
-        let folder = tempfile::tempdir().unwrap();
-        let (disk, hang) =
-            (FileDisk::new(folder.path()).unwrap(), Arc::new(std::sync::RwLock::new(())));
-        disk.open();
-        let _hung = hang.write().unwrap();
-        let start = || {
-            let hang = hang.clone();
-            tokio::task::unconstrained(disk.calls.start(move || Ok(hang.read().is_ok())))
-                .now_or_never()
-        };
-        let threads = std::iter::from_fn(start).take(100).count();
-        assert!((1..=16).contains(&threads), "it has taken {threads} threads");
-    }
 
     #[tokio::test]
     async fn a_file_appears_whole_or_not_at_all() {
@@ -299,7 +287,7 @@ mod tests {
             }
         }
         // The dropped one is removed in the background, under one of these.
-        drop(disk.calls.0.acquire_many(MAX_CALLS as u32).await);
+        disk.calls.until_idle().await;
         assert_eq!(disk.list().await.unwrap(), [("file".to_owned(), 4)]);
         assert_eq!(disk.read("file", 1, 100).await.unwrap(), b"ept");
     }

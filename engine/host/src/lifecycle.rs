@@ -8,7 +8,7 @@ use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_machine::{Machine, MachineError, Origin, Start, StoredMark};
-use stillpoint_protocol::{CopyReport, GuestFacts, Role, spawn};
+use stillpoint_protocol::{CopyReport, GuestFacts, HostTime, Role, spawn};
 use stillpoint_runstate::Tenure;
 use tokio::time::sleep;
 use tracing::warn;
@@ -26,6 +26,7 @@ impl Host {
         first_epoch: u64,
         auditor: Option<Incarnation>,
         is_successor: bool,
+        lapses: Option<HostTime>,
     ) -> Result<()> {
         // The controller has refused misspelt keys, so these are a later release's.
         guest.unknown.clear();
@@ -61,6 +62,11 @@ impl Host {
                         Code::TooLate,
                         "the ledger or the daemon has restarted",
                     ));
+                }
+                if lapses.is_some_and(|it| {
+                    it.boot != self.boot || it.since_start <= self.started.elapsed()
+                }) {
+                    return Err(Problem::new(Code::TooLate, "the order has lapsed"));
                 }
                 // Even if it is refused, since the controller then creates the guest elsewhere.
                 registry.created.insert(id, ());

@@ -11,9 +11,9 @@ use stillpoint_api::{
 use stillpoint_handoff::{AttemptId, GuestId, Incarnation, Side};
 use stillpoint_protocol::record::{Holdings, Offer};
 use stillpoint_protocol::{
-    Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, HostService, Identity, Inventory, Mandate,
-    PeerService, Plan, Recovery, Report, SnapshotBatch, SnapshotTaken, SnapshotTry, Statement,
-    Stream, Traces, serve_host, serve_peer,
+    Attempt, COMMAND_BUDGET, Chunk, Context, Endpoint, HostService, HostTime, Identity, Inventory,
+    Mandate, PeerService, Plan, Recovery, Report, SnapshotBatch, SnapshotTaken, SnapshotTry,
+    Statement, Stream, Traces, serve_host, serve_peer,
 };
 use stillpoint_runstate::{Answer, Request};
 use tokio::time::Instant;
@@ -144,9 +144,14 @@ impl HostService for Host {
         first_epoch: u64,
         auditor: Option<Incarnation>,
         replaces: Option<GuestId>,
+        lapses: Option<HostTime>,
     ) -> Result<Guest> {
-        self.create_guest(id, guest, first_epoch, auditor, replaces.is_some()).await?;
+        self.create_guest(id, guest, first_epoch, auditor, replaces.is_some(), lapses).await?;
         self.show_guest(id, Instant::now() + COMMAND_BUDGET).await
+    }
+
+    async fn time(&self, _: Context) -> Result<HostTime> {
+        Ok(HostTime { boot: self.boot, since_start: self.started.elapsed() })
     }
 
     async fn auditor(&self, _: Context) -> Result<Incarnation> {

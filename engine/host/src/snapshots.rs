@@ -7,6 +7,7 @@ mod recovery;
 mod rescue;
 mod summary;
 mod take;
+mod upgrades;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -51,6 +52,8 @@ pub struct SnapshotStore {
     buffer: Arc<Semaphore>,
     /// By guest and hold.
     takings: Mutex<BTreeMap<(GuestId, Epoch), Taking>>,
+    /// The epochs of 0.2's processes before their first snapshot under this release.
+    upgraded_at: Mutex<BTreeMap<GuestId, Epoch>>,
     /// Held while a rescue is saved or discarded.
     rescuing: Arc<tokio::sync::Mutex<()>>,
     /// Held while the record of a guest's recoveries changes.
@@ -111,6 +114,7 @@ impl SnapshotStore {
     pub fn new(disk: Arc<dyn Disk>, runtime_files: RuntimeFiles) -> Self {
         Self {
             rescued_attempts: runtime_files.read(rescue::RESCUED_ATTEMPTS).into(),
+            upgraded_at: Mutex::new(runtime_files.read(upgrades::UPGRADED_AT).unwrap_or_default()),
             disk,
             runtime_files,
             unfinished: Mutex::default(),

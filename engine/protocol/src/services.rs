@@ -26,6 +26,13 @@ pub struct Context {
     pub budget: Duration,
 }
 
+/// An instant on the clock of one run of a host's daemon.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HostTime {
+    pub boot: u64,
+    pub since_start: Duration,
+}
+
 fn encode(value: &impl Serialize) -> Bytes {
     serde_json::to_vec(value).expect("messages have only string keys").into()
 }
@@ -41,6 +48,7 @@ macro_rules! service {
         fn $method:ident($($argument:ident: $type:ty),*) -> $reply:ty;
     )*}) => {
         #[async_trait]
+        #[allow(clippy::too_many_arguments)]
         pub trait $service: Send + Sync {$(
             $(#[$doc])*
             async fn $method(&self, context: Context, $($argument: $type),*) -> Result<$reply>;
@@ -96,9 +104,11 @@ pub fn refusal(problem: Problem) -> Bytes {
 
 service!(HostService, HostClient, HostCall, serve_host {
     /// Returns once the guest's memory is filled. A repeat waits for the same guest. It is
-    /// `too_late` unless `auditor` is still the host's, since a later ledger would not know of it.
+    /// `too_late` unless `auditor` is still the host's, since a later ledger would not know of it,
+    /// and likewise once it `lapses`.
     /// The guest gets the files of the lost one that it `replaces`, whatever that has written to them.
-    fn create(id: GuestId, guest: NewGuest, first_epoch: u64, auditor: Option<Incarnation>, replaces: Option<GuestId>) -> Guest;
+    fn create(id: GuestId, guest: NewGuest, first_epoch: u64, auditor: Option<Incarnation>, replaces: Option<GuestId>, lapses: Option<HostTime>) -> Guest;
+    fn time() -> HostTime;
     /// The last `auditor` that an inventory has named to this run of the daemon, or the default.
     fn auditor() -> Incarnation;
 
@@ -173,6 +183,8 @@ service!(ControllerService, ControllerClient, ControllerCall, serve_controller {
     fn withdraw(guest: GuestId, request: Request) -> Answer;
     /// The same for a client's withdrawal, which may give the guest's name.
     fn withdraw_for_client(guest: String, call: CommandCall, delivery: Option<DeliveryId>) -> (String, Answer);
+    /// Returns once the ledger knows which snapshots the caller has.
+    fn note_snapshots() -> ();
     /// Drains the caller, whose machine is shutting down, unless something does already.
     fn drain_for_shutdown() -> ();
     /// Ends the cordon of such a drain, if the caller has one.

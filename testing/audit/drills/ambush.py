@@ -1,5 +1,6 @@
 """Holds a migration at a step of its handoff, and strikes its hosts and the control plane there."""
 
+import functools
 import random
 import time
 from contextlib import ExitStack
@@ -77,7 +78,8 @@ def strike(drill: Drill, stack: ExitStack, kind: str, host: str, move: Json) -> 
 def retire(drill: Drill, host: str) -> None:
     drill.client.forget_connections()
     deadline = time.monotonic() + EVENTUALLY_S
-    while not (retired := drill.call("retire", host)).ok and time.monotonic() < deadline:
+    retire = functools.partial(drill.call, "retire", host, give_up_last_copies=True)
+    while not (retired := retire()).ok and time.monotonic() < deadline:
         time.sleep(0.2)
     drill.expect("a dead host can be retired", retired.ok, retired)
     drill.call("hosts")

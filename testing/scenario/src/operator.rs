@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use stillpoint_api::{Blocker, Code, Drain, DrainState, NewDrain};
+use stillpoint_api::{Blocker, Code, Drain, DrainState, DrainedHost, NewDrain, Retire};
 use stillpoint_http::{Client, new_request_id};
 use tokio::time::{Instant, sleep};
 
@@ -42,6 +42,19 @@ pub struct Operator<'a> {
     pub damage: &'a Mutex<Damage>,
 }
 
+/// It is empty but for a lost guest's last copy. A recovery would undo what the history has.
+fn waits_for_a_recovery(drain: &Drain, host: &DrainedHost) -> bool {
+    let mut copies = drain.lost.iter().filter_map(|guest| guest.rescued.as_deref());
+    let blocks = |copy: &str| {
+        drain.blockers.iter().any(|it| it.host == host.name && it.reason.contains(copy))
+    };
+    host.guests_left == 0 && copies.any(blocks)
+}
+
+fn for_good() -> Retire {
+    Retire { give_up_last_copies: true, ..Retire::default() }
+}
+
 impl Operator<'_> {
     /// Ends by itself: only a new low in what is left, or a fault, of which there are finitely
     /// many, renews its patience.
@@ -57,6 +70,7 @@ impl Operator<'_> {
             watch(&drain);
             let damage = self.damage.lock().clone();
             let living = drain.hosts.iter().filter(|host| !damage.gone.contains(&host.name));
+            let living = living.filter(|host| !waits_for_a_recovery(&drain, host));
             let left: u64 = living
                 .filter(|it| !it.safe_to_reboot)
                 .map(|it| u64::from(it.guests_left) + 1)
@@ -104,8 +118,9 @@ impl Operator<'_> {
             _ = persist_for(ASK_WITHIN, cancel).await;
         }
         let dead = self.damage.lock().dead.clone();
-        let retire =
-            async |host: String| _ = persist_for(ASK_WITHIN, || self.client.retire(&host)).await;
+        let retire = async |host: String| {
+            _ = persist_for(ASK_WITHIN, || self.client.retire_with(&host, for_good())).await
+        };
         stream::iter(dead).map(retire).buffer_unordered(CALLS_AT_ONCE).collect::<()>().await;
     }
 
@@ -139,8 +154,8 @@ impl Operator<'_> {
     /// A source keeps its stopped copy for a silent destination until somebody says that it is dead.
     async fn retire(&self, dead: &BTreeSet<String>, retired: &mut BTreeSet<String>) {
         let due: Vec<_> = dead.difference(retired).cloned().collect();
-        let tries =
-            stream::iter(due).map(async |host| self.client.retire(&host).await.ok().map(|_| host));
+        let tries = stream::iter(due)
+            .map(async |host| self.client.retire_with(&host, for_good()).await.ok().map(|_| host));
         let done: Vec<_> = tries.buffer_unordered(CALLS_AT_ONCE).collect().await;
         retired.extend(done.into_iter().flatten());
     }

@@ -253,7 +253,12 @@ impl HostService for LightHost {
         _: u64,
         _: Option<Incarnation>,
         _: Option<GuestId>,
+        _: Option<stillpoint_protocol::HostTime>,
     ) -> Result<Guest> {
+        not_simulated()
+    }
+
+    async fn time(&self, _: Context) -> Result<stillpoint_protocol::HostTime> {
         not_simulated()
     }
 

@@ -92,6 +92,10 @@ impl ControllerService for Controller {
         self.pass_on_withdrawal(&guest, CommandCall { delivery, ..call }, context.budget).await
     }
 
+    async fn note_snapshots(&self, context: Context) -> Result<()> {
+        self.note_snapshots_of(self.caller(&context)?).await
+    }
+
     async fn drain_for_shutdown(&self, context: Context) -> Result<()> {
         self.begin_own_drain(self.caller(&context)?).await
     }

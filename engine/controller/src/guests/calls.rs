@@ -23,6 +23,9 @@ impl GuestService for Controller {
             _ => self.admission.other()?,
         };
         self.store.check_loaded()?;
+        if matches!(call, GuestCall::Delete) && self.end_stray(guest).await? {
+            return Ok(GuestReply::Deleted);
+        }
         let look_up =
             || self.guest_named(&self.store.view(), guest).map(|found| found.facts.clone());
         // Before `not_found`: another controller may have just given the name to a new guest.

@@ -7,9 +7,10 @@ use stillpoint_api::{
     Code, Guest, GuestState, MachineKind, NewGuest, Problem, Result, Rules, Size, Vm, Workload,
 };
 use stillpoint_handoff::{GuestId, Incarnation};
-use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, HostClient};
+use stillpoint_protocol::{BEGIN_WITHIN, COMMAND_BUDGET, GuestFacts, HostClient, HostTime};
 use tokio::time::Instant;
 
+use super::slow_disks::{LONGEST_WORK, Work};
 use super::{graves, time_to_fill};
 use crate::Controller;
 use crate::hosts::repair::set_life;
@@ -257,22 +258,22 @@ impl Controller {
     ) -> Result<Guest> {
         let (id, peer) = (record.facts.id, self.peer_named(&record.host)?);
         self.spread_name(record, true).await;
-        let budget = deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
+        let usual = deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
+        let budget = if new.snapshot.is_some() { usual.max(LONGEST_WORK) } else { usual };
         let first_epoch = self.first_epoch(&new.name);
         let outcome = async {
             if new.rules() != Rules::default() {
                 self.entrust_rules(id).await?;
             }
-            // A ledger that has lost the claim may let a repeat start the guest elsewhere.
-            if claimed.elapsed() >= CLAIM_SHELF_LIFE {
-                self.store.sync().await.map_err(|problem| Problem::unreachable(problem.detail))?;
-                if self.store.view().guests.get(&id).is_none_or(|it| it.life != Life::Starting) {
-                    return Err(Problem::unreachable("the ledger has dropped the create"));
-                }
-            }
             let new = NewGuest { vm: Vm::shown(&record.facts.machine), ..new.clone() };
-            let call =
-                self.send_create(self.host_client(&peer, budget), record, new, first_epoch, ledger);
+            let call = self.send_create(
+                self.host_client(&peer, budget),
+                record,
+                new,
+                first_epoch,
+                (ledger, claimed),
+            );
+            let call = self.while_at_work(&peer, Work::Start(id), deadline, call);
             self.unless_silent(&record.host, budget, call).await
         };
         let outcome = outcome.await;
@@ -300,30 +301,38 @@ impl Controller {
         outcome.and_then(|guest| noted.map(|()| self.with_rules(id, guest)))
     }
 
-    /// A ledger that has taken the host's inventory without this claim may let a repeat start the
-    /// guest elsewhere. So after a change of auditor, the claim must still be there.
+    /// A ledger that has lost the claim may let a repeat start the guest elsewhere. So the host takes
+    /// the order only while its auditor is the same, and only shortly after the claim was last `seen`.
     async fn send_create(
         &self,
         host: HostClient<'_>,
         record: &GuestRecord,
         new: NewGuest,
         first_epoch: u64,
-        mut auditor: Incarnation,
+        (mut auditor, mut seen): (Incarnation, Instant),
     ) -> Result<Guest> {
         let (id, replaces) = (record.facts.id, record.replaces.as_deref().copied());
         // The host does not remember these refusals, so a late twin of such a call may yet act.
         let in_doubt = |problem: Problem| Problem::unreachable(problem.detail);
         for refusals in 0..MAX_AUDITORS {
-            match host.create(id, new.clone(), first_epoch, Some(auditor), replaces).await {
+            let unsent = |problem: Problem| if refusals > 0 { in_doubt(problem) } else { problem };
+            let time: Option<HostTime> = None;
+            let read = Instant::now();
+            if refusals > 0 || seen.elapsed() >= CLAIM_SHELF_LIFE {
+                seen = Instant::now();
+                self.store.sync().await.map_err(in_doubt)?;
+                if self.store.view().guests.get(&id).is_none_or(|it| it.life != Life::Starting) {
+                    return Err(Problem::unreachable("the ledger has dropped the create"));
+                }
+            }
+            let left = (seen + CLAIM_SHELF_LIFE + BEGIN_WITHIN).saturating_duration_since(read);
+            let lapses = time.map(|it| HostTime { since_start: it.since_start + left, ..it });
+            match host.create(id, new.clone(), first_epoch, Some(auditor), replaces, lapses).await {
                 Err(problem) if problem.code == Code::TooLate => {}
-                Err(problem) if problem.unsent && refusals > 0 => return Err(in_doubt(problem)),
+                Err(problem) if problem.unsent => return Err(unsent(problem)),
                 outcome => return outcome,
             }
             auditor = host.auditor().await.map_err(in_doubt)?;
-            self.store.sync().await.map_err(in_doubt)?;
-            if self.store.view().guests.get(&id).is_none_or(|it| it.life != Life::Starting) {
-                break;
-            }
         }
         Err(Problem::unreachable("the ledger or the host restarted during the create"))
     }

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::Result;
+use stillpoint_api::{Code, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::Version;
 use tokio::time::Instant;
 
 use crate::Controller;
+use crate::hosts::ownership::Dispute;
 use crate::hosts::repair::set_life;
 use crate::key::Key;
 use crate::record::Subject;
@@ -20,6 +21,8 @@ use crate::view::{Stored, View};
 /// So many outlast the other finished records, and some more for each host that can carry them.
 const KEPT: usize = 1024;
 const KEPT_PER_HOST: usize = 16;
+
+const END_BUDGET: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Grave {
@@ -125,6 +128,23 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
 }
 
 impl Controller {
+    /// Ends a process that a host still has of the deleted guest with this id. False if none has.
+    pub(super) async fn end_stray(&self, guest: &str) -> Result<bool> {
+        let Ok(id) = guest.parse::<GuestId>() else { return Ok(false) };
+        let dispute = {
+            let view = self.store.view();
+            let deleted = view.guests.get(&id).filter(|it| it.life == Life::Deleted);
+            deleted.filter(|_| view.has_grave(id)).and_then(|it| it.dispute.clone())
+        };
+        let Some(Dispute { host, is_deleted: false, .. }) = dispute.as_deref() else {
+            return Ok(false);
+        };
+        match self.host_client(&self.peer_named(host)?, END_BUDGET).delete(id).await {
+            Err(gone) if gone.code == Code::NotHere => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
     /// Returns once the lost guest's deletion will outlive the ledger.
     pub(super) async fn entrust_grave(&self, guest: GuestId) -> Result<()> {
         if !self.store.view().has_grave(guest) {

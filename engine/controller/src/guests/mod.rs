@@ -8,6 +8,7 @@ mod list;
 mod recover;
 mod route;
 mod silence;
+mod slow_disks;
 mod snapshots;
 
 use std::time::Duration;
@@ -19,7 +20,7 @@ pub use route::being_recovered;
 /// How long a call waits for the ledger, to be sure that a guest is lost or does not exist.
 const DOUBLE_CHECK: Duration = Duration::from_millis(500);
 
-/// A generous bound on any call that touches all of a guest's memory.
+/// A generous bound on any call that touches all of a guest's memory, unless a disk is slow.
 pub fn time_to_fill(memory_bytes: u64) -> Duration {
     Duration::from_secs(30 + memory_bytes / (50 << 20))
 }

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tracing::warn;
 
 use super::create::name_taken;
+use super::slow_disks::{LONGEST_WORK, Work};
 use super::snapshots::HOSTS_AT_ONCE;
 use super::time_to_fill;
 use crate::Controller;
@@ -128,6 +129,7 @@ impl Controller {
         let (mut refusers, mut last) = (Vec::new(), None);
         loop {
             let Some(choice) = self.choose_rescue(id, &order, &request_id).await? else {
+                self.entrust_recovered_rules(id).await?;
                 return self.show_guest(id, Instant::now() + COMMAND_BUDGET).await;
             };
             let Choice { keeper, rescue, claimed, generation } = choice;
@@ -151,6 +153,7 @@ impl Controller {
             let problem = match self.start_recovery(&recovery).await {
                 Ok(guest) => {
                     self.note_recovery(&recovery, began).await?;
+                    self.entrust_recovered_rules(id).await?;
                     return Ok(self.with_rules(id, guest));
                 }
                 Err(problem) if problem.outcome_unknown() => return Err(problem),
@@ -318,9 +321,11 @@ impl Controller {
 
     async fn start_recovery(&self, recovery: &Recovery) -> Result<Guest> {
         // The file is copied, and then read.
-        let budget = 2 * time_to_fill(recovery.rescue.guest.memory_bytes);
-        let peer = self.peer_named(&recovery.to)?;
+        let usual = 2 * time_to_fill(recovery.rescue.guest.memory_bytes);
+        let (peer, budget) = (self.peer_named(&recovery.to)?, usual.max(LONGEST_WORK));
         let call = self.host_client(&peer, budget).recover(recovery.clone());
+        let work = Work::Start(recovery.rescue.guest.id);
+        let call = self.while_at_work(&peer, work, Instant::now() + usual, call);
         self.unless_silent(&recovery.to, budget, call).await
     }
 
@@ -333,6 +338,16 @@ impl Controller {
         {
             let _ = self.host_client(&peer, ASK_BUDGET).outdate_rescues(deleted, u64::MAX).await;
         }
+    }
+
+    /// So that they come back from its new host, if the ledger is lost.
+    async fn entrust_recovered_rules(&self, id: GuestId) -> Result<()> {
+        if self.store.view().rules.record(id).is_none() {
+            return Ok(());
+        }
+        self.entrust_rules(id).await.map_err(|problem| {
+            Problem::unreachable(format!("the guest has started, but {}", problem.detail))
+        })
     }
 
     /// If this fails, the host's next audit does the same.

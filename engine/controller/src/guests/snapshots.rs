@@ -11,6 +11,7 @@ use stillpoint_protocol::{
 };
 use tokio::time::{Instant, timeout};
 
+use super::slow_disks::{LONGEST_WORK, Work};
 use super::{DOUBLE_CHECK, time_to_fill};
 use crate::Controller;
 use crate::hosts::Snapshots;
@@ -160,7 +161,7 @@ impl Controller {
         Ok(snapshot)
     }
 
-    async fn note_snapshots_of(&self, host: &str) -> Result<()> {
+    pub(crate) async fn note_snapshots_of(&self, host: &str) -> Result<()> {
         let peer = self.peer_named(host)?;
         let inventory = self.host_client(&peer, DOUBLE_CHECK).inventory(false, Vec::new(), None);
         let Some(kept) = inventory.await?.snapshots else { return Ok(()) };
@@ -173,12 +174,14 @@ impl Controller {
 
     async fn take_or_find(&self, guest: &GuestFacts, mut current: SnapshotTry) -> Result<Snapshot> {
         let id = guest.id;
-        let deadline = Instant::now() + time_to_fill(guest.memory_bytes) + current.max_hold;
+        let due = Instant::now() + time_to_fill(guest.memory_bytes) + current.max_hold;
+        let deadline = due.max(Instant::now() + LONGEST_WORK);
         // Ends because each turn goes on to a later try, and the guest remembers only so many.
         loop {
             let this = &current;
             let call = |peer, budget| async move {
-                self.host_client(&peer, budget).take_snapshot(id, this.clone()).await
+                let take = self.host_client(&peer, budget).take_snapshot(id, this.clone());
+                self.while_at_work(&peer, Work::Snapshot, due, take).await
             };
             let snapshot = match self.follow(id, deadline, call).await? {
                 SnapshotTaken::Here(snapshot) => return Ok(snapshot),

@@ -139,6 +139,7 @@ impl Controller {
         if !was_up && unfiled.is_some() {
             tracing::info!(host = name, guests = inventory.copies.len(), "the host is up");
         }
+        self.stop_strays(name, peer, &inventory.copies).await;
         let outdated = rescues::outdated(&self.store.view(), inventory.rescues.as_deref());
         for (guest, below) in outdated {
             // The next heartbeat asks for this again, so a full disk need not fail the audit.

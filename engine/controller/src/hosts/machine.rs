@@ -4,9 +4,10 @@
 
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use stillpoint_api::{Code, LastCopy, Problem, Result};
 use stillpoint_handoff::Incarnation;
-use stillpoint_protocol::{Heartbeat, HostFacts, Inventory, Pulse};
+use stillpoint_protocol::{Heartbeat, HostFacts, Inventory, Peer, Pulse};
 use tokio::time::timeout;
 
 use crate::Controller;
@@ -34,6 +35,7 @@ impl Controller {
 
     async fn check_machine(&self, name: &str, beat: &Heartbeat, patience: Duration) -> Result<()> {
         let has_guests = beat.digest != 0;
+        self.check_no_orphans(name, &beat.facts, patience).await?;
         {
             let view = self.store.view();
             check_not_renamed(&view, name, &beat.facts)?;
@@ -45,6 +47,35 @@ impl Controller {
         timeout(patience, judged).await.map_err(|_| {
             Problem::unreachable(format!("the ledger has not yet noted which machine is {name}"))
         })??
+    }
+
+    /// Hosts may share a machine, as in a lab, but then each has its daemon. So a name that is new
+    /// to a machine on which a stopped daemon's guests run is taken for a renaming.
+    async fn check_no_orphans(
+        &self,
+        name: &str,
+        facts: &HostFacts,
+        patience: Duration,
+    ) -> Result<()> {
+        let others: Vec<_> = {
+            let view = self.store.view();
+            let is_here = |it: &HostRecord| it.facts.machine.boot == facts.machine.boot;
+            if record_of(&view, name).map_or(view.record.has_joined(name), is_here) {
+                return Ok(());
+            }
+            let others = facts.machine.other_names.iter().filter_map(|it| view.hosts.get(it));
+            others
+                .filter(|it| !it.is_vacant() && record_of(&view, &it.name).is_some_and(is_here))
+                .filter_map(|it| Some((it.name.clone(), it.peer()?)))
+                .collect()
+        };
+        let ask = async |(old, peer): &(String, Peer)| {
+            self.host_client(peer, patience).boot().await.map_err(|_| {
+                let how = if peer.address == facts.address { "address" } else { "machine" };
+                renamed(name, how, old)
+            })
+        };
+        try_join_all(others.iter().map(ask)).await.map(drop)
     }
 }
 
@@ -81,15 +112,16 @@ fn check_not_renamed(view: &View, name: &str, facts: &HostFacts) -> Result<()> {
         view.host_is(other, |host| !host.is_vacant())
             && record_of(view, other).is_some_and(|other| other.facts.address == facts.address)
     };
-    facts.machine.other_names.iter().find(was_here).map_or(Ok(()), |old| {
-        Err(Problem::new(
-            Code::Forbidden,
-            format!(
-                "{name} has the address of {old}, whose guests still run on this machine; \
-                 start the daemon as {old}, and drain it first"
-            ),
-        ))
-    })
+    let old = facts.machine.other_names.iter().find(was_here);
+    old.map_or(Ok(()), |old| Err(renamed(name, "address", old)))
+}
+
+fn renamed(name: &str, shared: &str, old: &str) -> Problem {
+    let detail = format!(
+        "{name} has the {shared} of {old}, whose guests still run on this machine; \
+         start the daemon as {old}, and drain it first"
+    );
+    Problem::new(Code::Forbidden, detail)
 }
 
 /// Any one mark can change across a reboot. A clone has at least its own address and cards, and a
@@ -128,6 +160,9 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
     // Where the record says nothing, only guests show that this is the machine that had them.
     let is_the_same =
         has_stopped && if then.is_unknown() { has_guests } else { look_alike(&old.facts, new) };
+    // With no cards, an address is all in which a clone differs.
+    let may_be_a_clone = !then.is_unknown() && then.cards == 0 && old.facts.address != new.address;
+    let is_the_same = is_the_same && (!may_be_a_clone || host.is_vacant());
     let kept = super::rescues::kept_by(view, host).next();
     let is_drained = !view.is_gathering()
         && host.is_vacant()

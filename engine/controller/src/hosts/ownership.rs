@@ -30,6 +30,15 @@ pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
     let (view, id, host) = (edit.view, copy.guest.id, evidence.host);
     let found = GuestRecord::new(copy.guest.clone(), host.into(), copy.generation, Life::Live);
     let known = match (&copy.role, view.guests.get(&id)) {
+        // It was deleted as lost, so no host has ended this process.
+        (Role::Owner(_), known) if view.has_grave(id) => {
+            let deleted = GuestRecord { life: Life::Deleted, was_lost: true, ..found };
+            return match known {
+                Some(known) if known.life != Life::Deleted => graves::honour(edit, id),
+                _ => dispute(edit, known.map_or(&deleted, |it| it), host, copy.generation, false),
+            };
+        }
+        (_, None) if view.has_grave(id) => return,
         (Role::Owner(_) | Role::Starting, None) => return put(edit, found),
         (Role::Owner(_), Some(known)) if known.revision <= evidence.revision => known,
         _ => return,

@@ -1,11 +1,11 @@
-//! A retired machine that is heard again.
+//! A machine that was given up, and is heard again.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::{CopyReport, Heartbeat, Identity, Peer, Role, spawn};
-use stillpoint_runstate::{Command, Request};
+use stillpoint_runstate::{Command, Request, moves_of};
 
 use super::mark;
 use crate::Controller;
@@ -15,6 +15,7 @@ use crate::view::View;
 
 const CALL_BUDGET: Duration = Duration::from_millis(1500);
 const HOLDER: &str = "its host is retired";
+const STRAYS_HOLDER: &str = "it was deleted or recovered as lost";
 
 fn peer_of(name: &str, beat: &Heartbeat) -> Peer {
     Peer { identity: Identity::Host(name.into()), address: beat.facts.address.clone() }
@@ -27,6 +28,15 @@ fn is_superseded(view: &View, copy: &CopyReport) -> bool {
         Some(known) if known.life == Life::Live => known.generation > copy.generation,
         _ => view.guests_named(&copy.guest.name).any(|it| it.life == Life::Live),
     }
+}
+
+/// The same for a host that is not retired, whose older copies are mostly those of moves.
+fn is_stray(view: &View, copy: &CopyReport) -> bool {
+    let recoveries = |generation| generation - moves_of(generation);
+    let is_recovered = view.guests.get(&copy.guest.id).is_some_and(|known| {
+        known.life == Life::Live && recoveries(known.generation) > recoveries(copy.generation)
+    });
+    matches!(copy.role, Role::Owner(_)) && (is_recovered || view.has_grave(copy.guest.id))
 }
 
 pub fn still_runs_guests(name: &str) -> Problem {
@@ -87,6 +97,18 @@ impl Controller {
         write.await?;
         self.publish([Subject::Host(name.into())]).await;
         Ok(())
+    }
+
+    /// Like [`Self::stop_superseded`], for a host that has just been audited. If this fails, the next
+    /// audit does the same.
+    pub(super) async fn stop_strays(&self, name: &str, peer: &Peer, copies: &[CopyReport]) {
+        let strays = Vec::from_iter(copies.iter().filter(|it| is_stray(&self.store.view(), it)));
+        let pause = |copy: &CopyReport| {
+            let pause = Command::Pause { ttl: None, holder: STRAYS_HOLDER.into() };
+            let request = Request::new(format!("given up on {name}"), pause);
+            self.host_client(peer, CALL_BUDGET).command(copy.guest.id, request)
+        };
+        join_all(strays.into_iter().map(pause)).await;
     }
 
     /// With a hold, since the copy may have the only trace of what it did meanwhile.

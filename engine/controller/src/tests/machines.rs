@@ -82,3 +82,16 @@ fn a_name_that_stands_for_a_last_copy_does_not_pass_to_another_machine() {
         assert_eq!(fleet.admits(&machine(2), false), is_admitted);
     }
 }
+
+#[test]
+fn without_a_card_a_new_address_is_no_reboot_of_a_host_that_has_guests() {
+    for (cards, has_a_guest, is_admitted) in [(0, true, false), (0, false, true), (5, true, true)] {
+        let mut fleet = if has_a_guest { loaded() } else { Fleet::new(&[("a", 8)]) };
+        let (mut first, mut next) = (machine(1), machine(2));
+        first.machine.cards = cards;
+        next.machine = MachineFacts { boot: 2, ..first.machine.clone() };
+        fleet.rewrite(|record| (record.facts, record.silent) = (first.clone(), true));
+        assert_eq!(fleet.admits(&next, false), is_admitted, "{cards} {has_a_guest}");
+        assert!(fleet.admits(&HostFacts { address: first.address, ..next }, false));
+    }
+}

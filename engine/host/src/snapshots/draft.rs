@@ -9,7 +9,7 @@ use futures_util::stream::FuturesOrdered;
 use stillpoint_api::{Code, Problem, Result, Snapshot};
 use stillpoint_machine::checksum::Sums;
 use stillpoint_machine::snapshot::{
-    Encoder, Header, RECORD_BYTES, Rescue, decode_page, encode_page,
+    Encoder, Header, RECORD_BYTES, Rescue, Verifier, decode_page, encode_page,
 };
 use stillpoint_machine::{
     Hypervisor, LANE_PAGES, Lane, Loan, Machine, MachineError, Memory, PAGE_BYTES, PageNumber,
@@ -263,6 +263,12 @@ impl Draft<'_> {
             let end = encoder.finish();
             bytes += end.len();
             file.append(end).await?;
+            // A rescue is read back under its name, since a repeat must do that too.
+            if name.attempt.is_none() {
+                file.read_back(Verifier::default()).await.map_err(|error| {
+                    io::Error::new(error.kind(), format!("it did not read back: {error}"))
+                })?;
+            }
             Ok(Written { file, name, header, bytes: bytes as u64 })
         }));
         chunks
@@ -275,7 +281,13 @@ impl Draft<'_> {
 
     /// Returns once the file is safe on disk.
     pub async fn finish(self) -> Result<Snapshot> {
-        self.commit().await.map_err(|error| Problem::new(Code::Failed, error))
+        self.commit().await.map_err(|error| match error {
+            // The file may yet get its name.
+            CaptureError::Disk(ref cause) if cause.kind() == io::ErrorKind::TimedOut => {
+                Problem::unreachable(error)
+            }
+            _ => Problem::new(Code::Failed, error),
+        })
     }
 
     pub(super) async fn commit(mut self) -> Result<Snapshot, CaptureError> {

@@ -19,6 +19,8 @@ use crate::copy::GuestCopy;
 /// Those that were called off are kept within this, so that a repeat of that gets the same answer.
 const MAX_TAKINGS: usize = 1024;
 
+const LEDGER_PATIENCE: Duration = Duration::from_millis(500);
+
 /// A snapshot that is under way, or was called off.
 #[derive(Clone)]
 pub(super) struct Taking {
@@ -50,6 +52,7 @@ impl Host {
             let request = &Request::new(current.id(), Command::Snapshot { host: name.clone() });
             let is_first = current.after.is_none();
             let hold = |copy: Arc<GuestCopy>| async move {
+                self.snapshots.note_upgrade(&*copy.machine).await?;
                 match copy.machine.submit(request, COMMAND_BUDGET).await {
                     Err(MachineError::Refused(Refusal::RequestIdReused)) if !is_first => {
                         Err(Refusal::Cancelled.into())
@@ -65,6 +68,11 @@ impl Host {
                 Err(problem) => return Err(problem),
             };
             drop(slot);
+            if self.snapshots.is_from_before_upgrade(guest, hold)
+                && !self.close(guest, &current, hold).await
+            {
+                return Err(Problem::unreachable("the guest has not answered; repeat the request"));
+            }
             let id = snapshot_id(&host, &guest.to_string(), hold);
             if *host != **name {
                 return Ok(SnapshotTaken::Elsewhere { id, hold });
@@ -87,7 +95,11 @@ impl Host {
         first: SnapshotTry,
         deadline: Instant,
     ) -> Result<Snapshot> {
-        match self.snapshot_guest(guest, first.clone(), deadline).await? {
+        let taken = self.snapshot_guest(guest, first.clone(), deadline).await?;
+        // This host may die before its next heartbeat. But a backup does not need the ledger.
+        let _ =
+            timeout(LEDGER_PATIENCE, self.uplink.call(|to| Box::pin(to.note_snapshots()))).await;
+        match taken {
             SnapshotTaken::Here(snapshot) => Ok(snapshot),
             SnapshotTaken::Unclosed(snapshot) => self.close_afar(first.request_id, snapshot).await,
             SnapshotTaken::Elsewhere { id, .. } => Err(Problem::new(
@@ -209,6 +221,7 @@ impl Host {
         guest: &str,
         request_id: &str,
     ) -> Result<Option<Snapshot>> {
+        let mut doubt = None;
         for file in self.snapshots.files().await? {
             match self.snapshots.open(&file).await {
                 Ok(Some((snapshot, header)))
@@ -218,9 +231,11 @@ impl Host {
                     let snapshot = self.snapshots.get(&snapshot.id).await?;
                     return self.close_afar(request_id.into(), snapshot).await.map(Some);
                 }
+                // Damage stays, and must not hold up every repeat for ever.
+                Err(unread) if unread.retryable => doubt = Some(unread),
                 _ => {}
             }
         }
-        Ok(None)
+        doubt.map_or(Ok(None), Err)
     }
 }

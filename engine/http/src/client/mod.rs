@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{
     Census, Checksums, Cordoned, Drain, Event, Filter, Guest, GuestSummary, HandoffList, Host,
     HostStats, Migration, NewCordon, NewDrain, NewGuest, NewMigration, NewSnapshot, Page, Problem,
-    Recover, Recovered, Result, Retirement, Snapshot, SnapshotList, Token, Uncordon,
+    Recover, Recovered, Result, Retire, Retirement, Snapshot, SnapshotList, Token, Uncordon,
 };
 use stillpoint_handoff::GuestId;
 
@@ -423,16 +423,12 @@ impl Client {
     }
 
     pub async fn retire(&self, host: &str) -> Result<Retirement> {
-        self.retire_with(host, None).await
+        self.retire_with(host, Retire::default()).await
     }
 
-    pub async fn retire_with(
-        &self,
-        host: &str,
-        mut request_id: Option<String>,
-    ) -> Result<Retirement> {
-        stamp(&mut request_id);
-        self.post(Pace::Ordinary, path("hosts", host, "/retire"), &Once { request_id }).await
+    pub async fn retire_with(&self, host: &str, mut order: Retire) -> Result<Retirement> {
+        stamp(&mut order.request_id);
+        self.post(Pace::Ordinary, path("hosts", host, "/retire"), &order).await
     }
 
     pub async fn certification(&self, host: &str) -> Result<Certification> {

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use stillpoint_api::{
     Census, Cordoned, Drain, Filter, Guest, Host, HostStats, Migration, NewCordon, NewDrain,
-    NewGuest, NewMigration, Problem, Retirement, Uncordon,
+    NewGuest, NewMigration, Problem, Retire, Retirement, Uncordon,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -175,11 +175,18 @@ async fn uncordon(
 
 /// Declare a host dead for good
 ///
-/// Refused while any controller hears it. The reply names what is given up with it.
-#[utoipa::path(post, path = "/v1/hosts/{host}/retire", request_body = Option<Once>,
+/// Refused while any controller hears it, or it keeps a last copy that you do not give up. The
+/// reply names what is given up with it.
+#[utoipa::path(post, path = "/v1/hosts/{host}/retire", request_body = Option<Retire>,
     responses((status = OK, body = Retirement)))]
-async fn retire(State(api): Shared, Name(host): Name, Body(once): Body<Once>) -> Reply<Retirement> {
-    Ok(Json(api.fleet()?.retire(&host, &request_id(once.request_id)?).await?))
+async fn retire(
+    State(api): Shared,
+    Name(host): Name,
+    Body(order): Body<Retire>,
+) -> Reply<Retirement> {
+    let request_id = request_id(order.request_id.clone())?;
+    order.check(&api.fleet()?.host(&host).await?)?;
+    Ok(Json(api.fleet()?.retire(&host, &request_id).await?))
 }
 
 /// Stop waiting for a host that has not answered since the ledger started

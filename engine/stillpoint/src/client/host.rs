@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use stillpoint_api::{
     Code, Cordon, Filter, GuestState, Host, HostState, LastCopy, Limit, NewCordon, Problem, Rate,
-    Recover, Retirement, Uncordon,
+    Recover, Retire, Retirement, Uncordon,
 };
 use stillpoint_http::{Certification, HostList, Revoke};
 
@@ -51,6 +51,9 @@ pub enum Command {
     /// Declare a dead host dead for good. Its guests are lost, and only a new invitation reuses its name
     Retire {
         host: String,
+        /// Go on although it keeps the last copies of lost guests, which then cannot be recovered
+        #[arg(long)]
+        give_up_last_copies: bool,
         #[command(flatten)]
         repeatable: Repeatable,
     },
@@ -114,8 +117,9 @@ impl Command {
                 let now = if host.cordoned { "has other cordons" } else { "takes guests again" };
                 (host, now)
             }
-            Self::Retire { host, repeatable: Repeatable { request_id } } => {
-                session.show(&client.retire_with(&host, request_id).await?, describe_retirement);
+            Self::Retire { host, give_up_last_copies, repeatable: Repeatable { request_id } } => {
+                let order = Retire { request_id, give_up_last_copies };
+                session.show(&client.retire_with(&host, order).await?, describe_retirement);
                 return Ok(());
             }
             Self::Recover { host, excuse, powered_off } => {
@@ -259,7 +263,7 @@ fn describe_problems(host: &Host) -> impl Iterator<Item = String> {
 pub fn describe_last_copies(host: &Host) -> impl Iterator<Item = String> {
     host.last_copies.iter().map(|LastCopy { guest, snapshot }| {
         let (name, guest, snapshot) = (Tame(&host.name), Tame(guest), Tame(snapshot));
-        format!("{name} keeps the last copy of {guest}, {snapshot}: recover it before a reinstall")
+        format!("{name} keeps the last copy of {guest}, {snapshot}: recover or delete that guest")
     })
 }
 

@@ -215,3 +215,31 @@ async fn a_hung_disk_that_never_had_the_guest_does_not_hold_up_its_boot() {
     lab.assert_lost("g").await;
     lab.api.recover("g", afresh("first")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_deleted_guest_that_a_host_still_runs_is_stopped_and_stays_deleted() {
+    let lab = Lab::start().await;
+    let old = lab.create(small("g")).await;
+    let disk = lab.copy_disk(CONTROLLER).await.unwrap();
+    lab.move_to("g", B).await;
+    lab.assert_tidy().await;
+    let away = lab.fault(FaultKind::Kill, B).await;
+    lab.undo(lab.roll_back(&disk).await.unwrap()).await.unwrap();
+    eventually("the host is excused", async || Ok(lab.api.excuse(B, None).await?)).await;
+    lab.assert_lost("g").await;
+    let order = Recover { powered_off: vec![B.into()], ..afresh("first") };
+    let new = lab.api.recover("g", order).await.unwrap().guest;
+
+    lab.undo(away).await.unwrap();
+    eventually("the old guest is stopped, and its host says so", async || {
+        let listed = lab.api.guests(Filter::default()).await?.items;
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.id)), [&new.id]);
+        ensure!(lab.host_client(B)?.guest(&old.id).await?.state == GuestState::Paused);
+        ensure!(lab.host(B).await.problems.iter().any(|it| it.detail.contains(&old.id)));
+        Ok(())
+    })
+    .await;
+    lab.api.delete_guest(&old.id).await.unwrap();
+    assert_eq!(lab.guest_processes(None).len(), 1);
+    lab.assert_runs("g").await;
+}

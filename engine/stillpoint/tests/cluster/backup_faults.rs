@@ -339,6 +339,39 @@ async fn a_retirement_names_a_snapshot_of_the_hosts_last_moment() {
 }
 
 #[tokio::test]
+async fn a_retirement_names_a_snapshot_that_the_hosts_own_api_has_just_taken() {
+    let (lab, _) = lab_with_a_snapshot().await;
+    let direct = lab.host_client(A).unwrap();
+    direct.take_snapshot("g", under("second")).await.unwrap();
+    let last = direct.take_snapshot("g", under("last")).await.unwrap();
+    lab.fault(FaultKind::PowerOff, A).await;
+    let retired = eventually("the host is retired", async || Ok(lab.api.retire(A).await?)).await;
+    let kept = retired.gave_up.unwrap().snapshots;
+    assert!(kept.snapshots.contains(&last.id), "{kept:?}");
+}
+
+#[tokio::test]
+async fn a_snapshot_that_the_disk_has_stored_wrongly_is_not_acknowledged() {
+    let lab = lab_with_a_guest().await;
+    let lying = spoil(&lab, A, "lying");
+    let problem = refused(lab.api.take_snapshot("g", under("backup")).await, Code::Failed);
+    assert!(problem.detail.contains("read back"), "{problem}");
+    assert_eq!(list(&lab).await.items, []);
+    drop(lying);
+    assert_whole(&lab.api.take_snapshot("g", under("backup")).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_host_denies_no_repeat_whose_file_it_cannot_read() {
+    let (lab, snapshot) = lab_with_a_snapshot().await;
+    lab.move_to("g", B).await;
+    fs::remove_file(&snapshot.path).unwrap();
+    fs::create_dir_all(Path::new(&snapshot.path).join("unreadable")).unwrap();
+    let repeat = lab.host_client(A).unwrap().take_snapshot("g", under("backup")).await;
+    assert!(refused(repeat, Code::Unreachable).detail.contains("cannot read"));
+}
+
+#[tokio::test]
 async fn a_controller_serves_a_file_while_etcd_has_no_majority() {
     let lab = Lab::with(|config| config.ledger = stillpoint_lab::LedgerKind::Etcd).await;
     lab.create(small("g")).await;
@@ -351,9 +384,7 @@ async fn a_controller_serves_a_file_while_etcd_has_no_majority() {
     assert!(chunks.concat() == fs::read(&snapshot.path).unwrap());
 }
 
-// Known issue: slow-disk-backup-fails-and-goes-on.
 #[tokio::test]
-#[should_panic(expected = "the call has given up on a host that is up")]
 async fn a_snapshot_is_waited_for_while_its_host_writes_it() {
     let lab = lab_with_a_guest().await;
     let _stalled = spoil(&lab, A, "stalled");

@@ -136,6 +136,18 @@ fn a_machine_cannot_be_renamed_over_its_guests() {
 }
 
 #[test]
+fn a_machine_cannot_be_renamed_over_its_guests_at_a_new_address_either() {
+    let (site, machine) = site();
+    machine.stop_daemon();
+    site.join("b", "b");
+    machine.start(&site, "b", 12, "");
+    until("b is judged", || machine.log().contains("whose guests") || !site.host("b").is_null());
+    assert!(site.host("b").is_null(), "it could be called safe to reboot");
+    site.ok("host retire a");
+    site.wait_until_up_at("b", 12);
+}
+
+#[test]
 fn a_reinstalled_machine_takes_a_retired_name_and_the_retired_one_stays_out() {
     let (mut site, retired) = site();
     site.join_and_start("b", "@21");

@@ -70,7 +70,9 @@ pub struct Wires {
     mended: Notify,
     /// The next call of this name is lost without a trace.
     doomed: Mutex<Option<&'static str>>,
-    /// So is every call that contains this text, until then.
+    /// The caller of the next call of this name stalls for so long, just before it sends it.
+    stalled: Mutex<Option<(&'static str, Duration)>>,
+    /// Every call that contains this text is lost, until then.
     banned: Mutex<Option<(&'static str, Instant)>>,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
@@ -88,6 +90,7 @@ impl Wires {
             cuts,
             mended,
             doomed,
+            stalled: Mutex::default(),
             banned,
             streams,
             connections,
@@ -114,6 +117,11 @@ impl Wires {
     #[cfg(test)]
     pub fn lose_next(&self, call: &'static str) {
         *self.doomed.lock() = Some(call);
+    }
+
+    #[cfg(test)]
+    pub fn stall_next(&self, call: &'static str, time: Duration) {
+        *self.stalled.lock() = Some((call, time));
     }
 
     /// Loses the requests that have `text`, which may begin with the receiver's name and a space.
@@ -221,6 +229,10 @@ impl Plug {
 
     /// Goes on after the caller has given up or died. None if the request came too late.
     async fn exchange(self, to: Peer, request: Bytes, budget: Duration) -> Result<Option<Bytes>> {
+        let stall = self.wires.stalled.lock().take_if(|(call, _)| *call == method(&request));
+        if let Some((_, time)) = stall {
+            tokio::time::sleep(time).await;
+        }
         let Self { wires, node: from, identity, .. } = self;
         let (stage, sent) = (&wires.stage, Instant::now());
         let has =

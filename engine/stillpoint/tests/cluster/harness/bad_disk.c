@@ -8,6 +8,7 @@
 //   hung       every call waits
 //   dead       every call fails
 //   sluggish   removals wait
+//   lying      long writes succeed, and store a wrong bit
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -52,16 +53,26 @@ static int is_call_refused(const char *file, int changes) {
     return fails_while(file, ".dead", EIO) || (changes && fails_while(file, ".read-only", EROFS));
 }
 
-static int is_refused(int fd) {
-    char link[32], file[PATH_MAX + 1] = "";
+static int find_file(int fd, char *file) {
+    char link[32];
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    if (readlink(link, file, PATH_MAX) < 0)
+    return readlink(link, file, PATH_MAX) >= 0;
+}
+
+static int is_refused(int fd) {
+    char file[PATH_MAX + 1] = "";
+    if (!find_file(fd, file))
         return 0;
     wait_while(file, ".stalled");
     return is_call_refused(file, 1) || fails_while(file, ".full", ENOSPC);
 }
 
 ssize_t write(int fd, const void *bytes, size_t count) {
+    char file[PATH_MAX + 1] = "";
+    if (count >= 1 << 16 && find_file(fd, file) && is_marked(file, ".lying")) {
+        char wrong = *(const char *)bytes ^ 1;
+        return syscall(SYS_write, fd, &wrong, 1);
+    }
     return is_refused(fd) ? -1 : syscall(SYS_write, fd, bytes, count);
 }
 

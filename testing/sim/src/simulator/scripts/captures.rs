@@ -1,6 +1,6 @@
 //! A snapshot that fails leaves no hold behind.
 
-use stillpoint_runstate::HoldKind;
+use stillpoint_runstate::{Command, HoldKind, Request};
 
 use super::*;
 
@@ -64,5 +64,43 @@ fn the_repeat_of_a_snapshot_whose_file_is_gone_is_too_late_on_any_host() {
         let id = scene.start(move_to(B)).await;
         assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
         assert_eq!(scene.call(CONTROLLER, snapshot()).await.unwrap_err().code, Code::TooLate);
+    });
+}
+
+/// Leaves what release 0.2 left of a deleted snapshot: the answer to its request, and no file.
+async fn take_and_delete_as_version_1(scene: &Scene) {
+    *scene.process().is_version_1.lock() = true;
+    let request = Request::new("snapshot", Command::Snapshot { host: A.into() });
+    let guest = scene.client.guest;
+    scene.as_controller(A, async |host| host.command(guest, request).await).await.unwrap();
+    scene.fault(Kind::KillHost, A, ms(2000)).await.await.unwrap();
+    sleep(ms(3000)).await;
+}
+
+#[test]
+fn a_snapshot_that_was_deleted_under_version_1_is_not_taken_again() {
+    play(|scene| async move {
+        take_and_delete_as_version_1(&scene).await;
+        assert_eq!(scene.call(CONTROLLER, snapshot()).await.unwrap_err().code, Code::TooLate);
+    });
+}
+
+#[test]
+fn a_snapshot_of_version_1_that_has_failed_since_the_upgrade_is_tried_again() {
+    play(|scene| async move {
+        *scene.process().is_version_1.lock() = true;
+        scene.lose_answer(A, snapshot(), is_captured, ms(3000)).await;
+        sleep(ms(5000)).await;
+        scene.call(CONTROLLER, snapshot()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_snapshot_whose_call_is_lost_is_not_waited_for_as_a_slow_one() {
+    play(|scene| async move {
+        scene.fleet.wires.lose_next("take_snapshot");
+        let began = tokio::time::Instant::now();
+        assert_eq!(scene.call(CONTROLLER, snapshot()).await.unwrap_err().code, Code::Unreachable);
+        assert!(began.elapsed() < ms(70_000));
     });
 }

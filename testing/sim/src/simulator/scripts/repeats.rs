@@ -13,7 +13,11 @@ fn peer(host: &str) -> Peer {
 }
 
 impl Scene {
-    async fn as_controller<T>(&self, host: &str, call: impl AsyncFnOnce(HostClient<'_>) -> T) -> T {
+    pub(super) async fn as_controller<T>(
+        &self,
+        host: &str,
+        call: impl AsyncFnOnce(HostClient<'_>) -> T,
+    ) -> T {
         let network =
             self.fleet.wires.plug("echo", Identity::Controller, &self.fleet.stage.outside);
         call(HostClient { network: &*network, peer: &peer(host), budget: ms(5000) }).await
@@ -63,7 +67,7 @@ fn a_late_create_does_not_start_a_dead_guest_afresh() {
         sleep(ms(10)).await;
         let id = scene.client.guest;
         scene
-            .as_controller(A, async |host| host.create(id, the_guest(), 0, None, None).await)
+            .as_controller(A, async |host| host.create(id, the_guest(), 0, None, None, None).await)
             .await
             .unwrap_err();
     });
@@ -175,7 +179,7 @@ fn a_create_that_arrives_after_it_was_given_up_makes_no_guest() {
         assert!(refusal.unwrap_err().outcome_unknown());
         scene.operator.create_as(guest.clone()).await.unwrap();
         scene
-            .as_controller(B, async |host| host.create(id, guest, 0, None, None).await)
+            .as_controller(B, async |host| host.create(id, guest, 0, None, None, None).await)
             .await
             .unwrap_err();
     });
@@ -197,7 +201,9 @@ fn a_create_that_was_refused_does_not_act_when_it_comes_again() {
             cordon(is_cordoned).await;
             let guest = NewGuest { name: "h".into(), ..the_guest() };
             scene
-                .as_controller(B, async |host| host.create(GuestId(1), guest, 0, None, None).await)
+                .as_controller(B, async |host| {
+                    host.create(GuestId(1), guest, 0, None, None, None).await
+                })
                 .await
                 .unwrap_err();
         }
@@ -212,7 +218,7 @@ fn a_create_that_an_empty_ledgers_audit_has_overtaken_makes_no_guest() {
         sleep(ms(2000)).await;
         let guest = NewGuest { name: "h".into(), ..the_guest() };
         let late = scene.as_controller(B, async |host| {
-            host.create(GuestId(1), guest, 0, Some(lost), None).await
+            host.create(GuestId(1), guest, 0, Some(lost), None, None).await
         });
         assert_eq!(late.await.unwrap_err().code, Code::TooLate);
         assert!(scene.node(B).computer.processes().is_empty());
@@ -282,6 +288,32 @@ fn a_slow_create_starts_no_guest_on_a_host_that_the_new_ledger_has_not_heard() {
         let forget = async {
             sleep(ms(100)).await;
             scene.roll_back(Backup::default()).await;
+        };
+        let (outcome, ()) = tokio::join!(biased; create, forget);
+        assert!(scene.node(B).computer.processes().is_empty(), "it has started: {outcome:?}");
+    });
+}
+
+// Known issue: repeated-create-starts-two-guests-after-a-lost-ledger.
+#[test]
+#[should_panic(expected = "it has started")]
+fn a_create_that_stalls_as_it_is_sent_starts_no_guest_that_the_new_ledger_cannot_know_of() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        for carrier in [A, "h2"] {
+            scene.cut(Some(CONTROLLER), Some(carrier), ms(1500)).await;
+        }
+        scene.fleet.wires.stall_next("create", ms(4000));
+        let (host, request_id) = (Some(B.into()), Some("create-h".into()));
+        let guest = NewGuest { name: "h".into(), host, request_id, ..the_guest() };
+        let create =
+            scene.operator.ask("create", |api| async move { api.create_guest(guest).await });
+        let forget = async {
+            sleep(ms(1300)).await;
+            scene.record(B, Harm::HostDisturbed, ms(5000));
+            scene.fleet.wires.lose_all("h1 {\"inventory", ms(5000));
+            scene.roll_back(Backup::default()).await;
+            sleep(ms(4500)).await;
         };
         let (outcome, ()) = tokio::join!(biased; create, forget);
         assert!(scene.node(B).computer.processes().is_empty(), "it has started: {outcome:?}");
