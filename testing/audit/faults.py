@@ -75,7 +75,9 @@ class Faults:
                         healing,
                         time.monotonic(),
                         killed_guests=[victim for victim, _ in guests if kind in DEADLY],
+                        frozen_guests=[victim for victim, _ in guests if kind not in DEADLY],
                         ledger_forgot=whole_ledger and kind in DISK_LOSSES,
+                        has_spare=self._has_spare(nodes[0].role, names),
                     )
                 )
 
@@ -89,6 +91,11 @@ class Faults:
         with self.during("freeze_daemon", *names):
             for name in names:
                 replace_folder(self._old_disk(name), self.lab.nodes[name].data_dir)
+
+    def _has_spare(self, role: str, struck: tuple[str, ...]) -> bool:
+        peers = self.lab.names(role)
+        needed = len(peers) // 2 + 1 if role == "ledger" else 1
+        return role != "host" and len({*peers} - {*struck}) >= needed
 
     def _stop(
         self, kind: str, nodes: list[Node], guest: str

@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from math import inf
 from typing import Any
 
 from audit.drills.calm import BORN_PAUSED
 from audit.history import MIGRATION_LISTS, History
-from audit.record import Ambush, Call, Copy, Event, Fault, Json, Rivalry
+from audit.lab import HOSTS
+from audit.record import Ambush, Call, Copy, Event, Fault, Json, Rivalry, Run
 from audit.rules import (
     RULES,
     absence,
@@ -121,7 +123,19 @@ def refuse_pauses(event: Event) -> Event:
 
 
 def both_run(event: Event) -> Event:
-    return replace(event, busy=[1, 2]) if isinstance(event, Rivalry) else event
+    return replace(event, busy=[[1, 1], [2, 2]]) if isinstance(event, Rivalry) else event
+
+
+def runs_on(event: Event) -> Event:
+    return replace(event, last_ns=event.last_ns + 10**9) if isinstance(event, Run) else event
+
+
+def only_guests_freeze(event: Event) -> Event | None:
+    """No migration has an outcome, and all that ever fails is a process of no guest that moves."""
+    if isinstance(event, Fault):
+        hosts = [f"host-{index}" for index in range(HOSTS)]
+        return Fault("freeze_guest", "host", hosts, 0, 0, inf, inf, [], ["other"], False, False)
+    return no_faults_and_no_outcome(event)
 
 
 def no_power_cut(event: Event) -> Event | None:
@@ -195,10 +209,12 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a sleeper woken", holds.sleepers_stay_asleep, edit("look", suspended_at=None)),
     ("a stale resume served", holds.stale_endings_refused, swap_refusal("stale_epoch", 200, {})),
     ("no verdict", moves.end_by_deadline, no_faults_and_no_outcome),
+    ("no verdict beside a frozen guest", moves.end_by_deadline, only_guests_freeze),
     ("a fifth final pause", moves.final_pauses_are_few, edit("history", events=five_final_pauses)),
     ("an abort that moved", moves.outcome_is_true, edit("migration", outcome="aborted")),
     ("an abort that arrived", moves.outcome_is_true, edit_moves("destination", **ABORTED)),
     ("two running copies", moves.one_copy_executes, both_run),
+    ("a source that steps on", moves.copies_take_turns, runs_on),
     ("a second start", moves.one_copy_executes, edit("look", pid=tick)),
     ("a lost write", moves.checksums_agree, edit("checksum", memory="0")),
     ("a hold left behind", moves.stops_travel, edit("look", lambda c: c.reply["moves"], holds=[])),

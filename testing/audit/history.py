@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from audit.faults import DISK_LOSSES
-from audit.record import Ambush, Call, Copy, Event, Expectation, Fault, Json, Rivalry
+from audit.record import Ambush, Call, Copy, Event, Expectation, Fault, Json, Rivalry, Run
 
 # docs/lab.md: a deadline waits while the control plane is disturbed, and for this long afterwards.
 RECOVERY_S = 5.0
@@ -93,6 +93,7 @@ class History:
         self.faults = [e for e in events if isinstance(e, Fault)]
         self.copies = [e for e in events if isinstance(e, Copy)]
         self.rivalries = [e for e in events if isinstance(e, Rivalry)]
+        self.runs = [e for e in events if isinstance(e, Run)]
         self.expectations = [e for e in events if isinstance(e, Expectation)]
         self._firsts: dict[tuple[str, str, bool], float] = {}
         self.by_subject: dict[str, list[Call]] = defaultdict(list)
@@ -149,6 +150,14 @@ class History:
     def disk_lost(self, node: str, start: float, end: float) -> bool:
         faults = self.faults_during(start, end)
         return any(node in fault.nodes and fault.kind in DISK_LOSSES for fault in faults)
+
+    def last_hosts_of(self, guest: str, time: float) -> set[str]:
+        """The hosts on which it was last seen before then, or in the few seconds before that."""
+        looks = [*self.looks.get(guest, []), *filter(None, [self.guests.get(guest)])]
+        seen = [(look.sent, look.reply["host"]) for look in looks]
+        seen += [(copy.last_seen, copy.host) for copy in self.copies if copy.guest == guest]
+        last = max((at for at, _ in seen if at <= time), default=0)
+        return {host for at, host in seen if at >= last - RECOVERY_S}
 
     def hosts_of(self, guest: str) -> set[str]:
         """Every host on which a reply or /proc showed the guest."""

@@ -61,7 +61,7 @@ class Lab:
         self._log = folder.parent / "lab.log"
         argv = [str(binary), "lab", "up", "--dir", str(folder), "--hosts", str(HOSTS)]
         argv += ["--link", LINK, "--host-memory", HOST_MEMORY, "--ledger", ledger]
-        argv += ["--controllers", "3" if ledger == "etcd" else "1"]
+        argv += ["--controllers", "3" if ledger == "etcd" else "1", "--witness"]
         self._launcher = spawn(argv, self._log)
 
     def wait_until_ready(self) -> None:

@@ -117,11 +117,11 @@ def thread_states(pid: int) -> set[bytes]:
     return states
 
 
-def vcpu_time_ns(pid: int) -> int:
-    """The CPU time of the threads named `vcpu-N`."""
-    total = 0
+def vcpu_times_ns(pid: int) -> dict[int, int]:
+    """The CPU time of each thread named `vcpu-N`."""
+    times = {}
     with suppress(OSError):
         for task in Path(f"/proc/{pid}/task").iterdir():
             if (task / "comm").read_bytes().startswith(b"vcpu-"):
-                total += int((task / "schedstat").read_bytes().split()[0])
-    return total
+                times[int(task.name)] = int((task / "schedstat").read_bytes().split()[0])
+    return times

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-VERSION = 2
+VERSION = 3
 # How long a call with an unknown outcome may still take effect, behind a freeze or a cut.
 STRAGGLING_S = 10.0
 
@@ -65,7 +65,9 @@ class Fault:
     healing: float  # until here.
     ended: float
     killed_guests: list[str]
+    frozen_guests: list[str]
     ledger_forgot: bool
+    has_spare: bool  # Another controller, or a majority of etcd's members, was left alone.
 
 
 @dataclass(frozen=True)
@@ -81,12 +83,23 @@ class Copy:
 
 @dataclass(frozen=True)
 class Rivalry:
-    """One window in which a guest had several processes, and those whose vCPUs got a core."""
+    """One window in which a guest had several processes, and the vCPU threads that got a core."""
 
     guest: str
     window: int
     at: float
-    busy: list[int]
+    busy: list[list[int]]  # Each as its pid and its own id.
+
+
+@dataclass(frozen=True)
+class Run:
+    """From the first step of one process to its last, by its vCPUs' own record."""
+
+    guest: str
+    host: str
+    pid: int
+    first_ns: int
+    last_ns: int
 
 
 @dataclass(frozen=True)
@@ -113,8 +126,8 @@ class Ambush:
     settled: float  # Everything had healed, and the guest had been released or was gone.
 
 
-Event = Call | Fault | Copy | Rivalry | Expectation | Ambush
-KINDS = {kind.__name__: kind for kind in (Call, Fault, Copy, Rivalry, Expectation, Ambush)}
+Event = Call | Fault | Copy | Rivalry | Run | Expectation | Ambush
+KINDS = {kind.__name__: kind for kind in (Call, Fault, Copy, Rivalry, Run, Expectation, Ambush)}
 
 
 class Recorder:

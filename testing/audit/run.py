@@ -31,7 +31,7 @@ from audit.load import nemesis, storm
 from audit.load.actor import Stage
 from audit.processes import command_line
 from audit.record import Recorder
-from audit.watch import watch
+from audit.watch import read_witnesses, watch
 
 Script = Callable[[Drill], None]
 
@@ -65,6 +65,7 @@ DRILLS: list[tuple[str, Script]] = [
     ("the last copy goes on", last_copy.goes_on),
     ("the last copy is saved, named and recovered", last_copy.is_saved),
     ("a long blackout is reported", final_pauses.overrun_is_reported),
+    ("a guest goes on beside its sealed source", final_pauses.source_lingers),
     ("late commands do not act", late.commands_expire),
     ("a cut-off controller steps aside", access.controller_is_cut_off),
     ("absence needs evidence", absence.waits_for_a_host),
@@ -100,6 +101,7 @@ def run(lab: Lab, recorder: Recorder, seed: int, seconds: float, link: str) -> N
         perform(drill, "nothing is left", aftermath.nothing_is_left)
         perform(drill, "a retired host stays out", outages.host_is_retired)
         perform(drill, "a revoked host stays out", access.host_is_revoked)
+        perform(drill, "the vCPUs keep a record", lambda _: read_witnesses(lab, recorder))
         perform(drill, "no node ends by itself", lambda _: faults.expect_alive(*lab.nodes))
     finally:
         stop_watching.set()

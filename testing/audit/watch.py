@@ -1,19 +1,21 @@
-"""Records from /proc which processes each guest has, and whose vCPUs run while it has several."""
+"""Records which processes each guest has, and when their vCPUs run."""
 
 import itertools
+import json
 import time
 from collections import defaultdict
 from collections.abc import Callable
 
-from audit.processes import GuestProcess, guest_processes, vcpu_time_ns
-from audit.record import Copy, Recorder, Rivalry
+from audit.lab import Lab
+from audit.processes import GuestProcess, guest_processes, vcpu_times_ns
+from audit.record import Copy, Recorder, Rivalry, Run
 
 WINDOW_S = 0.08
 
 
 def watch(cluster: str, recorder: Recorder, should_stop: Callable[[], bool]) -> None:
     seen: dict[GuestProcess, tuple[float, float]] = {}
-    earlier_times: dict[int, int] = {}
+    earlier_times: dict[int, dict[int, int]] = {}
     for window in itertools.count():
         stopping = should_stop()
         before = time.monotonic()
@@ -28,10 +30,24 @@ def watch(cluster: str, recorder: Recorder, should_stop: Callable[[], bool]) -> 
             seen[process] = (seen[process][0] if process in seen else after, before)
             pids[process.guest].append(process.pid)
         rivals = {guest: copies for guest, copies in pids.items() if len(copies) > 1}
-        times = {pid: vcpu_time_ns(pid) for copies in rivals.values() for pid in copies}
+        times = {pid: vcpu_times_ns(pid) for copies in rivals.values() for pid in copies}
         for guest, copies in rivals.items():
             if all(pid in earlier_times for pid in copies):
-                busy = [pid for pid in copies if times[pid] > earlier_times[pid]]
+                busy = [
+                    [pid, thread]
+                    for pid in copies
+                    for thread, used in times[pid].items()
+                    if used > earlier_times[pid].get(thread, 0)
+                ]
                 recorder.add(Rivalry(guest, window, after, busy))
         earlier_times = times
         time.sleep(WINDOW_S)
+
+
+def read_witnesses(lab: Lab, recorder: Recorder) -> None:
+    printed = lab.cli("lab", "witness", str(lab.folder / "witness"))
+    printed.check_returncode()
+    for copy in map(json.loads, printed.stdout.splitlines()):
+        if vcpus := [vcpu for vcpu in copy["vcpus"] if vcpu]:
+            span = min(it["first_ns"] for it in vcpus), max(it["last_ns"] for it in vcpus)
+            recorder.add(Run(copy["guest"], copy["host"], copy["pid"], *span))

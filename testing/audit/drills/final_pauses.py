@@ -143,6 +143,24 @@ def overrun_is_reported(drill: Drill) -> None:
     count_pauses_and_delete(drill, guest)
 
 
+def source_lingers(drill: Drill) -> None:
+    """The sealed source's vCPUs wake one by one to a closed gate, while the new copy's run."""
+    guest = drill.create("host-0", vcpus=64, write_rate="128KiB/s")
+    drill.is_running(guest)
+    with Trap(drill.lab.step_socket, "committed") as trap:
+        order = drill.must("migrate", guest=guest, to="host-1", max_blackout="30s")
+        trap.aim(order["id"])
+        drill.expect("the move reaches its commit", trap.sprung.wait(EVENTUALLY_S))
+        with drill.faults.during("freeze_daemon", "host-0"):
+            trap.release()
+            drill.until("look", guest, lambda seen: seen["host"] == "host-1", via="host-1")
+            drill.is_running(guest, via="host-1")
+            drill.has_copies(guest, 2)
+    drill.outcome(order["id"])
+    drill.wait_until_healed()
+    count_pauses_and_delete(drill, guest)
+
+
 def small_guest(drill: Drill) -> str:
     return drill.create("host-0", "1MiB", fill=0.02, write_rate="8KiB/s")
 

@@ -16,6 +16,7 @@ RULES: dict[str, Rule] = {
     "P3 epochs, steps and reboots never go back": order.nothing_goes_back,
     "P3 an epoch is given once, in order": order.epochs_are_fresh,
     "P3 one copy executes": moves.one_copy_executes,
+    "P3 a copy's first step follows the last one's last": moves.copies_take_turns,
     "P3 no write is lost": moves.checksums_agree,
     "P4 holds and suspensions travel": moves.stops_travel,
     "P4 sleepers stay asleep": holds.sleepers_stay_asleep,

@@ -52,13 +52,13 @@ def deletion_may_be_forgotten(history: History, guest: str, by: float) -> bool:
         return False
     began = asked[0].sent
     forgot = history.ledger_forgot(began, by)
-    if forgot and history.was_killed(guest, 0, by):
+    # A lost guest's deletion is acknowledged once the ledger and any one host's disk have it.
+    emptied = {host for host in history.hosts if history.disk_lost(host, began, by)}
+    if forgot and emptied and history.was_killed(guest, 0, by):
         return True
     answered = min([by, *(it.done for it in asked if it.ok)])
     away = history.faults_during(began - RECOVERY_S, answered, ("controller", "ledger"))
-    # Any host that it was on: the record does not always say which one deleted it.
-    disk_lost = any(history.disk_lost(host, began, by) for host in history.hosts_of(guest))
-    return bool(forgot or away) and disk_lost
+    return bool((forgot or away) and emptied & history.last_hosts_of(guest, began))
 
 
 def losses_told(history: History) -> list[tuple[str, Call]]:

@@ -3,29 +3,31 @@
 import math
 
 from audit.client import ROUTES
+from audit.faults import DISK_LOSSES, POWER_CUTS
 from audit.history import RECOVERY_S, History, within
 from audit.record import Call
 from audit.rules.tally import Tally
 
+# docs/api.md: a controller judges a token for one guest by a view that is at most this old.
+STALE_VIEW_S = 1.0
 
-def may_not_have_heard(history: History, host: str, revoked: Call, call: Call) -> bool:
-    """Whether the host and the control plane have had no calm spell since, and since a lost disk."""
-    calm_from = revoked.done
-    faults = history.faults_during(revoked.sent - RECOVERY_S, call.done)
-    for fault in sorted(faults, key=lambda fault: fault.began):
-        if host in fault.nodes or fault.role != "host":
-            heard = fault.began - calm_from >= RECOVERY_S
-            if heard and not history.disk_lost(host, fault.began, call.done):
-                return False
-            calm_from = max(calm_from, fault.ended)
-    return call.sent - calm_from < RECOVERY_S
+
+def may_have_forgotten(history: History, host: str, revoked: Call, call: Call) -> bool:
+    """Whether the host lost its disk or its power, and has had no calm spell since."""
+    calm_from = None
+    for fault in sorted(history.faults_during(revoked.sent, call.done), key=lambda it: it.began):
+        if host in fault.nodes and fault.kind in (*DISK_LOSSES, *POWER_CUTS):
+            calm_from = max(calm_from or 0, fault.ended)
+        elif calm_from and (host in fault.nodes or fault.role != "host"):
+            has_heard = fault.began - calm_from >= RECOVERY_S
+            calm_from = None if has_heard else max(calm_from, fault.ended)
+    return calm_from is not None and call.sent - calm_from < RECOVERY_S
 
 
 def revocations_hold(history: History, tally: Tally) -> None:
     revocations: dict[str, Call] = {}
     for call in history.served("revoke"):
         revocations.setdefault(call.subject, call)
-    refusals: dict[tuple[str, str], Call] = {}
     for call in history.calls:
         if not (token := history.tokens.get(call.bearer)):
             continue
@@ -33,13 +35,10 @@ def revocations_hold(history: History, tally: Tally) -> None:
         if call.code == "unauthorized":
             asked = history.first_sent(token["id"], "revoke") < call.done
             tally.check(asked, "a good token is refused", call)
-            refusals.setdefault((call.bearer, call.via), call)
         elif call.ok and revoked and revoked.done < call.sent:
             host = call.reply.get("host") if "/v1/guests/" in ROUTES[call.verb] else None
-            excused = host and may_not_have_heard(history, host, revoked, call)
-            if host and (refused := refusals.get((call.bearer, host))) and refused.done < call.sent:
-                # It may have died before it could store what it had heard.
-                excused = excused and history.struck({host}, refused.sent, call.done)
+            is_fresh = call.via not in history.hosts and call.sent - revoked.done < STALE_VIEW_S
+            excused = host and (is_fresh or may_have_forgotten(history, host, revoked, call))
             tally.check(excused, "a revoked token is accepted", revoked, call)
 
 

@@ -3,13 +3,13 @@
 from collections import defaultdict
 from itertools import pairwise
 
-from audit.faults import KILLS, POWER_CUTS
+from audit.faults import KILLS, POWER_CUTS, PROCESS_FAULTS
 from audit.history import EPOCH_JUMP, RECOVERY_S, History, Sighting, has_hold, seconds, within
-from audit.record import Call
+from audit.record import Call, Fault, Run
 from audit.rules.holds import is_shown
 from audit.rules.tally import Tally
 
-# A stopped vCPU may wake to find the gate closed, but not in this many windows in a row.
+# Each stopped vCPU may wake to find the gate closed, but none in this many windows in a row.
 WINDOWS_OF_EXECUTION = 4
 MOST_FINAL_PAUSES = 4
 
@@ -28,29 +28,41 @@ def end_by_deadline(history: History, tally: Tally) -> None:
                 tally.check(seen.fields["outcome"], late, first, seen)
 
 
+def stops_the_ledger(fault: Fault) -> bool:
+    return fault.role != "host" and fault.kind != "cut_path" and not fault.has_spare
+
+
+def silent_hosts(faults: list[Fault]) -> set[str]:
+    """Whose daemons a controller may not have heard. A frozen or dead guest silences none."""
+    spared = (*PROCESS_FAULTS, "freeze_guests")
+    of_daemons = [it for it in faults if it.kind not in spared]
+    cut_off = [it for it in of_daemons if (it.role, it.kind) != ("host", "cut_path")]
+    return {node for fault in cut_off for node in fault.nodes}
+
+
 def verdict_may_wait(history: History, first: Sighting, seen: Sighting) -> bool:
-    """For the control plane, or for a silent host if the other cannot pledge the outcome."""
+    """For the ledger, or for a silent host if the other cannot pledge the outcome."""
     lately, now = seen.call.sent - RECOVERY_S, seen.call.done
-    if history.faults_during(lately, now, ("controller", "ledger")):
+    recent, faults = (history.faults_during(it, now) for it in (lately, history.began(first)))
+    members = [it for it in recent if it.role == "ledger"]
+    is_electing = any(it.struck > lately or it.healing < now for it in members)
+    if is_electing or any(stops_the_ledger(it) for it in recent):
         return True
-    silenced = [it for it in history.faults_during(lately, now) if it.kind != "cut_path"]
-    wiped = [it for it in history.faults_during(history.began(first), now) if it.kind in POWER_CUTS]
-    away = {host for fault in silenced + wiped for host in fault.nodes}
-    hosts, span = {seen.fields["from"], seen.fields["to"]}, (history.began(first), now)
-    if hosts <= away:
+    source, destination, guest = (seen.fields[key] for key in ("from", "to", "guest_id"))
+    hosts = {source, destination}
+    silent = hosts & silent_hosts(recent)
+    if hosts <= silent | silent_hosts([it for it in faults if it.kind in POWER_CUTS]):
         return True
-    # The source died sealed, the ledger may have lost a pledge, or the silent host was asked for one.
-    source, faults = seen.fields["from"], history.faults_during(*span)
-    # Known issue: hung-destination-holds-outcome. So a frozen process counts as a silent host.
-    silent = hosts & {host for it in silenced if it.kind != "kill_guest" for host in it.nodes}
-    died = any(source in it.nodes and seen.fields["guest_id"] in it.killed_guests for it in faults)
-    restarted = any(
-        it.role == "ledger" or (it.role == "controller" and it.kind in KILLS) for it in faults
-    )
+    # The ledger may have lost a pledge, or the silent host was asked for one.
+    on_etcd = any(it.role == "ledger" for it in history.faults)
+    restarted = any(stops_the_ledger(it) and (on_etcd or it.kind in KILLS) for it in faults)
     due = first.call.done - first.fields["elapsed_s"] + first.fields["deadline_s"]
-    late = [it for it in history.faults_during(due - 1, now) if it.kind != "cut_path"]
-    asked = hosts <= {host for it in late for host in it.nodes}
-    return bool((silent and (restarted or asked)) or (died and seen.fields["to"] in silent))
+    asked = hosts <= silent_hosts(history.faults_during(due - 1, now))
+    # A source that died or hangs while sealed can pledge nothing.
+    died = any(source in it.nodes and guest in it.killed_guests for it in faults)
+    hung = {host for it in recent if guest in it.frozen_guests for host in it.nodes}
+    is_stuck = (died or source in hung) and destination in silent | hung
+    return bool(silent and (restarted or asked)) or is_stuck
 
 
 def final_pauses_are_few(history: History, tally: Tally) -> None:
@@ -109,14 +121,22 @@ def one_copy_executes(history: History, tally: Tally) -> None:
             )
             same = all(first.reply[key] == look.reply[key] for key in ("host", "pid"))
             tally.forbid(not same, "two processes came of one move", first, look)
-    doubled = defaultdict(set)
+    busy_in = defaultdict(set)
     for rivalry in history.rivalries:
-        if len(rivalry.busy) > 1:
-            doubled[rivalry.guest].add(rivalry.window)
-        windows = range(rivalry.window - WINDOWS_OF_EXECUTION + 1, rivalry.window + 1)
+        for pid, thread in rivalry.busy:
+            busy_in[pid, thread].add(rivalry.window)
+        windows = {*range(rivalry.window - WINDOWS_OF_EXECUTION + 1, rivalry.window + 1)}
+        running = {pid for pid, thread in rivalry.busy if windows <= busy_in[pid, thread]}
         if rivalry.busy:
-            both = doubled[rivalry.guest].issuperset(windows)
-            tally.check(not both, "the vCPUs of two processes keep running", rivalry)
+            tally.check(len(running) < 2, "the vCPUs of two processes keep running", rivalry)
+
+
+def copies_take_turns(history: History, tally: Tally) -> None:
+    latest: dict[str, Run] = {}
+    for run in sorted(history.runs, key=lambda run: run.first_ns):
+        if earlier := latest.get(run.guest):
+            tally.check(earlier.last_ns < run.first_ns, "their steps overlap", earlier, run)
+        latest[run.guest] = run
 
 
 def checksums_agree(history: History, tally: Tally) -> None:
