@@ -90,16 +90,17 @@ impl Small {
         self.guests.iter().zip(places).all(|(guest, place)| *place != host || guest.is_pinned)
     }
 
-    /// Of single moves that empty host 0.
-    fn fewest_moves(&self) -> Option<usize> {
+    /// Of single moves that empty `host`.
+    fn fewest_moves(&self, host: usize, closed: usize) -> Option<usize> {
         let (mut seen, mut level) = (BTreeSet::from([self.start()]), vec![self.start()]);
         for moves in 0.. {
-            if level.iter().any(|places| self.is_empty(places, 0)) {
+            if level.iter().any(|places| self.is_empty(places, host)) {
                 return Some(moves);
             }
             for places in std::mem::take(&mut level) {
                 for guest in 0..places.len() {
-                    for to in (0..self.hosts.len()).filter(|to| self.allows(&places, guest, *to, 1))
+                    for to in
+                        (0..self.hosts.len()).filter(|to| self.allows(&places, guest, *to, closed))
                     {
                         let mut next = places.clone();
                         next[guest] = to;
@@ -161,7 +162,7 @@ proptest! {
 
     #[test]
     fn a_host_is_refused_only_if_no_sequence_of_moves_empties_it(small in small_fleet()) {
-        match (small.fleet(1).evacuate(&[(0, &Terms::default())]).remove(0), small.fewest_moves()) {
+        match (small.fleet(1).evacuate(&[(0, &Terms::default())]).remove(0), small.fewest_moves(0, 1)) {
             (Ok(plan), _) => small.carry_out(&plan, &mut small.start(), 1),
             (Err(refusals), fewest) => {
                 prop_assert_eq!(fewest, None);
@@ -176,6 +177,9 @@ proptest! {
     fn plans_that_are_made_together_can_be_carried_out_in_either_order(small in small_fleet()) {
         let terms = Terms::default();
         let outcomes = small.fleet(2).evacuate(&[(0, &terms), (1, &terms)]);
+        if outcomes.iter().all(Result::is_err) {
+            prop_assert_eq!([0, 1].map(|host| small.fewest_moves(host, 2)), [None; 2]);
+        }
         for order in [[0, 1], [1, 0]] {
             let mut places = small.start();
             for plan in order.iter().flat_map(|number| &outcomes[*number]) {
