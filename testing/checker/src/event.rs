@@ -172,6 +172,9 @@ pub struct MigrationLook {
     pub deadline: Nanos,
     /// The time that the engine admits to. It can convict the engine, but not acquit it.
     pub elapsed: Nanos,
+    /// A time before it began, if the tester knows one.
+    #[serde(default)]
+    pub not_before: Option<Nanos>,
     pub outcome: Option<Outcome>,
     #[serde(default)]
     pub landed: Option<Landed>,
@@ -242,14 +245,31 @@ pub enum Harm {
     HostDisturbed,
     /// A host's machine died with its guests.
     HostDied,
+    /// The operator may take the host for dead and retire it, though it may only be cut off.
+    HostGivenUp,
     /// A guest's process on this host was killed, and nothing else was.
     ProcessDied,
-    /// A controller or ledger member was out of reach, so decisions may have waited.
+    /// The ledger or the only controller was out of reach, so decisions may have waited.
     ControlDisturbed,
+    /// One of several controllers was out of reach. That excuses nothing, unless another was too.
+    ControllerDisturbed,
+    /// One of etcd's members was out of reach. Unless another was too, that excuses only an election.
+    MemberDisturbed,
     /// As `ControlDisturbed`, and the ledger may have forgotten decisions.
     LedgerForgot,
     /// The ledger took a new incarnation. That excuses a late outcome only while a host is silent.
     LedgerRestarted,
+}
+
+impl Harm {
+    /// Whether nothing that the host knew can be counted on any more.
+    pub fn ends_machine(self) -> bool {
+        matches!(self, Self::HostDied | Self::HostGivenUp)
+    }
+
+    pub fn ends_copies(self) -> bool {
+        self.ends_machine() || self == Self::ProcessDied
+    }
 }
 
 /// A guest that was reported lost, or could not be found once the run had settled.

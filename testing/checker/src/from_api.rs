@@ -138,6 +138,7 @@ impl MigrationLook {
             to: migration.to.clone(),
             deadline: (migration.deadline_s * 1e9) as Nanos,
             elapsed: (migration.elapsed_s * 1e9) as Nanos,
+            not_before: None,
             outcome: migration.outcome.map(|outcome| match outcome {
                 api::Outcome::Committed => Outcome::Committed,
                 api::Outcome::Aborted => Outcome::Aborted,

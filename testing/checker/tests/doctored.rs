@@ -61,6 +61,7 @@ fn migration(ms: u64, outcome: Option<Outcome>) -> MigrationLook {
         to: "b".into(),
         deadline: 10_000 * MS,
         elapsed: 0,
+        not_before: None,
         outcome,
         landed: None,
         source_checksum: Some("1f".into()),
@@ -275,6 +276,43 @@ fn a_migration_ends_in_time_unless_the_ledger_was_out_of_reach() {
 }
 
 #[test]
+fn one_controller_of_several_excuses_no_lateness_and_one_member_only_an_election() {
+    let late = || Night::good().undecided_until(20_000);
+    for harm in [Harm::ControllerDisturbed, Harm::MemberDisturbed] {
+        let one = || late().and(fault("c", harm, 1000, Some(30_000)));
+        one().breaks(P2, "after its deadline");
+        one().and(fault("c", harm, 2000, Some(30_000))).breaks(P2, "after its deadline");
+        one().and(fault("d", harm, 2000, Some(30_000))).passes();
+        one().and(fault("d", harm, 2000, Some(14_000))).breaks(P2, "after its deadline");
+    }
+    let struck = |harm| Night::good().undecided_until(13_000).and(fault("c", harm, 9000, None));
+    struck(Harm::MemberDisturbed).passes();
+    struck(Harm::ControllerDisturbed).breaks(P2, "after its deadline");
+}
+
+#[test]
+fn a_host_that_is_given_up_may_still_report_that_it_ran_the_guest() {
+    let slow = |harm| Night::good().undecided_until(9000).and(fault("b", harm, 7, None));
+    slow(Harm::HostGivenUp).passes();
+    slow(Harm::HostDied).breaks(P5, "long after");
+}
+
+#[test]
+fn a_known_start_rules_out_earlier_faults() {
+    let lost = |not_before| {
+        let look = migration(40_000, Some(Outcome::Aborted));
+        Night(vec![
+            Event::Created(running(0, "a", 0, 1)),
+            Event::Looked(running(19_000, "a", 0, 2)),
+            Event::Migration(MigrationLook { landed: Some(Landed::Lost), not_before, ..look }),
+            fault("a", Harm::ProcessDied, 1000, Some(2000)),
+        ])
+    };
+    lost(None).passes();
+    lost(Some(20_000 * MS)).breaks(P6, "could have been kept");
+}
+
+#[test]
 fn after_a_restart_of_the_ledger_a_migration_waits_only_if_one_of_its_hosts_is_silent() {
     let silence = |host| fault(host, Harm::HostDisturbed, 10, Some(16_000));
     let restart = fault("ledger", Harm::LedgerRestarted, 9000, Some(9000));
@@ -325,6 +363,7 @@ fn an_outcome_is_final_and_leaves_nothing_behind() {
     let changed = || Night::good().and(Event::Migration(migration(45, Some(Outcome::Aborted))));
     changed().breaks(P2, "both committed and aborted");
     changed().and(fault("c", Harm::LedgerForgot, 47, Some(48))).passes();
+    changed().and(fault("c", Harm::LedgerForgot, 60, Some(61))).breaks(P2, "both committed and");
     let stuck = |look: &mut Look| look.holds.push(hold(HoldKind::Migration, 11, "m"));
     Night::good().look(4000, stuck).breaks(P2, "left behind");
     Night::good().look(4000, |look| look.moves = 0).breaks(P2, "but it moved 0 times");

@@ -21,20 +21,25 @@ use crate::{Recorder, Scenario};
 
 const LOOK_FOR_BUSY_EVERY: Duration = Duration::from_millis(20);
 
-/// What a fault means for the checker.
-pub fn harm_of(kind: FaultKind, role: Role) -> Harm {
+/// What a fault means for the checker: its harm, and whether the ledger may take a new incarnation.
+/// It `is_alone` if the other nodes of its role are sound.
+pub fn harm_of(cluster: &Cluster, kind: FaultKind, role: Role, is_alone: bool) -> (Harm, bool) {
+    let count = |role| cluster.nodes().iter().filter(|node| node.role == role).count();
+    let (on_etcd, has_spare) = (count(Role::Ledger) > 0, is_alone && count(role) > 1);
     match (role, kind) {
-        (Role::Host, _) if kind.cuts_power() => Harm::HostDied,
-        (Role::Host, FaultKind::KillGuest) => Harm::ProcessDied,
-        (Role::Host, _) => Harm::HostDisturbed,
-        (_, FaultKind::Wipe | FaultKind::Reimage) => Harm::LedgerForgot,
-        _ => Harm::ControlDisturbed,
+        (Role::Host, _) if kind.cuts_power() => (Harm::HostDied, false),
+        (Role::Host, FaultKind::KillGuest) => (Harm::ProcessDied, false),
+        (Role::Host, _) => (Harm::HostDisturbed, false),
+        (Role::Ledger, _) if has_spare => (Harm::MemberDisturbed, false),
+        _ if has_spare => (Harm::ControllerDisturbed, false),
+        // etcd begins an incarnation once no controller's connection stands.
+        (Role::Controller, _) if on_etcd => (Harm::ControlDisturbed, true),
+        (_, FaultKind::Wipe | FaultKind::Reimage) => (Harm::LedgerForgot, true),
+        _ => {
+            let restarts = on_etcd || kind.kills_daemon() || kind == FaultKind::FailSyncs;
+            (Harm::ControlDisturbed, restarts)
+        }
     }
-}
-
-/// Whether the ledger may take a new incarnation. etcd does once no controller's connection stands.
-pub fn may_restart_ledger(kind: FaultKind, role: Role, on_etcd: bool) -> bool {
-    role != Role::Host && (on_etcd || kind.kills_daemon() || kind == FaultKind::FailSyncs)
 }
 
 #[derive(Clone, Default)]
@@ -46,6 +51,8 @@ pub struct Damage {
     pub gone: BTreeSet<String>,
     /// The hosts among them that have lost power.
     pub dead: BTreeSet<String>,
+    /// The role of each node that has a fault now.
+    pub struck: Vec<Role>,
 }
 
 struct Aimed {
@@ -100,16 +107,17 @@ impl Saboteur<'_> {
         if role == Role::Host && fault.kind.kills_daemon() {
             self.links.read_before_restart(self.cluster, &node).await;
         }
-        let on_etcd = self.cluster.nodes().iter().any(|node| node.role == Role::Ledger);
-        let harm = match harm_of(fault.kind, role) {
+        let is_alone = !self.damage.lock().struck.contains(&role);
+        self.damage.lock().struck.push(role);
+        let (harm, may_restart_ledger) = match harm_of(self.cluster, fault.kind, role, is_alone) {
             // etcd must remember through the loss of any one disk.
-            Harm::LedgerForgot if on_etcd => Harm::ControlDisturbed,
+            (Harm::LedgerForgot, _) if role == Role::Ledger => (Harm::ControlDisturbed, true),
             harm => harm,
         };
         let hit = self.cluster.nodes_hit(fault.kind, &node)?;
         let mut marks: Vec<_> =
             hit.iter().map(|node| self.recorder.fault_begins(node, harm)).collect();
-        if may_restart_ledger(fault.kind, role, on_etcd) {
+        if may_restart_ledger {
             marks.push(self.recorder.fault_begins(&node, Harm::LedgerRestarted));
         }
         let aim = Aim {
@@ -142,6 +150,7 @@ impl Saboteur<'_> {
             }
         }
         self.cluster.undo(in_force).await?;
+        self.damage.lock().struck.extract_if(.., |it| *it == role).next();
         marks.into_iter().for_each(|mark| self.recorder.fault_ended(mark));
         Ok(())
     }

@@ -29,7 +29,7 @@ mod witness;
 
 pub use campaign::CampaignArgs;
 pub use commands::{CheckArgs, RunArgs, WitnessArgs, demo};
-pub use faults::{harm_of, may_restart_ledger};
+pub use faults::harm_of;
 pub use format::Scenario;
 pub use inspection::steps_often;
 pub use links::most_at_once;

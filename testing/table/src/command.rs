@@ -22,6 +22,8 @@ use crate::report::Report;
 use crate::trial::{self, Timing};
 use crate::{rows, vm};
 
+const STAGINGS: usize = 8;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct TableArgs {
     /// Only these steps: copying, final_pause, sealed, verified, given, committed
@@ -144,11 +146,30 @@ impl TableArgs {
         );
         eprintln!("Playing {} cases, {jobs} at a time", cases.len());
         let played = stream::iter(cases).enumerate().map(async |(index, case)| {
-            self.play(case, guest.clone(), &parent, trials).await.map(|finding| (index, finding))
+            self.stage(case, guest.as_ref(), &parent, trials).await.map(|finding| (index, finding))
         });
         let mut findings: Vec<_> = played.buffer_unordered(jobs).try_collect().await?;
         findings.sort_by_key(|(index, _)| *index);
         Ok(findings.into_iter().map(|(_, finding)| finding).collect())
+    }
+
+    /// Plays the case until its faults strike in time. A failure is never played again.
+    async fn stage(
+        &self,
+        case: Case,
+        test_guest: Option<&TestGuest>,
+        parent: &Path,
+        trials: &TaskTracker,
+    ) -> Result<Finding> {
+        for _ in 0..STAGINGS {
+            let finding = self.play(case, test_guest.cloned(), parent, trials).await?;
+            if !finding.is_unstaged || !finding.failures.is_empty() {
+                return Ok(finding);
+            }
+        }
+        let failure = "the machine is too busy for its faults to strike within the blackout limit";
+        eprintln!("FAILED {}: {failure}", case.options());
+        Ok(Finding { failures: vec![failure.into()], ..Finding::new(case) })
     }
 
     async fn play(

@@ -6,7 +6,7 @@ use stillpoint_checker::Landed;
 use stillpoint_lab::SwitchStats;
 use stillpoint_synthetic::Witness;
 
-use crate::case::{Case, DESTINATION, Target};
+use crate::case::{Case, DESTINATION, Kind, Target};
 use crate::expectation::{Cost, Expectation, Reason};
 use crate::watch::Sightings;
 
@@ -39,6 +39,9 @@ pub struct Finding {
     pub cost_reason: Option<Reason>,
     pub stall_reason: Option<Reason>,
     pub late_reason: Option<Reason>,
+    /// Only the time for which the lab held the host excuses what it cost, so it is yet to be played.
+    #[serde(skip)]
+    pub is_unstaged: bool,
     /// Empty in a good case.
     pub failures: Vec<String>,
 }
@@ -58,6 +61,7 @@ impl Finding {
             cost_reason: None,
             stall_reason: None,
             late_reason: None,
+            is_unstaged: false,
             failures: Vec::new(),
         }
     }
@@ -71,9 +75,12 @@ impl Finding {
     }
 
     pub fn judge_costs(&mut self, expected: &Expectation) {
-        let cost = self.cost();
+        let (cost, in_time) = (self.cost(), Expectation { is_overdue: false, ..*expected });
+        let is_costly = cost > in_time.may_cost().map_or(Cost::Kept, |(most, _)| most);
+        let is_late = self.late_ms.is_some() && in_time.may_be_late().is_none();
+        self.is_unstaged =
+            expected.is_overdue && (is_costly || is_late) && !self.case.row.has(Kind::Delay);
         if cost > Cost::Kept {
-            let in_time = Expectation { is_overdue: false, ..*expected };
             let mut allowances = in_time.may_cost().into_iter().chain(expected.may_cost());
             let allowed = allowances.find(|(most, _)| cost <= *most);
             self.cost_reason = allowed.map(|(_, reason)| reason);

@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use stillpoint_checker::Harm;
 use stillpoint_lab::{Aim, Cluster, FaultKind, OldDisk, Process, Role};
-use stillpoint_scenario::{FaultMark, Recorder, harm_of, may_restart_ledger};
+use stillpoint_scenario::{FaultMark, Recorder, harm_of};
 use tokio::time::{Instant, sleep};
 
 use crate::case::{DESTINATION, Fault, Kind, MOVER, SOURCE, Target};
@@ -151,15 +151,10 @@ impl<'a> Saboteur<'a> {
 
     fn record(&mut self, kind: FaultKind) -> Result<()> {
         let role = self.cluster.node(&self.node)?.role;
-        let harm = match harm_of(kind, role) {
-            // etcd must remember through the loss of any one disk.
-            Harm::LedgerForgot if !self.is_whole_ledger => Harm::ControlDisturbed,
-            harm => harm,
-        };
+        let (harm, may_restart_ledger) = harm_of(self.cluster, kind, role, !self.is_whole_ledger);
         let hit = self.cluster.nodes_hit(kind, &self.node)?;
         self.marks.extend(hit.iter().map(|node| self.recorder.fault_begins(node, harm)));
-        let on_etcd = self.cluster.nodes().iter().any(|node| node.role == Role::Ledger);
-        if may_restart_ledger(kind, role, on_etcd) {
+        if may_restart_ledger {
             self.marks.push(self.recorder.fault_begins(&self.node, Harm::LedgerRestarted));
         }
         Ok(())

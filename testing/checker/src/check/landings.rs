@@ -1,7 +1,5 @@
 //! Judges what migrations say of where their guest landed. No fault of the ledger excuses a false one.
 
-use std::ops::RangeInclusive;
-
 use super::moves::migrations;
 use super::{NEVER, Record, Verdict, World, require};
 use crate::*;
@@ -28,9 +26,11 @@ pub fn are_true(record: &Record, world: &World) -> Verdict {
             (Some(Outcome::Committed), Some(Landed::Source))
                 | (Some(Outcome::Aborted), Some(Landed::Destination))
         );
+        let last_look = migration.looks.iter().map(|look| look.during.returned()).max();
+        let its_time = migration.not_begun_before(world)..=last_look.unwrap_or(NEVER);
         // Only a ledger that has lost writes unnoticed can give an outcome that no host obeys.
         require!(
-            !is_opposite || world.ledger_forgot(),
+            !is_opposite || world.forgot_in(its_time),
             Promise::P2,
             "migration {id:?} has {outcome:?}, and landed on the other side"
         );
@@ -60,10 +60,7 @@ pub fn cost_no_guest(record: &Record, world: &World) -> Verdict {
         let began = migration.not_begun_before(world);
         let earlier = record.looks.iter().filter(|look| look.during.returned() <= began);
         let alive = earlier.map(|look| look.during.sent()).max().unwrap_or(0);
-        let is_death = |fault: &&Fault| {
-            matches!(fault.harm, Harm::HostDied | Harm::ProcessDied)
-                && fault.is_felt_in(alive..=said)
-        };
+        let is_death = |fault: &&Fault| fault.harm.ends_copies() && fault.is_felt_in(alive..=said);
         let died = |host| world.faults_of(host).any(is_death);
         let had_to = match landed {
             Landed::Saved => died(from) || died(to),
@@ -93,18 +90,11 @@ fn may_show_as_lost(delete: &Call, source: &str, by: Nanos, world: &World) -> bo
         || world.control_faults().any(|fault| fault.is_felt_in(sent..=returned))
         || world.faults_of(source).any(|fault| fault.is_felt_in(sent..=returned));
     let host_lacks_it = world.faults.iter().any(|fault| {
-        matches!(fault.harm, Harm::HostDisturbed | Harm::HostDied)
+        (fault.harm == Harm::HostDisturbed || fault.harm.ends_machine())
             && (fault.node == source || world.forgot_in(0..=by))
             && fault.is_felt_in(sent..=by)
     });
     sent <= by && ledger_lacks_it && host_lacks_it
-}
-
-impl World<'_> {
-    fn forgot_in(&self, times: RangeInclusive<Nanos>) -> bool {
-        let mut losses = self.faults.iter().filter(|fault| fault.harm == Harm::LedgerForgot);
-        losses.any(|fault| fault.is_felt_in(times.clone()))
-    }
 }
 
 impl Record<'_> {

@@ -41,6 +41,9 @@ impl Migration<'_> {
 
     /// Its age tells that only while it still grows, and only from a controller that saw it begin.
     pub fn not_begun_before(&self, world: &World) -> Nanos {
+        if let Some(known) = self.first.not_before {
+            return known;
+        }
         let began = self.first.earliest_start();
         let grows = self.looks.iter().any(|look| look.elapsed > self.first.elapsed);
         let was_seen = !world.control_faults().any(|fault| fault.is_felt_in(began..=began));
@@ -57,8 +60,18 @@ impl Migration<'_> {
 
 impl World<'_> {
     pub fn control_faults(&self) -> impl Iterator<Item = &&Fault> {
-        let on_control = |harm| matches!(harm, Harm::ControlDisturbed | Harm::LedgerForgot);
-        self.faults.iter().filter(move |fault| on_control(fault.harm))
+        use Harm::*;
+        self.faults.iter().filter(|fault| {
+            matches!(
+                fault.harm,
+                ControlDisturbed | ControllerDisturbed | MemberDisturbed | LedgerForgot
+            )
+        })
+    }
+
+    pub fn forgot_in(&self, times: RangeInclusive<Nanos>) -> bool {
+        let mut losses = self.faults.iter().filter(|fault| fault.harm == Harm::LedgerForgot);
+        losses.any(|fault| fault.is_felt_in(times.clone()))
     }
 
     pub fn ledger_forgot(&self) -> bool {
@@ -76,7 +89,7 @@ impl World<'_> {
         let silences = |host| {
             let faults = self.faults_of(host).filter(|fault| fault.harm != Harm::ProcessDied);
             faults.map(move |fault| match fault.until {
-                Some(until) if fault.harm != Harm::HostDied || until < began => fault.from..until,
+                Some(until) if !fault.harm.ends_machine() || until < began => fault.from..until,
                 _ => fault.from..NEVER,
             })
         };
@@ -95,8 +108,8 @@ impl World<'_> {
         let asked_from = began + deadline - (deadline / 10).min(SECOND);
         let is_second = |fault: &&&Fault| match fault.harm {
             Harm::ProcessDied => fault.node == *from && fault.from >= began,
-            Harm::HostDisturbed | Harm::HostDied | Harm::ControlDisturbed => false,
             Harm::LedgerForgot | Harm::LedgerRestarted => fault.is_felt_in(began..=NEVER),
+            _ => false,
         };
         let mut spans = Vec::new();
         for (host, other) in [(from, to), (to, from)] {
@@ -122,12 +135,12 @@ impl World<'_> {
     /// The spans in which faults may keep the outcome from the ledger.
     fn delays(&self, migration: &MigrationLook) -> impl Iterator<Item = (Nanos, Option<Nanos>)> {
         let of_hosts = [self.silences_of_both(migration), self.waits_for_one(migration)];
-        self.control_spans().chain(of_hosts.concat())
+        self.control_spans().into_iter().chain(of_hosts.concat())
     }
 
-    /// When each fault of that kind on this host began and ended.
-    fn harms(&self, host: &str, harm: Harm) -> impl Iterator<Item = (Nanos, Nanos)> {
-        let faults = self.faults.iter().filter(move |it| it.harm == harm && it.node == host);
+    /// When each fault that ended copies on this host began and ended.
+    fn deaths(&self, host: &str) -> impl Iterator<Item = (Nanos, Nanos)> {
+        let faults = self.faults.iter().filter(move |it| it.harm.ends_copies() && it.node == host);
         faults.map(|fault| (fault.from, fault.until.unwrap_or(NEVER)))
     }
 
@@ -144,8 +157,26 @@ impl World<'_> {
         outlast(self.delays(migration), due)
     }
 
-    fn control_spans(&self) -> impl Iterator<Item = (Nanos, Option<Nanos>)> {
-        self.control_faults().map(|fault| (fault.from, fault.until))
+    /// The spans in which no controller may have been able to write to the ledger.
+    fn control_spans(&self) -> Vec<(Nanos, Option<Nanos>)> {
+        let mut spans = Vec::new();
+        for fault in self.control_faults() {
+            if matches!(fault.harm, Harm::ControlDisturbed | Harm::LedgerForgot) {
+                spans.push((fault.from, fault.until));
+                continue;
+            }
+            if fault.harm == Harm::MemberDisturbed {
+                let elections = [fault.from].into_iter().chain(fault.until);
+                spans.extend(elections.map(|at| (at, Some(at))));
+            }
+            let peers = self.faults.iter().filter(|it| it.harm == fault.harm);
+            for other in peers.filter(|it| it.node != fault.node) {
+                if other.is_felt_in(fault.from..=fault.from) {
+                    spans.push((fault.from, fault.until.into_iter().chain(other.until).min()));
+                }
+            }
+        }
+        spans
     }
 }
 
@@ -187,7 +218,7 @@ fn without_trace_from(migration: &Migration, record: &Record, world: &World) -> 
         || record.deletes().any(|delete| delete.during.sent() <= last_look);
     let began = migration.not_begun_before(world);
     let erases = |fault: &&&Fault| {
-        (fault.harm == Harm::HostDied || is_gone && fault.harm == Harm::HostDisturbed)
+        (fault.harm.ends_machine() || is_gone && fault.harm == Harm::HostDisturbed)
             && fault.is_felt_in(began..=last_look)
     };
     let erased = |host| world.faults_of(host).filter(erases).map(|fault| fault.from).min();
@@ -220,8 +251,12 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
         }
         for look in migration.looks {
             let excused = || {
+                let began = migration.not_begun_before(world);
                 let mut spans = world.delays(look).chain(world.waits_for_one(migration.first));
-                spans.any(|(from, _)| from <= look.during.returned())
+                spans.any(|(from, until)| {
+                    from <= look.during.returned()
+                        && until.is_none_or(|until| until.saturating_add(TAKEOVER) >= began)
+                })
             };
             require!(
                 look.elapsed <= *deadline || excused(),
@@ -249,18 +284,18 @@ pub fn keep_their_outcome(record: &Record, world: &World) -> Verdict {
             );
         }
     }
-    // A forgotten decision that no host had acted on may be made again, the other way.
-    if world.ledger_forgot() {
-        return Ok(());
-    }
     for migration in migrations(record) {
-        let last = migration.outcome();
-        require!(
-            migration.looks.iter().all(|look| look.outcome.is_none() || look.outcome == last),
-            Promise::P2,
-            "migration {:?} was both committed and aborted",
-            migration.first.id
-        );
+        let decided: Vec<_> = migration.looks.iter().filter(|it| it.outcome.is_some()).collect();
+        for [one, next] in decided.array_windows() {
+            // A forgotten decision that no host had acted on may be made again, the other way.
+            let between = one.during.sent()..=one.during.returned().max(next.during.returned());
+            require!(
+                one.outcome == next.outcome || world.forgot_in(between),
+                Promise::P2,
+                "migration {:?} was both committed and aborted",
+                one.id
+            );
+        }
     }
     let Some(last) = record.settled_looks(world).pop() else { return Ok(()) };
     let committed = commits(record).count() as u64;
@@ -273,8 +308,9 @@ pub fn keep_their_outcome(record: &Record, world: &World) -> Verdict {
     let to_here: Vec<_> = migrations(record).filter(|it| it.first.to == last.host).collect();
     let only_aborted = to_here.iter().all(|it| it.ended_at() == Some(Landed::Source));
     let began_here = record.created.is_none_or(|look| look.host == last.host);
+    // The ledger may have forgotten the migration that brought it before anybody saw that.
     require!(
-        began_here || to_here.is_empty() || !only_aborted,
+        began_here || to_here.is_empty() || !only_aborted || world.ledger_forgot(),
         Promise::P2,
         "it ended on {:?}, though every migration to that host aborted",
         last.host
@@ -297,9 +333,8 @@ pub fn abort_for_a_dead_destination(record: &Record, world: &World) -> Verdict {
         {
             continue;
         }
-        for (died, _) in
-            world.harms(to, Harm::HostDied).filter(|(died, _)| during.returned() < *died)
-        {
+        let deaths = world.faults_of(to).filter(|fault| fault.harm == Harm::HostDied);
+        for died in deaths.map(|fault| fault.from).filter(|died| during.returned() < *died) {
             let due = died.saturating_add(LAST_WORD);
             require!(
                 migration.undecided_at().all(|at| world.may_be_undecided(migration.first, due, at)),
@@ -316,17 +351,13 @@ pub fn lose_only_with_the_machine(record: &Record, world: &World) -> Verdict {
     let last = record.looks.last();
     let last_seen = last.map_or(0, |look| look.during.sent());
     let died = |host: &&str| {
-        let mut deaths =
-            world.harms(host, Harm::HostDied).chain(world.harms(host, Harm::ProcessDied));
-        deaths.any(|(from, until)| from <= missing.at && until >= last_seen)
+        world.deaths(host).any(|(from, until)| from <= missing.at && until >= last_seen)
     };
     let named = |host: &&str| missing.host.as_deref().is_none_or(|named| named == *host);
     // A saved guest may be shown on either host, and the copy that died may be on either.
     let lost_a_copy = |migration: Migration| {
         let MigrationLook { from, to, .. } = migration.first;
-        let harms =
-            |host| world.harms(host, Harm::HostDied).chain(world.harms(host, Harm::ProcessDied));
-        let mut deaths = harms(from).chain(harms(to));
+        let mut deaths = world.deaths(from).chain(world.deaths(to));
         deaths.any(|(from, until)| from <= missing.at && until >= migration.first.earliest_start())
     };
     if migrations(record).filter(|it| it.landed() == Some(Landed::Saved)).any(lost_a_copy) {

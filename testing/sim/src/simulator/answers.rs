@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use stillpoint_api::{Code, Filter, Host, HostState, NewGuest, Result, Size, Snapshot};
+use stillpoint_api::{Code, Filter, HostState, NewGuest, Result, Size, Snapshot};
 use tokio::time::sleep;
 
 use super::costs::Cost;
@@ -45,23 +45,21 @@ impl Operator {
     }
 
     /// Makes a call, on a ledger that knows of a host. One that does not may be a new cluster's.
-    /// Also returns the hosts that it knew of.
     async fn in_known_cluster<T>(
         &self,
         call: impl Future<Output = Result<T>>,
-    ) -> Result<Option<(T, Vec<Host>)>> {
+    ) -> Result<Option<T>> {
         let restarts = || self.fleet.storm.restarts.lock().len();
         let before = restarts();
         let hosts = self.ask("hosts", |api| async move { api.hosts(Filter::default()).await });
-        let hosts = hosts.await?.items;
-        let knows_a_host = !hosts.is_empty();
-        Ok(Some((call.await?, hosts)).filter(|_| knows_a_host && restarts() == before))
+        let knows_a_host = !hosts.await?.items.is_empty();
+        Ok(Some(call.await?).filter(|_| knows_a_host && restarts() == before))
     }
 
     async fn list_guests(&self) -> Result<()> {
         let (sent, clients) = (self.fleet.stage.now(), self.clients.lock().clone());
         let page = self.ask("guests", |api| async move { api.guests(Filter::default()).await });
-        let Some((page, _)) = self.in_known_cluster(page).await? else { return Ok(()) };
+        let Some(page) = self.in_known_cluster(page).await? else { return Ok(()) };
         for client in clients {
             let answer = match page.items.iter().find(|it| it.id == client.created.id) {
                 Some(guest) if guest.lost => "it is listed as lost",
@@ -98,13 +96,8 @@ impl Operator {
     async fn list_snapshots(&self, (_, snapshot): (String, Snapshot)) -> Result<()> {
         let list =
             self.ask("snapshots", |api| async move { api.snapshots(Filter::default()).await });
-        let Some((list, known)) = self.in_known_cluster(list).await? else { return Ok(()) };
-        // A ledger that forgot may know of a host only through one that it names as silent.
-        let is_in_doubt = !list.unlisted.is_empty()
-            && self.fleet.storm.ledger_forgot.load(Relaxed)
-            && known.iter().all(|host| host.name != snapshot.host);
+        let Some(list) = self.in_known_cluster(list).await? else { return Ok(()) };
         if self.fleet.keeps(&snapshot)
-            && !is_in_doubt
             && list.items.iter().all(|it| it.id != snapshot.id)
             && list.unlisted.iter().all(|it| it.host != snapshot.host)
         {

@@ -117,7 +117,7 @@ impl Client {
             Err(down) => return (Err(down), None),
         };
         let limit = if matches!(call, GuestCall::Command(_)) { PAUSE_LIMIT } else { PATIENCE };
-        let asked = stage.now();
+        let (asked, copies) = (stage.now(), node.computer.processes());
         let (guest, started, sent) = (self.created.id.clone(), Instant::now(), call.clone());
         note!(stage, "client -> {} {}: {call:?}", node.name, self.created.name);
         let served = door.life.spawn(async move { door.service.guest_call(&guest, sent).await });
@@ -129,7 +129,11 @@ impl Client {
         };
         note!(stage, "client <- {} {call:?}: {outcome:?}", node.name);
         match &outcome {
-            Err(problem) => self.judge_refusal(problem, asked),
+            Err(problem) => {
+                let has_left =
+                    copies.iter().any(|it| it.shape.id == self.guest && it.gone.is_cancelled());
+                self.judge_refusal(problem, asked, has_left);
+            }
             Ok(GuestReply::Guest(guest)) if guest.state == api::GuestState::Lost => {
                 fleet.truth.judge_absence(self.guest, asked, "it is shown as lost".into());
             }
@@ -138,10 +142,12 @@ impl Client {
         (outcome, Some(door.life))
     }
 
-    fn judge_refusal(&self, problem: &Problem, sent: Nanos) {
+    /// A host that the guest `has_left` during the call says `not_here`, unless the call may have acted.
+    fn judge_refusal(&self, problem: &Problem, sent: Nanos, has_left: bool) {
         let (fleet, name) = (&self.fleet, &self.created.name);
         fleet.stage.mark(format_args!("refusal: {:?}", problem.code));
-        if problem.retryable && !self.tried_to_delete.load(Relaxed) {
+        let has_missed_it = has_left && problem.outcome_unknown();
+        if problem.retryable && !has_missed_it && !self.tried_to_delete.load(Relaxed) {
             fleet.stage.charge(Cost::Setback(format!("a call for {name} was refused: {problem}")));
         }
         if matches!(problem.code, Code::Lost | Code::NotFound)

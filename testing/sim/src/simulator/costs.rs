@@ -1,6 +1,5 @@
 //! Faults may cost time and attempts, but only so much, and nothing may be lost without one.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stillpoint_checker::{Event, Fault, Harm, Nanos};
@@ -31,30 +30,39 @@ pub enum Cost {
     Copy(Stretch),
     /// An attempt that had time aborted, or a call was turned away.
     Setback(String),
-    /// A final answer denied a guest or a snapshot that exists.
+    /// A final answer denied what exists, or an acknowledged order, rule or limit did not hold.
     Mistake(String),
-    /// An acknowledged revocation or retirement did not hold.
+    /// The ledger acted on what it had before a loss, and has had no word of since.
     Lapse(String),
     /// A guest was recovered from a file that a later move or recovery had outdated.
     OldState(String),
 }
 
-pub fn unexcused(costs: &[Cost], events: &[Event], fleet: &Fleet) -> Vec<String> {
-    let (storm, noise, calm_from) = (&fleet.storm, fleet.profile.noise, fleet.profile.calm_from());
+pub fn unexcused(costs: &[(Nanos, Cost)], events: &[Event], fleet: &Fleet) -> Vec<String> {
     let faults = events.iter().filter_map(|event| match event {
         Event::Fault(fault) if fault.harm != Harm::LedgerRestarted => Some(fault),
         _ => None,
     });
     let faults: Vec<_> = faults.collect();
+    let complaints = costs.iter().map(|(at, cost)| {
+        let earlier = faults.iter().copied().filter(|fault| fault.from <= *at);
+        complaint(cost, *at, &earlier.collect::<Vec<_>>(), fleet)
+    });
+    complaints.flatten().collect()
+}
+
+/// Only the `faults` that had begun `at` the time of the cost can excuse it.
+fn complaint(cost: &Cost, at: Nanos, faults: &[&Fault], fleet: &Fleet) -> Option<String> {
+    let (storm, noise, calm_from) = (&fleet.storm, fleet.profile.noise, fleet.profile.calm_from());
     let loses_time = noise.loses_time();
-    let forgot = storm.ledger_forgot.load(Relaxed);
-    let lost_a_disk =
-        !storm.wipes.lock().is_empty() || fleet.hosts.iter().any(|host| host.is_written_off());
+    let forgot_at = storm.forgettings.lock().first().copied().filter(|first| *first <= at);
+    let lost_a_disk = storm.wipes.lock().iter().any(|(_, wiped)| *wiped <= at)
+        || faults.iter().any(|it| it.harm.ends_machine() && it.until.is_none());
     let unless = |is_excused: bool, what: &String| (!is_excused).then(|| what.clone());
-    let complaint = |cost: &Cost| match cost {
+    match cost {
         // The hosts' record of the later move is gone.
         Cost::OldState(what) => {
-            unless(lost_a_disk || fleet.hosts.iter().any(|host| host.has_died()), what)
+            unless(lost_a_disk || faults.iter().any(|it| it.harm.ends_machine()), what)
         }
         Cost::Stall(stall) => {
             let time = Duration::from_nanos(stall.until - stall.from);
@@ -62,7 +70,7 @@ pub fn unexcused(costs: &[Cost], events: &[Event], fleet: &Fleet) -> Vec<String>
             (time > LONGEST_STALL && !is_excused)
                 .then(|| format!("attempt {} stalled its guest for {time:?}", stall.ticket.attempt))
         }
-        _ if storm.is_deceived() => None,
+        _ if storm.deceived_at.get().is_some_and(|deceived| *deceived <= at) => None,
         Cost::Copy(copy) => {
             let disturbed = faults.iter().filter_map(|fault| fault.until).chain([calm_from]);
             let time = Duration::from_nanos(
@@ -72,21 +80,24 @@ pub fn unexcused(costs: &[Cost], events: &[Event], fleet: &Fleet) -> Vec<String>
                 .then(|| format!("a copy from {} took {time:?} of calm", copy.ticket.from))
         }
         // Both the ledger and the hosts that it heard have lost the list of hosts.
-        Cost::Mistake(what) => unless(forgot && lost_a_disk, what),
+        Cost::Mistake(what) => unless(forgot_at.is_some() && lost_a_disk, what),
         // The ledger has lost it, and has been kept from hearing the hosts that have it.
         Cost::Lapse(what) => {
-            let is_deaf = loses_time || faults.iter().any(|it| it.harm != Harm::LedgerForgot);
-            unless(forgot && is_deaf, what)
+            let is_deaf = |forgot_at| {
+                let mut others = faults.iter().filter(|it| it.harm != Harm::LedgerForgot);
+                loses_time || lost_a_disk || others.any(|it| has_lasted(it, forgot_at))
+            };
+            unless(forgot_at.is_some_and(is_deaf), what)
         }
         Cost::Setback(what) => (!loses_time && faults.is_empty() && noise.reset == 0)
             .then(|| format!("without any fault, {what}")),
-    };
-    costs.iter().filter_map(complaint).collect()
+    }
+}
+
+fn has_lasted(fault: &Fault, time: Nanos) -> bool {
+    fault.until.is_none_or(|until| until + RECONNECT >= time)
 }
 
 fn excuses(fault: &Fault, stall: &Stretch) -> bool {
-    let has_lasted = fault.until.is_none_or(|until| until + RECONNECT >= stall.from);
-    [&stall.ticket.from, &stall.ticket.to].contains(&&fault.node)
-        && fault.from <= stall.until
-        && has_lasted
+    [&stall.ticket.from, &stall.ticket.to].contains(&&fault.node) && has_lasted(fault, stall.from)
 }

@@ -44,6 +44,7 @@ macro_rules! require {
 impl Operator {
     pub async fn see_it_end(self: &Arc<Self>) {
         let stage = &self.fleet.stage;
+        stage.outside.spawn(self.clone().watch_to_the_end());
         while self.fleet.storm.in_force.load(Relaxed) > 0 {
             sleep(Duration::from_millis(100)).await;
         }
@@ -125,7 +126,7 @@ impl Operator {
             };
             require!(
                 migration.landed.is_some()
-                    || self.ledger_forgot()
+                    || self.fleet.may_lack_records()
                     || self.all_clients().iter().any(may_be_deleted),
                 "migration {} never landed",
                 migration.id
@@ -184,7 +185,7 @@ impl Operator {
 
     async fn drains_are_done(&self) -> Check {
         let drains = self.drains.lock().clone();
-        let may_be_gone = self.ledger_forgot() || self.may_have_trimmed();
+        let may_be_gone = self.fleet.may_lack_records() || self.may_have_trimmed();
         for id in drains {
             let drain = match self.ask("drain", |api| async move { api.drain(&id).await }).await {
                 Err(problem) if problem.code == Code::NotFound && may_be_gone => continue,
@@ -214,7 +215,7 @@ impl Operator {
     }
 
     fn ledger_forgot(&self) -> bool {
-        self.fleet.storm.ledger_forgot.load(Relaxed)
+        self.fleet.storm.ledger_forgot()
     }
 
     fn living_hosts_are_up(&self, listed: &[Host]) -> Check {
@@ -245,7 +246,10 @@ impl Operator {
         for Host { name, cordoned, .. } in listed {
             let is_due =
                 self.cordoned.lock().contains(name) && !self.uncordoned.lock().contains(name);
-            require!(*cordoned || !is_due || self.ledger_forgot(), "{name} has lost its cordon");
+            require!(
+                *cordoned || !is_due || self.fleet.may_lack_records(),
+                "{name} has lost its cordon"
+            );
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -70,7 +70,8 @@ impl Kind {
     fn harm(self) -> Option<Harm> {
         use Kind::*;
         Some(match self {
-            PowerOff | WriteOff => Harm::HostDied,
+            PowerOff => Harm::HostDied,
+            WriteOff => Harm::HostGivenUp,
             KillGuest => Harm::ProcessDied,
             LedgerForgets | LedgerDeceives => Harm::LedgerForgot,
             KillController | FreezeController | PartitionController | LedgerDisk
@@ -89,8 +90,10 @@ pub struct Storm {
     pub restarts: Mutex<Vec<Nanos>>,
     /// Which hosts lost their disks, and when.
     pub wipes: Mutex<Vec<(String, Nanos)>>,
-    pub ledger_forgot: AtomicBool,
-    is_deceived: AtomicBool,
+    /// When the ledger came back old or empty.
+    pub forgettings: Mutex<Vec<Nanos>>,
+    /// When it first did so unnoticed.
+    pub deceived_at: OnceLock<Nanos>,
     /// A host has lost a copy of a guest, or what it remembered.
     pub host_forgot: AtomicBool,
     /// When faults kept each host from writing its notes.
@@ -104,7 +107,11 @@ pub struct Storm {
 impl Storm {
     /// Whether the ledger has gone back unnoticed.
     pub fn is_deceived(&self) -> bool {
-        self.is_deceived.load(Relaxed)
+        self.deceived_at.get().is_some()
+    }
+
+    pub fn ledger_forgot(&self) -> bool {
+        !self.forgettings.lock().is_empty()
     }
 }
 
@@ -169,7 +176,7 @@ impl Fleet {
         }
         let kind = self.stage.dice.pick(&self.profile.faults);
         let node = match kind.harm() {
-            Some(Harm::HostDied | Harm::HostDisturbed | Harm::ProcessDied) => host.clone(),
+            Some(harm) if harm == Harm::HostDisturbed || harm.ends_copies() => host.clone(),
             _ => self.stage.dice.pick(&self.controllers),
         };
         let (this, host) = (self.clone(), host.clone());
@@ -260,7 +267,12 @@ impl Fleet {
             }
         }
         note!(stage, "{kind:?} of {} is over", node.name);
-        if let Some(harm) = kind.harm() {
+        let has_spare = self.controllers.len() > 1
+            && matches!(
+                kind,
+                Kind::KillController | Kind::FreezeController | Kind::PartitionController
+            );
+        if let Some(harm) = if has_spare { Some(Harm::ControllerDisturbed) } else { kind.harm() } {
             let until = (!node.is_written_off()).then(|| stage.now());
             stage.record(Event::Fault(Fault { node: node.name.clone(), harm, from, until }));
         }
@@ -268,8 +280,8 @@ impl Fleet {
 
     /// The ledger goes back to that disk, and keeps its incarnation.
     pub fn deceive(&self, disk: Backup) {
-        self.storm.ledger_forgot.store(true, Relaxed);
-        self.storm.is_deceived.store(true, Relaxed);
+        self.storm.forgettings.lock().push(self.stage.now());
+        self.storm.deceived_at.get_or_init(|| self.stage.now());
         self.storm.restarts.lock().push(self.stage.now());
         self.store.roll_back(disk);
     }
@@ -307,6 +319,8 @@ impl Fleet {
         self.begin_outage(node);
         node.computer.lose_power();
         node.is_dead.store(true, Relaxed);
+        let (node, from) = (node.name.clone(), self.stage.now());
+        self.stage.record(Event::Fault(Fault { node, harm: Harm::HostDied, from, until: None }));
     }
 
     /// The machine dies now, and the operator may retire it.
@@ -316,8 +330,6 @@ impl Fleet {
         self.storm.host_forgot.store(true, Relaxed);
         self.truth.write_off(&node.name);
         self.switch_off_for_good(node);
-        let (node, from) = (node.name.clone(), self.stage.now());
-        self.stage.record(Event::Fault(Fault { node, harm: Harm::HostDied, from, until: None }));
     }
 
     async fn freeze_daemon(&self, node: &Node, time: Duration) {
@@ -366,7 +378,7 @@ impl Fleet {
         time: Duration,
     ) {
         let (embedded, forgets) = (self.profile.embedded, disk.is_some());
-        self.storm.ledger_forgot.fetch_or(forgets, Relaxed);
+        self.storm.forgettings.lock().extend(forgets.then(|| self.stage.now()));
         let restart_ledger = || {
             if embedded && forgets {
                 node.revoked.lock().clear();

@@ -1,12 +1,13 @@
 //! The causes for which a guest may end up shown as lost. The guarantees name the same ones.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stillpoint_checker::Nanos;
 use stillpoint_handoff::GuestId;
 
 use super::clients::Client;
-use super::fleet::Fleet;
+use super::fleet::{Fleet, Node};
 use super::truth::Deletion;
 
 /// A healthy host has its notes on disk within this.
@@ -14,14 +15,27 @@ const TIME_TO_WRITE: Nanos = 120_000_000;
 
 impl Fleet {
     pub fn cause_of_loss(&self, client: &Client) -> Option<&'static str> {
-        let forgot = self.storm.ledger_forgot.load(Relaxed);
+        let forgot = self.storm.ledger_forgot();
         if let Some(deletion) = self.truth.deletion(client.guest) {
             return self.forgotten_deletion(client, &deletion, forgot);
         }
-        if client.deleted.load(Relaxed) && !forgot {
+        if client.deleted.load(Relaxed) && !self.may_lack_records() {
             return None;
         }
         self.truth.cause_of_death(client.guest)
+    }
+
+    /// Whether no disk is left that can have what the signed record had then.
+    pub fn lost_all_records_since(&self, time: Nanos) -> bool {
+        self.storm.forgettings.lock().last() >= Some(&time)
+            && self.living_hosts().all(|host| self.was_wiped(&host.name, |at| *at >= time))
+    }
+
+    /// An entry of the signed record is acknowledged once the ledger and one host's disk have it.
+    pub fn may_lack_records(&self) -> bool {
+        let lost_a_disk =
+            |host: &Arc<Node>| host.is_written_off() || self.was_wiped(&host.name, |_| true);
+        self.storm.ledger_forgot() && self.hosts.iter().any(lost_a_disk)
     }
 
     /// A deletion has two records, in the ledger and on its host's disk.

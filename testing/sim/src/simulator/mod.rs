@@ -41,7 +41,7 @@ use std::time::Duration;
 pub use campaign::{Campaign, run_seeds};
 pub use night::run_night;
 pub use stage::Records;
-use stillpoint_checker::{Event, Fault, Harm, History, Nanos, Promise};
+use stillpoint_checker::{Event, Fault, Harm, History, Nanos, Promise, Violation};
 use tokio::time::sleep;
 
 use dice::Dice;
@@ -69,7 +69,7 @@ fn run<F: Future<Output = ()> + Send + 'static>(
     // With no other reason to leave its queue, tokio polls the scheduler only when that is empty.
     runtime.enable_time().start_paused(true).event_interval(u32::MAX);
     let runtime = runtime.build().expect("a runtime without I/O needs nothing");
-    let (mut records, is_deceived) = runtime.block_on(async {
+    let (mut records, deceived_at) = runtime.block_on(async {
         let stage = Stage::new(seed, is_traced);
         let _listening = logging::listen(&stage);
         let profile = profile(&stage.dice);
@@ -89,15 +89,27 @@ fn run<F: Future<Output = ()> + Send + 'static>(
         records.failures.extend(costs::unexcused(&records.costs, &records.events, &fleet));
         records.events.extend(noise_as_faults(&fleet));
         rescuer::cut_at_recoveries(&mut records.events, &fleet.truth.recoveries());
-        (records, fleet.storm.is_deceived())
+        (records, fleet.storm.deceived_at.get().copied())
     });
     let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };
-    let violations = history.check().into_iter();
-    // These two go by what the ledger reports. The truth has judged P6 itself.
-    let is_reported = |promise| matches!(promise, Promise::P2 | Promise::P6);
-    let violations = violations.filter(|it| !(is_deceived && is_reported(it.promise)));
-    records.failures.extend(violations.map(|violation| violation.to_string()));
+    records.failures.extend(check(history, deceived_at).iter().map(Violation::to_string));
     records
+}
+
+/// P2 and P6 go by what the ledger reports, so they are judged up to a rollback that nobody noticed.
+/// The truth has judged P6 throughout.
+fn check(mut history: History, deceived_at: Option<Nanos>) -> Vec<Violation> {
+    let mut violations = history.check();
+    let Some(deceived_at) = deceived_at else { return violations };
+    let is_reported = |it: &Violation| matches!(it.promise, Promise::P2 | Promise::P6);
+    violations.retain(|it| !is_reported(it));
+    history.events.retain(|event| match event {
+        Event::Migration(look) => look.during.returned() < deceived_at,
+        Event::Settled(_) => false,
+        _ => true,
+    });
+    violations.extend(history.check().into_iter().filter(is_reported));
+    violations
 }
 
 async fn play(fleet: Arc<Fleet>) {

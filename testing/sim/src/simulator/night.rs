@@ -4,13 +4,14 @@
 //! return from its patch. The operator pauses and resumes it, and in half the seeds also moves guests
 //! and drains hosts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stillpoint_api::*;
+use stillpoint_checker::Nanos;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -24,7 +25,7 @@ use super::profile::Profile;
 use super::stage::{Records, Stage, note};
 use super::{populate, run};
 
-const OWNER: &str = "runner";
+pub const OWNER: &str = "runner";
 const PATCH_TIMEOUT: Duration = Duration::from_secs(30);
 const LONGEST_NIGHT: Duration = Duration::from_secs(600);
 
@@ -57,7 +58,8 @@ struct Night {
 /// What the runners and the operator know between them.
 #[derive(Default)]
 struct Knowledge {
-    handed_out: BTreeSet<String>,
+    /// With the time at which a runner last asked for it.
+    handed_out: BTreeMap<String, Nanos>,
     /// Handed out, and nobody has tried to call it patched.
     down: BTreeSet<String>,
     /// Acknowledged as failed, and nobody has tried to repair it.
@@ -94,19 +96,15 @@ impl Night {
         &self.operator.fleet.stage
     }
 
-    fn ledger_forgot(&self) -> bool {
-        self.operator.fleet.storm.ledger_forgot.load(Relaxed)
-    }
-
     async fn read(&self) -> Result<Rollout> {
         let (id, seen) = (self.id.clone(), Default::default());
         let rollout =
             self.operator.ask("rollout", |api| async move { api.rollout(&id, seen).await }).await?;
         let down = rollout.hosts.iter().filter(|host| host.cordoned);
         let down = down.filter(|host| !self.operator.has_tried_to_retire(&host.name)).count();
-        // A ledger that forgets may get back turns that had been given up.
-        if down > self.max_down && !self.ledger_forgot() {
-            self.stage().fail(format_args!("the rollout has cordoned {down} hosts at once"));
+        if down > self.max_down {
+            let what = format!("the rollout has cordoned {down} hosts at once");
+            self.stage().charge(Cost::Lapse(what));
         }
         Ok(rollout)
     }
@@ -188,7 +186,7 @@ impl Night {
             let seen = self.seen.lock();
             (seen.stop(), seen.openings)
         };
-        let what = format!("begin {host}");
+        let (what, asked) = (format!("begin {host}"), stage.now());
         let begun = insist(|| {
             let (id, host, request) = (self.id.clone(), host.to_owned(), request.clone());
             self.operator
@@ -199,21 +197,19 @@ impl Night {
             stage.mark(format_args!("rollout: a host is asked for while it is {stop}"));
             if is_begun {
                 let what = format!("{host} is handed out while the rollout is {stop}");
-                stage.charge(Cost::Lapse(what));
+                stage.charge(Cost::Mistake(what));
             }
         }
         if is_begun {
-            self.note_hand_out(host);
+            self.note_hand_out(host, asked);
             self.patch(host).await;
         }
     }
 
-    fn note_hand_out(&self, host: &str) {
+    fn note_hand_out(&self, host: &str, asked: Nanos) {
         let (stage, seen) = (self.stage(), &mut *self.seen.lock());
-        let fleet = &self.operator.fleet;
-        let has_no_record = self.ledger_forgot()
-            && fleet.living_hosts().all(|it| fleet.was_wiped(&it.name, |_| true));
-        if !seen.handed_out.insert(host.into()) && !has_no_record {
+        let earlier = seen.handed_out.insert(host.into(), asked);
+        if earlier.is_some_and(|at| !self.operator.fleet.lost_all_records_since(at)) {
             stage.fail(format_args!("{host} was handed out twice"));
         }
         seen.down.insert(host.into());
@@ -273,8 +269,11 @@ impl Night {
             drop(self.operator.watch().await);
             let rollout = match self.read().await {
                 Ok(rollout) => rollout,
-                // It may have ended and been trimmed, or been lost with all who carried it.
-                Err(problem) if problem.code == Code::NotFound && self.ledger_forgot() => return,
+                Err(problem)
+                    if problem.code == Code::NotFound && fleet.lost_all_records_since(0) =>
+                {
+                    return;
+                }
                 Err(_) => continue,
             };
             stage.mark(format_args!("rollout: it is {:?}", rollout.state));
@@ -329,7 +328,7 @@ impl Night {
         let seen = self.seen.lock();
         for host in rollout.hosts_in(TurnState::Done) {
             let name = &host.name;
-            if !seen.handed_out.contains(name)
+            if !seen.handed_out.contains_key(name)
                 && !seen.repaired.contains(name)
                 && !self.operator.has_tried_to_retire(name)
             {

@@ -14,8 +14,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::clients::{Client, Habit, PATIENCE, RETRY_AFTER};
 use super::costs::Cost;
-use super::fleet::{Fleet, GUEST_BYTES, Node};
+use super::fleet::{Fleet, GUEST_BYTES};
 use super::guest::Process;
+use super::night::OWNER as RUNNER;
 use super::placement::draw_rules;
 use super::profile::KEEP_FINISHED;
 use super::stage::note;
@@ -92,6 +93,7 @@ impl Operator {
         &self,
         send: impl Fn() -> F,
         id: fn(&T) -> &String,
+        may_be_forgotten: fn(&Fleet) -> bool,
     ) -> Result<T> {
         let stage = &self.fleet.stage;
         if stage.dice.percent(75) {
@@ -104,7 +106,7 @@ impl Operator {
         let (first, second) = tokio::join!(biased; send(), again);
         if let (Ok(first), Ok(second)) = (&first, &second)
             && id(first) != id(second)
-            && !self.fleet.storm.ledger_forgot.load(Relaxed)
+            && !may_be_forgotten(&self.fleet)
         {
             stage.fail(format_args!("one request made both {} and {}", id(first), id(second)));
         }
@@ -183,6 +185,14 @@ impl Operator {
         }
     }
 
+    /// The same, however long the clients' last calls take.
+    pub async fn watch_to_the_end(self: Arc<Self>) {
+        loop {
+            sleep(KEEP_FINISHED / 6).await;
+            drop(self.watch().await);
+        }
+    }
+
     fn limits(&self) -> (Option<Span>, Option<Span>) {
         let dice = &self.fleet.stage.dice;
         (
@@ -217,7 +227,7 @@ impl Operator {
             let migration = migration.clone();
             self.ask(&what, |api| async move { api.migrate(migration).await })
         };
-        let started = self.repeat(send, |started| &started.id).await?;
+        let started = self.repeat(send, |it| &it.id, |fleet| fleet.storm.ledger_forgot()).await?;
         self.record(&started, sent);
         if dice.percent(15) {
             sleep(dice.millis(300)).await;
@@ -246,7 +256,8 @@ impl Operator {
                 .stage
                 .charge(Cost::Setback(format!("a move aborted: {:?}", migration.reason)));
         }
-        self.fleet.stage.record(Event::Migration(MigrationLook { guest, ..look }));
+        let not_before = self.fleet.truth.start_of(&migration.id);
+        self.fleet.stage.record(Event::Migration(MigrationLook { guest, not_before, ..look }));
     }
 
     async fn drain(&self) -> Result<()> {
@@ -269,7 +280,9 @@ impl Operator {
             let drain = drain.clone();
             self.ask(&what, |api| async move { api.start_drain(drain, OWNER).await })
         };
-        let id = self.repeat(send, |drain| &drain.id).await?.id;
+        let may_be_forgotten =
+            |fleet: &Fleet| fleet.may_lack_records() || fleet.storm.is_deceived();
+        let id = self.repeat(send, |drain| &drain.id, may_be_forgotten).await?.id;
         self.cordoned.lock().extend(hosts);
         self.most_in_flight.lock().extend(limit.map(|limit| (id.clone(), limit)));
         if dice.percent(20) {
@@ -329,11 +342,13 @@ impl Operator {
         let hosts = self.ask("hosts", |api| async move { api.hosts(all()).await }).await?;
         for host in hosts.items.iter().filter(|host| retired.contains(&host.name)) {
             if host.state != HostState::Retired {
-                self.fleet.stage.charge(Cost::Lapse(format!("{} is no longer retired", host.name)));
+                self.fleet
+                    .stage
+                    .charge(Cost::Mistake(format!("{} is no longer retired", host.name)));
             }
         }
         for host in hosts.items.iter().filter(|host| host.safe_to_reboot) {
-            self.check_empty(self.fleet.host(&host.name), &before);
+            self.check_empty(host, &before);
         }
         Ok((migrations.items, hosts.items))
     }
@@ -344,7 +359,7 @@ impl Operator {
         for (one, other) in moving().flat_map(|one| moving().map(move |other| (one, other))) {
             if self.fleet.truth.share_a_group(&one.guest, &other.guest) {
                 let what = format!("{} and {} of one group move at once", one.guest, other.guest);
-                self.fleet.stage.charge(Cost::Lapse(what));
+                self.fleet.stage.charge(Cost::Mistake(what));
             }
         }
     }
@@ -353,24 +368,25 @@ impl Operator {
         for (drain, limit) in self.most_in_flight.lock().iter() {
             let its = migrations.iter().filter(|it| it.drain.as_ref() == Some(drain));
             let in_flight = its.filter(|it| is_in_flight(it)).count();
-            if in_flight > *limit as usize && !self.fleet.storm.ledger_forgot.load(Relaxed) {
-                self.fleet
-                    .stage
-                    .fail(format_args!("a drain has {in_flight} in flight, not {limit}"));
+            if in_flight > *limit as usize {
+                let what = format!("a drain has {in_flight} in flight, not {limit}");
+                self.fleet.stage.charge(Cost::Mistake(what));
             }
         }
     }
 
     /// An answer holds for an instant of its call. A host that has been given back may since have
     /// got a guest, but none of those that ran `before` the call.
-    fn check_empty(&self, host: &Node, before: &[Arc<Process>]) {
+    fn check_empty(&self, listed: &Host, before: &[Arc<Process>]) {
+        let host = self.fleet.host(&listed.name);
         self.fleet.stage.mark("drain: a host is safe to reboot");
-        let is_returned = self.returned.lock().contains(&host.name);
+        let is_returned = self.returned.lock().contains(&host.name)
+            || self.uncordoned.lock().contains(&host.name)
+            // A rollout may take back a turn that no runner has begun.
+            || listed.cordons.iter().all(|it| it.owner.as_deref() == Some(RUNNER));
         let counts =
             |it: &Arc<Process>| !is_returned || before.iter().any(|old| Arc::ptr_eq(old, it));
-        if host.computer.processes().iter().any(counts)
-            && !self.uncordoned.lock().contains(&host.name)
-        {
+        if host.computer.processes().iter().any(counts) {
             self.fleet
                 .stage
                 .fail(format_args!("{} is called safe to reboot, and has a guest", host.name));
@@ -378,10 +394,8 @@ impl Operator {
     }
 }
 
-/// An attempt counts until it has an outcome, or both its hosts have none to give.
 fn is_in_flight(migration: &Migration) -> bool {
-    let has_no_trace = migration.reason.as_ref().is_some_and(|it| it.contains("has no trace"));
-    migration.outcome.is_none() && migration.progress.phase != Phase::Done && !has_no_trace
+    migration.outcome.is_none() && migration.progress.phase != Phase::Done
 }
 
 fn millis(time: u64) -> Span {

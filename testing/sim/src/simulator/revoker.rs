@@ -6,12 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stillpoint_api::Concern;
+use stillpoint_checker::Nanos;
 use tokio::time::{Instant, sleep};
 
 use super::clients::RETRY_AFTER;
 use super::costs::Cost;
 use super::fleet::Node;
 use super::operator::Operator;
+use super::scheduler::Life;
 use super::stage::note;
 
 pub const TOKEN: &str = "0123456789abcdef0123456789abcdef";
@@ -27,23 +29,32 @@ impl Operator {
             return;
         }
         sleep(stage.dice.millis(2000)).await;
-        loop {
+        let have_all_heard = loop {
             match self.ask("revoke", |api| async move { api.revoke_token(TOKEN).await }).await {
-                Ok(_) => break self.check_all_have_heard(),
+                Ok(_) => break true,
                 // A host has stored it, and it names those that have not heard.
-                Err(problem) if problem.detail.contains("these hosts have not heard") => break,
+                Err(problem) if problem.detail.contains("these hosts have not heard") => {
+                    break false;
+                }
                 Err(_) => sleep(RETRY_AFTER).await,
             }
+        };
+        if have_all_heard {
+            self.check_all_have_heard();
         }
+        // A host that is named may have got its list back just before the revocation.
+        let binds_from = if have_all_heard { 0 } else { stage.now() };
         self.has_revoked.store(true, Relaxed);
         let is_kept = fleet.hosts.iter().any(|host| host.notes_contain(TOKEN));
         // A ledger that knows no host takes itself for a new cluster's, in which none could.
-        let forgot = fleet.storm.ledger_forgot.load(Relaxed);
+        let forgot = fleet.storm.ledger_forgot();
         if !is_kept && !forgot && fleet.storm.wipes.lock().is_empty() {
             stage.fail("a revocation is acknowledged, and no host's disk has it");
         }
         let (revoked, mut keepers) = (Instant::now(), BTreeSet::new());
+        let mut refusers = Vec::new();
         while stage.is_stormy() || fleet.storm.in_force.load(Relaxed) > 0 {
+            self.check_no_daemon_relents(&mut refusers);
             for host in fleet.hosts.iter().filter(|host| !fleet.was_wiped(&host.name, |_| true)) {
                 keepers.extend(host.notes_contain(TOKEN).then_some(&host.name));
                 let takes_it = host.guest_door().is_ok_and(|door| !door.service.is_revoked(TOKEN));
@@ -51,7 +62,7 @@ impl Operator {
                     stage.fail(format_args!("{} has forgotten a revocation", host.name));
                 }
             }
-            self.show_to_a_wiped_host().await;
+            self.show_to_a_wiped_host(binds_from).await;
             let controller = stage.dice.pick(&fleet.controllers);
             let is_known = revoked.elapsed() > GRACE
                 && fleet.hosts.iter().all(|host| host.notes_contain(TOKEN));
@@ -61,7 +72,9 @@ impl Operator {
             if self.takes_token(&controller, guest).await
                 && (!is_for_a_guest || fleet.storm.wipes.lock().is_empty())
             {
-                stage.charge(Cost::Lapse(format!("{} takes a revoked token", controller.name)));
+                // Only a controller that embeds the ledger loses its own list with that.
+                let cost = if fleet.profile.embedded { Cost::Lapse } else { Cost::Mistake };
+                stage.charge(cost(format!("{} takes a revoked token", controller.name)));
             }
             sleep(stage.dice.millis(1000)).await;
         }
@@ -77,7 +90,7 @@ impl Operator {
     fn check_all_have_heard(&self) {
         let fleet = &self.fleet;
         let is_due = |host: &&Arc<Node>| {
-            !fleet.storm.ledger_forgot.load(Relaxed)
+            !fleet.storm.ledger_forgot()
                 && !host.is_written_off()
                 && !fleet.was_wiped(&host.name, |_| true)
         };
@@ -88,16 +101,31 @@ impl Operator {
         }
     }
 
+    /// A daemon that has refused the token goes on doing so, whatever its disk and the ledger say.
+    fn check_no_daemon_relents(&self, refusers: &mut Vec<Arc<Life>>) {
+        for host in &self.fleet.hosts {
+            let Ok(door) = host.guest_door() else { continue };
+            let has_refused = refusers.iter().any(|life| Arc::ptr_eq(life, &door.life));
+            match (has_refused, door.service.is_revoked(TOKEN)) {
+                (false, true) => refusers.push(door.life),
+                (true, false) => {
+                    self.fleet.stage.fail(format_args!("{} has forgotten a revocation", host.name));
+                }
+                _ => {}
+            }
+        }
+    }
+
     /// One without notes knows that it does not know, whatever else has failed.
-    async fn show_to_a_wiped_host(&self) {
+    async fn show_to_a_wiped_host(&self, since: Nanos) {
         let (fleet, stage) = (&self.fleet, &self.fleet.stage);
         let host = stage.dice.pick(&fleet.hosts);
-        let is_blank = fleet.was_wiped(&host.name, |_| true)
+        let is_blank = fleet.was_wiped(&host.name, |at| *at >= since)
             && !host.notes_contain(&format!("host/{}", host.name));
         let Some(door) = host.host_door().ok().filter(|_| is_blank) else { return };
         let verdict = door.life.spawn(async move { door.service.check_token(TOKEN).await });
         stage.mark("token: a revoked one is shown to a wiped host");
-        if matches!(verdict.await, Ok(Ok(()))) && !fleet.storm.ledger_forgot.load(Relaxed) {
+        if matches!(verdict.await, Ok(Ok(()))) && !fleet.storm.ledger_forgot() {
             stage.fail(format_args!("{} has lost its disk, and takes a revoked token", host.name));
         }
     }
@@ -120,8 +148,7 @@ impl Operator {
     pub fn unaware_of_revocation(&self) -> Option<&str> {
         let fleet = &self.fleet;
         let is_kept = fleet.living_hosts().any(|host| host.notes_contain(TOKEN));
-        let is_due =
-            self.has_revoked.load(Relaxed) && (is_kept || !fleet.storm.ledger_forgot.load(Relaxed));
+        let is_due = self.has_revoked.load(Relaxed) && (is_kept || !fleet.storm.ledger_forgot());
         let mut nodes = fleet.controllers.iter().chain(fleet.living_hosts()).filter(|_| is_due);
         let is_unaware =
             |node: &&Arc<Node>| !node.guest_door().is_ok_and(|it| it.service.is_revoked(TOKEN));

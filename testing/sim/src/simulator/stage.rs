@@ -43,7 +43,8 @@ pub struct Records {
     /// How long the ledger had each cleared attempt without an outcome.
     pub open_for: Vec<Nanos>,
     pub(super) events: Vec<Event>,
-    pub(super) costs: Vec<Cost>,
+    /// Each with its time.
+    pub(super) costs: Vec<(Nanos, Cost)>,
     /// Calls that have not returned, each as it would stand without an answer.
     open_calls: Vec<Call>,
 }
@@ -127,7 +128,7 @@ impl Stage {
         if let Cost::Mistake(what) | Cost::Lapse(what) | Cost::OldState(what) = &cost {
             note!(self, "MISTAKE: {what}");
         }
-        self.records.lock().costs.push(cost);
+        self.records.lock().costs.push((self.now(), cost));
     }
 
     pub fn take_records(&self) -> Records {

@@ -27,6 +27,8 @@ pub struct Truth {
 struct Facts {
     guests: BTreeMap<GuestId, Lineage>,
     moves: BTreeMap<AttemptId, Move>,
+    /// When a ledger first had each attempt.
+    recorded: BTreeMap<AttemptId, Nanos>,
     written_off: BTreeSet<String>,
     rules: Rulebook,
     /// Every guest that was ever given rules.
@@ -309,14 +311,21 @@ impl Truth {
     }
 
     pub fn ledger_records(&self, id: AttemptId, decision: &Decision) {
-        let (moves, now) = (&mut self.facts.lock().moves, self.stage.now());
-        let Some(attempt) = moves.get_mut(&id) else { return };
+        let (facts, now) = (&mut *self.facts.lock(), self.stage.now());
+        facts.recorded.entry(id).or_insert(now);
+        let Some(attempt) = facts.moves.get_mut(&id) else { return };
         attempt.note_record(decision);
         if decision.is_cleared() && decision.is_undecided() {
             attempt.open_since.get_or_insert(now);
         } else if let Some(since) = attempt.open_since.take() {
             self.stage.note_open(now - since);
         }
+    }
+
+    /// A second record of a move dates from the first.
+    pub fn start_of(&self, attempt: &str) -> Option<Nanos> {
+        let (id, facts): (AttemptId, _) = (attempt.parse().ok()?, self.facts.lock());
+        [id, AttemptId(!id.0)].iter().filter_map(|id| facts.recorded.get(id).copied()).min()
     }
 
     pub fn ledger_forgets(&self) {

@@ -87,6 +87,7 @@ fn a_list_awaits_the_hosts_that_an_empty_ledger_knows_only_from_a_move() {
         sleep(ms(5000)).await;
         let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
         let page = scene.operator.ask("guests", list).await.unwrap();
+        assert_eq!(page.items.len(), 1, "{page:?}");
         assert!(page.awaited.contains(&page.items[0].host), "{page:?}");
         let list =
             |api: Arc<dyn FleetService>| async move { api.snapshots(Filter::default()).await };
