@@ -258,8 +258,11 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
                         && until.is_none_or(|until| until.saturating_add(TAKEOVER) >= began)
                 })
             };
+            // An undecided one may have been read at the call's start, and timed at its end.
+            let During(sent, returned) = look.during;
+            let doubt = if look.outcome.is_none() { returned.saturating_sub(sent) } else { 0 };
             require!(
-                look.elapsed <= *deadline || excused(),
+                look.elapsed.saturating_sub(doubt) <= *deadline || excused(),
                 Promise::P2,
                 "migration {id:?} took {:.3} s, with a deadline of {:.3} s",
                 seconds(look.elapsed),

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use super::costs::Cost;
 use super::faults::Kind;
 use super::fleet::{Fleet, GUEST_BYTES};
-use super::operator::Operator;
+use super::operator::{OWNER, Operator};
 
 impl Fleet {
     /// Whether the file is on a host that has not been given up, and has been all along.
@@ -44,7 +44,7 @@ impl Operator {
         }
     }
 
-    /// Makes a call, on a ledger that knows of a host. One that does not may be a new cluster's.
+    /// Makes a call, on a ledger that a host has answered. Until then the API takes no token.
     async fn in_known_cluster<T>(
         &self,
         call: impl Future<Output = Result<T>>,
@@ -53,7 +53,9 @@ impl Operator {
         let before = restarts();
         let hosts = self.ask("hosts", |api| async move { api.hosts(Filter::default()).await });
         let knows_a_host = !hosts.await?.items.is_empty();
-        Ok(Some(call.await?).filter(|_| knows_a_host && restarts() == before))
+        let mut doors = self.fleet.controllers.iter().filter_map(|it| it.token_door().ok());
+        let is_open = doors.all(|door| door.service.check_origin(OWNER, true).is_ok());
+        Ok(Some(call.await?).filter(|_| knows_a_host && is_open && restarts() == before))
     }
 
     async fn list_guests(&self) -> Result<()> {

@@ -136,7 +136,8 @@ impl Operator {
         note!(stage, "thief -> {} for {guest:?}", controller.name);
         let verdict = door.life.spawn(async move {
             let concern = guest.as_deref().map_or(Concern::Fleet, Concern::Guest);
-            door.service.check_token(TOKEN, concern, due).await
+            door.service.check_token(TOKEN, concern, due).await?;
+            door.service.check_origin(TOKEN, false)
         });
         let verdict = verdict.await.ok();
         note!(stage, "thief <- {} {verdict:?}", controller.name);
