@@ -6,12 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_protocol::record::Entry;
+use stillpoint_protocol::record::{Entry, Version};
 use tokio::time::Instant;
 
 use crate::Controller;
+use crate::hosts::retirees;
 use crate::key::Key;
-use crate::view::View;
+use crate::records::Mark;
+use crate::store::Edit;
+use crate::view::{HostEntry, View};
 
 /// How soon it learns of what another controller has written.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -21,7 +24,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub struct KnownHosts {
     /// So an empty ledger is a lost one, and not a new cluster's.
     pub has_had_any: bool,
-    /// The entry of each host that was ever retired, as of when that last began or ended.
+    /// For each host that was ever retired, what [`worth_keeping`] gives.
     retirements: BTreeMap<String, Entry>,
 }
 
@@ -32,16 +35,31 @@ impl View {
     }
 }
 
+/// This copy may be years old when it is needed. A retired host's entry stands still, but one in
+/// service moves on. So of that only the retirements are kept, unstamped: any true entry then
+/// replaces this one, and is not merged with it.
+fn worth_keeping(view: &View, host: &HostEntry) -> Entry {
+    let now = &view.record.own(&host.name).entry;
+    if host.mark.retired {
+        return now.clone();
+    }
+    let mark =
+        Mark { lives: host.mark.lives, retirees: host.mark.retirees.clone(), ..Mark::default() };
+    let value = serde_json::to_string(&mark).expect("a mark has only string keys");
+    let version = Version { stamp: 0, ..now.version };
+    let (subject, ancestors, lineage) = (now.subject.clone(), Vec::new(), Default::default());
+    Entry { subject, version, value, cordoned: false, link: None, ancestors, lineage }
+}
+
 impl KnownHosts {
     /// Returns whether anything was news.
     fn learn(&mut self, view: &View) -> bool {
         let mut is_news = !self.has_had_any && view.has_heard_a_host();
         self.has_had_any |= is_news;
         for host in view.hosts.values().filter(|host| host.mark.retired || host.mark.lives > 0) {
-            let now = &view.record.own(&host.name).entry;
-            let known = self.retirements.get(&host.name);
-            if known.is_none_or(|known| known.version.rank < now.version.rank) {
-                self.retirements.insert(host.name.clone(), now.clone());
+            let (known, now) = (self.retirements.get(&host.name), worth_keeping(view, host));
+            if known.is_none_or(|known| known.version <= now.version && known.value != now.value) {
+                self.retirements.insert(host.name.clone(), now);
                 is_news = true;
             }
         }
@@ -83,6 +101,10 @@ impl Controller {
             if !forgotten.is_empty() {
                 // If this fails, the next look tries again.
                 let _ = self.restore_retirements(&forgotten).await;
+            }
+            if self.store.view().with_unnoted_retirees().next().is_some() {
+                let note = |edit: &mut Edit| retirees::note_earlier(edit, self.wall_ms());
+                let _ = self.store.transact_in_batches(note).await;
             }
         }
     }

@@ -109,12 +109,20 @@ pub struct GuestRecord {
     /// A hash of the request that made it, if this ledger saw that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub terms: Option<u32>,
+    /// The ledger's latest stamp when it was made, if this ledger saw that. It has never run on a
+    /// machine that was retired by then.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub made_after: Stamp,
     /// The lost guest in whose place it was booted afresh.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<Box<GuestId>>,
     /// The drains that have moved it or whose host it has left, and must name it if it is lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub drains: BTreeSet<DrainId>,
+}
+
+fn is_zero(stamp: &Stamp) -> bool {
+    *stamp == 0
 }
 
 /// Skips a later release's fields. A workload refuses them, unless it is flattened.
@@ -142,6 +150,7 @@ impl GuestRecord {
             workload: None,
             lost_with: None,
             terms: None,
+            made_after: 0,
             replaces: None,
             drains: BTreeSet::new(),
         }
@@ -152,7 +161,14 @@ impl GuestRecord {
         let Some(known) = view.guests.get(&self.facts.id) else { return self };
         let (workload, replaces) = (known.workload.clone(), known.replaces.clone());
         let drains = crate::drains::losses::watchers(view, known, &self.host);
-        Self { workload, replaces, drains, terms: known.terms, ..self }
+        Self {
+            workload,
+            replaces,
+            drains,
+            terms: known.terms,
+            made_after: known.made_after,
+            ..self
+        }
     }
 
     pub fn is_successor_of(&self, guest: GuestId) -> bool {

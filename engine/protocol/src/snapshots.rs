@@ -98,6 +98,10 @@ pub struct RescueReport {
     /// Of its attempt's source. The destination may have run as the next.
     pub generation: u64,
     pub epoch: Epoch,
+    /// The other host of its attempt. It is left out of [`Traces`]: a [`Recovery`] must stay equal
+    /// to itself when it passes through a node of 0.3.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_with: Option<String>,
 }
 
 /// All that one host knows of a guest, read afresh and without an error.

@@ -22,16 +22,9 @@ fn suspects<'a>(
     guest: &GuestRecord,
     unanswered: &BTreeSet<&String>,
 ) -> Vec<&'a HostEntry> {
-    let id = guest.facts.id;
-    // A retirement of 0.3.0 has not noted what it gave up.
-    let tickets =
-        view.attempts.values().filter(|it| it.attempt.guest.id == id).map(|it| it.ticket());
-    let last_moves = tickets.filter(|ticket| ticket.generation + 1 >= guest.generation);
-    let parties: BTreeSet<_> = last_moves.flat_map(|it| [&it.from, &it.to]).collect();
     let is_suspect = |host: &&HostEntry| {
         let name = &host.name;
-        host.mark.retirees.may_run(id)
-            || host.mark.retired && (*name == guest.host || parties.contains(name))
+        host.retiree_may_run(view, guest)
             || unanswered.contains(name) && (!host.audited || guest.recovering_on.contains(name))
     };
     view.hosts.values().filter(is_suspect).collect()
@@ -85,7 +78,7 @@ impl Controller {
     async fn note_powered_off(&self, name: &str) -> Result<()> {
         let write = self.store.transact(|edit| {
             let host = self.host_named(edit.view, name)?;
-            let is_news = host.mark.retirees.may_run_guests();
+            let is_news = host.mark.retirees.may_run_guests() || host.mark.has_unnoted_retiree();
             if is_news {
                 mark::amend(edit, host, self.wall_ms(), |mark| mark.retirees.note_powered_off());
             }

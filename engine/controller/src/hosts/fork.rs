@@ -21,6 +21,7 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Labe
     forgotten.lineage.add(label);
     mark::amend(edit, host, forgotten.stamp + 1, |mark| {
         drop_missed(mark, &mut forgotten);
+        mark.merge_retirees(&forgotten);
         let parted = last_common(mark, &forgotten);
         mark.settings.merge(forgotten.settings, parted);
         mark.lives = mark.lives.max(forgotten.lives);
@@ -35,7 +36,6 @@ pub fn merge(edit: &mut Edit, host: &HostEntry, mut forgotten: Mark, label: Labe
         mark.requests.drain(..mark.requests.len().saturating_sub(REMEMBERED_REQUESTS));
         (mark.lifted, mark.emptied) =
             (mark.lifted.max(forgotten.lifted), mark.emptied.max(forgotten.emptied));
-        mark.retirees.merge(forgotten.retirees);
         mark.ledger_members.extend(forgotten.ledger_members);
         merge_turns(&mut mark.turns, forgotten.turns);
         mark.ended_ids.retain(|id| !forgotten.ended_ids.contains(id));

@@ -20,7 +20,7 @@ mod reinstate;
 pub(crate) mod repair;
 pub(crate) mod rescues;
 mod retire;
-mod retirees;
+pub(crate) mod retirees;
 mod returns;
 pub(crate) mod safety;
 pub(crate) mod shutdown;

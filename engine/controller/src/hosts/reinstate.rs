@@ -20,7 +20,7 @@ impl Controller {
         self.caught_up().await?;
         self.check_has_keeper_besides(name)?;
         let write = self.store.transact(|edit| {
-            let host = self.host_named(edit.view, name)?;
+            let (view, host) = (edit.view, self.host_named(edit.view, name)?);
             let mut book = edit.view.tokens.clone();
             book.spend(name, certificates, self.wall_ms() / 1000)?;
             if !host.mark.retired {
@@ -33,6 +33,7 @@ impl Controller {
             }
             edit.put(Key::Tokens, &book);
             mark::amend(edit, host, self.wall_ms(), |mark| {
+                mark.note_earlier_retirees(view, host);
                 mark.retirees.add_boots(host);
                 mark.reinstate();
                 // In format 1, retiring made a cordon. Those that have an owner stay.

@@ -99,8 +99,8 @@ impl Controller {
                 if is_unheard(view, host, heard, arrived) {
                     edit.require(Key::Host(name.into()));
                     mark::amend(edit, host, self.wall_ms(), |mark| {
-                        (mark.retired, mark.retirees.retired_by) = (true, served);
-                        mark.retirees.add(view, host);
+                        mark.retire(view, host);
+                        mark.retirees.retired_by = served;
                     });
                 }
                 Ok(edit.has_written(&Key::Mark(name.into())))

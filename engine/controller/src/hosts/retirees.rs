@@ -1,12 +1,16 @@
 //! The machines that were retired under a host's name. Silence was the only evidence, so they may
 //! still run the guests that were given up with them.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
 
+use super::mark;
+use crate::records::{GuestRecord, Mark, Stamp};
 use crate::request::Served;
+use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
 const MAX_BOOTS: usize = 16;
@@ -18,12 +22,16 @@ const UNKNOWN_BOOT: u64 = 0;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Retirees {
+    /// False in a mark that 0.3.0 has written, since that keeps none of this.
+    is_noted: bool,
     /// Of those machines, oldest first, until one is seen without guests.
     boots: Vec<u64>,
-    /// Halves of the ids of the guests that they may run.
+    /// The boots that are not known to have ended.
+    unproven: BTreeSet<u64>,
+    /// Halves of the ids of the guests that those may run.
     guests: BTreeSet<u64>,
-    /// The ledger did not know which those are.
-    may_run_any: bool,
+    /// The ledger did not know which they are, so it may be any that was made before this.
+    any_before: Stamp,
     pub retired_by: Served,
     pub excused_by: Served,
 }
@@ -32,65 +40,154 @@ fn short(guest: GuestId) -> u64 {
     (guest.0 >> 64) as u64 ^ guest.0 as u64
 }
 
+/// Whether the ledger had the guest on the host, or in a last move to or from it.
+fn was_lost_with(view: &View, guest: &GuestRecord, host: &str) -> bool {
+    let tickets = view.losses.attempts(guest.facts.id).map(|id| view.attempts[&id].ticket());
+    let mut last_moves = tickets.filter(|ticket| ticket.generation + 1 >= guest.generation);
+    guest.host == host
+        || guest.lost_with.as_deref() == Some(host)
+        || last_moves.any(|ticket| ticket.from == host || ticket.to == host)
+}
+
+fn boots_of(host: &HostEntry) -> impl Iterator<Item = u64> {
+    let record = host.record.iter();
+    let rivals = record.clone().flat_map(|it| &it.rivals).map(|it| &it.facts);
+    record.map(|it| &it.facts).chain(rivals).map(|facts| facts.machine.boot)
+}
+
+impl HostEntry {
+    /// Whether a machine that was retired under its name may still run the lost guest.
+    pub fn retiree_may_run(&self, view: &View, guest: &GuestRecord) -> bool {
+        let Mark { retired, retirees, .. } = &self.mark;
+        retirees.guests.contains(&short(guest.facts.id))
+            || guest.made_after < retirees.any_before
+            || (*retired || self.mark.has_unnoted_retiree())
+                && was_lost_with(view, guest, &self.name)
+    }
+
+    /// Whether the ledger knows all that can be on its machine. One that was drained has nothing,
+    /// whether or not it has answered this ledger.
+    fn is_accounted_for(&self) -> bool {
+        let is_drained = self.is_vacant() && self.mark.cordons.iter().any(|it| it.found_safe);
+        (self.audited || is_drained) && self.is_one_machine()
+    }
+}
+
+impl Mark {
+    pub fn has_unnoted_retiree(&self) -> bool {
+        !self.retirees.is_noted && (self.retired || self.lives > 0)
+    }
+
+    /// Notes the machine that has the name now, and what may be on it.
+    pub fn retire(&mut self, view: &View, host: &HostEntry) {
+        self.note_earlier_retirees(view, host);
+        self.retired = true;
+        let moving = view.attempts_of(host).map(|record| record.attempt.guest.id);
+        let own = host.guests.iter().map(|(_, id)| &view.guests[id]);
+        // A boot afresh that is still starting stands for the guest that it replaces.
+        let own =
+            own.flat_map(|it| it.replaces.as_deref().copied().into_iter().chain([it.facts.id]));
+        let guests = own.chain(host.recovering.iter().copied()).chain(moving).collect();
+        self.retirees.add_boots(host);
+        self.suspect(boots_of(host).collect(), guests, host.is_accounted_for());
+    }
+
+    /// Makes up for 0.3.0, before the name's later losses can be mistaken for that machine's.
+    pub fn note_earlier_retirees(&mut self, view: &View, host: &HostEntry) {
+        if self.has_unnoted_retiree() {
+            let is_its = |id: &GuestId| was_lost_with(view, &view.guests[id], &host.name);
+            let boots = boots_of(host).filter(|_| self.lives == 0).collect();
+            let is_whole = !self.retired || view.has_all_answers();
+            self.suspect(boots, view.losses.guests().filter(is_its).collect(), is_whole);
+        }
+    }
+
+    fn suspect(&mut self, mut boots: Vec<u64>, guests: Vec<GuestId>, is_whole: bool) {
+        let retirees = &mut self.retirees;
+        retirees.is_noted = true;
+        if guests.is_empty() && is_whole {
+            return;
+        }
+        if boots.is_empty() || retirees.unproven.len() >= MAX_BOOTS {
+            boots = vec![UNKNOWN_BOOT];
+        }
+        retirees.unproven.extend(boots);
+        retirees.guests.extend(guests.into_iter().map(short));
+        if !is_whole || retirees.guests.len() > MAX_GUESTS {
+            (retirees.guests, retirees.any_before) = (BTreeSet::new(), self.stamp);
+        }
+    }
+
+    /// Comes before the two marks' `lives` are merged.
+    pub fn merge_retirees(&mut self, fork: &Mark) {
+        let knowledge = |mark: &Mark| (mark.lives, mark.retirees.is_noted);
+        let order = knowledge(self).cmp(&knowledge(fork));
+        let (own, fork) = (&mut self.retirees, &fork.retirees);
+        match order {
+            Ordering::Greater => {}
+            Ordering::Less => *own = fork.clone(),
+            // Both are of one retirement, during and after which boots are only ever cleared.
+            Ordering::Equal => {
+                own.boots.retain(|boot| fork.boots.contains(boot));
+                own.unproven.extend(&fork.unproven);
+                own.guests.extend(&fork.guests);
+                own.any_before = own.any_before.max(fork.any_before);
+            }
+        }
+    }
+}
+
+/// For names that 0.3.0 has passed on, or whose marks it has written since.
+pub fn note_earlier(edit: &mut Edit, wall_ms: u64) {
+    let view = edit.view;
+    for host in view.with_unnoted_retirees() {
+        if !edit.is_full() {
+            mark::amend(edit, host, wall_ms, |mark| mark.note_earlier_retirees(view, host));
+            edit.close();
+        }
+    }
+}
+
+impl View {
+    /// The hosts in service for which [`note_earlier`] can be done now.
+    pub fn with_unnoted_retirees(&self) -> impl Iterator<Item = &HostEntry> {
+        let hosts = self.has_all_answers().then(|| self.hosts.values()).into_iter().flatten();
+        hosts.filter(|host| host.is_usable() && host.mark.has_unnoted_retiree())
+    }
+}
+
 impl Retirees {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
 
-    /// Notes the machine that has the name now, and what may be on it.
-    pub fn add(&mut self, view: &View, host: &HostEntry) {
-        self.add_boots(host);
-        let moving = view.attempts_of(host).map(|record| record.attempt.guest.id);
-        let own = host.guests.iter().map(|(_, id)| *id).chain(host.recovering.iter().copied());
-        self.guests.extend(own.chain(moving).map(short));
-        self.may_run_any |=
-            !host.audited || !host.is_one_machine() || self.guests.len() > MAX_GUESTS;
-        if self.may_run_any {
-            self.guests.clear();
-        }
-    }
-
     pub fn add_boots(&mut self, host: &HostEntry) {
-        let record = host.record.as_ref();
-        let rivals = record.iter().flat_map(|it| &it.rivals).map(|it| it.facts.machine.boot);
-        let own = record.map(|it| it.facts.machine.boot);
-        for boot in own.or(self.boots.is_empty().then_some(UNKNOWN_BOOT)).into_iter().chain(rivals)
-        {
+        let unknown = (host.record.is_none() && self.boots.is_empty()).then_some(UNKNOWN_BOOT);
+        for boot in boots_of(host).chain(unknown) {
             self.boots.retain(|known| *known != boot);
             self.boots.push(boot);
         }
         self.boots.drain(..self.boots.len().saturating_sub(MAX_BOOTS));
     }
 
-    /// Both are of one retirement, during and after which boots are only ever cleared.
-    pub fn merge(&mut self, fork: Self) {
-        self.boots.retain(|boot| fork.boots.contains(boot));
-        self.guests.extend(fork.guests);
-        self.may_run_any |= fork.may_run_any;
-    }
-
-    pub fn may_run(&self, guest: GuestId) -> bool {
-        self.may_run_any || self.guests.contains(&short(guest))
-    }
-
     pub fn may_run_guests(&self) -> bool {
-        self.may_run_any || !self.guests.is_empty()
+        !self.unproven.is_empty()
     }
 
     /// No guest outlives its machine's power, so an operator need say that only once.
     pub fn note_powered_off(&mut self) {
-        (self.guests, self.may_run_any) = (BTreeSet::new(), false);
+        self.unproven.clear();
+        (self.guests, self.any_before, self.is_noted) = (BTreeSet::new(), 0, true);
     }
 
     pub fn has_boot(&self, boot: u64) -> bool {
         self.boots.contains(&boot) || self.boots.contains(&UNKNOWN_BOOT)
     }
 
-    /// The machine has been seen without guests.
+    /// The machine has been seen without guests, or has rebooted.
     pub fn forget_boot(&mut self, boot: u64) {
-        let was_known = self.boots.contains(&boot);
         self.boots.retain(|known| ![boot, UNKNOWN_BOOT].contains(known));
-        if was_known && self.boots.is_empty() {
+        if boot != UNKNOWN_BOOT && self.unproven.remove(&boot) && self.unproven.is_empty() {
             self.note_powered_off();
         }
     }

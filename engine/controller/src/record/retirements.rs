@@ -62,12 +62,8 @@ impl Controller {
 
     /// The first above `known`, if there is one.
     async fn rank_given_by(&self, carriers: &[Peer], host: &str, known: u64) -> u64 {
-        let subject = Subject::Host(host.into()).to_string();
         let ask = async |peer| {
-            let offer = Offer { want: vec![subject.clone()], ..Offer::default() };
-            let held = timeout(PATIENCE, self.offer(peer, &[], offer)).await.ok()?.ok()?;
-            let entry = self.config.key.verify(DOMAIN, held.entries.first()?)?;
-            (entry.subject == subject).then_some(entry.version.rank)
+            Some(timeout(PATIENCE, self.entry_given_by(peer, host)).await.ok()??.version.rank)
         };
         let mut answers: FuturesUnordered<_> = carriers.iter().map(ask).collect();
         while let Some(rank) = answers.next().await {
@@ -76,5 +72,12 @@ impl Controller {
             }
         }
         known
+    }
+
+    async fn entry_given_by(&self, carrier: &Peer, host: &str) -> Option<Entry> {
+        let subject = Subject::Host(host.into()).to_string();
+        let offer = Offer { want: vec![subject.clone()], ..Offer::default() };
+        let held = self.offer(carrier, &[], offer).await.ok()?;
+        self.config.key.verify(DOMAIN, held.entries.first()?).filter(|it| it.subject == subject)
     }
 }

@@ -11,6 +11,7 @@ mod pace;
 mod placement;
 mod record;
 mod repair;
+mod retirees;
 mod small_fleets;
 mod stalls;
 mod vms;

@@ -239,6 +239,7 @@ impl View {
             self.count_guest(old, false, events);
         }
         if let Some(record) = record {
+            self.latest_stamp = self.latest_stamp.max(record.made_after);
             let new = write.store(record, old.as_ref());
             self.count_guest(&new, true, events);
             self.guests.insert(id, new);

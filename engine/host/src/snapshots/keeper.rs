@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, HostProblem, Problem, Result};
-use stillpoint_handoff::GuestId;
+use stillpoint_api::{Code, HostProblem, Problem, Result, snapshot_host};
+use stillpoint_handoff::{GuestId, Ticket};
 use stillpoint_protocol::{Attempt, Chunk, Recovery, RescueReport, Traces};
 use tokio::time::{sleep, timeout};
 
@@ -102,8 +102,11 @@ impl SnapshotStore {
     async fn report_of(&self, file: &FileName) -> Result<Option<RescueReport>> {
         let Some((_, header)) = self.open(file).await? else { return Ok(None) };
         let (snapshot, guest, epoch) = (file.id.clone(), facts_of(&header.shape), header.epoch);
-        let generation = header.rescue.map(|rescue| rescue.ticket.generation);
-        Ok(generation.map(|generation| RescueReport { snapshot, guest, generation, epoch }))
+        let Some(Ticket { from, to, generation, .. }) = header.rescue.map(|it| it.ticket) else {
+            return Ok(None);
+        };
+        let lost_with = [from, to].into_iter().find(|it| snapshot_host(&snapshot) != Some(it));
+        Ok(Some(RescueReport { snapshot, guest, generation, epoch, lost_with }))
     }
 
     /// An ordinary snapshot is not opened, so its damage is no obstacle.
@@ -111,7 +114,8 @@ impl SnapshotStore {
         let (id, mut rescues) = (guest.to_string(), Vec::new());
         for file in self.files().await? {
             if file.attempt.is_some() && file.id.contains(&id) {
-                rescues.extend(self.report_of(&file).await?);
+                let rescue = self.report_of(&file).await?;
+                rescues.extend(rescue.map(|it| RescueReport { lost_with: None, ..it }));
             }
         }
         let record = self.record_of(guest).await?;

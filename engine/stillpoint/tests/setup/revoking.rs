@@ -76,3 +76,19 @@ fn a_stolen_key_stays_out_though_the_ledger_is_lost() {
     site.run("token list", |tokens| tokens.contains("revoked"));
     site.run("host list --state up", |hosts| hosts.contains("\nb ") && !hosts.contains("\na "));
 }
+
+#[test]
+fn the_advice_of_an_unfinished_revocation_spares_the_new_key() {
+    let mut site = site();
+    site.stop(2);
+    let refusal = String::from_utf8(site.output("host revoke a").stderr).unwrap();
+    let advice = refusal.split('`').nth(1).and_then(|it| it.strip_prefix("stillpoint "));
+    let advice = advice.unwrap_or_else(|| panic!("it names no command: {refusal}"));
+    site.ok(&format!("join {} --dir a --replace", site.ok("invite a --address @11")));
+    site.refused(advice, 3, advice);
+    site.start("host --config b/host.toml");
+    site.ok(advice);
+    site.stop(1);
+    site.start("host --config a/host.toml");
+    site.ok("migrate vm --to b");
+}

@@ -55,17 +55,19 @@ impl Controller {
             sleep(REST).await;
         }
         if !is_stored(&reached) {
-            return Err(Problem::unreachable(
+            return Err(Problem::unreachable(format!(
                 "controllers refuse it now, but no host has stored that, so a lost ledger would \
-                 undo it; repeat this when a host is up",
-            ));
+                 undo it. {}",
+                advice(id, spared, "a host is up")
+            )));
         }
         let unfinished = &mut self.unfinished_revocations.lock();
         if unfinished.len() >= MAX_UNFINISHED {
             unfinished.pop_first();
         }
         unfinished.insert(id.into(), reached);
-        Err(unheard(due.into_iter().map(|(name, _)| name).collect()))
+        let advice = advice(id, spared, "they are up or retired");
+        Err(unheard(due.into_iter().map(|(name, _)| name).collect(), &advice))
     }
 
     /// Those that are up come first.
@@ -98,13 +100,24 @@ impl Controller {
     }
 }
 
-fn unheard(hosts: BTreeSet<String>) -> Problem {
+/// `host revoke` takes whichever certificates the `owner` has by then, so it must not be repeated.
+fn advice(id: &str, owner: Option<&str>, when: &str) -> String {
+    match owner {
+        Some(host) => format!(
+            "When {when}, finish with `stillpoint token revoke {id}`. Another `host revoke` would \
+             also shut out any new key of {host}"
+        ),
+        None => format!("Repeat this when {when}"),
+    }
+}
+
+fn unheard(hosts: BTreeSet<String>, advice: &str) -> Problem {
     let mut named = Vec::from_iter(hosts.iter().take(MAX_NAMED).map(String::as_str)).join(", ");
     if let more @ 1.. = hosts.len().saturating_sub(MAX_NAMED) {
         named += &format!(" and {more} more");
     }
     Problem::unreachable(format!(
         "controllers refuse it now, but these hosts have not heard, and take it until they do: \
-         {named}. Repeat this when they are up or retired"
+         {named}. {advice}"
     ))
 }

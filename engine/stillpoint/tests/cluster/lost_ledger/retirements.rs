@@ -93,3 +93,16 @@ async fn a_repeated_excuse_excuses_nobody_on_a_later_ledger() {
         assert_eq!(lab.host(C).await.awaited, is_repeat);
     }
 }
+
+#[tokio::test]
+async fn a_host_that_was_drained_before_its_retirement_is_suspected_of_no_guest() {
+    let lab = Lab::start().await;
+    lab.create(on(A, "g")).await;
+    lab.cli(&format!("drain {C}")).await.done();
+    lab.fault(FaultKind::PowerOff, C).await;
+    lab.restart_controller(FaultKind::Kill).await;
+    lab.retire_in_time(C).await;
+    lab.fault(FaultKind::KillGuest, A).await;
+    lab.assert_lost("g").await;
+    lab.cli("guest recover g --afresh").await.done();
+}

@@ -3,10 +3,10 @@
 use std::fs;
 use std::process::Stdio;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use stillpoint_http::{Client, ClientConfig, Revoke};
 
-use crate::isolation::Machine;
+use crate::isolation::{Machine, until};
 use crate::site::Site;
 
 /// Host a on a machine of its own with a guest, and host b.
@@ -90,9 +90,7 @@ fn a_repeated_retirement_spares_the_successor() {
 #[test]
 fn a_retired_machine_stays_out_with_its_guests_though_the_ledger_is_lost() {
     let (mut site, retired) = site_with_a_retired();
-    site.stop(0);
-    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
-    site.start("controller --config first/controller.toml");
+    restart_with_an_empty_ledger(&mut site, |_| {});
     site.run("host list --state retired", |hosts| hosts.contains("\na "));
     site.join("a", "new");
     retired.start(&site, "new", 11, "");
@@ -130,4 +128,65 @@ fn a_retired_machine_stays_out_with_its_guests_after_a_spare_has_had_its_name() 
     retired.start(&site, "again", 11, "");
     retired.wait_for_log("still runs guests from before");
     assert!(site.ok("guest list --state lost").contains("vm"));
+}
+
+fn restart_with_an_empty_ledger(site: &mut Site, meanwhile: impl FnOnce(&Site)) {
+    site.stop(0);
+    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    meanwhile(site);
+    site.start("controller --config first/controller.toml");
+}
+
+const KNOWN_HOSTS: &str = "first/controller/hosts.json";
+
+/// What the controller keeps beside its keys, once that has host a at this rank.
+fn known_hosts_at(site: &Site, rank: u64) -> Value {
+    let read = || serde_json::from_slice(&fs::read(site.path(KNOWN_HOSTS)).ok()?).ok();
+    let has_rank = |known: Value| known["retirements"]["a"]["version"]["rank"] == rank;
+    until("the controller has kept it", || read().is_some_and(has_rank));
+    read().unwrap()
+}
+
+#[test]
+fn a_controllers_old_folder_gives_a_replaced_host_no_cordon_back() {
+    let (mut site, old) = site();
+    site.ok("host cordon a");
+    old.stop_daemon();
+    site.ok("host retire a");
+    site.join("a", "new");
+    let backup = known_hosts_at(&site, 2);
+    let spare = Machine::boot(&site, "spare");
+    spare.start(&site, "new", 12, "");
+    site.wait_until_up_at("a", 12);
+    site.ok("host uncordon a");
+    for _night in 0..20 {
+        site.ok("host cordon a");
+        site.ok("host uncordon a");
+    }
+    restart_with_an_empty_ledger(&mut site, |site| {
+        fs::write(site.path(KNOWN_HOSTS), backup.to_string()).unwrap();
+    });
+    site.wait_until_up_at("a", 12);
+    assert_eq!(site.host("a")["cordons"], json!([]));
+}
+
+#[test]
+fn a_retirement_that_noted_no_guests_asks_for_word_after_a_spare_has_joined() {
+    let (mut site, old) = site();
+    old.stop_daemon();
+    site.stop(0);
+    // The mark is as 0.3.0 writes it.
+    let value = json!({ "stamp": 1, "retired": true }).to_string();
+    let entry =
+        json!({ "subject": "host/a", "version": { "rank": 1, "stamp": 1 }, "value": value });
+    fs::write(site.path(KNOWN_HOSTS), json!({ "retirements": { "a": entry } }).to_string())
+        .unwrap();
+    site.start("controller --config first/controller.toml");
+    site.run("guest list --state lost", |guests| guests.contains("vm"));
+    site.join("a", "new");
+    let spare = Machine::boot(&site, "spare");
+    spare.start(&site, "new", 12, "");
+    site.wait_until_up_at("a", 12);
+    site.refused("guest recover vm --afresh", 3, "--powered-off a");
+    site.ok("guest recover vm --afresh --powered-off a");
 }

@@ -1,0 +1,89 @@
+//! Which guests a retired machine may still run.
+
+use super::*;
+use crate::hosts::mark::amend;
+use crate::hosts::repair::{bury, set_life};
+use crate::hosts::retirees::note_earlier;
+use crate::recovery::{Stage, set_stage};
+
+impl Fleet {
+    fn gathered() -> Self {
+        let mut fleet = Self::new(&[("a", 8), ("b", 8)]);
+        fleet.edit(|edit| set_stage(edit, Stage::Gathered));
+        fleet
+    }
+
+    fn add_lost_guest(&mut self, host: &str) -> GuestId {
+        let id = self.add_guest(host, 1);
+        self.edit(|edit| set_life(edit, &edit.view.guests[&id], Life::Lost));
+        id
+    }
+
+    /// Retires the machine of host a, which has this boot, and gives its name to the next.
+    fn replace_a(&mut self, boot: u64) {
+        let mut record = self.host("a").record.as_ref().unwrap().record.clone();
+        record.facts.machine.boot = boot;
+        self.edit(|edit| edit.put(Key::Host("a".into()), &record));
+        self.edit(|edit| {
+            let (view, host) = (edit.view, &edit.view.hosts["a"]);
+            amend(edit, host, 0, |mark| mark.retire(view, host));
+        });
+        self.edit(|edit| bury(edit, "a"));
+        self.change_mark("a", 0, Mark::reinstate);
+    }
+
+    fn a_may_run(&self, guest: GuestId) -> bool {
+        self.host("a").retiree_may_run(&self.view, &self.view.guests[&guest])
+    }
+}
+
+#[test]
+fn a_machine_that_was_booting_a_guest_afresh_may_run_that_guest() {
+    let mut fleet = Fleet::gathered();
+    let (lost, other) = (fleet.add_lost_guest("b"), fleet.add_lost_guest("b"));
+    let mut successor = GuestRecord::new(fleet.new_guest(1), "a".into(), 0, Life::Starting);
+    successor.replaces = Some(lost.into());
+    fleet.edit(|edit| edit.put(Key::Guest(successor.facts.id), &successor));
+    fleet.replace_a(7);
+    assert!(fleet.a_may_run(lost) && !fleet.a_may_run(other));
+}
+
+#[test]
+fn a_name_that_was_passed_on_without_a_note_is_suspected_of_no_later_loss() {
+    let mut fleet = Fleet::gathered();
+    let earlier = fleet.add_lost_guest("a");
+    fleet.change_mark("a", 0, Mark::reinstate);
+    assert!(fleet.a_may_run(earlier));
+    fleet.edit(|edit| note_earlier(edit, 0));
+    let later = fleet.add_lost_guest("a");
+    assert!(fleet.a_may_run(earlier) && !fleet.a_may_run(later));
+    assert_eq!(fleet.view.with_unnoted_retirees().count(), 0);
+}
+
+#[test]
+fn a_machine_that_returns_empty_vouches_only_for_itself() {
+    for has_word_of_first in [false, true] {
+        let mut fleet = Fleet::gathered();
+        fleet.add_guest("a", 1);
+        fleet.replace_a(7);
+        if has_word_of_first {
+            fleet.change_mark("a", 0, |mark| mark.retirees.note_powered_off());
+        }
+        fleet.add_guest("a", 1);
+        fleet.replace_a(8);
+        fleet.change_mark("a", 0, |mark| mark.retirees.forget_boot(8));
+        assert_eq!(fleet.host("a").mark.retirees.may_run_guests(), !has_word_of_first);
+    }
+}
+
+#[test]
+fn a_mark_from_a_ledger_that_missed_a_retirement_lets_no_retired_machine_in() {
+    let (mut forgotten, mut fleet) = (Fleet::gathered(), Fleet::gathered());
+    forgotten.add_guest("a", 1);
+    forgotten.replace_a(7);
+    fleet.change_mark("a", 100, |mark| mark.settings.vcpus = Some(4));
+    fleet.restore(&[forgotten.view.record.own("a").entry.clone()]);
+    let mark = &fleet.host("a").mark;
+    assert_eq!((mark.lives, mark.settings.vcpus), (1, Some(4)));
+    assert!(mark.retirees.has_boot(7) && mark.retirees.may_run_guests());
+}
