@@ -9,7 +9,7 @@ through.
 **Fix.** The supervisor looks every 2 s. On its own member's alarm it compacts, defragments and disarms, and tries less
 often if that does not help. Controllers log an alarm and show `ledger_alarm`, for which there is an alert.
 
-Considered and dropped: nesting the knock too. That would rest on an oversight of etcd's.
+A knock that the alarm refuses is [sent again nested](bug-controller-cannot-start-under-a-space-alarm.md).
 
 **Test.** `returns::a_store_that_is_full_of_old_values_is_made_to_take_writes_again` and
 `returns::controllers_see_the_alarm_of_a_full_store` in `engine/etcd`.

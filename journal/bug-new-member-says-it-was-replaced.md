@@ -5,8 +5,8 @@ replacement, the new member exited at every start with "this member has been rep
 
 **Cause.** Any member that had served took a namesake at another address for its successor.
 
-**Fix.** A member whose noted term or point the others have never reached is the newer one. It replaces the namesake, if
-that does not run. One that has lost its disk has no note, and still refuses.
+**Fix.** A member whose noted term or point the others have never reached replaces the namesake, if that does not run and
+[is the one whose seat it took](bug-replaced-member-evicts-its-successor.md). One that has lost its disk has no note, and still refuses.
 
 **Test.** `returns::a_new_member_rejoins_others_that_were_restored_from_before_it_came` in `engine/etcd`.
 

@@ -50,11 +50,20 @@ impl Controller {
         }
     }
 
-    /// On the hosts that report to this controller.
+    /// On the hosts that report to this controller. A hold of one that has fallen silent stays, but
+    /// gets no older: it may have lapsed, or ended with its guest.
     pub(crate) fn oldest_own_hold(&self) -> Option<OldestHold> {
-        let lately = heartbeat_interval(&self.store.view()) * 3;
-        oldest(self.presence.lock().values().filter_map(|host| {
-            host.oldest_hold.as_ref().filter(|_| host.heard.is_some_and(|at| at.elapsed() < lately))
+        let view = self.store.view();
+        let lately = heartbeat_interval(&view) * 3;
+        let may_last = |name: &str, hold: &OldestHold| {
+            self.keeps_host(&view, name)
+                && view.guests_named(&hold.guest).any(|it| it.host == name && !view.is_lost(it))
+        };
+        let mut hosts = self.presence.lock();
+        oldest(hosts.iter_mut().filter_map(|(name, host)| {
+            let is_heard = host.heard.is_some_and(|at| at.elapsed() < lately);
+            host.oldest_hold.take_if(|hold| !is_heard && !may_last(name, hold));
+            host.oldest_hold.as_ref()
         }))
     }
 

@@ -110,6 +110,7 @@ messages! {
     WatchReply {
         canceled: bool = [bool, tag = "4"],
         compact_revision: u64 = [uint64, tag = "5"],
+        cancel_reason: String = [string, tag = "6"],
         events: Vec<Event> = [message, repeated, tag = "11"],
     }
     Event {

@@ -51,6 +51,8 @@ pub(crate) struct Session {
     seats: watch::Sender<Vec<Result<Seat>>>,
     comparison: Comparison,
     witnesses: Witnesses,
+    /// Why etcd refuses the watch, while it does.
+    watch_refusal: watch::Sender<Option<String>>,
 }
 
 /// The leader of the newest term if it can be had, since that saves a hop.
@@ -76,7 +78,8 @@ impl Session {
         let seats = watch::Sender::new(routes.iter().map(unseated).collect());
         let (comparison, witnesses) =
             (Comparison::new(routes.len(), layout.own_keys()), Witnesses::new(routes));
-        Self { layout, leadership: Leadership::default(), seats, comparison, witnesses }
+        let (leadership, watch_refusal) = Default::default();
+        Self { layout, leadership, seats, comparison, witnesses, watch_refusal }
     }
 
     pub async fn choose(&self) -> Result<Seat> {
@@ -94,9 +97,23 @@ impl Session {
         let seats = self.seats.borrow();
         let unseated = Some(reasons(&seats)).filter(|reasons| !reasons.is_empty());
         let trouble = best(&seats).and_then(|_| self.leadership.finding()).or(unseated);
+        let trouble = self.watch_refusal.borrow().clone().or(trouble);
         let has_alarm = seats.iter().flatten().any(|seat| seat.health.has_alarm);
         let usable = seats.iter().flatten().count();
         Condition { members: seats.len(), usable, has_alarm, trouble }
+    }
+
+    /// An outage is told by the seats. A refusal shows nowhere else, and only an operator ends it.
+    pub fn note_watch(&self, outcome: Result<(), &LedgerError>) {
+        let refusal = match outcome {
+            Ok(()) => None,
+            Err(LedgerError::Invalid(cause)) => Some(format!("cannot watch all keys: {cause}")),
+            Err(_) => return,
+        };
+        let before = self.watch_refusal.send_replace(refusal.clone());
+        if let Some(refusal) = refusal.filter(|it| before.as_ref() != Some(it)) {
+            tracing::error!("{refusal}");
+        }
     }
 
     pub fn seats(&self) -> Vec<Seat> {

@@ -15,10 +15,11 @@ use std::time::Duration;
 use stillpoint_handoff::Incarnation;
 use stillpoint_store::{Result, Revision};
 use tokio::time::sleep;
+use tonic::Code;
 
 use crate::connection::Connection;
 use crate::layout::{DOUBT, Layout, new_mark, read_incarnation, write_incarnation};
-use crate::proto::{Compare, KeyValue, Operation, Txn};
+use crate::proto::{Compare, KeyValue, Operation, Txn, TxnReply};
 use crate::session::failure;
 
 const LISTEN_EVERY: Duration = Duration::from_millis(50);
@@ -66,13 +67,27 @@ impl Door {
             ],
             failure: Vec::new(),
         };
-        Ok(connection.call(transaction).await.map_err(failure)?.succeeded)
+        Ok(write(connection, transaction).await?.succeeded)
     }
 }
 
 async fn touch(connection: &Connection, key: &[u8]) -> Result<Revision> {
-    let write = Txn::of(vec![Operation::put(key.to_vec(), Vec::new())]);
-    Ok(connection.call(write).await.map_err(failure)?.header.revision)
+    let put = Txn::of(vec![Operation::put(key.to_vec(), Vec::new())]);
+    Ok(write(connection, put).await?.header.revision)
+}
+
+/// Some versions of etcd let nested writes through a space alarm, and the ledger's are nested. While
+/// those go on, so must knocks and doubts. Each of these may safely take effect twice.
+async fn write(connection: &Connection, transaction: Txn) -> Result<TxnReply> {
+    match connection.call(transaction.clone()).await {
+        Err(status) if status.code() == Code::ResourceExhausted => {
+            let nested = Txn::of(vec![Operation::nested(transaction)]);
+            let reply = connection.call(nested).await.map_err(failure)?;
+            let succeeded = reply.responses.first().is_some_and(|inner| inner.txn.succeeded);
+            Ok(TxnReply { succeeded, ..reply })
+        }
+        outcome => outcome.map_err(failure),
+    }
 }
 
 /// Why what controllers know may not be what the store holds.
@@ -92,7 +107,7 @@ pub(crate) async fn cast_doubt(connection: &Connection, doubt: Doubt, term: u64)
         success: Vec::new(),
         failure: vec![Operation::put(DOUBT.into(), cause), Operation::put(new_mark(), Vec::new())],
     };
-    connection.call(transaction).await.map(drop).map_err(failure)
+    write(connection, transaction).await.map(drop)
 }
 
 pub(crate) async fn knock(connection: &Connection, layout: &Layout) -> Result<Revision> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use stillpoint_store::{Result, Revision};
 use tokio::time::{sleep, timeout};
+use tonic::Code;
 
 use crate::connection::Connection;
 use crate::layout::{DOUBT, Layout};
@@ -57,11 +58,15 @@ pub(crate) async fn compact(session: &Session, history: Duration) {
         let now = now.await;
         sleep(history).await;
         if let Some(revision) = now.filter(|revision| *revision != compacted) {
-            // This fails harmlessly if another controller has gone further.
             let request = Compact { revision, physical: false };
-            chore(session, async |connection| connection.call(request).await.map_err(failure))
-                .await;
-            compacted = revision;
+            match chore(session, async |connection| Ok(connection.call(request).await)).await {
+                // Out of range means that another controller has gone further.
+                Some(Err(status)) if status.code() != Code::OutOfRange => {
+                    tracing::warn!("cannot drop etcd's old values: {}", failure(status));
+                }
+                Some(_) => compacted = revision,
+                None => {}
+            }
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::proto::{Event, Txn, Watch, WatchFrom, WatchReply};
 use crate::session::{Seat, failure, unavailable};
 
 /// The revision of an empty store, which no event has.
-const FIRST_REVISION: Revision = 1;
+pub(crate) const FIRST_REVISION: Revision = 1;
 
 struct Watcher {
     guard: Arc<Guard>,
@@ -46,7 +46,10 @@ impl Watcher {
             match self.receive().await {
                 Ok(()) => {}
                 Err(end @ (LedgerError::Compacted | LedgerError::Reincarnated)) => return Err(end),
-                Err(_) => sleep(RETRY_AFTER).await,
+                Err(error) => {
+                    self.guard.session.note_watch(Err(&error));
+                    sleep(RETRY_AFTER).await;
+                }
             }
         }
         self.revision += 1;
@@ -85,7 +88,11 @@ impl Watcher {
                 let is_new = |event: &Event| event.kv.mod_revision > self.revision;
                 self.events.extend(events.into_iter().filter(is_new));
                 self.source = Some((seat, replies));
+                self.guard.session.note_watch(Ok(()));
                 Ok(())
+            }
+            Some(WatchReply { cancel_reason, .. }) if !cancel_reason.is_empty() => {
+                Err(LedgerError::Invalid(format!("etcd refuses: {cancel_reason}")))
             }
             _ => Err(unavailable("etcd ended the watch")),
         }

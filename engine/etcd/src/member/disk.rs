@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `etcd` | all that etcd writes |
 //! | `served-as` | the member's id, and the term and the point at which it last served |
+//! | `replaced` | the id of the member whose seat this one took |
 //! | `set-aside-TIME` | an earlier `etcd`, of a voter that had to rejoin |
 //! | `empty` | for a moment, an etcd that is run without the member's disk |
 
@@ -18,6 +19,7 @@ use stillpoint_transport::pki::write_private;
 use super::lineage::Point;
 
 const NOTE_FILE: &str = "served-as";
+const PREDECESSOR_FILE: &str = "replaced";
 
 pub(super) struct Disk<'a>(pub &'a Path);
 
@@ -60,6 +62,18 @@ impl Disk<'_> {
     pub fn write_note(&self, Note { id, term, point }: Note) -> Result<()> {
         let Point { revision, marks } = point;
         Ok(write_private(self.0, NOTE_FILE, format!("{id} {term} {revision} {marks}\n"))?)
+    }
+
+    pub fn predecessor(&self) -> Option<u64> {
+        fs::read_to_string(self.0.join(PREDECESSOR_FILE)).ok()?.trim().parse().ok()
+    }
+
+    pub fn note_predecessor(&self, id: u64) -> Result<()> {
+        Ok(write_private(self.0, PREDECESSOR_FILE, format!("{id}\n"))?)
+    }
+
+    pub fn forget_predecessor(&self) -> Result<()> {
+        Ok(unless_missing(fs::remove_file(self.0.join(PREDECESSOR_FILE)))?)
     }
 
     /// Leaves no store. Only a learner's is deleted, since it had nothing but what the voters have.

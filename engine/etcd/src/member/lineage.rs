@@ -11,8 +11,10 @@ use tokio::time::timeout;
 use crate::connection::Connection;
 use crate::layout::{marks, read_mark};
 use crate::proto::{Header, Operation, Txn};
+use crate::watch::FIRST_REVISION;
 
 const READ_TIME: Duration = Duration::from_secs(2);
+const FIRST_LEADERS_TERM: u64 = 2;
 
 /// A place in the history of one store.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,6 +42,11 @@ impl Lineage {
 
     pub fn tip(&self) -> Point {
         self.at(self.header.revision)
+    }
+
+    /// Whether it has been written to, and is past its first election.
+    pub fn has_outlived_a_leader(&self) -> bool {
+        self.header.revision > FIRST_REVISION && self.header.raft_term > FIRST_LEADERS_TERM
     }
 
     /// `point` must have been taken before this was read.

@@ -127,6 +127,8 @@ struct Supervisor {
     suspicion: Option<&'static str>,
     /// To tell the controllers, once the member serves.
     doubt: Option<Doubt>,
+    /// It has started as a lone founder, and not served yet.
+    may_have_had_a_seat: bool,
 }
 
 impl Supervisor {
@@ -141,6 +143,7 @@ impl Supervisor {
         let start = rejoin::admit(plan, version, fault).await?;
         match start {
             Start::Needed => self.doubt = self.doubt.max(Some(Doubt::Election)),
+            Start::LoneFounder => self.may_have_had_a_seat = true,
             Start::Learner(_) => self.failed_starts = 0,
             Start::Founder | Start::Follower => {}
         }
@@ -153,7 +156,8 @@ impl Supervisor {
         let mut has_served = false;
         let jam = Jam::new(plan, self.has_stood_aside);
         let serve = async {
-            monitor::first_service(plan, self.doubt).await;
+            monitor::first_service(plan, self.doubt, self.may_have_had_a_seat).await;
+            self.may_have_had_a_seat = false;
             (has_served, self.failed_starts, self.doubt) = (true, 0, None);
             std::future::pending().await
         };

@@ -52,9 +52,12 @@ async fn ask_own(plan: &Plan<'_>) -> Option<(Connection, Lineage)> {
 }
 
 /// Returns once the member serves, and has told the controllers of any `doubt`.
-pub(super) async fn first_service(plan: &Plan<'_>, doubt: Option<Doubt>) {
+pub(super) async fn first_service(plan: &Plan<'_>, doubt: Option<Doubt>, was_lone_founder: bool) {
     let serves = async || {
         let (connection, lineage) = ask_own(plan).await?;
+        // It may then have voted in the seat of a machine whose disk it does not have.
+        let came_late = was_lone_founder && lineage.has_outlived_a_leader();
+        let doubt = doubt.max(came_late.then_some(Doubt::Election));
         let Some(doubt) = doubt else { return Some(lineage) };
         let cast = trust::cast_doubt(&connection, doubt, lineage.header.raft_term);
         timeout(ANSWER_TIME, cast).await.ok()?.ok()?;

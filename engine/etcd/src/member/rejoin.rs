@@ -20,7 +20,10 @@ const SECOND_LOOK: Duration = Duration::from_secs(3);
 const REACH_TIME: Duration = Duration::from_secs(5);
 
 pub(super) enum Start {
+    /// With an empty disk, in a seat that the others have kept for it.
     Founder,
+    /// With an empty disk, and nobody to say whether another machine has had its seat.
+    LoneFounder,
     /// From its disk, on which nothing rests that it may have forgotten.
     Follower,
     /// From its disk, which may be an old copy, since the others cannot serve without it.
@@ -33,7 +36,7 @@ impl Start {
     pub fn bootstrap(self, plan: &Plan<'_>) -> Bootstrap {
         let listed = plan.args.members.iter().map(|it| format!("{}={}", it.name, it.peer_url));
         match self {
-            Self::Founder => Bootstrap::Found(listed.collect()),
+            Self::Founder | Self::LoneFounder => Bootstrap::Found(listed.collect()),
             Self::Follower | Self::Needed => Bootstrap::Join(listed.collect()),
             Self::Learner(members) => Bootstrap::Join(members),
         }
@@ -92,8 +95,8 @@ pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>
                 continue;
             }
             _ if has_log => return Ok(Start::Needed),
-            // etcd itself refuses to found a cluster in which this member has run before.
-            _ if is_new => return Ok(Start::Founder),
+            // etcd itself refuses if another member tells it that this one has run before.
+            _ if is_new => return Ok(Start::LoneFounder),
             _ => reporter.say(format_args!(
                 "waiting for a majority of the others, since this member has lost its disk; to begin \
                  an empty ledger instead, delete {} and the data folder on every member",
@@ -151,7 +154,7 @@ fn rival<'m>(plan: &Plan<'_>, others: &'m Majority) -> Option<&'m Member> {
     namesake.or(strangers.next().filter(|_| is_full)).filter(|_| others.seat_of(plan).is_none())
 }
 
-/// No waiting mends these. To a member that `is_ahead`, a rival is its predecessor.
+/// No waiting mends these.
 fn check_may_join(
     plan: &Plan<'_>,
     version: Version,
@@ -160,9 +163,18 @@ fn check_may_join(
 ) -> Result<()> {
     let versions = others.voters.iter().filter_map(|voter| Version::parse(&voter.status.version));
     versions.min().map_or(Ok(()), |oldest| version.check_can_join(oldest))?;
+    // Being ahead is not enough: a replaced member is ahead of a ledger that was begun anew.
+    let was_restored = |rival: &Member| is_ahead && plan.disk.predecessor() == Some(rival.id);
     match rival(plan, others) {
-        Some(successor) if !is_ahead && plan.history()? == History::Served => {
-            bail!("this member has been replaced by the one at {}", successor.peer_urls.join(", "))
+        Some(successor) if !was_restored(successor) && plan.history()? == History::Served => {
+            // A ledger that is begun anew gives an address the same id again.
+            plan.disk.forget_predecessor()?;
+            bail!(
+                "this member has been replaced by the one at {}; if that one is gone for good, \
+                 delete {} to take its seat",
+                successor.peer_urls.join(", "),
+                plan.formed_file().display()
+            )
         }
         _ => Ok(()),
     }
@@ -178,6 +190,7 @@ async fn become_learner(plan: &Plan<'_>, others: &Majority) -> Result<Vec<String
             "stop the member at {at}, which this one replaces"
         );
         tracing::warn!("replacing the member at {at}");
+        plan.disk.note_predecessor(predecessor.id)?;
     }
     // etcd has room for one learner. Wait for it, unless its machine has gone.
     let is_another = |member: &&Member| ![seat, predecessor].contains(&Some(member));

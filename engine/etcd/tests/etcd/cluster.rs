@@ -62,6 +62,9 @@ impl<const N: usize> Cluster<N> {
         let mut cluster = Self { members, supervisors: [const { None }; N], dir };
         (0..N).for_each(|member| cluster.install(member, ""));
         cluster.run_all().await;
+        // A founder that first serves in a store that is in use may end its incarnation.
+        let has_served = |member: &member::Args| member.data_dir.join("served-as").exists();
+        eventually(async || cluster.members.iter().all(has_served).then_some(())).await;
         cluster
     }
 
@@ -176,11 +179,15 @@ impl<const N: usize> Cluster<N> {
     }
 
     pub fn metrics(&self, member: usize) -> String {
+        self.curl(member, "metrics", &[])
+    }
+
+    pub fn curl(&self, member: usize, path: &str, options: &[&str]) -> String {
         let mut curl = Command::new("curl");
         curl.current_dir(self.dir.path().join(stillpoint_etcd::TLS_FOLDER));
         curl.args("-s --noproxy * --cacert ca.pem --cert cert.pem --key key.pem".split(' '));
-        let url = format!("{}/metrics", self.config().urls[member]);
-        String::from_utf8(curl.arg(url).output().unwrap().stdout).unwrap()
+        let url = format!("{}/{path}", self.config().urls[member]);
+        String::from_utf8(curl.args(options).arg(url).output().unwrap().stdout).unwrap()
     }
 
     /// Waits until all that were started vote under one leader.

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use rustix::process::Signal;
 use stillpoint_etcd::{Etcd, FORMED_FILE};
 use stillpoint_store::{Ledger, LedgerSource, Transaction};
 use tokio::io::copy_bidirectional;
@@ -132,6 +134,33 @@ async fn a_new_member_rejoins_others_that_were_restored_from_before_it_came() {
 }
 
 #[tokio::test]
+async fn a_member_that_was_replaced_stays_out_of_an_empty_ledger() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    let old = cluster.members[2].clone();
+    let note = old.data_dir.join("served-as");
+    eventually(async || note.exists().then_some(())).await;
+    let source = replace_last_machine(&mut cluster);
+    cluster.kill_all();
+    // It has served for longer than the new ledger will.
+    let id = fs::read_to_string(&note).unwrap().split(' ').next().unwrap().to_owned();
+    fs::write(&note, format!("{id} 100 100000 0\n")).unwrap();
+    for member in [0, 1] {
+        cluster.members[member].members = cluster.members[2].members.clone();
+        fs::remove_dir_all(&cluster.members[member].data_dir).unwrap();
+        fs::remove_file(cluster.members[member].identity.join(FORMED_FILE)).unwrap();
+    }
+    cluster.run_all().await;
+    cluster.kill(2);
+    voters_once_serving(&source, &["m0", "m1"]).await;
+
+    let successor = std::mem::replace(&mut cluster.members[2], old);
+    assert!(cluster.refusal(2).await.contains("has been replaced"));
+    cluster.members[2] = successor;
+    cluster.run(2).await;
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+}
+
+#[tokio::test]
 async fn a_member_makes_way_for_two_whose_disks_are_from_an_earlier_membership() {
     let (mut cluster, source) = ledger_with_a_key::<3>().await;
     let restore = copy_two(&mut cluster).await;
@@ -187,4 +216,67 @@ async fn a_store_that_is_full_of_old_values_is_made_to_take_writes_again() {
 async fn controllers_see_the_alarm_of_a_full_store() {
     let (_cluster, ledger) = full_store().await;
     eventually(async || ledger.condition().has_alarm.then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_controller_that_starts_under_a_space_alarm_does_what_the_others_can() {
+    let (cluster, running) = full_store().await;
+    // Only some versions of etcd let the ledger's writes through.
+    if running.commit(put("before", "")).await.is_ok() {
+        drop(running);
+        write(&cluster, "after", "").await;
+    }
+}
+
+#[tokio::test]
+async fn a_new_machine_at_an_old_address_that_takes_itself_for_a_founder_casts_doubt() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    let leader = cluster.leader().await;
+    let (frozen, replaced) = ((leader + 1) % 3, (leader + 2) % 3);
+    let note = cluster.members[replaced].data_dir.join("served-as");
+    let marks = async || Some(fs::read_to_string(&note).ok()?.split(' ').next_back()?.to_owned());
+    let before = eventually(marks).await;
+    cluster.retire_supervisor(frozen);
+    cluster.signal(frozen, Signal::STOP);
+    cluster.kill(leader);
+    cluster.kill(replaced);
+    fs::remove_dir_all(&cluster.members[replaced].data_dir).unwrap();
+    fs::remove_file(cluster.members[replaced].identity.join(FORMED_FILE)).unwrap();
+    cluster.run(replaced).await;
+    // By then its etcd has given up asking the others whether it has run before.
+    let log = cluster.members[replaced].data_dir.join("etcd/member/wal");
+    eventually(async || log.exists().then_some(())).await;
+    cluster.signal(frozen, Signal::CONT);
+    eventually(async || marks().await.filter(|marks| *marks != before)).await;
+}
+
+#[tokio::test]
+async fn a_watch_that_etcd_refuses_is_named_as_the_trouble() {
+    let mut cluster = Cluster::<1>::of_size().await;
+    cluster.kill(0);
+    cluster.install(0, "set -- \"$@\" --enable-grpc-gateway=true");
+    cluster.run_all().await;
+    let ledger = cluster.open().await;
+    // From "stillpoint" up to "stillpoinu".
+    let own_keys = r#""permType": 2, "key": "c3RpbGxwb2ludA==", "range_end": "c3RpbGxwb2ludQ==""#;
+    for (call, body) in [
+        ("role/add", r#""name": "root""#),
+        ("user/add", r#""name": "root", "password": "unused""#),
+        ("user/grant", r#""user": "root", "role": "root""#),
+        ("role/add", r#""name": "narrow""#),
+        ("role/grant", &format!(r#""name": "narrow", "perm": {{{own_keys}}}"#)),
+        ("user/add", r#""name": "controller", "password": "unused""#),
+        ("user/grant", r#""user": "controller", "role": "narrow""#),
+        ("enable", ""),
+    ] {
+        let reply = cluster.curl(0, &format!("v3/auth/{call}"), &["-d", &format!("{{{body}}}")]);
+        assert!(reply.starts_with(r#"{"header""#), "{call}: {reply}");
+    }
+    let mut watch = ledger.watch(ledger.revision().await.unwrap());
+    let is_named =
+        async || ledger.condition().trouble.filter(|it| it.contains("permission denied"));
+    tokio::select! {
+        change = watch.next() => panic!("the watch gave {change:?}"),
+        trouble = eventually(is_named) => assert!(trouble.contains("watch"), "{trouble}"),
+    }
 }

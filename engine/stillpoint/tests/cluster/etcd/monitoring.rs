@@ -130,6 +130,28 @@ async fn every_controller_names_the_oldest_hold() {
 }
 
 #[tokio::test]
+async fn the_census_names_a_silent_hosts_hold_until_the_host_says_that_it_has_ended() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let paused = lab.pause("g").await;
+    let census_has = async |silent, holds| {
+        eventually("the census shows it", async || {
+            let census = lab.api.census().await?;
+            ensure!(census.hosts_silent == silent && census.oldest_hold.iter().count() == holds);
+            Ok(())
+        })
+        .await;
+    };
+    census_has(0, 1).await;
+    let fault = lab.fault(FaultKind::Freeze, A).await;
+    census_has(1, 1).await;
+    lab.recover(fault).await;
+    census_has(0, 1).await;
+    lab.resume("g", paused.epoch).await;
+    census_has(0, 0).await;
+}
+
+#[tokio::test]
 async fn a_migration_is_counted_although_its_destination_is_dead() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
