@@ -139,7 +139,17 @@ fn number(stream: &mut impl Read) -> io::Result<u32> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+
+    use serde_json::json;
+    use stillpoint_api::Vm;
+    use stillpoint_machine::Shape;
+
     use super::*;
+    use crate::definition::{Arrival, Policy};
+    use crate::qmp::Qmp;
+    use crate::{launch, probe};
 
     fn files(contents: [&[u8]; 2]) -> OwnFiles {
         let boot = contents.map(|content| sealed_copy(content).unwrap().into()).into();
@@ -149,7 +159,7 @@ mod tests {
     #[test]
     fn qemu_gets_its_own_stream_whether_or_not_that_had_a_preface() {
         let (ours, mut prefaced) = (files([&[7; 300_000], b"initrd"]), Vec::new());
-        ours.write(|piece, _| io::Write::write_all(&mut prefaced, piece)).unwrap();
+        ours.write(|piece, _| prefaced.write_all(piece)).unwrap();
         let (rest, cut) = (b"\x08\0\x01\0\0 and so on", prefaced.len() - 1);
         prefaced.extend(rest);
         let plain = [&header("q35")[..], rest].concat();
@@ -162,5 +172,37 @@ mod tests {
             assert!(!files([&[7; 300_000], b"initrD"]).boots_alike(&boot).unwrap());
         }
         assert!(read(&mut &prefaced[..cut], "q35").is_err());
+    }
+
+    /// A supervisor of release 0.3.0 does not take it out.
+    #[test]
+    fn qemu_skips_a_preface() {
+        let folder = tempfile::tempdir().unwrap();
+        let program = probe::locate(probe::PROGRAM.as_ref());
+        let policy = Policy { program, folders: vec![folder.path().into()], ..Policy::default() };
+        let offer = probe::offer(&policy);
+        if let Some(cause) = offer.unusable {
+            return probe::leave_out("a preface", &cause);
+        }
+        let disk = folder.path().join("disk");
+        File::create(&disk).unwrap().set_len(1 << 20).unwrap();
+        let vm = serde_json::from_value::<Vm>(json!({"disks": [{"path": disk}]})).unwrap();
+        let vm = vm.completed(1, &offer);
+        let (id, machine) = (format!("{:032x}", 1).parse().unwrap(), Some(vm.describe()));
+        let shape = Shape { id, name: "g".into(), vcpus: 1, memory_bytes: 32 << 20, machine };
+        let settings = json!(policy).to_string();
+        let mut qemu = launch::start(&shape, &settings, Arrival::Alone, None, true).unwrap();
+        let mut qmp = Qmp::greet(qemu.monitor.try_clone().unwrap()).unwrap();
+        let (mut ours, theirs) = UnixStream::pair().unwrap();
+        let uri = qmp.hand(theirs).unwrap();
+        qmp.call("migrate-incoming", json!({"uri": uri})).unwrap();
+
+        let machine_type = vm.machine_type.unwrap();
+        let files = OwnFiles { machine_type, ..files([&[7; 300_000], b"initrd"]) };
+        files.write(|piece, _| ours.write_all(piece)).unwrap();
+        ours.write_all(&[END_MARK]).unwrap();
+        // A QEMU that cannot load its stream ends.
+        while qmp.call("query-migrate", json!({})).unwrap()["status"] != "completed" {}
+        qemu.child.kill().and_then(|()| qemu.child.wait()).unwrap();
     }
 }

@@ -153,6 +153,18 @@ async fn a_daemon_that_restarts_still_waits_for_a_deleted_vms_qemu() {
     lab.wait_for_drain(&drain, DrainState::Done).await;
 }
 
+/// This guest never flushes, so no request is in flight when the disk hangs.
+#[tokio::test]
+async fn a_vm_whose_disk_would_hang_in_a_flush_runs_on_after_a_refused_pause() {
+    let Some(lab) = lab_for("a hung flush", |it| it.fallible_syncs = true).await else { return };
+    lab.create(vm("g", "128MiB", serde_json::json!(lab.define_vm("g", "").unwrap()))).await;
+    status_once(&lab, "g", |now| now.writes > 256).await;
+    lab.slow_syncs(A, 100 * PATIENCE).unwrap();
+    lab.api.pause("g", forever()).await.unwrap_err();
+    let before = status_once(&lab, "g", |_| true).await;
+    status_once(&lab, "g", |now| now.writes > before.writes + 256).await;
+}
+
 // Known issue: disk-that-hangs-in-the-stop-halts-its-vm.
 #[tokio::test]
 #[should_panic(expected = "the refused pause has left it halted")]
