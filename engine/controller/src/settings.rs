@@ -14,7 +14,7 @@ use crate::Controller;
 use crate::hosts::cordons::check_known;
 use crate::hosts::mark::{self, Settings};
 use crate::key::{Key, hash};
-use crate::record::Subject;
+use crate::record::{Keepers, Subject};
 use crate::records::{Life, RackRecord, RulesRecord};
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
@@ -98,13 +98,17 @@ impl Controller {
     /// Returns once the guest's own host has its rules on disk. A ledger that forgets them gets
     /// them back from there before it can move the guest.
     pub(crate) async fn entrust_rules(&self, id: GuestId) -> Result<()> {
-        let keepers = self.spread([Subject::Rules(id)], true).await;
-        let view = self.store.view();
-        match view.guests.get(&id).filter(|guest| guest.life != Life::Lost) {
-            Some(guest) if !keepers.has(&guest.host) => {
-                Err(Problem::unsent(format!("{} has not stored the guest's rules", guest.host)))
-            }
-            _ => Ok(()),
+        let lacking = |view: &View, keepers: &Keepers| {
+            let guest = view.guests.get(&id).filter(|guest| guest.life != Life::Lost)?;
+            (!keepers.has(&guest.host)).then(|| guest.host.clone())
+        };
+        let is_over = |view: &View, keepers: &Keepers| {
+            lacking(view, keepers).is_none_or(|host| !view.host_is(&host, HostEntry::is_up))
+        };
+        let keepers = self.spread_until(&Subject::Rules(id), is_over).await;
+        match lacking(&self.store.view(), &keepers) {
+            Some(host) => Err(Problem::unsent(format!("{host} has not stored the guest's rules"))),
+            None => Ok(()),
         }
     }
 

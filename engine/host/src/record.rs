@@ -66,6 +66,7 @@ impl Host {
 
     pub(crate) async fn exchange_record(&self, offer: Offer) -> Result<Holdings> {
         let (name, durably) = (&self.config.name, offer.durably);
+        let additions = durably.then(|| offer.additions()).flatten();
         let (holdings, edition, is_stored, has_revoked) = self.update(|registry| {
             registry.has_names |= offer.names.is_some();
             let (was_blank, theirs) = (registry.notes.is_blank(name), offer.revocations);
@@ -91,7 +92,12 @@ impl Host {
             self.notes_changed.notify_one();
         }
         if durably {
-            let stored = self.until(|it| (it.stored_notes.edition >= edition).then_some(()));
+            // On a slow disk, other changes keep the newest edition ahead of the stored one.
+            let has_it = |stored: &Notes| {
+                stored.edition >= edition
+                    || additions.as_ref().is_some_and(|it| stored.record.has(it))
+            };
+            let stored = self.until(|it| has_it(&it.stored_notes).then_some(()));
             let late = |_| Problem::unreachable(format!("{name} cannot write its notes"));
             timeout(DISK_PATIENCE.saturating_sub(self.disk_lag()), stored).await.map_err(late)?;
         }

@@ -187,6 +187,25 @@ pub struct Offer {
     pub revocations: Option<u64>,
 }
 
+/// What an offer brings.
+pub struct Additions {
+    entries: Vec<(String, Label)>,
+    name: Option<GuestName>,
+}
+
+impl Offer {
+    /// None if it adds nothing, or does more than add.
+    pub fn additions(&self) -> Option<Additions> {
+        let label = |signed: &Signed<Entry>| {
+            signed.unverified().map(|entry| (entry.subject.clone(), entry.label()))
+        };
+        let entries: Vec<_> = self.put.iter().map(label).collect::<Option<_>>()?;
+        let adds = !entries.is_empty() || self.add_name.is_some();
+        let removes = !self.drop.is_empty() || self.names.is_some() || self.remove_name.is_some();
+        (adds && !removes).then_some(Additions { entries, name: self.add_name })
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Holdings {
@@ -287,6 +306,16 @@ impl Carried {
     pub fn take_revocations_of(&mut self, other: &Self) {
         let revocations = other.entries.iter().filter(|(subject, _)| subject.starts_with(REVOKED));
         revocations.for_each(|(_, held)| self.put(held.signed.clone(), None));
+    }
+
+    /// A later version of an entry does as well.
+    pub fn has(&self, additions: &Additions) -> bool {
+        let has_entry = |(subject, label): &(String, Label)| {
+            let held = self.entries.get(subject).map(|held| held.label);
+            held.is_some_and(|held| held == *label || held.version > label.version)
+        };
+        additions.entries.iter().all(has_entry)
+            && additions.name.is_none_or(|name| self.names.guests.contains(&name))
     }
 
     /// Carries out all of the offer but `durably`.

@@ -21,6 +21,7 @@ mod share;
 
 use std::fmt;
 
+pub use self::publish::Keepers;
 pub use allowance::Allowance;
 pub use floor::{Floor, raise_floor};
 pub use index::Index;

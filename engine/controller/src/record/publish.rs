@@ -78,21 +78,32 @@ impl Controller {
         subject: Subject,
         absent: Option<&str>,
     ) -> Result<()> {
-        let deadline = Instant::now() + STORING;
+        let is_kept = |view: &View, keepers: &Keepers| {
+            !keepers.is_empty() || view.needs_no_keeper(&subject, absent)
+        };
+        // A ledger that has restarted since the change may have handed out an older entry.
+        let is_over =
+            |view: &View, keepers: &Keepers| view.is_gathering() || is_kept(view, keepers);
+        let keepers = self.spread_until(&subject, is_over).await;
+        let view = self.store.view();
+        if !view.is_gathering() && is_kept(&view, &keepers) { Ok(()) } else { Err(unstored()) }
+    }
+
+    /// Offers the entry until its keepers are `enough`, or its time is up.
+    pub(crate) async fn spread_until(
+        &self,
+        subject: &Subject,
+        enough: impl Fn(&View, &Keepers) -> bool,
+    ) -> Keepers {
+        let (deadline, mut first) = (Instant::now() + STORING, Vec::new());
         loop {
-            let keepers = self.spread([subject.clone()], true).await;
-            {
-                let view = self.store.view();
-                // A ledger that has restarted since the change may have handed out an older entry.
-                if view.is_gathering() {
-                    return Err(unstored());
-                }
-                if !keepers.is_empty() || view.needs_no_keeper(&subject, absent) {
-                    return Ok(());
-                }
+            // The same version each time, since a slow disk may never have the newest.
+            if first.is_empty() {
+                first = self.entries([subject.clone()]);
             }
-            if Instant::now() >= deadline {
-                return Err(unstored());
+            let keepers = Keepers(self.deliver_entries(first.clone(), true).await);
+            if enough(&self.store.view(), &keepers) || Instant::now() >= deadline {
+                return keepers;
             }
             sleep(REST).await;
         }
@@ -100,26 +111,31 @@ impl Controller {
 
     /// For a change that needs a certain host to have it.
     pub(crate) async fn spread(&self, subjects: [Subject; 1], durably: bool) -> Keepers {
-        Keepers(self.deliver(subjects, durably).await)
+        Keepers(self.deliver_entries(self.entries(subjects), durably).await)
     }
 
     /// Gives these entries' carriers a moment to learn of them. No answer may rest on it.
     pub(crate) async fn publish(&self, subjects: impl IntoIterator<Item = Subject>) {
-        self.deliver(subjects, false).await;
+        self.deliver_entries(self.entries(subjects), false).await;
+    }
+
+    fn entries(&self, subjects: impl IntoIterator<Item = Subject>) -> Vec<(Subject, Arc<Item>)> {
+        let view = self.store.view();
+        let subjects: BTreeSet<_> = subjects.into_iter().take(MAX_TOLD).collect();
+        let entry = |subject| view.record.get(&subject).cloned().map(|item| (subject, item));
+        subjects.into_iter().filter_map(entry).collect()
     }
 
     /// Returns the hosts that took theirs: to disk, if `durably`.
-    async fn deliver(
+    async fn deliver_entries(
         &self,
-        subjects: impl IntoIterator<Item = Subject>,
+        entries: Vec<(Subject, Arc<Item>)>,
         durably: bool,
     ) -> BTreeSet<String> {
         let mut parcels: BTreeMap<String, (Peer, Vec<Arc<Item>>)> = BTreeMap::new();
         {
             let view = self.store.view();
-            let subjects: BTreeSet<_> = subjects.into_iter().take(MAX_TOLD).collect();
-            for subject in &subjects {
-                let Some(item) = view.record.get(subject) else { continue };
+            for (subject, item) in &entries {
                 // One that has not answered may hold a cordon that its first entry would end.
                 let carriers = view.carriers_of(subject).into_iter().map(|name| &view.hosts[name]);
                 for host in carriers.filter(|host| host.audited) {

@@ -386,6 +386,8 @@ async fn a_daemon_that_can_start_no_thread_fails_a_snapshot_and_sends_its_guest_
     })
     .await;
     lab.create(small("g")).await;
+    // So that no thread is left over from the create.
+    lab.bounce(FaultKind::Kill, A).await;
     fs::write(lab.log_of(A).with_file_name("no-threads"), "").unwrap();
     let failure = lab.api.take_snapshot("g", Once::default()).await.unwrap_err();
     assert!(failure.detail.contains("cannot start a thread"), "{failure}");

@@ -47,3 +47,29 @@ async fn a_controller_without_the_ledger_shows_the_rules_that_the_host_has() {
         assert_eq!(shown.rules, rules, "it shows old rules");
     }
 }
+
+/// Each write of the notes takes longer than a call may wait, and they change all the time.
+#[tokio::test]
+async fn slow_disks_store_cordons_and_rules_amid_other_changes() {
+    let lab = Lab::with(|config| config.fallible_syncs = true).await;
+    [A, B, C].into_iter().for_each(|host| lab.slow_syncs(host, unit::<Span>("500ms").0).unwrap());
+    let trickle = async {
+        for vcpus in 100.. {
+            let change = HostChange { vcpus: Some(Some(vcpus)), ..HostChange::default() };
+            let api = lab.api.clone();
+            tokio::spawn(async move { api.change_host(C, change).await });
+            sleep(unit::<Span>("300ms").0).await;
+        }
+    };
+    let work = async {
+        let new = NewGuest { min_progress: Some(0.1), ..small("g") };
+        let new = NewGuest { request_id: Some("once".into()), ..new };
+        eventually("it is created", async || Ok(lab.api.create_guest(new.clone()).await?)).await;
+        lab.move_to("g", B).await;
+        eventually("its cordon is stored", async || Ok(lab.api.cordon(C).await?)).await;
+    };
+    tokio::select! {
+        () = trickle => {}
+        () = work => {}
+    }
+}

@@ -28,6 +28,7 @@ use stillpoint_handoff::Mark;
 use stillpoint_machine::{
     Hypervisor, Loan, Machine, MachineError, Origin, Result, Shape, StoredMark,
 };
+use stillpoint_os::off_thread;
 
 use self::machine::ProcessMachine;
 use self::process::Process;
@@ -93,8 +94,12 @@ impl ProcessHypervisor {
         // The daemon's environment may hold secrets. One malloc arena keeps 64 threads small.
         command.env_clear().env("MALLOC_ARENA_MAX", "1");
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
-        let spawn = move || Process::reaping(command.spawn()?).map(|p| Unfinished(Some(p)));
-        Ok((tokio::task::spawn_blocking(spawn).await??, ours))
+        let runtime = tokio::runtime::Handle::current();
+        let spawn = move || {
+            let _within = runtime.enter();
+            Process::reaping(command.spawn()?).map(|p| Unfinished(Some(p)))
+        };
+        Ok((off_thread(spawn).await?, ours))
     }
 }
 
@@ -146,8 +151,7 @@ impl Hypervisor for ProcessHypervisor {
         let settings = shape.machine.as_ref().and(self.machine_settings.clone());
         let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone(), settings };
         let launched = async {
-            let admitted = tokio::task::spawn_blocking(move || room.admit(pid, bytes)).await;
-            let reservation = admitted.map_err(|cause| failed("make room", cause))??;
+            let reservation = off_thread(move || room.admit(pid, bytes)).await?;
             machine.perform(launch).await?;
             *machine.reservation.lock() = fills_later.then_some(reservation);
             Ok(())
@@ -162,7 +166,7 @@ impl Hypervisor for ProcessHypervisor {
 
     async fn lend_memory(&self, bytes: u64) -> Loan {
         let room = self.room.clone();
-        tokio::task::spawn_blocking(move || room.lend(bytes)).await.unwrap_or_default()
+        off_thread(move || room.lend(bytes)).await
     }
 
     fn create_mark(&self, label: &[u8], mark: Mark) -> Result<Arc<dyn StoredMark>> {
