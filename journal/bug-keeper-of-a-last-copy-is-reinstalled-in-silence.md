@@ -7,9 +7,14 @@ and no log line named the guest.
 
 **Cause.** Only processes and moves counted as being on a host.
 
-**Fix.** A host lists its `last_copies`, and `drain` and `host list` name them. Its name passes to another machine only after
-a retirement, which names what it gives up. The controller logs a copy that goes. The host is still safe to reboot, since the
-file outlives that, and a patch night must not stop for it.
+**Fix.** A host that keeps a last copy is not safe to reboot. Its drain is blocked and names the guest, and a rollout takes
+its turn back after 3 s and goes on with the others. `retire` refuses it without `--give-up-last-copies`, and its name passes to no other machine.
 
-**Test.** `recovery::last_copies::a_host_that_is_safe_to_reboot_names_the_last_copies_that_it_keeps`, and the controller's
-`a_name_that_stands_for_a_last_copy_does_not_pass_to_another_machine`.
+**Tried.** The first fix only named the copies, since a file outlives a reboot. But nothing tells a reboot from a patch that
+reinstalls, and no script reads a warning. Having the drain carry the file away would keep nights unattended, but the keeper's claim is what
+lets one recovery alone start the guest, and two keepers would break that.
+
+**Tests.** In `recovery::last_copies`: `a_host_is_safe_to_reboot_only_once_...`, `a_rollout_passes_over_the_keeper_...` and
+`retiring_its_keeper_...`. The first replaces a test that demanded the old answer. The simulator's operator now does what the blocker asks.
+
+**Cost.** Such a host waits for an operator, who has a lost guest to see to anyway. A program that retires it must give the new flag.

@@ -102,6 +102,22 @@ pub fn kept_by<'a>(view: &'a View, host: &'a HostEntry) -> impl Iterator<Item = 
     })
 }
 
+/// A guest's name, and why its last copy keeps the host from being called safe: whoever reboots a
+/// host may also reinstall it. `rescues` may have news for the ledger.
+pub fn obstacle(
+    view: &View,
+    host: &HostEntry,
+    rescues: Option<&[RescueReport]>,
+) -> Option<(String, String)> {
+    let news = rescues.map(|it| corrections(view, &host.name, it)).into_iter().flatten();
+    let news = news.filter_map(|it| Some(LastCopy { snapshot: it.rescued?, guest: it.facts.name }));
+    let LastCopy { guest, snapshot } = kept_by(view, host).chain(news).next()?;
+    let reason = format!(
+        "this lost guest's last copy is here, as {snapshot}; recover the guest, or delete it"
+    );
+    Some((guest, reason))
+}
+
 /// Whether the host needs an audit.
 pub fn differ(view: &View, host: &str, rescues: Option<&[RescueReport]>) -> bool {
     rescues.is_some_and(|rescues| !corrections(view, host, rescues).is_empty())

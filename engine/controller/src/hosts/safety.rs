@@ -7,7 +7,7 @@ use stillpoint_protocol::Inventory;
 use stillpoint_store::Member;
 
 use super::repair::Evidence;
-use super::{majority, mark};
+use super::{majority, mark, rescues};
 use crate::Controller;
 use crate::key::Key;
 use crate::record::Subject;
@@ -83,7 +83,9 @@ pub fn judge(
         Ok(members) => majority::obstacle(view, name, &own, members),
         Err(problem) => Some(format!("the ledger's members cannot be listed: {problem}")),
     };
-    let obstacle = leftover(evidence.inventory).or(of_host.map(|reason| (String::new(), reason)));
+    let obstacle = leftover(evidence.inventory)
+        .or_else(|| rescues::obstacle(view, host, evidence.inventory.rescues.as_deref()))
+        .or(of_host.map(|reason| (String::new(), reason)));
     if obstacle.is_none() && !is_told {
         return;
     }

@@ -260,7 +260,7 @@ fn describe_problems(host: &Host) -> impl Iterator<Item = String> {
     problems.chain(describe_last_copies(host))
 }
 
-pub fn describe_last_copies(host: &Host) -> impl Iterator<Item = String> {
+fn describe_last_copies(host: &Host) -> impl Iterator<Item = String> {
     host.last_copies.iter().map(|LastCopy { guest, snapshot }| {
         let (name, guest, snapshot) = (Tame(&host.name), Tame(guest), Tame(snapshot));
         format!("{name} keeps the last copy of {guest}, {snapshot}: recover or delete that guest")

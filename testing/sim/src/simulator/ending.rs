@@ -108,7 +108,10 @@ impl Operator {
         self.copies_are_at_rest()?;
         let unaware = self.unaware_of_revocation();
         require!(unaware.is_none(), "{unaware:?} has not heard of the revocation");
-        self.drains_are_done().await?;
+        if let Err(unfinished) = self.drains_are_done().await {
+            self.free_the_keepers().await;
+            return Err(unfinished);
+        }
         let (migrations, hosts) = self.watch().await?;
         for migration in migrations {
             // Two hosts without a mark can give no outcome.

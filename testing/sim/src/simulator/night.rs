@@ -290,6 +290,7 @@ impl Night {
                     if progress.elapsed() > BLOCKED_FOR {
                         stage.mark("rollout: the operator lifts the rules");
                         drop(self.lift_rules().await);
+                        self.operator.free_the_keepers().await;
                         self.resume(None).await;
                         progress = Instant::now();
                     }

@@ -30,6 +30,20 @@ impl Operator {
         }
     }
 
+    /// Does what the blocker of a host with a last copy asks for.
+    pub async fn free_the_keepers(&self) {
+        let clients = self.clients.lock().clone();
+        for client in clients.iter().filter(|it| it.is_gone() && self.fleet.has_rescue(it.guest)) {
+            if client.tried_to_delete.load(Relaxed) {
+                let was_deleted = client.deleted.load(Relaxed);
+                client.delete().await;
+                client.deleted.fetch_or(was_deleted, Relaxed);
+            } else {
+                drop(self.recover(client).await);
+            }
+        }
+    }
+
     /// What a truthful operator can say. A host that was retired may only be cut off.
     pub fn powered_off(&self) -> Vec<String> {
         let dead = self.fleet.hosts.iter().filter(|host| host.is_dead.load(Relaxed));

@@ -6,11 +6,10 @@ use std::time::Instant;
 
 use anyhow::Result;
 use clap::Args;
-use stillpoint_api::{Drain, DrainState, DrainedHost, Filter, Limit, LostGuest, Span};
+use stillpoint_api::{Drain, DrainState, DrainedHost, Limit, LostGuest, Span};
 
 use super::describe::{blockers, headline, losses};
 use crate::client::Session;
-use crate::client::host::describe_last_copies;
 use crate::client::waiting::{follow, how_to_go_on};
 use crate::exit::Unfinished;
 use crate::terminal::{self, Progress, Tame, bytes, seconds};
@@ -112,12 +111,6 @@ pub async fn watch(session: &Session, id: &str, Patience { wait_blocked }: Patie
     let drain = follow(("drain", id), async || session.client.drain(id).await, look).await?;
     if session.json {
         terminal::print_json(&drain);
-    }
-    let safe = Filter { state: Some("safe_to_reboot".into()), ..Filter::default() };
-    let host = drain.hosts.first().filter(|_| drain.hosts.len() == 1).map(|it| it.name.clone());
-    if let Ok(safe) = session.client.hosts(Filter { host, ..safe }).await {
-        let drained = safe.items.iter().filter(|host| all_told.hosts.contains(&host.name));
-        drained.flat_map(describe_last_copies).for_each(terminal::note);
     }
     let failures = all_told.failures(&drain);
     if !failures.is_empty() {

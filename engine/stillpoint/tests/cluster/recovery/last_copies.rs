@@ -8,6 +8,7 @@ use stillpoint_http::access::Scope;
 use crate::afresh::afresh;
 use crate::harness::*;
 use crate::recovery::{lab_with_a_lost_guest, lose_in_a_move, recover};
+use crate::rollouts::rolling;
 
 #[tokio::test]
 async fn a_backup_job_can_tell_a_last_copy_and_cannot_delete_it() {
@@ -33,12 +34,44 @@ async fn excusing_its_keeper_does_not_give_up_a_saved_copy() {
 }
 
 #[tokio::test]
-async fn a_host_that_is_safe_to_reboot_names_the_last_copies_that_it_keeps() {
-    let (lab, saved) = lab_with_a_lost_guest().await;
-    for line in [format!("drain {A}"), "host list".into()] {
-        let ran = lab.cli(&line).await;
-        assert!(ran.code == 0 && ran.stderr.contains(&saved.id), "{ran:?}");
+async fn a_host_is_safe_to_reboot_only_once_the_last_copy_on_it_is_recovered_or_given_up() {
+    for gives_up in [false, true] {
+        let (lab, saved) = lab_with_a_lost_guest().await;
+        let listed = lab.cli("host list").await;
+        assert!(listed.code == 0 && listed.stderr.contains(&saved.id), "{listed:?}");
+        let drain = lab.drain(&[A]).await;
+        lab.cli(&format!("drain watch {drain} --wait-blocked 0s")).await.assert_fails(1, &saved.id);
+        assert!(!lab.host(A).await.safe_to_reboot);
+        match gives_up {
+            true => lab.api.delete_guest("g").await.unwrap(),
+            false => drop(recover(&lab, Recover::default()).await.unwrap()),
+        }
+        lab.wait_for_drain(&drain, DrainState::Done).await;
     }
+}
+
+#[tokio::test]
+async fn a_rollout_passes_over_the_keeper_of_a_last_copy_and_says_why() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    let id = lab.roll(rolling(&[A, C])).await;
+    assert_eq!(lab.patch_next(&id).await, C);
+    let names_it = |it: &Rollout| it.blockers.iter().any(|it| it.reason.contains(&saved.id));
+    lab.until_rollout(&id, names_it).await;
+    recover(&lab, Recover::default()).await.unwrap();
+    assert_eq!(lab.patch_next(&id).await, A);
+}
+
+#[tokio::test]
+async fn retiring_its_keeper_gives_up_a_last_copy_only_on_request() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    lab.cli(&format!("host retire {A}")).await.assert_fails(2, &saved.id);
+    let retired = eventually("the host is retired", async || {
+        let ran = lab.cli(&format!("host retire {A} --give-up-last-copies")).await;
+        ensure!(ran.code == 0, "{ran:?}");
+        Ok(ran)
+    });
+    assert!(retired.await.done().contains(&saved.id));
 }
 
 #[tokio::test]
