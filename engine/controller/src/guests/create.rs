@@ -316,7 +316,11 @@ impl Controller {
         let in_doubt = |problem: Problem| Problem::unreachable(problem.detail);
         for refusals in 0..MAX_AUDITORS {
             let unsent = |problem: Problem| if refusals > 0 { in_doubt(problem) } else { problem };
-            let time: Option<HostTime> = None;
+            let time = match host.time().await {
+                // Release 0.3.0 has no such call.
+                Err(refusal) if refusal.code == Code::Invalid => None,
+                time => Some(time.map_err(unsent)?),
+            };
             let read = Instant::now();
             if refusals > 0 || seen.elapsed() >= CLAIM_SHELF_LIFE {
                 seen = Instant::now();

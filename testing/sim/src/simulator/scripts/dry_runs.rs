@@ -189,5 +189,9 @@ fn a_rollout_ends_as_its_dry_run_said() {
 #[test]
 #[should_panic(expected = "would stick")]
 fn a_rollout_that_starts_before_other_moves_have_landed_ends_as_its_dry_run_said() {
-    compare(roll, Duration::ZERO, Vec::from_iter((0..100).chain([588, 1080, 1880, 2270, 2307])));
+    compare(
+        roll,
+        Duration::ZERO,
+        Vec::from_iter((0..100).chain([588, 921, 1080, 1232, 1880, 2270, 2307])),
+    );
 }

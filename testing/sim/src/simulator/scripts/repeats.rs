@@ -294,9 +294,7 @@ fn a_slow_create_starts_no_guest_on_a_host_that_the_new_ledger_has_not_heard() {
     });
 }
 
-// Known issue: repeated-create-starts-two-guests-after-a-lost-ledger.
 #[test]
-#[should_panic(expected = "it has started")]
 fn a_create_that_stalls_as_it_is_sent_starts_no_guest_that_the_new_ledger_cannot_know_of() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
