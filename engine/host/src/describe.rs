@@ -1,5 +1,6 @@
 //! Reads a guest's state, history and meter for callers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -64,14 +65,31 @@ impl Host {
         serde_json::from_str(&json.await?).map_err(|cause| Problem::new(Code::Failed, cause))
     }
 
-    /// Every guest that runs here and answers promptly.
-    pub async fn guests(&self) -> Vec<Guest> {
+    /// Every guest that runs here, and how many answered promptly. The others are as they last were.
+    pub async fn guests(&self) -> (Vec<Guest>, usize) {
+        let began = Instant::now();
         let owners: Vec<_> = self.registry.lock().owners().cloned().collect();
         let guests = owners.iter().map(|copy| async {
-            let status = timeout(CENSUS_PATIENCE, owners_status(copy)).await.ok()?.ok()?;
-            Some(describe(self, copy.machine.shape(), copy.machine.pid(), status))
+            let shape = copy.machine.shape();
+            let seen = match timeout(CENSUS_PATIENCE, owners_status(copy)).await {
+                Ok(Ok(status)) => {
+                    (describe(self, shape, copy.machine.pid(), status), Instant::now())
+                }
+                Ok(Err(MachineError::Silent)) | Err(_) => {
+                    self.registry.lock().census.get(&shape.id)?.clone()
+                }
+                Ok(Err(_)) => return None,
+            };
+            Some((shape.id, seen))
         });
-        join_all(guests).await.into_iter().flatten().collect()
+        let census: BTreeMap<_, _> = join_all(guests).await.into_iter().flatten().collect();
+        self.registry.lock().census = census.clone();
+        let aged = |(mut guest, seen): (Guest, Instant)| {
+            guest.holds.iter_mut().for_each(|hold| hold.age_s += seen.elapsed().as_secs_f64());
+            guest
+        };
+        let answered = census.values().filter(|(_, seen)| *seen >= began).count();
+        (census.into_values().map(aged).collect(), answered)
     }
 }
 

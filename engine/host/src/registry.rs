@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use stillpoint_api::{Code, Problem, Size};
+use stillpoint_api::{Code, Guest, Problem, Size};
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_protocol::CopyReport;
+use tokio::time::Instant;
 
 use crate::attempt::Attempts;
 use crate::copy::GuestCopy;
@@ -28,6 +29,8 @@ pub struct Registry {
     /// As the disk is known to have them.
     pub stored_notes: Notes,
     pub comparison: Comparison,
+    /// The guests of the last census, and when each last answered.
+    pub census: BTreeMap<GuestId, (Guest, Instant)>,
     /// When a controller with a current view last answered a heartbeat.
     pub in_touch: Option<tokio::time::Instant>,
     /// A controller has given or confirmed the guests' names in the notes since this daemon started.

@@ -22,16 +22,27 @@ impl RuntimeFiles {
         })
     }
 
-    pub fn read<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        serde_json::from_slice(&fs::read(self.0.as_ref()?.join(name)).ok()?).ok()
+    /// None if there is no such file.
+    pub fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        let Some(folder) = &self.0 else { return Ok(None) };
+        match fs::read(folder.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
+        }
+    }
+
+    /// For a file that only spares work or waiting.
+    pub fn recall<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        self.read(name).ok().flatten()
     }
 
     pub fn remove(&self, name: &str) {
         let _ = self.0.as_ref().map(|folder| fs::remove_file(folder.join(name)));
     }
 
-    pub fn names(&self) -> Vec<String> {
-        let entries = self.0.iter().flat_map(fs::read_dir).flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
+    pub fn names(&self) -> io::Result<Vec<String>> {
+        let Some(folder) = &self.0 else { return Ok(Vec::new()) };
+        let names = fs::read_dir(folder)?.map(|it| Ok(it?.file_name().to_string_lossy().into()));
+        names.collect()
     }
 }

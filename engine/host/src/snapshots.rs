@@ -113,8 +113,10 @@ fn missing(id: &str) -> Problem {
 impl SnapshotStore {
     pub fn new(disk: Arc<dyn Disk>, runtime_files: RuntimeFiles) -> Self {
         Self {
-            rescued_attempts: runtime_files.read(rescue::RESCUED_ATTEMPTS).into(),
-            upgraded_at: Mutex::new(runtime_files.read(upgrades::UPGRADED_AT).unwrap_or_default()),
+            rescued_attempts: runtime_files.recall(rescue::RESCUED_ATTEMPTS).into(),
+            upgraded_at: Mutex::new(
+                runtime_files.recall(upgrades::UPGRADED_AT).unwrap_or_default(),
+            ),
             disk,
             runtime_files,
             unfinished: Mutex::default(),

@@ -15,6 +15,7 @@ use stillpoint_runstate::{DeliveryId, Request};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
+use crate::runtime_files::RuntimeFiles;
 use crate::{Disk, Host};
 
 const SUFFIX: &str = ".withdrawal";
@@ -55,14 +56,9 @@ impl Host {
 
     /// Takes up what the last daemon still owed.
     pub(crate) async fn resume_withdrawals(self: Arc<Self>) {
-        for file in self.runtime_files.names() {
-            if let Some(guest) = guest_in(&file)
-                && let Some(request) = self.runtime_files.read(&file)
-            {
-                self.courier.take_up(&self, guest, request);
-            }
-        }
-        self.shelf().read_all(&|guest, request| self.courier.take_up(&self, guest, request)).await;
+        let (found, shelf) =
+            (|guest, request| self.courier.take_up(&self, guest, request), self.shelf());
+        tokio::join!(biased; read_from_memory(&self.runtime_files, &found), shelf.read_all(&found));
     }
 
     /// For a client that may know no other server. None if the controllers do not take it: they are
@@ -86,6 +82,30 @@ impl Host {
 
     fn shelf(&self) -> DiskShelf {
         DiskShelf(self.disk.clone())
+    }
+}
+
+/// Tries until it has read each, since the disk may have no copy.
+async fn read_from_memory(memory: &RuntimeFiles, found: &(dyn Fn(GuestId, Request) + Sync)) {
+    let passes = |error: &io::Error| {
+        error.raw_os_error().is_some() && error.kind() != io::ErrorKind::NotFound
+    };
+    let mut unread = loop {
+        match memory.names() {
+            Err(error) if passes(&error) => sleep(READ_AGAIN_AFTER).await,
+            names => break names.unwrap_or_default(),
+        }
+    };
+    loop {
+        unread.retain(|file| {
+            let Some(guest) = guest_in(file) else { return false };
+            let read = memory.read(file).map(|request| request.map(|it| found(guest, it)));
+            read.is_err_and(|error| passes(&error))
+        });
+        if unread.is_empty() {
+            return;
+        }
+        sleep(READ_AGAIN_AFTER).await;
     }
 }
 
@@ -126,5 +146,31 @@ impl DiskShelf {
             }
         }
         outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use stillpoint_runstate::Command;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_withdrawal_in_memory_that_cannot_be_read_is_read_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let (memory, request) =
+            (RuntimeFiles(Some(folder.path().into())), Request::new("it", Command::Withdraw));
+        let (file, found) =
+            (file_of(GuestId(1), request.delivery), parking_lot::Mutex::new(Vec::new()));
+        fs::create_dir(folder.path().join(&file)).unwrap();
+        let mend = async {
+            fs::remove_dir(folder.path().join(&file)).unwrap();
+            memory.write(&file, &request).unwrap();
+        };
+        let note = |guest, _| found.lock().push(guest);
+        tokio::join!(biased; read_from_memory(&memory, &note), mend);
+        assert_eq!(*found.lock(), [GuestId(1)]);
     }
 }

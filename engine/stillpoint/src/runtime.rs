@@ -30,18 +30,20 @@ pub fn on_at_most<T>(workers: usize, task: impl Future<Output = Result<T>>) -> R
 }
 
 /// Also gives `task` a second runtime, whose work never waits in the same queue as the first one's.
+/// A panic on either [ends the process](exiting_on_panic).
 pub fn on_two_runtimes<T, F: Future<Output = Result<T>>>(
     task: impl FnOnce(Handle) -> F,
 ) -> Result<T> {
     prepare_for_workers();
     let second = build(&mut with_workers(usize::MAX)?)?;
-    let outcome = run(&mut with_workers(usize::MAX)?, task(second.handle().clone()));
+    let outcome =
+        run(&mut with_workers(usize::MAX)?, exiting_on_panic(task(second.handle().clone())));
     second.shutdown_background();
     outcome
 }
 
-/// Ends the process if any thread panics while `task` runs. A host daemon that lacks a task or a worker
-/// could hang for ever, while one that ends is replaced, and its guests run on. A panic that
+/// Ends the process if any thread panics while `task` runs. A daemon that lacks a task or a worker
+/// could hang for ever, while one that ends is replaced, and guests run on. A panic that
 /// costs only one client its call ends nothing more, or any client could keep the daemon down.
 pub async fn exiting_on_panic<T>(task: impl Future<Output = T>) -> T {
     std::panic::set_hook(Box::new(|panic| {
@@ -110,5 +112,18 @@ mod tests {
             again.arg("a_panic_ends_the_daemon").env("PANIC_IN", place);
             assert_eq!(again.output().unwrap().status.code(), Some(code), "{place}");
         }
+    }
+
+    #[test]
+    fn a_panic_on_the_second_runtime_ends_a_controller() {
+        if std::env::var("PANIC_IN").is_ok() {
+            let work = async |second: Handle| {
+                Ok(second.spawn(async { panic!("on purpose") }).await.is_err())
+            };
+            return assert!(on_two_runtimes(work).unwrap());
+        }
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        again.arg("a_panic_on_the_second_runtime").env("PANIC_IN", "second");
+        assert_eq!(again.output().unwrap().status.code(), Some(101));
     }
 }

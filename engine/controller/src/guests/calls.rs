@@ -23,7 +23,7 @@ impl GuestService for Controller {
             _ => self.admission.other()?,
         };
         self.store.check_loaded()?;
-        if matches!(call, GuestCall::Delete) && self.end_stray(guest).await? {
+        if matches!(call, GuestCall::Delete) && self.finish_deletion(guest).await? {
             return Ok(GuestReply::Deleted);
         }
         let look_up =

@@ -127,9 +127,26 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
     None
 }
 
+/// For an id, or a name that no guest has now.
+fn latest_grave_of(view: &View, guest: &str) -> Option<GuestId> {
+    if let Ok(id) = guest.parse() {
+        return view.has_grave(id).then_some(id);
+    } else if view.guests_named(guest).next().is_some() {
+        return None;
+    }
+    let is_named = |id: &GuestId| view.guests.get(id).is_some_and(|it| it.facts.name == guest);
+    let graves = view.record.graves.all.iter().filter(|(id, _)| is_named(id));
+    graves.max_by_key(|(_, (grave, _))| grave.number).map(|(id, _)| *id)
+}
+
 impl Controller {
-    /// Ends a process that a host still has of the deleted guest with this id. False if none has.
-    pub(super) async fn end_stray(&self, guest: &str) -> Result<bool> {
+    /// Finishes a lost guest's deletion. True if that has ended a process, which takes its id.
+    pub(super) async fn finish_deletion(&self, guest: &str) -> Result<bool> {
+        // Whoever repeats a deletion takes `not_found` for its acknowledgement.
+        let deleted = latest_grave_of(&self.store.view(), guest);
+        if let Some(id) = deleted {
+            self.entrust(Subject::Grave(id)).await?;
+        }
         let Ok(id) = guest.parse::<GuestId>() else { return Ok(false) };
         let dispute = {
             let view = self.store.view();

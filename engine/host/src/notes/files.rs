@@ -41,8 +41,16 @@ struct Stored<T> {
 /// The newest notes, and those that the disk is known to have. Memory is never behind the disk.
 pub async fn load(disk: &dyn Disk, memory: &RuntimeFiles) -> Result<(Notes, Notes)> {
     let both = |notes: Notes| (notes.clone(), notes);
-    let Some(kept) = memory.read::<Stored<Notes>>(FILE).filter(|it| it.version == VERSION) else {
-        return Ok(both(read(disk).await?.unwrap_or_default()));
+    let kept = memory.read::<Stored<Notes>>(FILE);
+    // They may have had revocations that the disk lacks.
+    let is_unread = kept
+        .as_ref()
+        .inspect_err(|error| warn!(%error, "cannot read the notes in memory"))
+        .is_err();
+    let Some(kept) = kept.ok().flatten().filter(|it| it.version == VERSION) else {
+        let mut notes = read(disk).await?.unwrap_or_default();
+        notes.lacks_revocations |= is_unread;
+        return Ok(both(notes));
     };
     let mut newest = kept.notes;
     if !kept.is_ahead {
@@ -164,5 +172,22 @@ impl Host {
     fn judge_disk(&self, outcome: Result<(), String>) -> bool {
         let explain = |cause| format!("it cannot write {}: {cause}", self.disk.path(FILE));
         self.diagnose(Ailment::Disk, outcome.map_err(explain))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FileDisk;
+
+    #[tokio::test]
+    async fn the_disks_notes_do_not_pass_for_whole_if_those_in_memory_cannot_be_read() {
+        let (data, runtime) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (disk, memory) =
+            (FileDisk::new(&data).unwrap(), RuntimeFiles(Some(runtime.path().into())));
+        disk.open();
+        assert!(!load(&disk, &memory).await.unwrap().0.lacks_revocations);
+        std::fs::create_dir(runtime.path().join(FILE)).unwrap();
+        assert!(load(&disk, &memory).await.unwrap().0.lacks_revocations);
     }
 }

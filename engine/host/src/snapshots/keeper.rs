@@ -126,7 +126,7 @@ impl SnapshotStore {
     /// Also returns what is damaged. Such a rescue hides no other, and is reported as it was last
     /// read in this boot: no recovery relies on that.
     async fn read_rescues(&self) -> Result<(Vec<RescueReport>, Vec<String>)> {
-        let before: Vec<RescueReport> = self.runtime_files.read(LAST_READ).unwrap_or_default();
+        let before: Vec<RescueReport> = self.runtime_files.recall(LAST_READ).unwrap_or_default();
         let (mut rescues, mut damage) = (Vec::new(), Vec::new());
         for file in self.files().await?.into_iter().filter(|file| file.attempt.is_some()) {
             let (rescue, mut fault) = match self.report_of(&file).await {

@@ -41,10 +41,10 @@ impl HostSide for Local {
     }
 
     async fn readings(&self) -> Vec<Reading> {
-        let guests = self.0.guests().await;
+        let (guests, answered) = self.0.guests().await;
         let holds = guests.iter().map(|guest| guest.holds.len()).sum();
         vec![
-            Reading::count("host_guests", "Guests that are on this host and answer", guests.len()),
+            Reading::count("host_guests", "Guests that are on this host and answer", answered),
             Reading::count("host_holds", "Holds on this host's guests", holds),
             Reading::oldest_hold(oldest_hold(&guests)),
         ]
@@ -57,7 +57,7 @@ pub async fn survey_holds(host: Arc<Host>, link: Arc<Link>) {
     let (mut seen, mut has_worked) = ((Vec::new(), None), true);
     loop {
         tokio::time::sleep(SURVEY_EVERY).await;
-        let guests = host.guests().await;
+        let (guests, _) = host.guests().await;
         host.report_oldest_hold(oldest_hold(&guests));
         // Once guests have stopped coming and going, the code for that need not stay mapped.
         // One may have come and gone between two looks, which only its copy shows.

@@ -243,3 +243,44 @@ async fn a_deleted_guest_that_a_host_still_runs_is_stopped_and_stays_deleted() {
     assert_eq!(lab.guest_processes(None).len(), 1);
     lab.assert_runs("g").await;
 }
+
+#[tokio::test]
+async fn the_repeat_of_a_lost_guests_deletion_waits_for_a_host_to_store_it() {
+    let (lab, old) = lab_with_a_lost_guest().await;
+    let outages = join_all([A, B, C].map(|host| lab.fault(FaultKind::Kill, host))).await;
+    for guest in ["g", &old.id] {
+        refused(lab.api.delete_guest(guest).await, Code::Unreachable);
+    }
+    for outage in outages {
+        lab.recover(outage).await;
+    }
+    refused(lab.api.delete_guest("g").await, Code::NotFound);
+}
+
+// Known issue: deleted-guest-is-lost-after-two-disks.
+#[tokio::test]
+#[should_panic(expected = "the deleted guest is listed again")]
+async fn a_deletion_outlives_an_old_ledger_and_its_hosts_disk() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let disk = lab.copy_disk(CONTROLLER).await.unwrap();
+    lab.api.delete_guest("g").await.unwrap();
+    let outage = lab.roll_back(&disk).await.unwrap();
+    lab.undo(lab.fault(FaultKind::Wipe, A).await).await.unwrap();
+    lab.undo(outage).await.unwrap();
+    let list = async || Ok(lab.api.guests(Filter::default()).await?.items);
+    assert!(
+        eventually("guests are listed", list).await.is_empty(),
+        "the deleted guest is listed again"
+    );
+}
+
+// Known issue: lost-ledger-forgets-a-lost-guest.
+#[tokio::test]
+#[should_panic(expected = "the lost guest is forgotten")]
+async fn a_lost_guest_outlives_the_ledger() {
+    let (lab, _) = lab_with_a_lost_guest().await;
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    let list = async || Ok(lab.api.guests(Filter::default()).await?.items);
+    assert!(!eventually("guests are listed", list).await.is_empty(), "the lost guest is forgotten");
+}

@@ -105,6 +105,16 @@ async fn a_lost_guest_comes_back_on_another_host_with_its_id_holds_receipts_and_
 }
 
 #[tokio::test]
+async fn a_recovered_guests_new_host_has_its_rules_by_the_answer() {
+    let lab = four_hosts().await;
+    let labels = [("app".into(), "db".into())].into();
+    let rules = lab.create(NewGuest { labels, ..small("g") }).await.rules;
+    lose_in_a_move(&lab).await;
+    recover(&lab, on(C)).await.unwrap();
+    assert_eq!(lab.host_client(C).unwrap().guest("g").await.unwrap().rules, rules);
+}
+
+#[tokio::test]
 async fn of_many_recoveries_at_once_one_starts_the_guest_and_its_repeat_finds_it() {
     let (lab, _) = lab_with_a_lost_guest().await;
     let orders: Vec<_> = (0..9)
@@ -326,4 +336,18 @@ async fn recoveries_under_load_and_dying_daemons_start_the_guest_once() {
     assert_eq!(lab.assert_runs("g").await.id, saved.guest_id);
     lab.assert_tidy().await;
     assert_eq!(lab.guest_processes(None).len(), 2);
+}
+
+#[tokio::test]
+async fn the_stuck_hold_of_a_guest_that_does_not_answer_goes_on_ageing() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    lab.pause("g").await;
+    let older_than = async |age_s: f64| {
+        let oldest = lab.api.census().await?.oldest_hold.filter(|it| it.age_s > age_s);
+        oldest.map(|it| it.age_s).ok_or_else(|| anyhow::anyhow!("no hold is so old"))
+    };
+    let age_s = eventually("the hold is reported", async || older_than(0.0).await).await;
+    let _frozen = lab.fault(FaultKind::FreezeGuest, A).await;
+    eventually("the hold still is", async || older_than(age_s + 8.0).await).await;
 }

@@ -122,6 +122,24 @@ fn two_machines_with_guests_under_one_name_are_flagged_and_both_drained() {
     assert_eq!(site.host("a")["problems"], serde_json::json!([]));
 }
 
+// Known issue: lost-ledger-believes-the-first-machine.
+#[test]
+#[should_panic(expected = "the second machine has the name")]
+fn a_lost_ledger_gives_a_silent_hosts_name_to_no_other_machine() {
+    let (mut site, first) = site();
+    site.join_and_start("b", "@21");
+    site.join("a", "again");
+    first.stop_daemon();
+    site.stop(0);
+    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    site.start("controller --config first/controller.toml");
+    let second = Machine::boot(&site, "second");
+    second.start(&site, "again", 12, "");
+    let is_up = || site.host("a")["state"] == "up";
+    until("it is judged", || second.log().contains("a is another machine") || is_up());
+    assert!(!is_up(), "the second machine has the name");
+}
+
 #[test]
 fn a_machine_cannot_be_renamed_over_its_guests() {
     let (site, machine) = site();
