@@ -71,3 +71,22 @@ opaque_id! {
     /// Names one trip of a request. A retry keeps the request id and takes a new delivery id.
     DeliveryId
 }
+
+/// A caller's own name for a try may reach several daemons, and each must be able to withdraw its
+/// trip alone. So such a try is a *group*, whose trips share the upper half of their ids.
+impl DeliveryId {
+    /// Withdrawing this id withdraws every trip of the group.
+    pub fn group(self) -> Self {
+        Self(self.0 >> 64 << 64)
+    }
+
+    /// Whether it names a whole group.
+    pub fn is_group(self) -> bool {
+        self.0 != 0 && self == self.group()
+    }
+
+    /// One trip of this one's group.
+    pub fn trip(self, random: u64) -> Self {
+        Self(self.group().0 | u128::from(random.max(1)))
+    }
+}

@@ -175,3 +175,22 @@ fn a_repeated_pause_is_not_told_of_a_hold_that_another_has_broken() {
     guest.resume(hold).unwrap();
     assert_eq!(guest.submit(&request), Err(Refusal::Cancelled));
 }
+
+#[test]
+fn a_group_is_withdrawn_whole_and_a_trip_alone_however_many_there_are() {
+    for tries in [1, 2, 20] {
+        let mut guest = Guest::new();
+        let mut send = |group: u128, trip, command| {
+            let request = delivered("p", group << 64 | trip, command);
+            guest.submit(&Request { needs_hold: true, ..request }).map(|_| guest.runs())
+        };
+        for group in 1..=tries {
+            (1..=3).for_each(|trip| assert_eq!(send(group, trip, pause(None)), Ok(false)));
+        }
+        for group in 1..=tries {
+            assert_eq!(send(group, 2, Command::Withdraw), Ok(false));
+            assert_eq!(send(group, 0, Command::Withdraw), Ok(group == tries));
+            assert_eq!(send(group, 4, pause(None)), Err(Refusal::Cancelled));
+        }
+    }
+}

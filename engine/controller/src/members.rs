@@ -86,8 +86,10 @@ impl Controller {
         loop {
             let (began, was_aside) = (Instant::now(), self.is_aside());
             let to_ledger = async { self.beat().await.map(|()| began.elapsed()) };
+            let mut own = None;
             match tokio::join!(biased; to_ledger, self.time_hosts()) {
                 (Ok(to_ledger), to_hosts) => {
+                    own = Some(to_ledger);
                     hearing.tick();
                     self.judge_self(to_ledger, to_hosts);
                     let _ = self.judge_others(&hearing, to_ledger).await;
@@ -101,8 +103,25 @@ impl Controller {
             let has_news = |view: &View| {
                 !view.members.contains_key(&self.config.address) || self.is_aside() != was_aside
             };
-            self.store.wait_for(key, began + BEAT_EVERY, has_news).await;
+            let next = began + BEAT_EVERY;
+            // Between two beats, another's silence could pass its limit and end unseen.
+            if let Some(own) = own
+                && let Some(due) = self.next_miss(&hearing, own).filter(|due| *due < next)
+                && !self.store.wait_for(key.clone(), due, has_news).await
+                && self.store.is_current()
+            {
+                let _ = self.judge_others(&hearing, own).await;
+            }
+            self.store.wait_for(key, next, has_news).await;
         }
+    }
+
+    /// When the first of the others counts as missed, unless it writes before then.
+    fn next_miss(&self, hearing: &Vigil, own: Duration) -> Option<Instant> {
+        let view = self.store.view();
+        let others = view.members.iter().filter(|(address, _)| **address != self.config.address);
+        let written = others.filter(|(_, it)| !it.is_aside).map(|(_, it)| it.written).min()?;
+        Some(written.max(hearing.since()) + MISSED_AFTER + own * 2 + slack(&view))
     }
 
     pub(crate) fn is_aside(&self) -> bool {

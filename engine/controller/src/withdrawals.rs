@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Code, CommandCall, GuestCall, GuestReply, GuestService, Problem, Result};
+use stillpoint_api::{
+    Code, CommandCall, GuestCall, GuestReply, GuestService, Hold, Problem, Result,
+};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{COMMAND_BUDGET, Deliver, Shelf};
-use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
+use stillpoint_protocol::{COMMAND_BUDGET, Deliver, Identity, Peer, Shelf};
+use stillpoint_runstate::{Answer, Command, DeliveryId, Epoch, Refusal, Request};
 use tokio::time::Instant;
 
 use crate::Controller;
@@ -25,13 +27,27 @@ impl Deliver for Controller {
         deadline: Instant,
     ) -> Result<Answer> {
         let call = |peer, budget| async move {
+            if request.delivery.is_group() && !self.checks_holds(&peer) {
+                return Err(Problem::unsent(
+                    "the guest's host may run 0.3.0, which cannot withdraw one try; leave out try_id",
+                ));
+            }
             // A host whose answers are being lost must not be given a hold to take.
             if let Command::Pause { .. } = request.command {
                 let heard = self.host_client(&peer, budget).judge(None).await;
                 heard.map_err(Problem::unsent)?;
             }
-            let left = deadline.saturating_duration_since(Instant::now());
-            self.host_client(&peer, left).command(guest, request.clone()).await
+            let host =
+                || self.host_client(&peer, deadline.saturating_duration_since(Instant::now()));
+            match host().command(guest, request.clone()).await? {
+                held @ Answer::Held { epoch, .. }
+                    if request.needs_hold && !self.checks_holds(&peer) =>
+                {
+                    check_in_force(epoch, host().show(guest).await.map(|it| it.holds))
+                        .map(|()| held)
+                }
+                answer => Ok(answer),
+            }
         };
         self.follow(guest, deadline, call).await
     }
@@ -55,7 +71,24 @@ impl Deliver for Controller {
     }
 }
 
+/// A daemon of 0.3.0 gives a repeated pause its first answer, whatever has become of the hold.
+fn check_in_force(hold: Epoch, shown: Result<Vec<Hold>>) -> Result<()> {
+    match shown {
+        Ok(holds) if holds.iter().any(|it| it.epoch == hold) => Ok(()),
+        Ok(_) => Err(Refusal::Cancelled.into()),
+        // The guest has left with the hold, and its next host gets the pause again.
+        Err(left) if left.code == Code::NotHere => Err(left),
+        Err(problem) => Err(Problem::unreachable(format!("the hold cannot be checked: {problem}"))),
+    }
+}
+
 impl Controller {
+    fn checks_holds(&self, peer: &Peer) -> bool {
+        let Identity::Host(name) = &peer.identity else { return false };
+        let view = self.store.view();
+        view.host_is(name, |host| host.record.as_ref().is_some_and(|it| it.facts.checks_holds))
+    }
+
     /// Call it once, before any client is served.
     pub fn keep_withdrawals_on(&self, shelf: Arc<dyn Shelf>) {
         self.courier.keep_withdrawals_on(&self.shared(), shelf);

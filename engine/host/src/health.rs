@@ -65,7 +65,7 @@ pub type Ailments = BTreeMap<Ailment, String>;
 impl Host {
     /// How this host describes itself now.
     pub(crate) fn facts(&self) -> HostFacts {
-        HostFacts { problems: self.problems(), ..self.config.facts.clone() }
+        HostFacts { problems: self.problems(), checks_holds: true, ..self.config.facts.clone() }
     }
 
     /// The controllers hear of a problem only with the next heartbeat.

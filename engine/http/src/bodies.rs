@@ -206,6 +206,10 @@ pub struct IssuedToken {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
     pub tokens: Vec<Token>,
+    /// Hosts that have not answered since the ledger started, so that the list may lack
+    /// something. At most 100.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited: Vec<String>,
 }
 
 /// Defines the JSON form of a [`Page`], whose items stand under the list's own name.

@@ -90,7 +90,10 @@ impl Courier {
         // Without a stamp, a delivery that is delayed past the guest's memory could act twice.
         let stamp = seen_epoch.or(self.stamps.lock().get(&guest).copied()).unwrap_or(0);
         let needs_hold = is_pause && delivery.is_some();
-        let delivery = delivery.unwrap_or_else(|| DeliveryId(self.entropy.draw()));
+        let delivery = match delivery {
+            Some(group) if is_pause && group.is_group() => group.trip(self.entropy.draw()),
+            named => named.unwrap_or_else(|| DeliveryId(self.entropy.draw())),
+        };
         let under_way = self.traffic.enter(guest);
         let mut request =
             Request { id, delivery, seen_epoch: Some(stamp), caller, command, needs_hold };

@@ -73,6 +73,9 @@ pub struct HostFacts {
     /// Each change is a write to the ledger, so a problem's words stay the same while it lasts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub problems: Vec<HostProblem>,
+    /// It obeys a request's `needs_hold`, which 0.3.0 skips.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_holds: bool,
 }
 
 /// Sent to one controller every [`Pulse::interval`], and at once when a guest dies or is deleted.

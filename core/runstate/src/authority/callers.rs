@@ -5,7 +5,8 @@ use std::time::Duration;
 use super::{Authority, MAX_HOLDS};
 use crate::receipts::{Key, Receipt, fingerprint};
 use crate::{
-    Answer, Change, Command, DeliveryId, Epoch, Hold, HoldKind, Refusal, Request, is_automatic_id,
+    Answer, Change, Command, DeliveryId, Epoch, Hold, HoldKind, Refusal, Request, State,
+    is_automatic_id,
 };
 
 /// How many deliveries a hold lists. Release 0.3.0 withdraws no hold whose list is full.
@@ -51,7 +52,9 @@ impl Authority {
             return Some(Err(refusal));
         }
         let is_pause = matches!(request.command, Command::Pause { .. });
-        if is_pause && self.receipts.get(Key::withdrawn(request.delivery)).is_some() {
+        let is_withdrawn = |delivery| self.receipts.get(Key::withdrawn(delivery)).is_some();
+        let group = Some(request.delivery.group()).filter(|it| request.needs_hold && it.is_group());
+        if is_pause && (is_withdrawn(request.delivery) || group.is_some_and(is_withdrawn)) {
             return Some(Err(Refusal::Cancelled));
         }
         let too_old = Some(Err(Refusal::TooOld(self.state.epoch)));
@@ -219,16 +222,46 @@ impl Authority {
     }
 
     fn withdraw(&mut self, request: &Request) -> Answer {
-        if self.receipts.has_noted(Key::withdrawn(request.delivery)) {
-            return self.released();
+        let Request { id: pause, delivery, .. } = request;
+        if delivery.is_group() {
+            let unlisted = (0..=u8::MAX).map_while(|number| self.trip(*delivery, number));
+            let mut trips = self.state.trips_of(pause, *delivery);
+            trips.extend(unlisted);
+            trips.into_iter().for_each(|trip| self.withdraw_delivery(pause, trip));
         }
-        self.file(Key::withdrawn(request.delivery), Receipt::Noted);
-        if self.remove_delivery(&request.id, request.delivery) == Some(0) {
-            self.end_hold(|hold| hold.is_pause_of(&request.id));
-            // Nobody was given this answer, so a retry needs a hold of its own.
-            self.file(Key::request(&request.id), Receipt::Void);
-        }
+        self.withdraw_delivery(pause, *delivery);
         self.released()
+    }
+
+    fn withdraw_delivery(&mut self, pause: &str, delivery: DeliveryId) {
+        if self.receipts.has_noted(Key::withdrawn(delivery)) {
+            return;
+        }
+        self.file(Key::withdrawn(delivery), Receipt::Noted);
+        if self.remove_delivery(pause, delivery) == Some(0) {
+            self.end_hold(|hold| hold.is_pause_of(pause));
+            // Nobody was given this answer, so a retry needs a hold of its own.
+            self.file(Key::request(pause), Receipt::Void);
+        }
+    }
+
+    /// One that was granted a hold whose list was full.
+    fn trip(&self, group: DeliveryId, number: u8) -> Option<DeliveryId> {
+        match self.receipts.get(Key::trip(group, number))? {
+            Receipt::Answered { outcome: Ok(Answer::Accepted { epoch: half }), .. } => {
+                Some(group.trip(*half))
+            }
+            _ => None,
+        }
+    }
+
+    fn note_trip(&mut self, trip: DeliveryId) {
+        let group = trip.group();
+        if let Some(free) = (0..=u8::MAX).find(|number| self.trip(group, *number).is_none()) {
+            // In a form that every release reads.
+            let outcome = Ok(Answer::Accepted { epoch: trip.0 as u64 });
+            self.file(Key::trip(group, free), Receipt::Answered { fingerprint: 0, outcome });
+        }
     }
 
     /// Returns how many still stand.
@@ -267,6 +300,9 @@ impl Authority {
         }
         for delivery in unlisted {
             self.file(Key::granted(epoch, delivery), Receipt::Noted);
+            if request.needs_hold && delivery == request.delivery {
+                self.note_trip(delivery);
+            }
         }
     }
 
@@ -294,6 +330,14 @@ impl Authority {
             state: self.state.run_state(),
             holds_left: self.state.holds.len() as u32,
         }
+    }
+}
+
+impl State {
+    /// Those of the group's trips that the hold of this pause request lists.
+    pub fn trips_of(&self, pause: &str, group: DeliveryId) -> Vec<DeliveryId> {
+        let holds = self.holds.iter().filter(|hold| hold.is_pause_of(pause));
+        holds.flat_map(|hold| &hold.deliveries).filter(|it| it.group() == group).copied().collect()
     }
 }
 

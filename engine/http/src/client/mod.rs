@@ -165,7 +165,12 @@ impl Client {
     }
 
     pub async fn tokens(&self) -> Result<Vec<Token>> {
-        Ok(self.get::<TokenList>(Pace::Ordinary, "/v1/tokens".into()).await?.tokens)
+        Ok(self.token_list().await?.tokens)
+    }
+
+    /// The same, with the hosts that may yet bring more.
+    pub async fn token_list(&self) -> Result<TokenList> {
+        self.get(Pace::Ordinary, "/v1/tokens".into()).await
     }
 
     pub async fn own_token(&self) -> Result<Token> {

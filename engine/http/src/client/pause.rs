@@ -13,7 +13,7 @@ use super::failover::parse;
 use super::server::{Call, Failure, Pace, Server};
 use super::withdrawal::Withdrawal;
 use super::{Client, path};
-use crate::{Pause, Paused, new_request_id};
+use crate::{Pause, Paused, new_automatic_id};
 
 /// A pause in transit. What is left in `open` is withdrawn on drop.
 struct Unsettled<'a> {
@@ -62,7 +62,7 @@ impl Unsettled<'_> {
             }
             outcome
         };
-        match send((!self.is_new).then(new_request_id)).await {
+        match send((!self.is_new).then(new_automatic_id)).await {
             // A server of 0.3.0.
             Err(Failure::Refused(Problem { code: Code::Invalid, detail, .. }))
                 if detail.contains("unknown field `try_id`") =>

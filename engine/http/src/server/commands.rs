@@ -127,10 +127,12 @@ fn addressee(in_path: String, guest_id: Option<String>) -> Result<String> {
     }
 }
 
-/// The token's name is among `names`, so that no caller can withdraw another's try.
-fn delivery(names: [&String; 3]) -> DeliveryId {
+/// The token's name is among `names`, so that no caller can withdraw another's try. Only the
+/// Rust client, whose try ids are automatic, is known to send each of them once.
+fn delivery(names @ [_, _, try_id]: [&String; 3]) -> DeliveryId {
     let hash = digest(&SHA256, &serde_json::to_vec(&names).expect("they are strings"));
-    DeliveryId(u128::from_le_bytes(hash.as_ref().as_chunks().0[0]))
+    let delivery = DeliveryId(u128::from_le_bytes(hash.as_ref().as_chunks().0[0]));
+    if is_automatic_id(try_id) { delivery } else { delivery.group() }
 }
 
 struct Answered {

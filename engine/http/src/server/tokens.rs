@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use stillpoint_api::{Problem, Token, check_name, is_token_id};
+use stillpoint_api::{Filter, Problem, Token, check_name, is_token_id};
 use stillpoint_transport::pki::fingerprint;
 use tracing::info;
 use utoipa_axum::router::OpenApiRouter;
@@ -57,7 +57,9 @@ async fn create_token(
 /// List tokens
 #[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = TokenList)))]
 async fn list_tokens(State(api): Shared) -> Reply<TokenList> {
-    Ok(Json(TokenList { tokens: api.fleet()?.tokens().await? }))
+    // First, since a host that answers meanwhile may bring tokens back.
+    let awaited = api.fleet()?.hosts(Filter { limit: Some(1), ..Filter::default() }).await?.awaited;
+    Ok(Json(TokenList { tokens: api.fleet()?.tokens().await?, awaited }))
 }
 
 /// Describe the token that this call bears

@@ -100,10 +100,7 @@ impl Session {
         if self.json {
             return terminal::print_json(&to_json(page));
         }
-        if !page.awaited.is_empty() {
-            let hosts = terminal::Tame(page.awaited.join(", "));
-            terminal::note(format!("The list may be short: the ledger has not heard from {hosts}"));
-        }
+        note_awaited(&page.awaited);
         let headings: Vec<_> = headings.split(' ').collect();
         let mut table = Table::default();
         table.row(&headings.iter().map(|heading| heading as &dyn Display).collect::<Vec<_>>());
@@ -162,6 +159,13 @@ pub struct Repeatable {
     /// Makes the command safe to repeat: a repeat under the same id gets the first answer
     #[arg(long, value_name = "ID")]
     request_id: Option<String>,
+}
+
+fn note_awaited(hosts: &[String]) {
+    if !hosts.is_empty() {
+        let hosts = terminal::Tame(hosts.join(", "));
+        terminal::note(format!("The list may be short: the ledger has not heard from {hosts}"));
+    }
 }
 
 fn or_dash(value: Option<impl Display>) -> String {

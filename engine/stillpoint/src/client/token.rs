@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use stillpoint_api::{Problem, Span, Token, variant};
 use stillpoint_http::access::{Scope, Signer};
-use stillpoint_http::{IssuedToken, NewToken, TokenList};
+use stillpoint_http::{IssuedToken, NewToken};
 
 use super::{Repeatable, Session, or_dash};
 use crate::terminal::{self, Table};
@@ -73,8 +73,11 @@ impl Verb {
                 session.show(&session.client.create_token(request).await?, announce);
             }
             Self::List => {
-                let list = TokenList { tokens: session.client.tokens().await? };
-                session.show(&list, |list| table(&list.tokens));
+                let list = session.client.token_list().await?;
+                session.show(&list, |list| {
+                    super::note_awaited(&list.awaited);
+                    table(&list.tokens)
+                });
             }
             Self::Show => session.show(&session.client.own_token().await?, one),
             Self::Revoke { id } => session.show(&session.client.revoke_token(&id).await?, one),

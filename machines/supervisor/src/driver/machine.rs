@@ -137,6 +137,14 @@ impl Machine for ProcessMachine {
             let left = deadline.saturating_duration_since(Instant::now());
             self.within(left, |deadline_ns| Call::Submit { request, deadline_ns })
         };
+        // A process of 0.3.0 or earlier knows no groups.
+        if request.command == Command::Withdraw && request.delivery.is_group() {
+            let status = timeout_at(deadline, self.status()).await;
+            let state = status.unwrap_or(Err(MachineError::Silent))?.state;
+            for delivery in state.trips_of(&request.id, request.delivery) {
+                submit(Request { delivery, ..request.clone() }).await?;
+            }
+        }
         if request.needs_hold {
             let answer = submit(request.clone()).await?;
             let later = timeout_at(deadline, self.status()).await;

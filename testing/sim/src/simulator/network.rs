@@ -74,6 +74,8 @@ pub struct Wires {
     stalled: Mutex<Option<(&'static str, Duration)>>,
     /// Every call that contains this text is lost, until then.
     banned: Mutex<Option<(&'static str, Instant)>>,
+    /// What calls lose on their way, as if their nodes did not know those fields.
+    pub unknown_fields: Mutex<&'static [&'static str]>,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
     /// The connections for calls, by caller and callee: their requests, and their replies.
@@ -92,6 +94,7 @@ impl Wires {
             doomed,
             stalled: Mutex::default(),
             banned,
+            unknown_fields: Mutex::default(),
             streams,
             connections,
         })
@@ -312,6 +315,9 @@ impl Network for Plug {
         if self.life.is_dead() {
             return Err(Problem::unsent("this daemon is dead"));
         }
+        let request = self.wires.unknown_fields.lock().iter().fold(request, |call, field| {
+            String::from_utf8_lossy(&call).replace(&format!(r#","{field}":true"#), "").into()
+        });
         let deadline = Instant::now() + budget;
         let silence = || Problem::unreachable(format!("{} did not answer in time", to.address));
         loop {

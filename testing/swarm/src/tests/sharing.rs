@@ -8,16 +8,22 @@ async fn a_frozen_controllers_drains_go_on_within_2_s_and_its_thaw_does_no_harm(
     let rig = Rig::start(3, Limits::default(), &roomy(30, 20)).await;
     let id = rig.drain(0..30, NewDrain { per_host: Some(1), ..NewDrain::default() }).await;
     sleep(SECOND * 3).await;
+    let longest_wait = || rig.logs().iter().map(|log| log.longest_idle_s()).fold(0.0, f64::max);
+    let usual = longest_wait();
     rig.controllers[1].1.freeze();
-    sleep(SECOND * 10).await;
+    sleep(SECOND / 2).await;
+    assert_eq!(rig.api().census().await.unwrap().controllers_aside, 0);
+    sleep(SECOND * 19 / 2).await;
     assert_eq!(rig.api().live_controllers().len(), 2);
     rig.controllers[1].1.thaw();
 
     assert_eq!(rig.outcome(&id).await.state, DrainState::Done);
     assert_eq!(rig.api().live_controllers().len(), 3);
-    let logs = rig.logs();
-    let longest = logs.iter().map(|log| log.longest_idle_s()).fold(0.0, f64::max);
-    assert!((0.5..2.0).contains(&longest), "a source waited for {longest} s");
+    let (logs, longest) = (rig.logs(), longest_wait());
+    assert!(
+        usual + 0.1 < longest && longest < 2.0,
+        "a source waited for {longest} s, and {usual} s before"
+    );
     assert_eq!(logs.iter().map(|log| log.copies).sum::<usize>(), 600);
     assert_eq!(rig.sent().iter().filter(|sending| sending.handoff_ms.is_some()).count(), 600);
     assert_eq!(rig.api().census().await.unwrap().hosts_up, 60);

@@ -67,3 +67,18 @@ async fn a_controller_that_is_rebuilt_from_its_keys_takes_no_token_until_a_host_
     lab.ready().await.unwrap();
     refused(lab.client_with(&leaver).census().await, Code::Unauthorized);
 }
+
+#[tokio::test]
+async fn the_list_of_tokens_names_the_hosts_that_may_bring_more() {
+    let lab = Lab::start().await;
+    lab.until_noted(A, C).await;
+    lab.until_noted(B, C).await;
+    lab.fault(FaultKind::Kill, C).await;
+    lab.restart_controller(FaultKind::Wipe).await;
+    eventually("only the silent host is awaited", async || {
+        let listed = lab.cli("token list --json").await;
+        ensure!(listed.json()["awaited"] == serde_json::json!([C]), "{listed:?}");
+        Ok(())
+    })
+    .await;
+}

@@ -24,10 +24,14 @@ impl Scene {
     }
 
     async fn delay_sick_one(&self, time: Duration) {
+        self.delay_sick_one_by(ms(200), time).await;
+    }
+
+    async fn delay_sick_one_by(&self, lag: Duration, time: Duration) {
         self.record(SICK, Harm::ControlDisturbed, time);
         let store = self.fleet.store.clone();
         let delay = async move {
-            store.delays.lock().insert(SICK.into(), ms(200));
+            store.delays.lock().insert(SICK.into(), lag);
             sleep(time).await;
             store.delays.lock().remove(SICK);
         };
@@ -135,5 +139,19 @@ fn work_leaves_a_controller_that_is_frozen_in_short_regular_spells() {
         };
         scene.begin(spells).await;
         scene.assert_work_leaves_and_returns(ms(3500)).await;
+    });
+}
+
+#[test]
+fn work_leaves_a_controller_whose_every_beat_takes_about_a_second() {
+    play_with_three_controllers(|scene| async move {
+        for lag in [650, 900, 1050, 1150, 1450] {
+            scene.assert_at_work(3, ms(2000 + lag)).await;
+            scene.delay_sick_one_by(ms(lag), ms(5000)).await;
+            sleep(ms(1700)).await;
+            scene.assert_at_work(2, ms(3000)).await;
+            // Long enough for the next to be no relapse.
+            sleep(ms(620_000)).await;
+        }
     });
 }

@@ -145,3 +145,48 @@ fn a_hosts_withdrawal_follows_a_guest_that_went_on_without_its_source() {
         scene.until_copy(B, runs).await;
     });
 }
+
+#[test]
+fn a_try_that_is_sent_twice_keeps_its_hold_until_its_caller_withdraws_it() {
+    play_on_etcd(|scene| async move {
+        let GuestCall::Command(call) = pause() else { unreachable!() };
+        let call = CommandCall { delivery: Some(stillpoint_runstate::DeliveryId(7 << 64)), ..call };
+        let send = |node, call: &CommandCall| scene.call(node, GuestCall::Command(call.clone()));
+        scene.process().freeze_after(is_paused);
+        let strike = async {
+            scene.until_copy(A, is_paused).await;
+            let cut = scene.cut(Some(CONTROLLER), None, ms(3000)).await;
+            scene.cut(None, Some(CONTROLLER), ms(3000)).await;
+            scene.process().thaw();
+            Some(cut)
+        };
+        let (refusal, cut) = tokio::join!(biased; send(CONTROLLER, &call), strike);
+        assert!(refusal.unwrap_err().outcome_unknown());
+        send(A, &call).await.unwrap();
+        cut.unwrap().await.unwrap();
+        sleep(ms(5000)).await;
+        assert!(scene.process().inspect(is_paused), "a hold that was told has ended");
+
+        let withdrawal = CommandCall { command: Command::Withdraw, ..call.clone() };
+        send(CONTROLLER, &withdrawal).await.unwrap();
+        assert_eq!(send(A, &call).await.unwrap_err().code, Code::TooLate);
+        scene.until_copy(A, runs).await;
+    });
+}
+
+#[test]
+fn a_rerun_through_a_host_that_skips_needs_hold_succeeds_only_with_a_hold() {
+    play(|scene| async move {
+        *scene.fleet.wires.unknown_fields.lock() = &["needs_hold", "checks_holds"];
+        sleep(ms(3000)).await;
+        let run = |number| {
+            let GuestCall::Command(call) = pause() else { unreachable!() };
+            let delivery = Some(stillpoint_runstate::DeliveryId(number));
+            scene.call(CONTROLLER, GuestCall::Command(CommandCall { delivery, ..call }))
+        };
+        assert_eq!(run(1).await.unwrap(), run(2).await.unwrap());
+        let resume = CommandCall::new("end", Command::CancelPause { request_id: "lost".into() });
+        scene.call(CONTROLLER, GuestCall::Command(resume)).await.unwrap();
+        assert_eq!(run(3).await.unwrap_err().code, Code::TooLate);
+    });
+}
