@@ -138,6 +138,7 @@ impl Backend for StandIn {
             vcpus: self.guest.vcpus.iter().map(Vcpu::save).collect(),
             reboot_timer: self.reboot_timer,
             gauges: self.guest.gauges.save(),
+            second_checksum: Some(self.guest.memory.second_checksum()),
         })
     }
 
@@ -150,9 +151,14 @@ impl Backend for StandIn {
         let program = Program::new(state.recipe, guest.shape.pages())?;
         let verify = || {
             let (expected, memory) = (saved.checksum, &guest.memory);
-            match memory.adopt_formula_of(expected) {
-                true => Ok(expected),
-                false => Err(MachineError::Mismatch { expected, found: memory.running_checksum() }),
+            if !memory.adopt_formula_of(expected) {
+                return Err(MachineError::Mismatch { expected, found: memory.running_checksum() });
+            }
+            match (state.second_checksum, memory.second_checksum()) {
+                (Some(expected), found) if expected != found => {
+                    Err(MachineError::Mismatch { expected, found })
+                }
+                _ => Ok(expected),
             }
         };
         guest.intake.close_after(|| {

@@ -1,7 +1,8 @@
 //! The checksum that memory's writers keep current.
 //!
 //! A copy that receives pages may not know its guest's formula yet, and summing memory afresh
-//! would lengthen the blackout. So it keeps a sum by each formula until it does.
+//! would lengthen the blackout. So it keeps a sum by each formula until it does. A guest with an
+//! old formula keeps the later sums too, since its moves are checked by the newest as well.
 
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
@@ -25,7 +26,7 @@ impl RunningChecksum {
         self.formula.get().copied().unwrap_or(Formula::NEWEST)
     }
 
-    /// Only the first call counts, since the other sums are no longer kept after it.
+    /// Only the first call counts, since the older sums are no longer kept after it.
     pub fn settle_on(&self, formula: Formula) {
         self.formula.get_or_init(|| formula);
     }
@@ -33,7 +34,12 @@ impl RunningChecksum {
     /// Those whose sums are kept, oldest first.
     #[inline]
     pub fn formulas(&self) -> impl DoubleEndedIterator<Item = Formula> {
-        self.formula.get().map_or(&Formula::ALL[..], std::slice::from_ref).iter().copied()
+        Formula::ALL[self.formula.get().map_or(0, |own| *own as usize)..].iter().copied()
+    }
+
+    /// Whether it is the guest's formula, or may turn out to be.
+    pub fn may_be_own(&self, formula: Formula) -> bool {
+        self.formula.get().is_none_or(|own| *own == formula)
     }
 
     pub fn by(&self, formula: Formula) -> u64 {

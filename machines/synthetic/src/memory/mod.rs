@@ -82,6 +82,11 @@ impl Memory {
         self.checksum.by(self.formula())
     }
 
+    /// The same by the second formula, which sees swaps that the first misses.
+    pub fn second_checksum(&self) -> u64 {
+        self.checksum.by(Formula::Second)
+    }
+
     pub fn formula(&self) -> Formula {
         self.checksum.formula()
     }
@@ -93,7 +98,9 @@ impl Memory {
 
     /// Whether memory sums to `checksum`, by its own formula or else by one that it then adopts.
     pub fn adopt_formula_of(&self, checksum: u64) -> bool {
-        let found = self.checksum.formulas().rfind(|it| self.checksum.by(*it) == checksum);
+        let fits =
+            |it: &Formula| self.checksum.may_be_own(*it) && self.checksum.by(*it) == checksum;
+        let found = self.checksum.formulas().rfind(fits);
         found.inspect(|formula| self.adopt_formula(*formula)).is_some()
     }
 

@@ -25,6 +25,9 @@ pub struct SavedGuest {
     pub vcpus: Vec<SavedVcpu>,
     pub reboot_timer: RebootTimer,
     pub gauges: SavedGauges,
+    /// Releases up to 0.3.0 send none.
+    #[serde(default)]
+    pub second_checksum: Option<u64>,
 }
 
 /// What goes ahead of the pages.

@@ -5,7 +5,7 @@ use std::os::unix::net::{SocketAddr, UnixStream};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use stillpoint_machine::{MachineError, Origin, Saved, encoding};
+use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Saved, encoding};
 use stillpoint_runstate::{Answer, AttemptId, Command, Order, Refusal, Request, Ticket};
 use stillpoint_supervisor::Badge;
 use stillpoint_supervisor::frame::{Frame, Inbox};
@@ -54,6 +54,34 @@ async fn a_guest_sealed_by_version_1_arrives_with_its_holds_and_receipts() {
     let reused = repeat("sleep", Command::Reboot).await;
     assert!(matches!(reused, Err(MachineError::Refused(Refusal::RequestIdReused))), "{reused:?}");
     assert_eq!(meter(&guest, false).await.meant_to_run_s, 0.202677171);
+}
+
+#[tokio::test]
+async fn a_guest_of_version_1_moves_on_only_without_a_swap_that_its_own_checksum_misses() {
+    let (rig, attempt) = (Rig::new(), AttemptId(7));
+    let ticket = Ticket { attempt, from: "a".into(), to: "b".into(), generation: 0 };
+    let guest = rig.launch(&shape(2, 1), Origin::Incoming(ticket)).await.unwrap();
+    let place = async |guest: &Guest, pages: [u32; 2]| {
+        let mut lane = guest.pages().unwrap().open_lane().await.unwrap();
+        let floats = [1f32, 2.0].map(|it| it.to_le_bytes().repeat(PAGE_BYTES / 4)).concat();
+        lane.buffer()[..floats.len()].copy_from_slice(&floats);
+        lane.write(&pages, &[]).await.unwrap();
+        guest.checksums().await.unwrap().running
+    };
+    guest.load_ahead(include_bytes!("version_1/receipts.bin")).await.unwrap();
+    let checksum = place(&guest, [0, 1]).await;
+    let bytes = include_bytes!("version_1/guest.bin").into();
+    guest.arrive(&Saved { bytes, checksum }).await.unwrap();
+    rig.mark(&guest, attempt, stillpoint_handoff::Mark::Ready).await;
+    order(&guest, Order::Activate(attempt)).await.unwrap();
+
+    let next = rig.begin(&guest).await;
+    let saved = next.seal(next.hold().await).await;
+    assert_eq!([saved.checksum, place(&next.destination, [1, 0]).await], [checksum; 2]);
+    let arrival = next.destination.arrive(&saved).await;
+    assert!(matches!(arrival, Err(MachineError::Mismatch { .. })), "{arrival:?}");
+    place(&next.destination, [0, 1]).await;
+    next.commit(&saved).await;
 }
 
 #[tokio::test]

@@ -58,3 +58,22 @@ async fn the_recovery_of_a_saved_vm_with_a_writable_disk_says_that_its_memory_is
     let warning = lab.api.recover("g", order).await.unwrap().warning;
     assert!(warning.contains("memory is lost"), "the loss of memory is not told: {warning}");
 }
+
+#[tokio::test]
+async fn the_memory_of_a_vm_with_a_writable_disk_is_not_staked_on_an_outcome() {
+    let Some(lab) = lab_for("a VM's handoff", |_| {}).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let (id, reached) = lab.hold_at(Step::Sealed, unhurried("g", B)).await;
+    let silence = lab.fault(FaultKind::Freeze, A).await;
+    // The record that the destination gives back is due in 3 s.
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    let overdue = eventually("the deadline has passed", async || {
+        let migration = lab.api.migration(&id).await?;
+        anyhow::ensure!(migration.outcome.is_some() || migration.elapsed_s > 7.0);
+        Ok(migration)
+    });
+    assert_eq!(overdue.await.outcome, None);
+    drop(reached);
+    lab.recover(silence).await;
+    lab.outcome_of(&id).await;
+}
