@@ -20,7 +20,4 @@ retired host runs.
 **Cost.** Scripts that recover after a retirement need the flag, and a recovery waits up to 1 s for the retired host. A machine
 whose key is revoked is not heard, and so is not paused.
 
-**Why there is no self-fence.** A guest that stops itself unless it is confirmed could cover only the seconds after a switch-over,
-and only with bounded clock rates and a process of this release. It would stop a healthy guest whenever a cut falls in that
-moment. For `--afresh` every guest would need a lease, and an outage of the controllers would stop them all, though guests are
-promised to run on. So the operator's word is needed in any case, and it covers both. No self-fence was built.
+A copy that stops itself [cannot replace that word](limit-no-self-fence.md).

@@ -48,6 +48,10 @@ pub struct Notes {
     pub departures: Recent<GuestId, Ticket>,
     /// Of long copies from here: true until one may ask for clearance.
     pub is_uncleared: Recent<AttemptId, bool>,
+    /// Attempts whose copy ran here, though their dead source may not know that it was verified.
+    pub revived: Recent<AttemptId, ()>,
+    /// Attempts in which this host has pledged, in case their marks are removed.
+    pub pledged: Recent<AttemptId, ()>,
     /// Attempts whose copy here ended without having run, which may have no mark.
     pub shut_out: Recent<AttemptId, ()>,
     /// Those that heartbeats have named, newest first, since the configured ones may be gone.

@@ -109,8 +109,7 @@ impl Expectation {
             && self.has(Source, KillGuest)
             && self.has(Destination, FreezeGuest)
         {
-            // Known issue: hung-destination-holds-outcome.
-            Some("a known issue: the source died sealed, and the destination's process hangs")
+            Some("the source died sealed, and the only copy hangs before it is checked")
         } else {
             None
         }

@@ -164,6 +164,9 @@ impl Host {
         }
         remind_of_mark(part).await?;
         part.copy.machine.order(&Order::Activate(part.id()), COMMAND_BUDGET).await?;
+        if part.peer().is_some_and(|word| word.died_stopped() && word.mark != Mark::Given) {
+            self.note(|notes| notes.revived.insert(part.id(), ()));
+        }
         if let Some(inbound) = &part.inbound {
             if part.is_vm() && self.refresh(&part.copy).await.is_ok() {
                 part.until_started().await?;

@@ -9,7 +9,7 @@ use stillpoint_api::{Code, Problem, Progress, Result};
 use stillpoint_handoff::part::{self as rules, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side};
 use stillpoint_protocol::{Attempt, Peer, PeerClient, Report, Statement, spawn};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Part;
 use super::trace::Trace;
@@ -27,8 +27,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// An ordinary part ends sooner, and costs the ledger one write.
 const REPORT_AFTER: Duration = Duration::from_millis(50);
 
-/// A ledger that knows the attempt asks by itself. One that has settled it may trim its record, and
-/// its deleted guest's, after a minute: a later report would bring both back.
+/// A ledger that has settled an attempt may trim its record, and its deleted guest's, after a minute.
+/// A later report would bring both back, so it is sent only if the ledger still waits for it.
 const REPORT_FOR: Duration = Duration::from_secs(45);
 
 /// What a question asks of a part. Each includes those before it.
@@ -131,13 +131,20 @@ impl Host {
     pub(super) fn report_in_background(&self, trace: Arc<Trace>) {
         let host = self.shared();
         spawn(async move {
-            let give_up = sleep(REPORT_FOR);
-            tokio::select! {
-                biased;
-                () = give_up => {}
-                _ = host.report_until_recorded(&trace) => {}
-            }
+            while timeout(REPORT_FOR, host.report_until_recorded(&trace)).await.is_err()
+                && host.is_awaited(trace.label.attempt.ticket.attempt).await
+            {}
         });
+    }
+
+    /// Whether the ledger has the attempt, and has not settled it.
+    async fn is_awaited(&self, id: AttemptId) -> bool {
+        loop {
+            match self.uplink.call(|to| Box::pin(to.settled(vec![id]))).await {
+                Err(problem) if problem.retryable => sleep(LONGEST_PAUSE).await,
+                settled => return settled.is_ok_and(|ids| ids.is_empty()),
+            }
+        }
     }
 
     /// Ends when a controller has recorded this host's word, or refuses it for good.
@@ -197,6 +204,9 @@ impl Host {
             }
             if demand == Demand::Pledge {
                 part.pledge();
+                if part.is_pledged() {
+                    self.note(|notes| notes.pledged.insert(part.id(), ()));
+                }
             }
         }
         Ok(self.report_of(&trace))

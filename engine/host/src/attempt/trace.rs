@@ -285,7 +285,9 @@ impl Host {
         self.update(|registry| {
             let is_new = !registry.attempts.traces.contains_key(&ticket.attempt);
             if let Some(mark) = assumed_mark(side, ticket, state).filter(|_| is_new) {
-                let trace = self.make_mark(registry, Label::assumed(attempt, side, copy), mark)?;
+                let is_pledged = registry.notes.pledged.get(&ticket.attempt).is_some().into();
+                let label = Label { is_pledged, ..Label::assumed(attempt, side, copy) };
+                let trace = self.make_mark(registry, label, mark)?;
                 self.take_up(registry, trace, copy);
             }
             Ok(())
@@ -365,6 +367,9 @@ impl Host {
         registry.attempts.barred.insert(ticket.attempt, ());
         if side == Side::Source && registry.notes.departures.get(&guest) == Some(ticket) {
             return Ok(Some(Err(Mark::Left)));
+        }
+        if side == Side::Destination && registry.notes.revived.get(&ticket.attempt).is_some() {
+            return Ok(Some(Err(Mark::Ran)));
         }
         let shut_out = registry.notes.shut_out.get(&ticket.attempt);
         Ok(Some(Err(shut_out.map_or(Mark::NoTrace, |()| Mark::Dropped))))

@@ -58,7 +58,12 @@ impl Computer {
         self.reboot();
     }
 
-    /// Nothing else clears the marks.
+    #[cfg(test)]
+    pub fn remove_marks(&self) {
+        self.marks.lock().clear();
+    }
+
+    /// No other fault clears the marks.
     pub fn reboot(&self) {
         self.marks.lock().clear();
         self.processes().iter().for_each(|guest| guest.end(true));

@@ -94,6 +94,57 @@ fn a_move_that_committed_is_not_called_aborted_by_an_old_disk_after_a_power_cut(
 }
 
 #[test]
+fn a_guest_that_was_revived_unheard_has_committed_though_its_host_then_loses_power() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        scene.call_off(&id).await;
+        scene.cut(Some(B), None, ms(2000)).await;
+        drop(reached);
+        scene.until_copy(B, runs).await;
+        sleep(ms(500)).await;
+        scene.fault(Kind::PowerOff, B, ms(3000)).await;
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
+    });
+}
+
+#[test]
+fn a_stop_whose_source_lost_power_counts_as_an_overrun() {
+    play(|scene| async move {
+        let (id, _reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        scene.fault(Kind::PowerOff, A, ms(3000)).await;
+        assert!(scene.until_migration(&id, |it| it.landed.is_some()).await.progress.overran);
+    });
+}
+
+#[test]
+fn a_move_that_ends_while_its_hosts_cannot_report_has_its_outcome_once_they_can() {
+    play(|scene| async move {
+        let order = NewMigration { deadline: Some(Span(ms(1_800_000))), ..move_to(B) };
+        let (id, reached) = scene.hold_at(Step::Given, order).await;
+        scene.fleet.wires.lose_all(r#"{"report":"#, ms(55_000));
+        drop(reached);
+        sleep(ms(65_000)).await;
+        assert_eq!(scene.until_migration(&id, |_| true).await.outcome, Some(Outcome::Committed));
+    });
+}
+
+#[test]
+fn a_pledge_outlasts_its_mark_and_its_daemon() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
+        scene.cut_off(B, ms(8000)).await;
+        drop(reached);
+        scene.assert_decided_in_time(&id, Outcome::Committed).await;
+        sleep(ms(500)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(10_000)).await;
+        scene.node(A).computer.remove_marks();
+        scene.fault(Kind::KillHost, A, ms(100)).await;
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
+    });
+}
+
+#[test]
 fn a_report_that_outlasts_the_record_of_its_move_does_not_bring_a_deleted_guest_back() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
