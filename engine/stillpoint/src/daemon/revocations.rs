@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use stillpoint_controller::{ControllerConfig, KnownHosts};
-use stillpoint_os::read_if_present;
+use stillpoint_os::{off_thread, read_if_present};
 use stillpoint_transport::pki::write_private;
 use tokio::sync::watch;
 
@@ -61,8 +61,8 @@ fn writer(identity: &Path, file: &'static str) -> watch::Sender<String> {
     tokio::spawn(async move {
         while changes.changed().await.is_ok() {
             let (identity, text) = (identity.clone(), changes.borrow_and_update().clone());
-            let write = tokio::task::spawn_blocking(move || write_private(&identity, file, text));
-            if let Ok(Err(error)) = write.await {
+            let write = off_thread(move || write_private(&identity, file, text));
+            if let Err(error) = write.await {
                 tracing::warn!(%error, file, "only the ledger and the hosts have what belongs there");
                 tokio::time::sleep(RETRY_AFTER).await;
                 changes.mark_changed();
@@ -70,4 +70,26 @@ fn writer(identity: &Path, file: &'static str) -> watch::Sender<String> {
         }
     });
     latest
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_file_is_written_though_the_runtime_can_start_no_thread() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_all().thread_stack_size(1 << 60).build().unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        runtime.block_on(async {
+            let latest = writer(folder.path(), REVOKED_FILE);
+            for text in ["first", "second"] {
+                latest.send_replace(text.into());
+                while read(folder.path(), REVOKED_FILE).unwrap().as_deref() != Some(text) {
+                    assert!(!latest.is_closed(), "its writer has ended");
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+            }
+        });
+    }
 }
