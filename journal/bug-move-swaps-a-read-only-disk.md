@@ -7,8 +7,8 @@ bytes from the same sector.
 
 **Cause.** Only writable disks were marked and checked.
 
-**Fix.** Readers take a mark too. Each move and snapshot carries the size and time of each read-only disk, which are compared
-wherever the source's mark was not seen. A source of 0.3.0 has neither, and is [judged by its QEMU's lock](bug-upgrade-pins-a-sleeping-vm.md).
+**Fix.** Readers take a mark too. Each move and snapshot carries the size and time of each read-only disk, which are always
+compared. A source of 0.3.0 has neither, and is [judged by its QEMU's lock](bug-upgrade-pins-a-sleeping-vm.md).
 
 **Test.** `cluster::vm_files::a_vm_is_neither_moved_nor_restored_onto_another_edition_of_its_read_only_disk`.
 

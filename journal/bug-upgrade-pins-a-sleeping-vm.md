@@ -9,9 +9,9 @@ woken.
 and such a VM holds none.
 
 **Fix.** A destination no longer refuses a read-only disk when it opens it. A later source names its editions at the start of its stream,
-and those decide. A stream without them is from 0.3.0, and is judged at the arrival: a guest that was running must have had a QEMU's lock on the disk.
+and those decide. A stream without them is from 0.3.0, and is judged at the arrival: a guest that was running must have had a QEMU's lock on the disk, and
+the file [must not be younger](bug-old-vms-replaced-disk-passes-if-another-vm-has-it.md) than the guest's stay on its source.
 
-**Test.** `definition::tests::a_read_only_disk_without_a_lock_is_refused_only_if_its_old_source_was_running` in `machines/qemu`.
+**Test.** `definition::tests::an_old_sources_read_only_disk_is_judged_by_its_age_and_if_the_guest_ran_by_its_lock` in `machines/qemu`.
 
-**Cost.** A paused or suspended VM of 0.3.0 whose image was replaced gets the new one, as it does between hosts of 0.3.0: its source leaves no trace on
-the file and tells nothing of it. A running one is refused only in its final pause. A replaced disk now aborts a move, where the host had refused to prepare it.
+**Cost.** A VM of 0.3.0 whose image was replaced is refused only in its final pause. A replaced disk now aborts a move, where the host had refused to prepare it.

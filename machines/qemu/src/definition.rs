@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stillpoint_api::{Accelerator, DiskFormat, Vm, VmDisk};
 
-use crate::editions::{Company, NOT_THE_SOURCES};
+use crate::editions::NOT_THE_SOURCES;
 use crate::files::Access;
 use crate::locks::Use;
 use crate::preface::{BootFiles, OwnFiles};
@@ -47,8 +47,9 @@ pub enum Arrival {
 pub struct Opened {
     pub cpu: String,
     pub accelerator: Accelerator,
-    /// The kernel's command line, disks, network cards and serial port.
+    /// The disks, network cards and serial port.
     args: Vec<String>,
+    cmdline: Option<String>,
     files: Vec<(File, Access)>,
     taps: Vec<OwnedFd>,
     /// The originals of the kernel and the initrd.
@@ -68,6 +69,7 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
         cpu: vm.cpu.clone().ok_or_else(incomplete)?,
         accelerator: vm.accelerator.ok_or_else(incomplete)?,
         args: Vec::new(),
+        cmdline: vm.cmdline.clone(),
         files: Vec::new(),
         taps: Vec::new(),
         marked: Vec::new(),
@@ -78,9 +80,6 @@ pub fn open(vm: &Vm, id: u128, arrival: Arrival, policy: &Policy) -> Result<Open
     let naming = |path: &str, cause| format!("cannot use {path}: {cause}");
     for path in vm.kernel.iter().chain(&vm.initrd) {
         opened.add_boot_file(path, id, policy).map_err(|it| naming(path, it))?;
-    }
-    if let Some(cmdline) = &vm.cmdline {
-        opened.add("-append", cmdline);
     }
     for (index, disk) in vm.disks.iter().enumerate() {
         let added = opened.add_disk(index, disk, id, arrival, policy);
@@ -126,16 +125,19 @@ impl Opened {
         for (flag, file) in ["-kernel", "-initrd"].into_iter().zip(&self.own.boot) {
             command.arg(flag).arg(name_of(file));
         }
+        if let Some(cmdline) = self.cmdline.as_ref().filter(|_| !self.own.boot.is_empty()) {
+            command.args(["-append", cmdline]);
+        }
         command.args(&self.args);
         Ok(command)
     }
 
     /// The next QEMU gets these, whatever has become of the originals.
     pub(crate) fn boot_from(&mut self, files: BootFiles) -> Result<(), String> {
-        if files.len() != self.own.boot.len() {
+        if files.len() != self.marked.len() {
             return Err("the stream is of a VM with other boot files".into());
         }
-        self.own.boot = files;
+        (self.own.boot, self.own.complaint) = (files, None);
         Ok(())
     }
 
@@ -189,12 +191,7 @@ impl Opened {
             locks::mark(&file, id, if disk.read_only { Use::Read } else { Use::Write })?;
         if disk.read_only {
             // It is judged when the stream says what the source has.
-            let company = match is_incoming && is_sources {
-                true => Company::Source,
-                false if locks::is_open_in_a_qemu(&file)? => Company::SomeQemu,
-                false => Company::Nobody,
-            };
-            self.own.editions.add(&disk.path, &file, company)?;
+            self.own.editions.add(&disk.path, &file)?;
         } else if is_incoming && !is_sources {
             return Err(std::io::Error::other(NOT_THE_SOURCES));
         } else {
@@ -303,7 +300,7 @@ mod tests {
 
     /// A VM of 0.3.0 that has not run since it moved has no lock on a read-only disk.
     #[test]
-    fn a_read_only_disk_without_a_lock_is_refused_only_if_its_old_source_was_running() {
+    fn an_old_sources_read_only_disk_is_judged_by_its_age_and_if_the_guest_ran_by_its_lock() {
         let rig = Rig::new();
         fs::write(rig.path("vms/base"), "").unwrap();
         let vm = json!({"disks": [{"path": rig.path("vms/base"), "read_only": true}]});
@@ -312,8 +309,13 @@ mod tests {
         let vm = Vm { machine_type, accelerator, ..vm }.completed(1, &Default::default());
         let policy = Policy { folders: vec![rig.path("vms")], ..Policy::default() };
         let editions = open(&vm, 1, Arrival::Incoming, &policy).unwrap().own.editions;
-        editions.require_of_old_source(false).unwrap();
-        assert!(editions.require_of_old_source(true).unwrap_err().contains("has been replaced"));
+        let (now, hour) = (std::time::SystemTime::now(), std::time::Duration::from_secs(3600));
+        let judge = |came_at, was_running| editions.require_of_old_source(came_at, was_running);
+        judge(now + hour, false).unwrap();
+        assert!(judge(now + hour, true).unwrap_err().contains("has been replaced"));
+        // Whatever locks other VMs have on it.
+        let has_birth = fs::metadata(rig.path("vms/base")).unwrap().created().is_ok();
+        assert_eq!(judge(now - hour, false).is_err(), has_birth, "it is younger than the VM");
     }
 
     #[test]

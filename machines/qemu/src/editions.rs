@@ -4,9 +4,11 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+
+use crate::locks;
 
 const LOOK_WITHIN: Duration = Duration::from_millis(250);
 
@@ -27,21 +29,27 @@ impl Edition {
     }
 }
 
-/// Who else had a disk open when this copy opened it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Company {
-    Source,
-    SomeQemu,
-    Nobody,
+#[derive(Clone, Debug)]
+struct Disk {
+    file: Arc<File>,
+    as_opened: Edition,
+    /// If its file system says.
+    made_at: Option<SystemTime>,
+    was_open_in_a_qemu: bool,
 }
 
 /// The read-only disks of this copy.
 #[derive(Clone, Debug, Default)]
-pub struct Editions(Vec<(Edition, Arc<File>, Company)>);
+pub struct Editions(Vec<Disk>);
 
 impl Editions {
-    pub fn add(&mut self, path: &str, disk: &File, company: Company) -> io::Result<()> {
-        self.0.push((Edition::of(path, disk)?, disk.try_clone()?.into(), company));
+    pub fn add(&mut self, path: &str, disk: &File) -> io::Result<()> {
+        self.0.push(Disk {
+            file: disk.try_clone()?.into(),
+            as_opened: Edition::of(path, disk)?,
+            made_at: disk.metadata()?.created().ok(),
+            was_open_in_a_qemu: locks::is_open_in_a_qemu(disk)?,
+        });
         Ok(())
     }
 
@@ -51,19 +59,23 @@ impl Editions {
 
     /// As they are now, or as they were opened if their storage hangs.
     pub fn now(&self) -> Vec<Edition> {
+        if self.is_empty() {
+            return Vec::new();
+        }
         let (disks, (tell, told)) = (self.0.clone(), mpsc::channel());
         let look = move || {
-            let now = disks.iter().map(|(then, disk, _)| Edition::of(&then.path, disk).ok());
+            let now = disks.iter().map(|it| Edition::of(&it.as_opened.path, &it.file).ok());
             tell.send(now.collect::<Option<Vec<_>>>())
         };
         drop(stillpoint_supervisor::server::thread("helper").spawn(look));
         let found = told.recv_timeout(LOOK_WITHIN).ok().flatten();
-        found.unwrap_or_else(|| self.0.iter().map(|(then, ..)| then.clone()).collect())
+        found.unwrap_or_else(|| self.0.iter().map(|it| it.as_opened.clone()).collect())
     }
 
-    /// Fails unless these are the disks that the guest's memory goes with.
+    /// Fails unless these are the disks that the guest's memory goes with. The guest's own mark
+    /// would prove nothing, since a copy that was refused may still have it.
     pub fn require(&self, expected: &[Edition]) -> Result<(), String> {
-        for (Edition { path, traits }, ..) in self.0.iter().filter(|it| it.2 != Company::Source) {
+        for Edition { path, traits } in &self.now() {
             if let Some(old) = expected.iter().find(|it| it.path == *path && it.traits != *traits) {
                 return Err(format!(
                     "{path} ({traits}) is not the file that the VM started with ({}); put that one \
@@ -75,13 +87,17 @@ impl Editions {
         Ok(())
     }
 
-    /// A source of release 0.3.0 names no editions. All that shows of it is its QEMU's lock, which
-    /// that takes only when it first runs the guest.
-    pub fn require_of_old_source(&self, was_running: bool) -> Result<(), String> {
-        match self.0.iter().find(|it| was_running && it.2 == Company::Nobody) {
-            Some((Edition { path, .. }, ..)) => {
-                Err(format!("cannot use {path}: {NOT_THE_SOURCES}"))
-            }
+    /// A source of release 0.3.0 names no editions. But it cannot have a file that was made after
+    /// the guest came to it. And its QEMU has a lock on each disk, if it has run the guest.
+    pub fn require_of_old_source(
+        &self,
+        came_at: SystemTime,
+        was_running: bool,
+    ) -> Result<(), String> {
+        let is_other =
+            |it: &&Disk| it.made_at > Some(came_at) || was_running && !it.was_open_in_a_qemu;
+        match self.0.iter().find(is_other) {
+            Some(disk) => Err(format!("cannot use {}: {NOT_THE_SOURCES}", disk.as_opened.path)),
             None => Ok(()),
         }
     }

@@ -69,7 +69,11 @@ fn take_up_files(
 ) -> io::Result<Vec<u8>> {
     let ours = shared.files.lock().clone();
     let (preface, start) = preface::read(daemon, &ours.machine_type)?;
-    let Some(Preface { editions, boot }) = preface else { return Ok(start) };
+    let Some(Preface { editions, boot }) = preface else {
+        let unbootable =
+            |cause| io::Error::other(format!("QEMU cannot use the VM's files: {cause}"));
+        return ours.complaint.map_or(Ok(start), |cause| Err(unbootable(cause)));
+    };
     ours.editions.require(&editions).map_err(io::Error::other)?;
     shared.board.lock().knows_editions = true;
     if !ours.boots_alike(&boot)? {

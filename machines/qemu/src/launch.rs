@@ -9,6 +9,7 @@ use std::process::{Child, Stdio};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use stillpoint_api::{Accelerator, Vm};
 use stillpoint_machine::Shape;
+use stillpoint_priority::Role;
 
 use crate::definition::{self, Arrival, Opened, Policy};
 use crate::preface::BootFiles;
@@ -89,9 +90,24 @@ impl Qemu {
     /// Ends a QEMU that has loaded nothing, and starts another with the same devices.
     pub(crate) fn restart(&mut self, shape: &Shape, boot: BootFiles) -> io::Result<()> {
         self.opened.boot_from(boot).map_err(io::Error::other)?;
+        self.respawn(shape)
+    }
+
+    /// For a QEMU that has failed to start, and whose stream may yet bring other boot files.
+    pub(crate) fn restart_without_boot_files(&mut self, shape: &Shape) -> io::Result<()> {
         self.child.kill().and_then(|()| self.child.wait())?;
+        self.opened.own.complaint = Some(self.last_words());
+        self.opened.own.boot.clear();
+        self.respawn(shape)
+    }
+
+    fn respawn(&mut self, shape: &Shape) -> io::Result<()> {
+        self.child.kill().and_then(|()| self.child.wait())?;
+        // QEMU inherits this thread's place in the scheduler.
+        Role::Bulk.assume();
         (self.child, self.monitor, self.complaints) =
             spawn(shape, &self.opened, &self.policy, true)?;
+        Role::Control.assume();
         Ok(())
     }
 

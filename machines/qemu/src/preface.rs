@@ -35,6 +35,8 @@ pub type BootFiles = Vec<Arc<File>>;
 pub struct OwnFiles {
     pub machine_type: String,
     pub boot: BootFiles,
+    /// Why QEMU could not start with those under their paths. It then has none.
+    pub complaint: Option<String>,
     pub editions: Editions,
 }
 

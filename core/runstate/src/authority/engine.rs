@@ -22,6 +22,14 @@ impl Parcel {
     pub fn state(&self) -> &State {
         &self.state
     }
+
+    /// For how long the guest had been on its source, at least.
+    pub fn time_on_source(&self) -> std::time::Duration {
+        let events = &self.history.0;
+        let arrival = events.iter().rfind(|event| matches!(event.change, Change::MovedFrom(_)));
+        let since = arrival.or(events.front()).filter(|_| self.state.generation > 0);
+        self.state.clock.saturating_sub(since.map(|event| event.at).unwrap_or_default())
+    }
 }
 
 impl Authority {

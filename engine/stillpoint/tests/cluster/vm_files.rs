@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use stillpoint_lab::Process;
 
 use crate::harness::*;
 use crate::recovery::{lose_in_a_move, recover};
@@ -71,6 +72,21 @@ async fn a_vm_is_neither_moved_nor_restored_onto_another_edition_of_its_read_onl
     try_to_move(&lab, "g", C).await.done();
 }
 
+/// A copy that an aborted attempt has left behind has the guest's mark on the wrong file.
+#[tokio::test]
+async fn a_copy_that_lingers_does_not_vouch_for_a_replaced_read_only_disk() {
+    let Some(lab) = lab().await else { return };
+    let base = idle_image(&lab, "base");
+    lab.create(on_disk("g", &base, true, None)).await;
+    publish(&lab, "base", b"\x90\xf4\xeb\xfd");
+    let (id, reached) = lab.hold_at(Step::Copying, unhurried("g", B)).await;
+    Process::freeze_all(&lab.guest_processes(Some(B))).unwrap();
+    lab.fault(FaultKind::Kill, B).await;
+    drop(reached);
+    lab.assert_aborts(&id).await;
+    try_to_move(&lab, "g", C).await.assert_fails(1, &base);
+}
+
 /// Returns a Linux, and the path of its own initrd.
 fn linux_to_update(lab: &Lab) -> (Vm, String) {
     let (linux, initrd) = (lab.define_vm("g", "").unwrap(), path(lab, "initrd"));
@@ -110,6 +126,19 @@ async fn a_vm_boots_from_its_own_initrd_after_an_update_a_move_and_a_recovery() 
     lose_in_a_move(&lab).await;
     recover(&lab, Recover { host: Some(C.into()), ..Recover::default() }).await.unwrap();
     assert_boots(&lab, 4).await;
+}
+
+#[tokio::test]
+async fn a_vm_moves_although_qemu_cannot_start_with_the_kernel_under_its_path() {
+    let Some(lab) = lab().await else { return };
+    let (linux, kernel) = (lab.define_vm("g", "").unwrap(), path(&lab, "kernel"));
+    fs::copy(linux.kernel.as_ref().unwrap(), &kernel).unwrap();
+    lab.create(vm("g", "128MiB", json!(Vm { kernel: Some(kernel.clone()), ..linux }))).await;
+    fs::remove_file(&kernel).and_then(|()| fs::write(&kernel, "")).unwrap();
+    try_to_move(&lab, "g", B).await.done();
+    assert_boots(&lab, 1).await;
+    lab.cli("guest reboot g").await.done();
+    assert_boots(&lab, 2).await;
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use stillpoint_machine::encoding::encode;
 use stillpoint_machine::{Checksums, MachineError, Origin, Purpose, Result, Saved, Shape};
@@ -166,8 +166,11 @@ impl server::Backend for Backend {
         if !is_repeat {
             if !self.shared.board.lock().knows_editions {
                 let was_running = authority.state().run_state() == RunState::Running;
+                let came_at = SystemTime::now().checked_sub(authority.time_on_source());
                 let editions = &self.shared.files.lock().editions;
-                editions.require_of_old_source(was_running).map_err(MachineError::Invalid)?;
+                let judged =
+                    editions.require_of_old_source(came_at.unwrap_or(UNIX_EPOCH), was_running);
+                judged.map_err(MachineError::Invalid)?;
             }
             self.shared.control.with(|ours| ours.arrive(authority))?;
             self.shared.load_vcpus(vcpus);

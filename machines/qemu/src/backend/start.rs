@@ -153,11 +153,14 @@ fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, Ram, Disks)>
 fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<()> {
     let Plan { badge, witness_dir, authority, vcpus, memory, editions, writes_disks, .. } = plan;
     let failed = |cause: io::Error| MachineError::Failed(cause.to_string());
-    let files = qemu.opened.own.clone();
     if matches!(memory, Memory::File(_)) {
-        files.editions.require(&editions).map_err(MachineError::Invalid)?;
+        qemu.opened.own.editions.require(&editions).map_err(MachineError::Invalid)?;
     }
-    let (expendable, qmp, ram, disks) = meet(qemu, &badge.shape).map_err(failed)?;
+    let mut met = meet(qemu, &badge.shape);
+    if met.is_err() && matches!(memory, Memory::Incoming) && qemu.vm.kernel.is_some() {
+        met = qemu.restart_without_boot_files(&badge.shape).and_then(|()| meet(qemu, &badge.shape));
+    }
+    let ((expendable, qmp, ram, disks), files) = (met.map_err(failed)?, qemu.opened.own.clone());
     let generation = authority.state().generation;
     let recorder = witness_dir.map(|dir| Recorder::create(&dir, &badge, generation));
     let recorder = recorder.transpose().map_err(cannot("create its witness file"))?;
@@ -186,10 +189,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
     let fed = Default::default();
     launched(Backend { shared: shared.clone(), inlet, fed, writes_disks, saves_nothing: false });
     while let Some(Restart { boot, inlet }) = runner.run().map_err(failed)? {
-        // QEMU inherits this thread's place in the scheduler.
-        Role::Bulk.assume();
         qemu.restart(&badge.shape, boot).map_err(failed)?;
-        Role::Control.assume();
         let (expendable, qmp, ram, disks) = meet(qemu, &badge.shape).map_err(failed)?;
         shared.board.lock().expendable = Some(expendable);
         *shared.ram.write() = ram;
