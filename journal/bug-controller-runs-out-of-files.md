@@ -9,8 +9,11 @@ for a client's pause.
 **Fix.** A controller closes a node's new connection at once if seven eighths of its files are in use. The host then
 tries another controller. The number of the new descriptor shows that without any counting.
 
-**Test.** `floods::a_controller_keeps_back_files_for_pauses_however_many_nodes_call` among the cluster tests. The swarm
-was not run again.
+That was not enough. In a swarm of 2,000 hosts at a limit of 1,000, the controllers' own calls used up the rest, and three of five could accept
+nothing. Those calls now wait when fifteen sixteenths are in use, and a connection in the last eighth closes after 0.1 s of rest.
 
-**Cost.** A controller has room for an eighth fewer hosts at a given limit. Its own calls to hosts can still use up the
-rest.
+**Test.** `floods::a_controller_keeps_back_files_for_pauses_however_many_nodes_call` among the cluster tests, and `files` in `engine/transport`.
+The swarm of 40,000 was not run again.
+
+**Cost.** A controller has room for an eighth fewer hosts at a given limit. While it is short, a call to a host may need a new handshake, and
+can wait behind dials to silent hosts.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustls::CommonState;
 use rustls::pki_types::ServerName;
-use stillpoint_protocol::Peer;
+use stillpoint_protocol::{Identity, Peer};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -15,6 +15,7 @@ use tokio_rustls::TlsConnector;
 use crate::hello::{self, Purpose, malformed};
 use crate::path::Marks;
 use crate::pki::{self, Credentials, Pass, Revoked};
+use crate::reserve::{Queue, is_kept_back};
 use crate::socket::Socket;
 use crate::tcp::connect_tcp;
 
@@ -35,12 +36,20 @@ pub(crate) struct Dialer {
     revoked: Revoked,
     from: IpAddr,
     marks: Marks,
+    /// Only a controller has one.
+    queue: Option<Queue>,
 }
 
 impl Dialer {
     pub fn new(credentials: &Credentials, from: IpAddr, marks: Marks) -> Self {
         let connector = Arc::new(credentials.node_client_config()).into();
-        Self { connector, revoked: credentials.revoked().clone(), from, marks }
+        let queue = (*credentials.identity() == Identity::Controller).then(Queue::default);
+        Self { connector, revoked: credentials.revoked().clone(), from, marks, queue }
+    }
+
+    /// Whether other dials may be waiting for the connection's file.
+    pub fn has_borrowed(&self, connection: &Connection) -> bool {
+        self.queue.is_some() && is_kept_back(connection.get_ref().0)
     }
 
     /// Fails at once if the peer refuses. Further tries are made only while `is_wanted`.
@@ -50,7 +59,12 @@ impl Dialer {
         purpose: Purpose,
         is_wanted: impl Fn() -> bool,
     ) -> io::Result<Connection> {
-        let connect = |turn| connect_tcp(self.from, &to.address, turn);
+        let connect = |turn| async move {
+            if let Some(queue) = &self.queue {
+                queue.until_room().await;
+            }
+            connect_tcp(self.from, &to.address, turn).await
+        };
         let is_wanted = &is_wanted;
         let try_once = |turn| async move {
             let tcp = match turn {

@@ -14,6 +14,7 @@ mod network;
 mod path;
 pub mod pki;
 mod records;
+mod reserve;
 mod server;
 mod socket;
 mod stream;

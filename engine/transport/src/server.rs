@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +24,7 @@ use crate::frame::{Frame, check_length, write_frames};
 use crate::hello::{self, Purpose, malformed};
 use crate::path::Marks;
 use crate::pki::{Credentials, Pass, Revoked};
+use crate::reserve::is_kept_back;
 use crate::socket::Socket;
 use crate::tally::Tally;
 
@@ -55,12 +55,6 @@ pub(crate) struct Server {
     is_controller: bool,
     crowded: Notify,
     complained_at: Mutex<Option<Instant>>,
-}
-
-/// After an outage every host may call one controller. It keeps the last eighth of its files for
-/// the ledger, for clients and for its own calls. The kernel gives out the lowest free number.
-fn is_kept_back(newcomer: &TcpStream) -> bool {
-    newcomer.as_raw_fd() as u64 >= stillpoint_os::open_files_limit() / 8 * 7
 }
 
 impl Server {

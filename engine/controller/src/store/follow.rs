@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{State, Store};
 use crate::key::Key;
-use crate::records::{FORMAT, Format};
-use crate::view::{Event, View};
+use crate::records::{DrainId, FORMAT, Format};
+use crate::view::{Event, HostEntry, View};
 
 const OPEN_BUDGET: Duration = Duration::from_secs(15);
 const LOAD_BUDGET: Duration = Duration::from_secs(120);
@@ -85,13 +85,26 @@ impl Store {
         *self.freshness.lock() = Default::default();
     }
 
-    fn replace(&self, ledger: Arc<dyn Ledger>, view: View, on_events: impl Fn(&View, Vec<Event>)) {
+    pub(super) fn replace(
+        &self,
+        ledger: Arc<dyn Ledger>,
+        view: View,
+        on_events: impl Fn(&View, Vec<Event>),
+    ) {
         let mut state = self.state.write();
         let old = std::mem::replace(&mut state.view, view);
         // Reading the ledger again must not put off a deadline.
         for (_, id) in &old.open {
             if let Some(record) = state.view.attempts.get_mut(id) {
                 record.since = old.attempts[id].since;
+            }
+        }
+        for (name, was) in old.hosts.keys().zip(old.hosts.values()) {
+            if was.handed_out.is_some()
+                && let Some(host) = state.view.hosts.get_mut(name)
+                && patch_of(host) == patch_of(was)
+            {
+                host.handed_out = was.handed_out;
             }
         }
         (state.ledger, state.trouble) = (Some(ledger), None);
@@ -138,6 +151,12 @@ impl Store {
         on_events(&state.view, events);
         Ok(())
     }
+}
+
+/// Tells one patch of a host from the next.
+fn patch_of(host: &HostEntry) -> Option<(DrainId, Option<u64>)> {
+    let turn = host.mark.turns.iter().rfind(|turn| turn.is_handed_out())?;
+    Some((turn.rollout, turn.patching_ms))
 }
 
 /// A record that cannot be read stops every controller, so none may write one.

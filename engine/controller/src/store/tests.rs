@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_store::{LedgerSource, Memory, Transaction};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Store;
 use crate::key::Key;
+use crate::records::{DrainId, Mark};
+use crate::rollouts::record::{Stage, Turn};
+use crate::view::View;
 
 /// The clock is paused, so this returns only when nothing else is left to do.
 async fn settle() {
@@ -56,4 +59,21 @@ async fn a_record_that_could_not_be_read_back_is_never_written() {
     assert!(written.await.is_err(), "it was written");
     settle().await;
     store.check_loaded().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn reading_the_ledger_again_gives_only_a_new_patch_a_new_start() {
+    let (store, ledger) = (Store::default(), Memory::new().open().await.unwrap());
+    let read_with = |rollout| {
+        let turn = Turn { stage: Stage::Patching, ..Turn::new(DrainId(rollout), 0) };
+        let mark = serde_json::to_vec(&Mark { turns: vec![turn], ..Mark::default() }).unwrap();
+        let mut view = View::new(ledger.incarnation());
+        view.load(&Key::Mark("a".into()), &mark, 1, Instant::now()).unwrap();
+        store.replace(ledger.clone(), view, |_, _| {});
+        store.view().hosts["a"].handed_out.unwrap().seen
+    };
+    let began = read_with(1);
+    settle().await;
+    assert_eq!(read_with(1), began);
+    assert_eq!(read_with(2), Instant::now());
 }

@@ -138,9 +138,11 @@ async fn a_small_guest_is_moved_aside_for_a_large_one() {
 /// Each takes 2.7 s alone, and all three would take 8 s together.
 #[tokio::test]
 async fn large_guests_with_tight_deadlines_take_turns_at_their_one_destination() {
-    let lab = Lab::with(|config| (config.hosts, config.link) = (4, unit("100Mbit"))).await;
+    // One copy takes 2.8 s and three at once 8.4 s. The link is slow so that it sets those times,
+    // and not the machine's load.
+    let lab = Lab::with(|config| (config.hosts, config.link) = (4, unit("12500kbit"))).await;
     for host in 0..3 {
-        lab.create(NewGuest { state: Some(GuestState::Suspended), ..on(host, "g", "32MiB") }).await;
+        lab.create(NewGuest { state: Some(GuestState::Suspended), ..on(host, "g", "4MiB") }).await;
     }
     let hosts = [A, B, C].map(String::from).into();
     let order = NewDrain { hosts, deadline: Some(unit("7s")), ..NewDrain::default() };

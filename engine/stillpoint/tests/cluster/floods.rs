@@ -15,7 +15,21 @@ async fn a_flood_of_holds_on_one_guest_harms_nobody() {
     lab.create(small("neighbour")).await;
     let flooder = Client::new(lab.client_config()).unwrap();
     let pause = Pause { holder: Some("x".repeat(MAX_LABEL_BYTES)), ..forever() };
-    let flood = stream::iter(0..8 * MAX_HOLDS).map(|_| flooder.pause("flooded", pause.clone()));
+    let is_full = |outcome: &Result<Paused>| {
+        outcome.as_ref().is_err_and(|refusal| refusal.detail.contains("as many holds"))
+    };
+    // A client that is short of CPU refuses a whole wave at once, without sending it.
+    let flood = patiently("the flood", async {
+        let mut outcomes = Vec::new();
+        loop {
+            let wave = stream::iter(0..8 * MAX_HOLDS);
+            let wave = wave.map(|_| flooder.pause("flooded", pause.clone())).buffer_unordered(512);
+            outcomes.extend(wave.collect::<Vec<_>>().await);
+            if outcomes.iter().any(is_full) {
+                return outcomes;
+            }
+        }
+    });
     let meanwhile = async {
         for _ in 0..20 {
             let (paused, took) = timed(lab.pause("neighbour")).await;
@@ -23,7 +37,7 @@ async fn a_flood_of_holds_on_one_guest_harms_nobody() {
             lab.resume("neighbour", paused.epoch).await;
         }
     };
-    let (outcomes, ()) = tokio::join!(flood.buffer_unordered(512).collect::<Vec<_>>(), meanwhile);
+    let (outcomes, ()) = tokio::join!(flood, meanwhile);
 
     let (granted, refusals): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
     assert_eq!(granted.len(), MAX_HOLDS);

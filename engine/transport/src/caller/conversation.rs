@@ -32,6 +32,7 @@ const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(30);
 /// A controller that has just called much of its fleet would otherwise run out of files. It
 /// outlasts a short copy, whose hosts are called again at its end.
 const CLOSE_SURPLUS_AFTER: Duration = Duration::from_secs(5);
+const CLOSE_BORROWED_AFTER: Duration = Duration::from_millis(100);
 
 /// A long request gets this much more time to arrive in, which allows for 100 KB/s.
 const TIME_PER_BYTE: Duration = Duration::from_micros(10);
@@ -62,6 +63,7 @@ pub(super) async fn converse(
     line: Arc<Line>,
     lease: oneshot::Sender<Infallible>,
     needs_padding: bool,
+    is_borrowed: bool,
 ) {
     let state = State {
         lease: Some(lease),
@@ -74,12 +76,17 @@ pub(super) async fn converse(
     };
     let [sent, heard, ping_due] = [(); 3].map(|()| Notify::new());
     let conversation = Conversation { line, state: Mutex::new(state), sent, heard, ping_due };
+    let rest = match (is_borrowed, conversation.line.is_surplus) {
+        (true, _) => CLOSE_BORROWED_AFTER,
+        (false, true) => CLOSE_SURPLUS_AFTER,
+        (false, false) => CLOSE_IDLE_AFTER,
+    };
     // Reading comes first: a close that has arrived keeps new calls off this connection.
     let Err(error) = tokio::select! {
         biased;
         ended = conversation.read(reader) => ended,
         ended = conversation.write(writer, needs_padding) => ended,
-        () = conversation.watch() => Err(io::Error::other("it has gone silent")),
+        () = conversation.watch(rest) => Err(io::Error::other("it has gone silent")),
     };
     let reason = match error.kind() {
         io::ErrorKind::UnexpectedEof => "it closed the connection".to_owned(),
@@ -156,13 +163,11 @@ impl Conversation {
 
     /// Returns when the connection is of no more use. Each wait starts when the one before it has
     /// ended, so that a node which was itself frozen does not blame its peer.
-    async fn watch(&self) {
+    async fn watch(&self, rest: Duration) {
         let hears_within = async |time| timeout(time, self.heard.notified()).await.is_ok();
         loop {
             if !self.expects_word() {
                 let is_released = self.state.lock().lease.is_none();
-                let rest =
-                    if self.line.is_surplus { CLOSE_SURPLUS_AFTER } else { CLOSE_IDLE_AFTER };
                 if is_released {
                     return;
                 }
@@ -208,7 +213,14 @@ mod tests {
             let call = Call { body: "hello".into(), deadline: began + GIVE_UP_AFTER, answer };
             let slot = Arc::new(Mutex::new(Some(call)));
             line.push(&slot);
-            tokio::spawn(converse(reader, writer, line, oneshot::channel().0, needs_padding));
+            tokio::spawn(converse(
+                reader,
+                writer,
+                line,
+                oneshot::channel().0,
+                needs_padding,
+                false,
+            ));
             for at in expected {
                 Frame::read(&mut far).await.unwrap();
                 assert_eq!(began.elapsed().as_millis(), *at);

@@ -170,9 +170,11 @@ impl Pool {
         let connection = self.dialer.dial(to, Purpose::Calls, || line.is_wanted()).await?;
         let (lease, released) = oneshot::channel();
         let needs_padding = !connection.get_ref().0.has_short_timeouts;
+        let is_borrowed = self.dialer.has_borrowed(&connection);
         let (reader, writer) = tokio::io::split(connection);
         // Boxed, or its task would have room for it twice.
-        let task = Box::pin(converse(reader, writer, line.clone(), lease, needs_padding));
+        let task =
+            Box::pin(converse(reader, writer, line.clone(), lease, needs_padding, is_borrowed));
         tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
         Ok(released)
     }
