@@ -25,7 +25,8 @@ const MAX_CALLS: usize = 256;
 const UNCONFIRMED: &str = "it has not confirmed to this controller that it is empty and cordoned";
 
 /// Answers share a host's word for this long, so that those who poll cost a fleet at most 500 calls
-/// a second. A lapse in hearing from the ledger ends that, since only then can it go back unnoticed.
+/// a second. A lapse in hearing from the ledger ends that, and so does reading the host's mark anew,
+/// since only then can the ledger have gone back unnoticed.
 const SHARED_FOR: Duration = Duration::from_millis(500);
 const SHARED_PER_CORDONED_HOST: Duration = Duration::from_millis(2);
 
@@ -73,7 +74,7 @@ impl Controller {
     async fn confirm(&self, name: &str, deadline: Instant) -> bool {
         let last = self.with_presence(name, |presence| presence.last_word.clone());
         let Ok(mut last) = timeout_at(deadline, last.lock_owned()).await else { return false };
-        if last.is_some_and(|word| self.is_recent(word) && self.bears_out(name, word)) {
+        if last.is_some_and(|word| self.is_recent(name, word) && self.bears_out(name, word)) {
             return true;
         } else if Instant::now() >= deadline {
             return false;
@@ -99,9 +100,12 @@ impl Controller {
         Some(Word { asked, answered: Instant::now(), boot, digest, cordon })
     }
 
-    fn is_recent(&self, word: Word) -> bool {
+    fn is_recent(&self, name: &str, word: Word) -> bool {
         let cordoned = self.store.view().tally.cordoned as u32;
+        let is_of_this_mark =
+            self.store.view().host_is(name, |host| word.asked.elapsed() < host.age_of_mark());
         word.answered.elapsed() < SHARED_FOR + SHARED_PER_CORDONED_HOST * cordoned
+            && is_of_this_mark
             && self.store.has_been_current_since(word.asked)
     }
 

@@ -131,3 +131,32 @@ fn a_ledger_that_goes_back_unnoticed_to_an_ended_cordon_calls_no_host_with_a_gue
         assert_eq!(is_safe().await, [false; 2], "a host with a guest is called safe");
     });
 }
+
+#[test]
+fn a_hosts_word_that_it_is_empty_is_not_shared_across_an_uncordon_that_the_ledger_loses() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let order = NewDrain { hosts: vec![B.into()], ..NewDrain::default() };
+        let start = |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+        scene.operator.ask("drain", start).await.unwrap();
+        let is_safe = async || {
+            let host = scene.operator.ask("host", |api| async move { api.host(B).await });
+            host.await.is_ok_and(|host| host.safe_to_reboot)
+        };
+        sleep(ms(2000)).await;
+        assert!(is_safe().await);
+        let old = scene.fleet.store.memory.backup();
+        let end = |api: Arc<dyn FleetService>| async move {
+            api.uncordon(B, Uncordon::default(), OWNER).await
+        };
+        scene.operator.ask("uncordon", end).await.unwrap();
+        let (_, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        for _ in 0..20 {
+            assert!(!is_safe().await, "a host with an inbound copy is called safe");
+            sleep(ms(5)).await;
+        }
+        drop(reached);
+    });
+}
