@@ -353,9 +353,16 @@ impl Operator {
         Ok((migrations.items, hosts.items))
     }
 
+    /// An attempt counts until it has an outcome, or neither host has one to give.
+    fn is_in_flight(&self, migration: &Migration) -> bool {
+        migration.outcome.is_none()
+            && migration.progress.phase != Phase::Done
+            && !self.fleet.truth.is_traceless(&migration.id)
+    }
+
     fn check_groups(&self, migrations: &[Migration]) {
         // One that a new ledger has rebuilt has no deadline, and may be long over.
-        let moving = || migrations.iter().filter(|it| is_in_flight(it) && it.deadline_s > 0.0);
+        let moving = || migrations.iter().filter(|it| self.is_in_flight(it) && it.deadline_s > 0.0);
         for (one, other) in moving().flat_map(|one| moving().map(move |other| (one, other))) {
             if self.fleet.truth.share_a_group(&one.guest, &other.guest) {
                 let what = format!("{} and {} of one group move at once", one.guest, other.guest);
@@ -367,7 +374,7 @@ impl Operator {
     fn check_limits(&self, migrations: &[Migration]) {
         for (drain, limit) in self.most_in_flight.lock().iter() {
             let its = migrations.iter().filter(|it| it.drain.as_ref() == Some(drain));
-            let in_flight = its.filter(|it| is_in_flight(it)).count();
+            let in_flight = its.filter(|it| self.is_in_flight(it)).count();
             if in_flight > *limit as usize {
                 let what = format!("a drain has {in_flight} in flight, not {limit}");
                 self.fleet.stage.charge(Cost::Mistake(what));
@@ -392,10 +399,6 @@ impl Operator {
                 .fail(format_args!("{} is called safe to reboot, and has a guest", host.name));
         }
     }
-}
-
-fn is_in_flight(migration: &Migration) -> bool {
-    migration.outcome.is_none() && migration.progress.phase != Phase::Done
 }
 
 fn millis(time: u64) -> Span {

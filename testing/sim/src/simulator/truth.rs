@@ -13,7 +13,7 @@ use stillpoint_runstate::{Admission, Epoch, HoldKind, Tenure};
 
 use super::costs::{Cost, Stretch};
 use super::guest::Copy;
-use super::moves::Move;
+use super::moves::{Fate, Move};
 use super::placement::Rulebook;
 use super::stage::Stage;
 
@@ -404,6 +404,16 @@ impl Truth {
         let moves = &mut self.facts.lock().moves;
         let attempt = attempt.parse().ok().and_then(|id| moves.get_mut(&id));
         attempt.is_some_and(|it| it.side_of(host).is_some_and(|side| it.fate(side).has_begun))
+    }
+
+    /// Whether one of the attempt's hosts has lost its marks, and the other has none either.
+    pub fn is_traceless(&self, attempt: &str) -> bool {
+        let moves = &mut self.facts.lock().moves;
+        attempt.parse().ok().and_then(|id| moves.get_mut(&id)).is_some_and(|it| {
+            let is_blank = |fate: &Fate| fate.has_no_trace || !fate.has_begun;
+            Side::BOTH.into_iter().any(|side| it.has_no_trace(side))
+                && Side::BOTH.into_iter().all(|side| is_blank(it.fate(side)))
+        })
     }
 
     pub fn allow_deletion(&self, guest: GuestId) {
