@@ -186,8 +186,19 @@ class History:
 
     @cached_property
     def recovered(self) -> set[str]:
-        return {call.subject for call in self.calls if call.reply.get("rescued")} | {
-            call.subject for call in self.served("recover")
+        saved = {call.subject for call in self.calls if call.reply.get("rescued")}
+        return saved | {call.subject for call in self.served("recover")} | self.recovered_unasked
+
+    @cached_property
+    def recovered_unasked(self) -> set[str]:
+        """Saved by a host that had pledged at the deadline, when only the other process died."""
+        return {
+            move["guest_id"]
+            for *_, seen in self.migrations.values()
+            if (move := seen.fields)["landed"] == "saved"
+            if move["elapsed_s"] >= 0.9 * move["deadline_s"]
+            for fault in self.faults_during(self.began(seen), seen.call.done)
+            if fault.kind == "kill_guest" and move["guest_id"] in fault.killed_guests
         }
 
     @cached_property

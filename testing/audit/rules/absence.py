@@ -76,7 +76,7 @@ def lost_is_true(history: History, tally: Tally) -> None:
         tally.check(may_have_died(history, guest, call), "it is lost, and nothing killed it", call)
         for alive in within(history.looks[guest], call.done, math.inf):
             recoveries = [c for c in history.by_subject[guest] if c.verb == "recover"]
-            recovered = any(
+            recovered = guest in history.recovered_unasked or any(
                 (c.ok or c.unknown) and c.sent < alive.done and c.may_act_after(call.sent)
                 for c in recoveries
             )
