@@ -11,4 +11,5 @@ exited with 0.
 
 **Test.** `recovery::last_copies::recovering_the_dead_host_starts_the_copy_that_the_other_has_saved`.
 
-**Cost.** A ledger that has lost its disk, and one that 0.3.0 wrote, list it under its keeper alone.
+**Cost.** At first a ledger that had lost its disk, and one that 0.3.0 wrote, listed it under its keeper alone. That
+[was fixed later](bug-host-recover-skips-a-saved-guest-after-an-upgrade.md).

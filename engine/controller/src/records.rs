@@ -116,6 +116,10 @@ pub struct GuestRecord {
     /// The lost guest in whose place it was booted afresh.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<Box<GuestId>>,
+    /// For a lost guest, the last that began to boot in its place. A controller of 0.3.0 drops
+    /// `replaces` as it records that one's start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<Box<GuestId>>,
     /// The drains that have moved it or whose host it has left, and must name it if it is lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub drains: BTreeSet<DrainId>,
@@ -152,6 +156,7 @@ impl GuestRecord {
             terms: None,
             made_after: 0,
             replaces: None,
+            successor: None,
             drains: BTreeSet::new(),
         }
     }

@@ -194,7 +194,6 @@ impl Controller {
             if !view.guests.get(&lost).is_some_and(|it| is_lost(it)) {
                 return Err(Problem::unsent(format!("{} has just ceased to be lost", new.name)));
             }
-            edit.require(Key::Guest(lost));
         }
         if let Some(other) = view.guests_named(&new.name).find(|it| Some(it.facts.id) != lost) {
             return Err(name_taken(other));
@@ -222,6 +221,11 @@ impl Controller {
         record.workload =
             (new.workload != Workload::default()).then(|| new.workload.clone().into());
         (record.terms, record.replaces) = (Some(terms_of(new)), lost.map(Box::new));
+        record.made_after = view.latest_stamp;
+        if let Some(lost) = lost {
+            let (successor, old) = (Some(id.into()), view.guests[&lost].record.clone());
+            edit.put(Key::Guest(lost), &GuestRecord { successor, ..old });
+        }
         fresh.guard(edit);
         edit.touch(Key::name_guard(hash(&new.name)));
         edit.touch(Key::HostGuard(host.name.clone()));

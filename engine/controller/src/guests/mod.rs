@@ -14,6 +14,8 @@ mod snapshots;
 use std::time::Duration;
 
 #[cfg(test)]
+pub use afresh::finish_replacement;
+#[cfg(test)]
 pub use create::note_start;
 pub use route::being_recovered;
 

@@ -52,7 +52,10 @@ impl Controller {
                 // One that is being booted afresh has passed its name on.
                 let is_replaced = |old: &GuestRecord| {
                     old.life == Life::Lost
-                        && view.guests_named(name).any(|new| new.is_successor_of(old.facts.id))
+                        && view.guests_named(name).any(|new| {
+                            new.is_successor_of(old.facts.id)
+                                || old.successor.as_deref() == Some(&new.facts.id)
+                        })
                 };
                 let mut named = view.guests_named(name).filter(|guest| !is_replaced(guest));
                 match (named.next(), named.next()) {

@@ -137,6 +137,14 @@ fn look_alike(old: &HostFacts, new: &HostFacts) -> bool {
     changes.into_iter().filter(|changed| *changed).count() <= 1
 }
 
+/// Stricter, since it stands in for an operator's word, and a spare may be made to look alike.
+fn is_reboot(old: &HostFacts, new: &HostFacts) -> bool {
+    let marks = |it: &HostFacts| (it.machine.system, it.machine.folder, it.machine.cards);
+    !old.machine.is_unknown()
+        && old.machine.folder != 0
+        && (&old.address, marks(old)) == (&new.address, marks(new))
+}
+
 /// Gives the name to a machine that is not on record, or says why not.
 pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> Result<()> {
     let view = edit.view;
@@ -148,6 +156,9 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
     if old.was_retired {
         if has_guests && (then.is_unknown() || then.boot == new.machine.boot) {
             return Err(super::returns::still_runs_guests(name));
+        }
+        if !has_guests && is_reboot(&old.facts, new) && host.mark.retirees.has_boot(then.boot) {
+            super::mark::amend(edit, host, 0, |mark| mark.retirees.forget_boot(then.boot));
         }
         (record.facts, record.was_retired) = (new.clone(), false);
         edit.put(Key::Host(name.to_owned()), &record);

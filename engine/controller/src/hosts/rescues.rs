@@ -57,12 +57,18 @@ pub fn outdated(view: &View, rescues: Option<&[RescueReport]>) -> Vec<(GuestId, 
 fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRecord> {
     let is_ours = |snapshot: &str| snapshot_host(snapshot) == Some(host);
     let found = rescues.iter().filter(|rescue| is_ours(&rescue.snapshot)).filter_map(|rescue| {
+        let reported = rescue.lost_with.as_deref().map(Into::into);
+        let lost_with = reported.or_else(|| other_party(view, rescue.guest.id, host));
         let generation = match view.guests.get(&rescue.guest.id) {
             None if view.has_grave(rescue.guest.id) => return None,
             None => rescue.generation,
             Some(known) => {
                 let is_news = match known.rescued.as_deref() {
-                    Some(noted) if noted == rescue.snapshot => known.host != host,
+                    Some(noted) if noted == rescue.snapshot => {
+                        // 0.3.0 notes no other host.
+                        let lacks_party = known.lost_with.is_none() && lost_with.is_some();
+                        known.host != host || lacks_party && known.recovering_on.is_empty()
+                    }
                     noted => noted.and_then(epoch_of) < Some(rescue.epoch),
                 };
                 let is_wanted = known.life == Life::Lost
@@ -73,7 +79,7 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
         let lost = GuestRecord::new(rescue.guest.clone(), host.into(), generation, Life::Lost);
         Some(GuestRecord {
             rescued: Some(rescue.snapshot.clone()),
-            lost_with: other_party(view, rescue.guest.id, host),
+            lost_with,
             ..lost.with_workload_from(view)
         })
     });

@@ -26,6 +26,7 @@ fn is_superseded(view: &View, copy: &CopyReport) -> bool {
     match view.guests.get(&copy.guest.id) {
         Some(known) if known.life == Life::Deleted => true,
         Some(known) if known.life == Life::Live => known.generation > copy.generation,
+        _ if view.has_grave(copy.guest.id) => true,
         _ => view.guests_named(&copy.guest.name).any(|it| it.life == Life::Live),
     }
 }
@@ -53,8 +54,10 @@ impl Controller {
         spawn(async move {
             let has = this.tell_own(&name, &peer, has).await?;
             // One that keeps a later entry is a successor, of which the ledger has yet to hear.
-            let agrees = has.own == this.store.view().record.own(&name).label.digest;
-            if has_guests && agrees { this.stop_superseded(&name, &peer).await } else { Ok(()) }
+            if has.own != this.store.view().record.own(&name).label.digest {
+                return this.recall_succession(&name, &peer).await;
+            }
+            if has_guests { this.stop_superseded(&name, &peer).await } else { Ok(()) }
         });
     }
 

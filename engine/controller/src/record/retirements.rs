@@ -34,6 +34,15 @@ impl Controller {
         self.store.transact_in_batches(|edit| restore(edit, kept)).await
     }
 
+    /// Takes back a host's own entry, if that tells of a later retirement or a successor.
+    pub(crate) async fn recall_succession(&self, host: &str, peer: &Peer) -> Result<()> {
+        let known = self.store.view().record.own(host).label.version.rank;
+        match self.entry_given_by(peer, host).await {
+            Some(entry) if entry.version.rank > known => self.restore_retirements(&[entry]).await,
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) async fn check_home_not_retired(&self, guest: GuestId) -> Result<()> {
         let (host, known, carriers, rank) = {
             let view = self.store.view();

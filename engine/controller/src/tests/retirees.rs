@@ -1,6 +1,7 @@
-//! Which guests a retired machine may still run.
+//! Which guests a retired machine may still run, and what 0.3.0 leaves unnoted.
 
 use super::*;
+use crate::guests::finish_replacement;
 use crate::hosts::mark::amend;
 use crate::hosts::repair::{bury, set_life};
 use crate::hosts::retirees::note_earlier;
@@ -86,4 +87,19 @@ fn a_mark_from_a_ledger_that_missed_a_retirement_lets_no_retired_machine_in() {
     let mark = &fleet.host("a").mark;
     assert_eq!((mark.lives, mark.settings.vcpus), (1, Some(4)));
     assert!(mark.retirees.has_boot(7) && mark.retirees.may_run_guests());
+}
+
+#[test]
+fn a_lost_guest_goes_once_an_old_controller_has_recorded_its_successors_start() {
+    let mut fleet = Fleet::gathered();
+    let (lost, facts) = (fleet.add_lost_guest("b"), fleet.new_guest(1));
+    let (successor, old) = (Some(facts.id.into()), fleet.view.guests[&lost].record.clone());
+    fleet.edit(|edit| edit.put(Key::Guest(lost), &GuestRecord { successor, ..old }));
+    for (life, of_the_lost) in [(Life::Starting, Life::Lost), (Life::Live, Life::Deleted)] {
+        let record = GuestRecord::new(facts.clone(), "a".into(), 0, life);
+        fleet.edit(|edit| edit.put(Key::Guest(facts.id), &record));
+        fleet.edit(finish_replacement);
+        assert_eq!(fleet.view.guests[&lost].life, of_the_lost);
+    }
+    assert!(fleet.view.has_grave(lost) && fleet.view.guests[&facts.id].is_successor_of(lost));
 }

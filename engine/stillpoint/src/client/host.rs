@@ -237,7 +237,11 @@ fn add_cordons(table: &mut Table, host: &Host) {
 }
 
 fn describe_retirement(Retirement { host, gave_up }: &Retirement) -> String {
-    let mut text = format!("{} is retired", Tame(&host.name));
+    let name = Tame(&host.name);
+    if host.state != HostState::Retired {
+        return format!("{name} is not retired: it has joined again since this request retired it");
+    }
+    let mut text = format!("{name} is retired");
     let Some(gave_up) = gave_up else {
         return text + ". It has not reported since the ledger was lost, so what it had is unknown";
     };

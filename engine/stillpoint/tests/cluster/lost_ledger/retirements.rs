@@ -95,6 +95,24 @@ async fn a_repeated_excuse_excuses_nobody_on_a_later_ledger() {
 }
 
 #[tokio::test]
+async fn a_host_that_was_retired_unheard_is_suspected_only_of_older_guests() {
+    let lab = Lab::start().await;
+    lab.create(on(A, "older")).await;
+    lab.fault(FaultKind::PowerOff, C).await;
+    lab.restart_controller(FaultKind::Kill).await;
+    lab.retire_in_time(C).await;
+    lab.create(on(A, "newer")).await;
+    lab.move_to("newer", B).await;
+    lab.restart_controller(FaultKind::Kill).await;
+    for (host, guest) in [(A, "older"), (B, "newer")] {
+        lab.fault(FaultKind::KillGuest, host).await;
+        lab.assert_lost(guest).await;
+    }
+    lab.cli("guest recover newer --afresh").await.done();
+    lab.cli("guest recover older --afresh").await.assert_fails(3, &format!("--powered-off {C}"));
+}
+
+#[tokio::test]
 async fn a_host_that_was_drained_before_its_retirement_is_suspected_of_no_guest() {
     let lab = Lab::start().await;
     lab.create(on(A, "g")).await;
@@ -105,4 +123,33 @@ async fn a_host_that_was_drained_before_its_retirement_is_suspected_of_no_guest(
     lab.fault(FaultKind::KillGuest, A).await;
     lab.assert_lost("g").await;
     lab.cli("guest recover g --afresh").await.done();
+}
+
+#[tokio::test]
+async fn a_dead_hosts_recovery_includes_the_copy_that_another_has_saved_after_a_lost_ledger() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    crate::recovery::lose_in_a_move(&lab).await;
+    lab.restart_controller(FaultKind::Wipe).await;
+    lab.assert_lost("g").await;
+    let ran = lab.cli(&format!("host recover {B} --powered-off {B}")).await;
+    assert!(!ran.done().contains("no lost guest"), "{ran:?}");
+    lab.assert_runs("g").await;
+}
+
+#[tokio::test]
+async fn a_retired_machine_stops_a_guest_of_which_the_ledger_has_only_the_grave() {
+    let lab = Lab::start().await;
+    lab.create(on(A, "g")).await;
+    let hidden = lab.fault(FaultKind::Kill, A).await;
+    lab.retire_in_time(A).await;
+    lab.api.delete_guest("g").await.unwrap();
+    lab.restart_controller(FaultKind::Wipe).await;
+    lab.undo(hidden).await.unwrap();
+    let retired = lab.host_client(A).unwrap();
+    eventually("the deleted guest has stopped", async || {
+        ensure!(retired.guest("g").await?.state == GuestState::Paused);
+        Ok(())
+    })
+    .await;
 }

@@ -75,3 +75,16 @@ async fn a_name_whose_earlier_guest_was_deleted_waits_for_the_host_of_its_next()
     };
     refused(tokio::join!(lab.api.guest("g"), thaw).0, Code::Unreachable);
 }
+
+#[tokio::test]
+async fn a_name_that_a_lost_guest_shares_deletes_neither_while_the_ledger_gathers() {
+    let (lab, _, living) = namesakes().await;
+    lab.undo(lab.fault(FaultKind::Kill, CONTROLLER).await).await.unwrap();
+    let outcome =
+        eventually("the deletion is answered", async || match lab.api.delete_guest("g").await {
+            Err(problem) if problem.retryable => Err(problem.into()),
+            outcome => Ok(outcome),
+        });
+    refused(outcome.await, Code::Invalid);
+    lab.assert_runs(&living.id).await;
+}

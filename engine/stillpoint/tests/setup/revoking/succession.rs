@@ -85,6 +85,8 @@ fn a_repeated_retirement_spares_the_successor() {
     successor.stop_daemon();
     let repeat = site.json("host retire a --request-id once");
     assert!(repeat["state"] != "retired" && repeat["gave_up"].is_null(), "{repeat}");
+    let told = site.ok("host retire a --request-id once");
+    assert!(told.starts_with("a is not retired"), "{told}");
 }
 
 #[test]
@@ -171,6 +173,22 @@ fn a_controllers_old_folder_gives_a_replaced_host_no_cordon_back() {
 }
 
 #[test]
+fn a_controllers_old_folder_does_not_keep_out_the_only_host() {
+    let mut site = Site::with_controller();
+    site.join_and_start("a", "@11");
+    site.stop(1);
+    site.ok("host retire a");
+    let backup = known_hosts_at(&site, 1);
+    site.ok(&format!("join {} --dir a --replace", site.ok("invite a --address @11")));
+    site.start("host --config a/host.toml");
+    site.ok("guest create vm --memory 1MiB");
+    restart_with_an_empty_ledger(&mut site, |site| {
+        fs::write(site.path(KNOWN_HOSTS), backup.to_string()).unwrap();
+    });
+    assert_eq!(site.json("guest show vm")["state"], "running");
+}
+
+#[test]
 fn a_retirement_that_noted_no_guests_asks_for_word_after_a_spare_has_joined() {
     let (mut site, old) = site();
     old.stop_daemon();
@@ -189,4 +207,16 @@ fn a_retirement_that_noted_no_guests_asks_for_word_after_a_spare_has_joined() {
     site.wait_until_up_at("a", 12);
     site.refused("guest recover vm --afresh", 3, "--powered-off a");
     site.ok("guest recover vm --afresh --powered-off a");
+}
+
+#[test]
+fn a_retired_machine_that_has_rebooted_and_joined_again_needs_no_word() {
+    let (site, retired) = site_with_a_retired();
+    let rebooted = Machine::boot(&site, "first");
+    drop(retired);
+    site.ok(&format!("join {} --dir a --replace", site.ok("invite a --address @11")));
+    rebooted.start(&site, "a", 11, "");
+    site.wait_until_up_at("a", 11);
+    let recovery = site.output("guest recover vm --afresh");
+    assert!(recovery.status.success(), "{recovery:?}");
 }
