@@ -215,8 +215,10 @@ impl Client {
         };
         // A guest that hangs cannot be shown, but the ledger lists it.
         let listed = self.guests(Filter { guest: Some(name.into()), ..Filter::default() }).await;
-        let mut living = listed.into_iter().flat_map(|page| page.items).filter(|it| !it.lost);
-        living.next().filter(|_| living.next().is_none()).map(|guest| guest.id).ok_or(problem)
+        match listed.as_ref().map(|page| page.items.as_slice()) {
+            Ok([only]) if !only.lost => Ok(only.id.clone()),
+            _ => Err(problem),
+        }
     }
 
     pub async fn history(&self, guest: &str) -> Result<Vec<Event>> {
