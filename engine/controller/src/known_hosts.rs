@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stillpoint_api::Result;
 use stillpoint_protocol::record::{Entry, Version};
 use tokio::time::Instant;
 
@@ -102,10 +103,16 @@ impl Controller {
                 // If this fails, the next look tries again.
                 let _ = self.restore_retirements(&forgotten).await;
             }
-            if self.store.view().with_unnoted_retirees().next().is_some() {
-                let note = |edit: &mut Edit| retirees::note_earlier(edit, self.wall_ms());
-                let _ = self.store.transact_in_batches(note).await;
-            }
+            let _ = self.make_up_for_old_controllers().await;
         }
+    }
+
+    /// Writes what a controller of 0.3.0 leaves out of a retirement and of a boot afresh.
+    async fn make_up_for_old_controllers(&self) -> Result<()> {
+        if self.store.view().with_unnoted_retirees().next().is_some() {
+            let note = |edit: &mut Edit| retirees::note_earlier(edit, self.wall_ms());
+            self.store.transact_in_batches(note).await?;
+        }
+        self.finish_replacements().await
     }
 }

@@ -133,7 +133,6 @@ impl Controller {
         spawn(controller.clone().end_gatherings());
         spawn(controller.clone().remember_revocations());
         spawn(controller.clone().remember_hosts());
-        spawn(controller.clone().keep_finishing_replacements());
         spawn(controller.clone().plan());
         spawn(controller.clone().move_guests());
         controller

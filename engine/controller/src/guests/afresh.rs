@@ -3,14 +3,10 @@
 //! Two of them could share a disk, so this asks every host first, as a recovery does. The lost guest
 //! keeps the definition until the write that records the new one as running deletes it.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use stillpoint_api::{
     Code, Guest, MachineKind, NewGuest, Problem, Recover, Result, Size, Vm, snapshot_host,
 };
 use stillpoint_handoff::GuestId;
-use tokio::time::sleep;
 use tracing::warn;
 
 use super::graves;
@@ -22,11 +18,10 @@ use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
 use crate::view::{Stored, View};
 
-const MEND_EVERY: Duration = Duration::from_secs(1);
-
 /// The lost guests whose successors' starts were recorded by a controller of 0.3.0, with those.
 fn left_behind(view: &View) -> impl Iterator<Item = (&Stored<GuestRecord>, &GuestRecord)> {
-    view.losses.guests().map(|id| &view.guests[&id]).filter_map(|lost| {
+    let lost = (!view.is_gathering()).then(|| view.losses.guests()).into_iter().flatten();
+    lost.map(|id| &view.guests[&id]).filter_map(|lost| {
         let successor = view.guests.get(lost.successor.as_deref()?)?;
         (successor.life != Life::Starting).then_some((lost, &successor.record))
     })
@@ -42,19 +37,10 @@ pub fn finish_replacement(edit: &mut Edit) {
 }
 
 impl Controller {
-    pub(crate) async fn keep_finishing_replacements(self: Arc<Self>) {
-        loop {
-            sleep(MEND_EVERY).await;
-            // If this fails, the next look tries again.
-            let _ = self.finish_replacements().await;
-        }
-    }
-
-    async fn finish_replacements(&self) -> Result<()> {
+    pub(crate) async fn finish_replacements(&self) -> Result<()> {
         if left_behind(&self.store.view()).next().is_none() {
             return Ok(());
         }
-        self.caught_up().await?;
         self.store.transact_in_batches(finish_replacement).await
     }
 
