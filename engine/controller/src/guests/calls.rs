@@ -145,6 +145,10 @@ impl Controller {
             Err(problem) if problem.code == Code::Lost => true,
             outcome => outcome.map(|()| false)?,
         };
+        let host = self.store.view().guests.get(&id).map(|guest| guest.host.clone());
+        if let Some(host) = host.filter(|_| !was_lost) {
+            self.note_deleted(&host, &[id]);
+        }
         let noted = self.store.transact(|edit| {
             match edit.view.guests.get(&id).filter(|guest| guest.life != Life::Deleted) {
                 Some(guest) if was_lost && guest.life != Life::Lost => {

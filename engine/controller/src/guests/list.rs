@@ -88,7 +88,8 @@ impl Controller {
                         view.guests[id].host == *host || was_lost_with(&view.guests[id], host)
                     };
                     let is_selected = has_labels(&view.rules.of(*id).labels)
-                        && filter.host.as_ref().is_none_or(is_there);
+                        && filter.host.as_ref().is_none_or(is_there)
+                        && !self.has_host_deleted(&view.guests[id]);
                     is_selected
                         .then(|| summarize(view, &view.guests[id], back.contains(id)))
                         .filter(is_wanted)

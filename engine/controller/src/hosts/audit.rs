@@ -59,6 +59,7 @@ impl Controller {
         // The host may not have the answer to the very heartbeat that brought this audit on.
         inventory.is_unheard &= heard.is_none_or(|heard| heard + CALL_BUDGET < asked);
 
+        self.note_deleted(name, &inventory.deleted);
         let evidence = Evidence {
             host: name,
             inventory: &inventory,

@@ -1,15 +1,17 @@
 //! Heartbeats. They stay in this controller's memory, and never wait for the ledger.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stillpoint_api::OldestHold;
-use stillpoint_handoff::Incarnation;
+use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_protocol::record::Digests;
 use stillpoint_protocol::{Heartbeat, HostFacts, Pulse};
 use tokio::time::Instant;
 
 use crate::Controller;
 use crate::chores::Chore;
+use crate::records::{GuestRecord, Life};
 use crate::view::View;
 
 /// A second, and longer in a large fleet, so that there are at most 10,000 heartbeats a second.
@@ -33,6 +35,8 @@ pub struct Presence {
     pub digests: Option<Digests>,
     pub oldest_hold: Option<OldestHold>,
     pub last_word: super::confirm::LastWord,
+    /// The guests that it has deleted, which a ledger that takes no writes still has.
+    deleted: BTreeSet<GuestId>,
     pub wants_audit: bool,
     pub wants_record: bool,
     /// Whether its last heartbeat disagreed with the ledger.
@@ -52,6 +56,21 @@ impl Controller {
 
     pub(crate) fn note_digests(&self, name: &str, digests: Digests) {
         self.with_presence(name, |presence| presence.digests = Some(digests));
+    }
+
+    /// Comes before the write, which may fail or hang.
+    pub(crate) fn note_deleted(&self, name: &str, guests: &[GuestId]) {
+        let view = self.store.view();
+        let is_listed =
+            |id: &GuestId| view.guests.get(id).is_some_and(|it| it.life != Life::Deleted);
+        self.with_presence(name, |presence| {
+            presence.deleted.extend(guests);
+            presence.deleted.retain(is_listed);
+        });
+    }
+
+    pub(crate) fn has_host_deleted(&self, guest: &GuestRecord) -> bool {
+        self.presence.lock().get(&guest.host).is_some_and(|it| it.deleted.contains(&guest.facts.id))
     }
 
     /// Asks for an audit, since the host did not have what the ledger says.

@@ -197,3 +197,14 @@ async fn a_ledger_that_does_not_answer_stops_no_move_that_it_has_cleared() {
     lab.assert_at("g", B, GuestState::Running).await;
     lab.assert_tidy().await;
 }
+
+#[tokio::test]
+async fn a_deleted_guest_is_not_listed_while_the_ledgers_disk_is_full() {
+    let lab = lab_with_a_guest().await;
+    let _full = spoil(&lab, CONTROLLER, "full");
+    lab.api.delete_guest("g").await.unwrap();
+    match lab.api.guests(Filter::default()).await {
+        Ok(listed) => assert_eq!(listed.items, []),
+        Err(refusal) => assert!(refusal.retryable, "{refusal}"),
+    }
+}
