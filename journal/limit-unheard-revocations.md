@@ -10,3 +10,5 @@ must act alike in both. So whatever must work in an outage also works there for 
   new cluster's. That one must take the token from `init`, or no host could be invited. The first host to answer brings
   the revocation back. A later backup knows that there were hosts, and waits for one.
 - **A stolen `controller/` folder** is the root of trust. Whatever could revoke it, the thief could sign too.
+- **A client** hears of no revocation, since it has only the authority and an address. To ask first, it would have to trust
+  another server in the same way, and could not reach a host in an outage.

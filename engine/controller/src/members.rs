@@ -134,9 +134,13 @@ impl Controller {
         // Only a write shows that a ledger takes writes again.
         let is_refused = self.store.refusing_for().is_some();
         let beat = self.store.transact(|edit| {
+            if edit.view.format.is_none() && self.has_outlived(edit.view) {
+                edit.touch(Key::NamesLost);
+            }
             if edit.view.format.as_ref().is_none_or(|format| format.version < FORMAT) {
                 edit.put(Key::Format, &Format { version: FORMAT });
             }
+            crate::tokens::write_whole_if_needed(edit);
             let is_at_work = self.listing(edit.view).is_some_and(|me| !me.is_aside);
             if !is_at_work || is_refused || edit.view.members.len() > 1 {
                 self.sign_in(edit);
@@ -144,6 +148,12 @@ impl Controller {
             Ok(())
         });
         beat.await
+    }
+
+    /// Of an empty ledger: whether the cluster had another before, whose guests' names are lost.
+    fn has_outlived(&self, empty: &View) -> bool {
+        self.config.known_hosts.has_had_any
+            || self.known_hosts.lock().has_had_any && !empty.has_heard_a_host()
     }
 
     /// Until one of two hosts has answered. Every controller asks the same two.

@@ -40,6 +40,8 @@ pub struct Member {
     pub is_aside: bool,
     /// Another controller has set it aside, and it has not written since.
     pub was_missed: bool,
+    /// Release 0.3.0 reads only the whole book of tokens.
+    pub reads_token_changes: bool,
     /// On the hosts that report to it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub oldest_hold: Option<OldestHold>,
@@ -65,7 +67,14 @@ impl Standing {
     pub fn member(&self, boot: u64) -> Member {
         let lag = self.lags.iter().max().copied().unwrap_or_default();
         let oldest_hold = self.oldest_hold.clone();
-        Member { boot, lag, is_aside: self.is_aside(), was_missed: false, oldest_hold }
+        Member {
+            boot,
+            lag,
+            is_aside: self.is_aside(),
+            was_missed: false,
+            reads_token_changes: true,
+            oldest_hold,
+        }
     }
 
     pub fn note_oversleep(&mut self, late: Duration) {

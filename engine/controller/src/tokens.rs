@@ -1,7 +1,9 @@
-//! The tokens that were made or revoked, as one record in the ledger.
+//! The tokens that were made or revoked, as one book in the ledger.
 //!
 //! Hosts carry both kinds in the signed record. The revoked ids only grow, so it does not matter in
 //! which order copies of them meet.
+
+mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result, Token};
 use tokio::time::{Instant, sleep};
 
+pub use self::records::{Records, write_whole_if_needed};
 use crate::Controller;
 use crate::key::Key;
 use crate::record::Subject;
@@ -202,7 +205,7 @@ fn change_book<T>(edit: &mut Edit, change: impl Fn(&mut TokenBook) -> Result<T>)
     let mut book = edit.view.tokens.clone();
     let result = change(&mut book)?;
     if book != edit.view.tokens {
-        edit.put(Key::Tokens, &book);
+        records::write(edit, &book);
     }
     Ok(result)
 }
@@ -250,17 +253,77 @@ mod tests {
         assert!(book.describe(&first.id).revoked);
     }
 
-    // Known issue: tokens-cost-each-etcd-member-gigabytes.
+    /// A ledger, and a view that follows it.
+    struct Followed(BTreeMap<String, bytes::Bytes>, View);
+
+    impl Followed {
+        fn new() -> Self {
+            Self(BTreeMap::new(), View::new(stillpoint_handoff::Incarnation(1)))
+        }
+
+        /// Returns how many bytes it wrote.
+        fn edit(&mut self, build: impl FnOnce(&mut Edit)) -> usize {
+            let (Self(ledger, view), claims, mut bytes) = (self, BTreeMap::new(), 0);
+            let mut edit = Edit::new(view, &claims);
+            build(&mut edit);
+            let writes = edit.transaction().writes;
+            view.revision += 1;
+            for (key, value) in writes {
+                let parsed = Key::parse(&key).unwrap();
+                view.apply(&parsed, value.as_deref(), Instant::now(), &mut Vec::new()).unwrap();
+                bytes += value.as_ref().map_or(0, |value| value.len());
+                ledger.remove(&key);
+                ledger.extend(value.map(|value| (key, value)));
+            }
+            bytes
+        }
+
+        fn change(&mut self, change: impl Fn(&mut TokenBook) -> Result<()>) -> usize {
+            self.edit(|edit| change_book(edit, change).unwrap())
+        }
+
+        /// A controller that starts now and reads only those keys knows what this one does.
+        #[track_caller]
+        fn assert_shows_in(&self, keys: &[&str]) {
+            let mut read = Self::new().1;
+            for (key, value) in self.0.iter().filter(|(key, _)| keys.contains(&key.as_str())) {
+                read.load(&Key::parse(key).unwrap(), value, 1, Instant::now()).unwrap();
+            }
+            assert!(read.tokens == self.1.tokens);
+            assert_eq!(read.record.revocations_digest(), self.1.record.revocations_digest());
+        }
+    }
+
     #[test]
-    #[should_panic(expected = "one revocation writes")]
-    fn a_revocation_writes_no_more_in_a_full_book() {
-        let (mut view, claims) = (View::new(stillpoint_handoff::Incarnation(1)), BTreeMap::new());
-        (0..MAX_ISSUED).for_each(|number| view.tokens.issue(&token(number, None), 0).unwrap());
-        let mut edit = Edit::new(&view, &claims);
-        change_book(&mut edit, |book| book.revoke(&token(0, None).id)).unwrap();
-        let values = edit.transaction().writes.into_iter().filter_map(|(_, value)| value);
-        let bytes: usize = values.map(|value| value.len()).sum();
-        assert!(bytes < 4096, "one revocation writes {bytes} bytes");
+    fn a_change_of_a_full_book_writes_little() {
+        let (mut ledger, mut bytes) = (Followed::new(), 0);
+        let whole = ledger.change(|book| {
+            (0..MAX_ISSUED).try_for_each(|number| book.issue(&token(number, None), 0))
+        });
+        for number in 0..120 {
+            bytes += ledger.change(|book| book.revoke(&token(number, None).id));
+            bytes += ledger.change(|book| book.issue(&token(MAX_ISSUED + number, None), 0));
+            if number % 17 == 0 {
+                ledger.assert_shows_in(&["token-changes", "tokens"]);
+            }
+        }
+        assert_eq!(
+            (ledger.1.tokens.issued.len(), ledger.1.tokens.revoked.len()),
+            (MAX_ISSUED, 120)
+        );
+        assert!(bytes / 240 < whole / 20, "one change writes {} bytes", bytes / 240);
+    }
+
+    #[test]
+    fn a_controller_that_reads_only_the_whole_book_misses_nothing() {
+        let mut ledger = Followed::new();
+        ledger.change(|book| (0..200).try_for_each(|number| book.issue(&token(number, None), 0)));
+        ledger.change(|book| book.revoke(&token(0, None).id));
+        ledger.edit(|edit| edit.put(Key::Member("old".into()), &crate::records::Member::default()));
+        ledger.edit(write_whole_if_needed);
+        ledger.assert_shows_in(&["tokens"]);
+        ledger.change(|book| book.revoke(&token(1, None).id));
+        ledger.assert_shows_in(&["tokens"]);
     }
 
     #[test]

@@ -58,6 +58,14 @@ impl<'a> Edit<'a> {
     }
 
     fn write(&mut self, key: Key, value: Option<Bytes>) {
+        // The whole book is written from the view, which has the changes in it.
+        match key {
+            Key::Tokens if self.view.revision_of(&Key::TokenChanges) > 0 => {
+                self.delete(Key::TokenChanges)
+            }
+            Key::Tokens => self.require(Key::TokenChanges),
+            _ => {}
+        }
         self.require(key.clone());
         self.writes.insert(key, value);
     }

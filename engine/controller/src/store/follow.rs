@@ -136,7 +136,10 @@ impl Store {
                 return Err(malformed(&key, cause));
             }
             match key {
-                Key::Tokens => *self.revoked.write() = state.view.tokens.revoked.clone(),
+                Key::Tokens | Key::TokenChanges => {
+                    *self.revoked.write() = state.view.tokens.revoked.clone();
+                    waits.on_write.remove(&Key::Tokens);
+                }
                 Key::Attempt(id) => self.authorship.lock().note_seen(id, value.as_deref()),
                 _ => {}
             }

@@ -128,11 +128,8 @@ impl View {
             Key::Format => self.format = write.decode()?,
             Key::Stage => self.write_stage(write.decode()?, write.now),
             Key::Floor => self.record.floor = write.decode()?.unwrap_or_default(),
-            Key::Tokens => {
-                let new = write.decode()?.unwrap_or_default();
-                self.record.note_tokens(&self.tokens, &new);
-                self.tokens = new;
-            }
+            Key::TokenChanges => self.write_token_changes(write.decode()?.unwrap_or_default()),
+            Key::Tokens => self.write_token_book(write.decode()?.unwrap_or_default()),
             Key::Snapshots(name) => {
                 let snapshots = Snapshots::new(write.decode()?.unwrap_or_default());
                 self.change_host(name, |host| host.snapshots = snapshots);

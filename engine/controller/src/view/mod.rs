@@ -74,6 +74,7 @@ pub struct View {
     pub revision: Revision,
     pub format: Option<Format>,
     pub tokens: crate::tokens::TokenBook,
+    pub token_records: crate::tokens::Records,
     pub members: BTreeMap<String, Stored<Member>>,
     sharers: Vec<Sharer>,
     pub hosts: BoxedMap<String, HostEntry>,

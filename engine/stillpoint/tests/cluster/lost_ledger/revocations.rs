@@ -82,3 +82,15 @@ async fn the_list_of_tokens_names_the_hosts_that_may_bring_more() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_lost_ledger_takes_no_name_for_new_though_no_host_knows_of_a_guest() {
+    let lab = Lab::start().await;
+    let known_hosts = lab.identity_of(CONTROLLER).join("hosts.json");
+    eventually("the controller has noted its hosts", async || Ok(fs::metadata(&known_hosts)?))
+        .await;
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    let guest =
+        eventually("it is made", async || Ok(lab.api.create_guest(small("g")).await?)).await;
+    assert!(guest.epoch > 1 << 32, "an earlier guest's stamp could match {}", guest.epoch);
+}
