@@ -1,17 +1,18 @@
-# A controller that restarts while etcd is down serves no pause
+# A controller that restarted while etcd was down served no pause
 
-Found by the second tester of leads, a model. Such a controller answered 503 to pauses and to `/metrics`. Half of it is open.
+**Found** by the second tester of leads, a model. Such a controller answered 503 to pauses and to `/metrics`.
 
-**Cause.** It has no view by which to find a guest's host, or a host to judge the token.
+**Cause.** It had no view by which to find a guest's host, or a host to judge the token.
 
-**Fixed.** It serves `/metrics`, by the revocations on its own disk.
+**Fix.** It serves `/metrics` by the revocations on its own disk. And it asks each host whose heartbeat it must refuse
+which guests it has. After 3 s of that it serves commands for, and shows, a guest that exactly one host claims. That host judges
+the token. It never says that a guest does not exist.
 
-**Open.** It still refuses calls on guests, as not sent. The guest's host serves them, and so does any controller that has
-not restarted. Two designs were considered, and neither was built:
+This was rejected at first, since it could pause a replaced copy on a retired host. But it now has the retirements and
+revocations on its disk, a host that has heard of its retirement refuses, and two claims cancel out. What remains is a
+retirement that neither has heard of, with the true host out of reach. A controller that is cut off and has not restarted has the same.
 
-- Asking the hosts whose heartbeats it gets. It cannot know which are retired, so it could acknowledge a pause on a copy
-  that has been replaced, while the real guest runs. That is worse than a refusal.
-- Keeping placements and retirements on each controller's disk. That is a second store, with its own staleness.
+**Test.** `monitoring::a_controller_that_restarts_while_the_ledger_is_down_serves_pauses` among the cluster tests.
 
-**Test.** `monitoring::a_controller_that_restarts_while_the_ledger_is_down_serves_pauses` among the cluster tests, which
-is marked as expected to fail.
+**Cost.** One inventory for each of at most 1,024 hosts whenever its guests change, until the ledger has been read. Guests of
+further hosts, and snapshots, still need the ledger or the host's own API.

@@ -53,6 +53,10 @@ fn worth_keeping(view: &View, host: &HostEntry) -> Entry {
 }
 
 impl KnownHosts {
+    pub(crate) fn is_retired(&self, host: &str) -> bool {
+        self.retirements.get(host).is_some_and(|entry| entry.version.rank % 2 == 1)
+    }
+
     /// Returns whether anything was news.
     fn learn(&mut self, view: &View) -> bool {
         let mut is_news = !self.has_had_any && view.has_heard_a_host();

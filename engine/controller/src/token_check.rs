@@ -36,6 +36,12 @@ impl TokenCheck for Controller {
         if concern == Concern::Metrics {
             return self.check_scrape(id, due).await;
         }
+        if let (Concern::Guest(guest), Err(refusal)) = (concern, self.store.check_loaded()) {
+            let (_, peer) = self.find_by_hearsay(guest).ok_or(refusal)?;
+            let left = due.saturating_duration_since(Instant::now());
+            let verdict = self.host_client(&peer, left).judge(Some(id.into())).await;
+            return verdict.map_err(|it| if it.retryable { Problem::unsent(it) } else { it });
+        }
         self.store.check_loaded()?;
         if concern == Concern::Fleet {
             if !self.store.was_confirmed_within(GONE_AFTER) {
@@ -55,6 +61,10 @@ impl TokenCheck for Controller {
     }
 
     fn check_origin(&self, id: &str, is_founding: bool) -> Result<()> {
+        // A host has judged it then.
+        if self.store.check_loaded().is_err() {
+            return Ok(());
+        }
         let view = self.store.view();
         if view.has_heard_a_host() || view.tokens.issued.contains_key(id) {
             return Ok(());

@@ -15,6 +15,7 @@ use stillpoint_runstate::{Answer, Command, DeliveryId, Epoch, Refusal, Request};
 use tokio::time::Instant;
 
 use crate::Controller;
+use crate::hosts::hearsay::in_doubt;
 use crate::key::Key;
 use crate::view::View;
 
@@ -49,7 +50,11 @@ impl Deliver for Controller {
                 answer => Ok(answer),
             }
         };
-        self.follow(guest, deadline, call).await
+        let Err(refusal) = self.store.check_loaded() else {
+            return self.follow(guest, deadline, call).await;
+        };
+        let (_, peer) = self.find_by_hearsay(&guest.to_string()).ok_or(refusal)?;
+        call(peer, deadline.saturating_duration_since(Instant::now())).await.map_err(in_doubt)
     }
 
     async fn store_withdrawal(&self, guest: GuestId, request: &Request) -> Result<()> {

@@ -35,7 +35,9 @@ impl ControllerService for Controller {
     async fn heartbeat(&self, context: Context, beat: Heartbeat) -> Result<Pulse> {
         if self.store.check_loaded().is_err() {
             self.store.wait_for(Key::Format, Instant::now() + context.budget / 2, |_| true).await;
-            self.store.check_loaded()?;
+            self.store
+                .check_loaded()
+                .inspect_err(|_| self.hear_without_ledger(&context.from, &beat))?;
         }
         let name =
             self.caller(&context).inspect_err(|_| self.tell_retired(&context.from, &beat))?;

@@ -22,7 +22,9 @@ impl GuestService for Controller {
             GuestCall::Command(_) => self.admission.command()?,
             _ => self.admission.other()?,
         };
-        self.store.check_loaded()?;
+        if let Err(refusal) = self.store.check_loaded() {
+            return self.call_by_hearsay(guest, call, deadline, refusal).await;
+        }
         if matches!(call, GuestCall::Delete) && self.finish_deletion(guest).await? {
             return Ok(GuestReply::Deleted);
         }
@@ -57,7 +59,7 @@ impl GuestService for Controller {
     }
 
     fn is_revoked(&self, token_id: &str) -> bool {
-        self.store.is_revoked(token_id)
+        self.store.is_revoked(token_id) || self.config.revoked.contains(token_id)
     }
 }
 

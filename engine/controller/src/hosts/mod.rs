@@ -9,6 +9,7 @@ mod audit;
 mod confirm;
 pub(crate) mod cordons;
 pub(crate) mod fork;
+pub mod hearsay;
 mod host_settings;
 pub(crate) mod machine;
 pub(crate) mod majority;

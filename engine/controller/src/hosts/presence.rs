@@ -37,6 +37,7 @@ pub struct Presence {
     pub last_word: super::confirm::LastWord,
     /// The guests that it has deleted, which a ledger that takes no writes still has.
     deleted: BTreeSet<GuestId>,
+    pub hearsay: Option<Box<super::hearsay::Heard>>,
     pub wants_audit: bool,
     pub wants_record: bool,
     /// Whether its last heartbeat disagreed with the ledger.
@@ -108,6 +109,7 @@ impl Controller {
             presence.wants_record = is_filed && !is_told;
             presence.differed = !agrees;
             presence.heard = Some(Instant::now());
+            presence.hearsay = None;
             presence.digests = Some(beat.record);
             presence.oldest_hold = beat.oldest_hold;
             presence.unfiled = (!is_filed).then_some((beat.facts, beat.boot));

@@ -80,22 +80,24 @@ async fn assert_comes_to_refuse_metrics(client: &Client) {
     .await;
 }
 
-// Known issue: restarted-controller-serves-no-pause.
 #[tokio::test]
-#[should_panic(expected = "the restarted controller serves no pause")]
 async fn a_controller_that_restarts_while_the_ledger_is_down_serves_pauses() {
     let lab = on_etcd(1).await;
     lab.create(small("g")).await;
+    let thief = lab.issue("thief", Scope::Admin).await;
+    lab.api.revoke_token(&thief.record.id).await.unwrap();
     kill(&lab, &MEMBERS).await;
     let client = restart_controller(&lab).await;
-    wait_for_sum(&lab, &[CONTROLLER], "build_info", |builds| builds == 1.0).await;
-    for _ in 0..20 {
-        if client.pause("g", forever()).await.is_ok() {
-            return;
-        }
-        sleep(std::time::Duration::from_millis(250)).await;
-    }
-    panic!("the restarted controller serves no pause");
+    let hold =
+        eventually("it serves a pause", async || Ok(client.pause("g", forever()).await?)).await;
+    assert_eq!(lab.host_client(A).unwrap().guest("g").await.unwrap().state, GuestState::Paused);
+    refused(
+        lab.bearing(&thief, CONTROLLER).resume("g", Resume::of(&hold)).await,
+        Code::Unauthorized,
+    );
+    refused(client.pause("unknown", forever()).await, Code::Unreachable);
+    refused(client.delete_guest("g").await, Code::Unreachable);
+    client.resume("g", Resume::of(&hold)).await.unwrap();
 }
 
 #[tokio::test]
