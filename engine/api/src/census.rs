@@ -22,7 +22,7 @@ pub struct Census {
     pub free_bytes: u64,
     /// The most guest memory on one host.
     pub fullest_host_bytes: u64,
-    /// On the hosts that are heard, as of a few seconds ago.
+    /// As of a few seconds ago, or of when its host fell silent.
     pub oldest_hold: Option<OldestHold>,
     pub controllers: usize,
     /// Those of them that are slow or cut off, and have left their work to the others.

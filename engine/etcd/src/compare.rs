@@ -20,7 +20,7 @@ const READ_TIME: Duration = Duration::from_secs(1);
 const HASH_TIME: Duration = Duration::from_secs(10);
 
 /// A member takes no write while it hashes its whole store: about a second for 600,000 keys.
-const LARGEST_HASHED_WHOLE: u64 = 16 << 20;
+pub(crate) const LARGEST_HASHED_WHOLE: u64 = 16 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Depth<'a> {

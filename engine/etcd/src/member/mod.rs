@@ -16,6 +16,7 @@ mod monitor;
 mod others;
 mod porch;
 mod rejoin;
+mod scrub;
 mod space;
 mod version;
 

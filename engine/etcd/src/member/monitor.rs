@@ -10,6 +10,7 @@ use super::disk::Note;
 use super::jam::Jam;
 use super::lineage::Lineage;
 use super::others::{Majority, Others};
+use super::scrub::Scrub;
 use super::{History, Plan, Reporter};
 use crate::compare::{self, Depth};
 use crate::connection::Connection;
@@ -82,7 +83,7 @@ fn note(plan: &Plan<'_>, lineage: &Lineage) -> Result<()> {
 pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
     let (mut comparisons, mut stillness, mut reporter) = (0u32, None, Reporter::default());
     let (mut pause, mut next_rest) = (HURRY, FIRST_REST);
-    let began = Instant::now();
+    let (began, mut scrub) = (Instant::now(), Scrub::default());
     loop {
         sleep(std::mem::replace(&mut pause, CHECK_EVERY)).await;
         let (own, others) = tokio::join!(ask_own(plan), Others::ask(plan));
@@ -123,7 +124,10 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
                 let is_due = comparisons.is_power_of_two() || comparisons % CHECKS_FOR_A_HASH == 0;
                 let depth = if is_due { Depth::Hashes(&[]) } else { Depth::Revisions };
                 let is_disowned = matches!(others.disown(lineage.tip()).await, Ok(true));
-                if is_disowned || holds_another_store(&own, &others, depth).await {
+                if is_disowned
+                    || holds_another_store(&own, &others, depth).await
+                    || scrub.finds_rot(&own, &others, lineage.header.revision).await
+                {
                     return Finding::AnotherStore;
                 }
                 if timeout(rest, others.until_disturbed()).await.is_err() {

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use rustix::process::Signal;
 use stillpoint_etcd::{Etcd, EtcdConfig, FORMED_FILE};
-use stillpoint_store::{Ledger, LedgerSource};
+use stillpoint_store::{Ledger, LedgerSource, Transaction};
 
 use crate::cluster::*;
 use crate::suite::put;
@@ -183,6 +183,29 @@ async fn a_member_with_another_store_is_mended() {
     eventually(async || (!mark.exists()).then_some(())).await;
     assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2"]).await, 3);
     assert!(has_set_aside(&cluster, 0));
+}
+
+#[tokio::test]
+async fn a_value_that_rots_in_a_store_too_large_to_hash_is_found() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    let marks = ALL.map(|member| cluster.mark_disk(member));
+    let large = "x".repeat(1_000_000);
+    for _ in 0..20 {
+        write(&cluster, "large", &large).await;
+    }
+    // The rotten key is on neither the first page nor the second.
+    for part in 0..25 {
+        let filler = |it| (format!("filler/{part}/{it}"), Some("x".into()));
+        let fill =
+            || Transaction { conditions: Vec::new(), writes: (0..100).map(filler).collect() };
+        ask(&source, async |ledger| ledger.commit(fill()).await.ok()).await;
+    }
+    falsify_first(&mut cluster).await;
+    cluster.run(0).await;
+    eventually(async || (!marks[0].exists()).then_some(())).await;
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2"]).await, 3);
+    assert!(marks[1].exists() && marks[2].exists());
+    assert_eq!(value(&source, "key").await, "the true value");
 }
 
 #[tokio::test]
