@@ -137,18 +137,22 @@ impl Machine for ProcessMachine {
             let left = deadline.saturating_duration_since(Instant::now());
             self.within(left, |deadline_ns| Call::Submit { request, deadline_ns })
         };
-        // A process of 0.3.0 or earlier knows no groups.
+        let status =
+            async || timeout_at(deadline, self.status()).await.unwrap_or(Err(MachineError::Silent));
+        // A process of 0.3.0 or earlier knows no groups. The bar comes first, so that a pause which
+        // this does not find finds the bar.
         if request.command == Command::Withdraw && request.delivery.is_group() {
-            let status = timeout_at(deadline, self.status()).await;
-            let state = status.unwrap_or(Err(MachineError::Silent))?.state;
-            for delivery in state.trips_of(&request.id, request.delivery) {
-                submit(Request { delivery, ..request.clone() }).await?;
+            let mut answer = submit(request.clone()).await?;
+            for delivery in status().await?.state.trips_of(&request.id, request.delivery) {
+                answer = submit(Request { delivery, ..request.clone() }).await?;
             }
+            return Ok(answer);
         }
         if request.needs_hold {
             let answer = submit(request.clone()).await?;
-            let later = timeout_at(deadline, self.status()).await;
-            return old_pauses::unless_ended(answer, &later.unwrap_or(Err(MachineError::Silent))?);
+            let later = status().await?;
+            old_pauses::unless_barred(request, &later, submit).await?;
+            return old_pauses::unless_ended(answer, &later);
         }
         let Command::CancelPause { request_id } = &request.command else {
             return submit(request.clone()).await;

@@ -1,14 +1,51 @@
 //! A process of 0.3.0 or earlier answers a repeated pause as at first, even if its hold has ended.
+//! It also grants a trip whose group has been withdrawn.
 
-use stillpoint_machine::{Result, Status};
-use stillpoint_runstate::{Answer, Refusal};
+use std::time::Duration;
+
+use stillpoint_machine::{MachineError, Result, Status};
+use stillpoint_runstate::{Answer, Command, Refusal, Request};
+
+fn is_other_build(status: &Status) -> bool {
+    status.build.as_deref() != Some(crate::build())
+}
+
+/// Takes back a pause that was just granted, if its group had been withdrawn.
+pub async fn unless_barred<F: Future<Output = Result<Answer>>>(
+    pause: &Request,
+    later: &Status,
+    submit: impl Fn(Request) -> F,
+) -> Result<()> {
+    if !is_other_build(later) {
+        return Ok(());
+    }
+    // Only a pause can ask for the bar. One under a used id is refused either way, but for that first.
+    let id = format!("probe.{}", pause.delivery);
+    let probe = Command::Pause { ttl: Some(Duration::ZERO), holder: String::new() };
+    let steps = [
+        Request::new(&id, Command::Resume { epoch: 0 }),
+        Request { delivery: pause.delivery.group(), ..Request::new(&id, probe) },
+    ];
+    // The hold is there, so no failure from here on may pass for a refusal that changed nothing.
+    for step in steps {
+        match submit(step).await {
+            Err(MachineError::Refused(Refusal::StaleEpoch(_) | Refusal::RequestIdReused)) => {}
+            Err(MachineError::Refused(Refusal::Cancelled)) => {
+                let withdrawal = Request { command: Command::Withdraw, ..pause.clone() };
+                submit(withdrawal).await.map_err(|_| MachineError::Silent)?;
+                return Err(Refusal::Cancelled.into());
+            }
+            _ => return Err(MachineError::Silent),
+        }
+    }
+    Ok(())
+}
 
 /// Refuses, as a process of this build does, to speak of a hold that is gone.
 pub fn unless_ended(answer: Answer, later: &Status) -> Result<Answer> {
-    let is_other_build = later.build.as_deref() != Some(crate::build());
     let is_gone = |epoch| later.state.holds.iter().all(|hold| hold.epoch != epoch);
     match answer {
-        Answer::Held { epoch, .. } if is_other_build && is_gone(epoch) => {
+        Answer::Held { epoch, .. } if is_other_build(later) && is_gone(epoch) => {
             Err(Refusal::Cancelled.into())
         }
         answer => Ok(answer),
@@ -18,9 +55,33 @@ pub fn unless_ended(answer: Answer, later: &Status) -> Result<Answer> {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
-    use stillpoint_runstate::{Authority, Command, Request};
+    use stillpoint_runstate::{Authority, DeliveryId};
 
     use super::*;
+
+    #[tokio::test]
+    async fn an_old_process_keeps_no_hold_for_a_trip_whose_group_was_withdrawn() {
+        let guest = std::cell::RefCell::new(Authority::owner());
+        let submit = |request: Request| {
+            std::future::ready(guest.borrow_mut().submit(&request).map_err(MachineError::from))
+        };
+        let sent = |delivery, command| Request { delivery, ..Request::new("p", command) };
+        let (withdrawn, other) = (DeliveryId(1 << 64), DeliveryId(2 << 64));
+        submit(sent(withdrawn, Command::Withdraw)).await.unwrap();
+        for (group, holds) in [(withdrawn, 0), (other, 1), (withdrawn, 1)] {
+            // Without `needs_hold` this is how such a process answers.
+            let trip = group.trip(guest.borrow().state().epoch + 1);
+            let pause = sent(trip, Command::Pause { ttl: None, holder: "job".into() });
+            submit(pause.clone()).await.unwrap();
+            let status = json!({"state": guest.borrow().state(), "steps": [], "build": "0.2"});
+            let verdict =
+                unless_barred(&pause, &serde_json::from_value(status).unwrap(), submit).await;
+            assert_eq!(
+                (verdict.is_ok(), guest.borrow().state().holds.len()),
+                (group == other, holds)
+            );
+        }
+    }
 
     #[test]
     fn an_old_process_is_not_believed_about_a_hold_that_has_ended() {
