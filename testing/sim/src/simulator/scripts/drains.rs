@@ -160,3 +160,18 @@ fn a_hosts_word_that_it_is_empty_is_not_shared_across_an_uncordon_that_the_ledge
         drop(reached);
     });
 }
+
+#[test]
+fn an_uncordon_leaves_the_cordon_of_another_callers_drain() {
+    play(|scene| async move {
+        let order = NewDrain { hosts: vec![B.into()], ..NewDrain::default() };
+        let start = |api: Arc<dyn FleetService>| async move { api.start_drain(order, "job").await };
+        scene.operator.ask("drain", start).await.unwrap();
+        let end = |api: Arc<dyn FleetService>| async move {
+            api.uncordon(B, Uncordon::default(), OWNER).await
+        };
+        drop(scene.operator.ask("uncordon", end).await);
+        let host = scene.operator.ask("host", |api| async move { api.host(B).await });
+        assert!(host.await.unwrap().cordoned, "another's cordon has ended");
+    });
+}
