@@ -10,8 +10,8 @@ guest needs.
 
 **Fix.** None yet. The real run says that it is blocked, and why.
 
-**Test.** `simulator::scripts::dry_runs::a_rollout_that_starts_before_other_moves_have_landed_ends_as_its_dry_run_said`
-is expected to fail.
+**Test.** `cluster::nights::a_rollout_that_starts_before_another_move_has_landed_ends_as_its_dry_run_said` is expected to
+fail.
 
 **Tried first.** Two designs were weighed, and neither was built. Waiting for earlier moves is exact, but one large
 guest would hold up a whole night. Waiting only if a rehearsal of the first choice ends blocked needs the times at which

@@ -169,3 +169,27 @@ async fn a_controller_that_cannot_ask_an_empty_host_says_so() {
     })
     .await;
 }
+
+// Known issue: night-begun-beside-a-move-ends-otherwise.
+#[tokio::test]
+#[should_panic(expected = "its dry run was done")]
+async fn a_rollout_that_starts_before_another_move_has_landed_ends_as_its_dry_run_said() {
+    let lab = Lab::with(|config| config.hosts = 4).await;
+    for (name, host) in [("stays", A), ("leaves", A), ("other", B)] {
+        lab.create(on(host, NewGuest { vcpus: 2, ..small(name) })).await;
+    }
+    for line in [format!("host set {C} --vcpus 2"), format!("host set {D} --vcpus 2")] {
+        lab.cli(&line).await.done();
+    }
+    lab.cli(&format!("host set {A} --vcpus 4")).await.done();
+    lab.api.cordon(B).await.unwrap();
+    let (_, held) = lab.hold_at(Step::Copying, unhurried("leaves", D)).await;
+    assert_eq!(lab.rehearse(rolling(&[A, B])).await.state, Done);
+    let id = lab.roll(rolling(&[A, B])).await;
+    let _ = tokio::time::timeout(PATIENCE / 2, lab.next_in(&id, TurnState::Ready)).await;
+    drop(held);
+    lab.patch_next(&id).await;
+    let is_ready = |it: &Rollout| it.hosts_in(TurnState::Ready).next().is_some();
+    let rollout = lab.until_rollout(&id, |it| it.state == Blocked || is_ready(it)).await;
+    assert!(is_ready(&rollout), "its dry run was done: {rollout:?}");
+}
