@@ -298,6 +298,21 @@ fn a_host_that_is_given_up_may_still_report_that_it_ran_the_guest() {
 }
 
 #[test]
+fn a_restart_counts_from_the_known_start_whatever_age_a_new_controller_gives() {
+    let late = |not_before| {
+        let open = |ms| Event::Migration(MigrationLook { not_before, ..migration(ms, None) });
+        Night(vec![
+            open(20_000),
+            open(40_000),
+            fault("a", Harm::HostDisturbed, 1000, None),
+            fault("ledger", Harm::LedgerRestarted, 2000, Some(2000)),
+        ])
+    };
+    late(Some(500 * MS)).passes();
+    late(Some(19_000 * MS)).breaks(P2, "after its deadline");
+}
+
+#[test]
 fn a_known_start_rules_out_earlier_faults() {
     let lost = |not_before| {
         let look = migration(40_000, Some(Outcome::Aborted));
