@@ -25,6 +25,7 @@ impl Host {
             let beat = self.heartbeat(boot);
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.entropy.draw()).await;
             self.note_pulse(pulse.as_ref().ok());
+            self.note_touch(&pulse);
             match &pulse {
                 Ok(pulse) => {
                     *self.unheard_since.lock() = None;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{OUT_OF_TOUCH_AFTER, Problem, Result, out_of_touch, revoked_token};
+use stillpoint_api::{Code, OUT_OF_TOUCH_AFTER, Problem, Result, out_of_touch, revoked_token};
 use stillpoint_protocol::Pulse;
 use tokio::time::{Instant, timeout_at};
 
@@ -80,12 +80,17 @@ impl Host {
         (last.elapsed() < OUT_OF_TOUCH_AFTER).then_some(()).ok_or_else(out_of_touch)
     }
 
+    /// A retired machine gets only refusals. Its guests have been given up, and its own API is the
+    /// way to delete them.
+    pub(crate) fn note_touch(&self, pulse: &Result<Pulse>) {
+        if pulse.as_ref().map_or_else(|no| no.code == Code::Forbidden, |pulse| !pulse.is_stale) {
+            self.registry.lock().in_touch = Some(Instant::now());
+        }
+    }
+
     pub(crate) fn note_pulse(&self, pulse: Option<&Pulse>) {
         let has_ended = self.update(|registry| {
             let lacked = registry.notes.lacks_revocations;
-            if pulse.is_some_and(|pulse| !pulse.is_stale) {
-                registry.in_touch = Some(Instant::now());
-            }
             registry.has_names |= pulse.is_some_and(|pulse| pulse.has_names);
             registry.hear_revocations(&self.config.name, pulse.and_then(|it| it.revocations));
             lacked && !registry.notes.lacks_revocations

@@ -57,3 +57,19 @@ fn only_a_node_that_has_long_had_no_current_word_is_out_of_touch() {
         assert_eq!(in_touch(), [true; 3]);
     });
 }
+
+#[test]
+fn a_retired_host_that_reaches_a_controller_is_in_touch() {
+    play(|scene| async move {
+        let cut = scene.cut(Some(B), None, ms(70_000)).await;
+        sleep(ms(65_000)).await;
+        let retire = |api: Arc<dyn FleetService>| async move { api.retire(B, "once").await };
+        scene.operator.ask("retire", retire).await.unwrap();
+        let in_touch = || scene.node(B).host_door().unwrap().service.check_in_touch().is_ok();
+        assert!(!in_touch());
+        cut.await.unwrap();
+        sleep(ms(5000)).await;
+        assert!(in_touch());
+        scene.fleet.lose_for_good(&scene.node(B));
+    });
+}
