@@ -217,15 +217,13 @@ fn place(edit: &mut Edit, record: &AttemptRecord) {
     }
 }
 
-/// The source's process died stopped after the abort, and the destination's copy went on. The
-/// outcome stands, so that is a move of its own.
+/// The destination's copy went on under an abort: that of a ledger which has lost the clearance
+/// unnoticed, or of version 0.3. The outcome stands, so that is a move of its own.
 fn record_revival(edit: &mut Edit, aborted: &mut AttemptRecord, wall_ms: u64) {
     let id = AttemptId(!aborted.ticket().attempt.0);
     let ticket = Ticket { attempt: id, ..aborted.ticket().clone() };
-    aborted.reason = Some(format!(
-        "after the abort its process on {} died, and the guest went on at {} as migration {id}",
-        ticket.from, ticket.to
-    ));
+    aborted.reason =
+        Some(format!("the guest went on at {} all the same, as migration {id}", ticket.to));
     let mut revival = rebuilt(&Attempt { ticket, ..aborted.attempt.clone() }, wall_ms);
     for (side, mark) in [(Side::Destination, Mark::Ran), (Side::Source, Mark::Left)] {
         revival.decision.hear(side, Report::finished(mark).statement.word);

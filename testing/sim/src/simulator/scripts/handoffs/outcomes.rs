@@ -161,6 +161,27 @@ fn a_report_that_outlasts_the_record_of_its_move_does_not_bring_a_deleted_guest_
     });
 }
 
+// Known issue: unnoticed-rollback-aborts-a-cleared-move.
+#[test]
+#[should_panic(expected = "a move that committed reads `aborted`")]
+fn a_ledger_that_goes_back_unnoticed_does_not_abort_a_move_that_has_committed() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        let old = scene.fleet.store.memory.backup();
+        drop(reached);
+        scene.end_of(&id).await;
+        for host in [A, B] {
+            scene.cut_off(host, ms(30_000)).await;
+        }
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        sleep(ms(20_000)).await;
+        let outcome = scene.until_migration(&id, |_| true).await.outcome;
+        assert_ne!(outcome, Some(Outcome::Aborted), "a move that committed reads `aborted`");
+    });
+}
+
 #[test]
 fn a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_that_lives_on_a_silent_host() {
     play_on_etcd(|scene| async move {
