@@ -18,4 +18,5 @@ claimed the file. A VM with a writable disk would come back without its memory, 
 lacks nothing, and that every pledger's save with such proof is recovered. It found one more case: both hosts save, as the other copy refuses to run.
 
 **Cost.** The guest is `lost` for a save and a restore, its epoch jumps, and a drain lists the loss. If the ledger is lost just then, or the
-pledger loses power before it has reported, the guest needs `guest recover`.
+pledger loses power before it has reported, the guest needs `guest recover`. A VM with a writable disk now misses its deadline if one host
+falls silent in the switch-over, and those cases of the fault table fail. That is open, with a marked test. Saving such a VM's memory for this one recovery would end that, and was not tried.

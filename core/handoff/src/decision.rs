@@ -181,6 +181,13 @@ impl Decision {
         }
     }
 
+    /// Ends a stranded attempt whose guest was deleted on its source, at the same generation.
+    pub fn close_on_source(&mut self) {
+        if self.is_stranded() && self.verdict == Some(Verdict::Aborted) {
+            self.closed = Some(Landing::Source);
+        }
+    }
+
     /// The side whose pledge has made it save a copy that lacks nothing, since the other never ran.
     /// That is recovered without an operator.
     pub fn saved_for_pledge(&self) -> Option<Side> {

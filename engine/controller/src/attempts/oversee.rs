@@ -111,6 +111,15 @@ fn has_been_lost(view: &View, record: &AttemptRecord, guest: &GuestRecord) -> bo
             || guest.life == Life::Deleted && was_lost)
 }
 
+fn was_deleted_on_source(view: &View, record: &AttemptRecord) -> bool {
+    let ticket = record.ticket();
+    // A record from an old disk may lack the move, and have taken the deletion from another host.
+    !record.decision.is_orphan(view.incarnation)
+        && view.guests.get(&record.attempt.guest.id).is_some_and(|it| {
+            (it.life, &it.host, it.generation) == (Life::Deleted, &ticket.from, ticket.generation)
+        })
+}
+
 enum Duty {
     CallOff(Grounds),
     /// Ask this run of the host's daemon whether it has its part. The daemon has restarted, perhaps
@@ -260,6 +269,9 @@ impl Controller {
             return Some(match is_lost(&view, record) {
                 Some(_) => Duty::Amend(|view, record| {
                     if let Some(is_lost) = is_lost(view, record) {
+                        if !is_lost && was_deleted_on_source(view, record) {
+                            record.decision.close_on_source();
+                        }
                         record.decision.close(is_lost, view.incarnation);
                     }
                 }),

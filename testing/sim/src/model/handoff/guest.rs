@@ -146,7 +146,12 @@ impl World {
             }
             matches!(self.role(seat).mark, Some(Mark::Kept | Mark::Ran)).then_some(())?;
         }
-        self.deleted_on = Some(self.processes[process].host);
+        let (host, image) = (self.processes[process].host, self.processes[process].image?);
+        for it in &mut self.attempts {
+            it.facts.was_deleted_on_source =
+                (it.hosts[0], it.generation) == (host, image.authority.state().generation);
+        }
+        self.deleted_on = Some(host);
         self.processes[process].kill();
         Some(())
     }

@@ -107,7 +107,12 @@ impl World {
         (place != Some((source, generation)) || self.hosts[source].is_retired).then_some(())?;
         let is_lost = place.is_none() && self.deleted_on.is_none();
         let current = self.current();
-        self.attempts[attempt].decision.as_mut()?.close(is_lost, current);
+        let Attempt { decision, facts, .. } = &mut self.attempts[attempt];
+        let decision = decision.as_mut()?;
+        if facts.was_deleted_on_source && !decision.is_orphan(current) {
+            decision.close_on_source();
+        }
+        decision.close(is_lost, current);
         Some(())
     }
 

@@ -125,7 +125,9 @@ impl World {
         let is_gone = self.has_retired(attempt) || !runs(0) && !runs(1);
         match decision.landed() {
             Some(Landing::Destination) => destination.went_on,
-            Some(Landing::Source) => source.went_on && !destination.went_on,
+            Some(Landing::Source) => {
+                (source.went_on || attempt.facts.was_deleted_on_source) && !destination.went_on
+            }
             Some(Landing::Saved) => is_gone && attempt.facts.was_saved,
             Some(Landing::Lost) => is_gone,
             Some(Landing::Unknown) | None => true,

@@ -166,6 +166,7 @@ pub struct Facts {
     pub was_ready: bool,
     pub was_saved: bool,
     pub was_revived: bool,
+    pub was_deleted_on_source: bool,
     /// The outcomes that any incarnation of the ledger has shown.
     pub was_committed: bool,
     pub was_aborted: bool,

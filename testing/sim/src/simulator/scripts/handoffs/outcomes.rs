@@ -209,3 +209,20 @@ fn a_ledger_that_goes_back_unnoticed_calls_no_guest_lost_that_lives_on_a_silent_
         }
     });
 }
+
+#[test]
+fn a_move_that_never_began_lands_on_its_source_though_its_guest_is_deleted_there() {
+    play(|scene| async move {
+        scene.fleet.wires.lose_all("question", ms(2000));
+        scene.fault(Kind::PowerOff, B, ms(500)).await;
+        let id = tokio::join!(biased; scene.start(move_to(B)), async {
+            sleep(ms(100)).await;
+            scene.fault(Kind::WipeHost, A, ms(600)).await.await.unwrap();
+        });
+        while scene.delete_through(CONTROLLER).await.is_err() {
+            sleep(ms(10)).await;
+        }
+        let ended = scene.until_migration(&id.0, |it| it.progress.phase == Phase::Done).await;
+        assert_eq!(ended.landed, Some(Landed::Source), "it never says where its guest landed");
+    });
+}
