@@ -191,14 +191,17 @@ impl Decision {
     /// The side whose pledge has made it save a copy that lacks nothing, since the other never ran.
     /// That is recovered without an operator.
     pub fn saved_for_pledge(&self) -> Option<Side> {
+        self.saves_for_pledge().filter(|side| self.mark(*side) == Some(Mark::Saved))
+    }
+
+    /// The same, though that side may have yet to say that it has saved.
+    pub fn saves_for_pledge(&self) -> Option<Side> {
         let is_latest = |side| match side {
             Side::Source => self.never_ran_there(),
             Side::Destination => self.source.is_some_and(Word::died_stopped),
         };
-        let has_saved = |word: Word| word.pledged && word.mark == Mark::Saved;
-        Side::BOTH
-            .into_iter()
-            .find(|side| self.word(*side).is_some_and(has_saved) && is_latest(*side))
+        let saves = |word: Word| word.pledged && (word.mark == Mark::Saved || !word.finished);
+        Side::BOTH.into_iter().find(|side| self.word(*side).is_some_and(saves) && is_latest(*side))
     }
 
     pub fn verdict(&self) -> Option<Verdict> {

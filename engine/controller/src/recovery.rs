@@ -137,6 +137,9 @@ impl View {
     /// The answer to a call on a guest whose record says [`Life::Lost`].
     pub fn lost(&self, guest: &Stored<GuestRecord>) -> Problem {
         let (name, host) = (&guest.facts.name, &guest.host);
+        if self.is_coming_back(guest) {
+            return Problem::unsent(format!("{name} was saved in a move, and is being recovered"));
+        }
         match self.all_answered(format_args!("{name} is not on {host}, and may be elsewhere")) {
             Err(doubt) if !self.is_lost(guest) => doubt,
             _ => Problem::new(Code::Lost, format!("{name} is lost: its process on {host} is gone")),

@@ -12,9 +12,12 @@ use tracing::warn;
 use super::question::QUESTION_BUDGET;
 use crate::Controller;
 use crate::chores::Chore;
-use crate::records::{AttemptRecord, Life};
+use crate::guests::time_to_fill;
+use crate::records::{AttemptRecord, GuestRecord, Life};
 use crate::view::View;
 
+/// A guest that takes longer needs an operator after all, and is called lost.
+const BACK_WITHIN: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// Each try asks every host.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -23,10 +26,26 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 fn keeper<'r>(view: &View, record: &'r AttemptRecord) -> Option<&'r str> {
     let side = record.decision.saved_for_pledge()?;
     let guest = view.guests.get(&record.attempt.guest.id).filter(|it| it.life == Life::Lost)?;
-    let recoveries = |generation| generation - moves_of(generation);
-    let is_by_this = recoveries(guest.generation) == recoveries(record.ticket().generation);
     let is_given_up = view.host_is(record.host(side), |host| host.mark.retired);
-    (is_by_this && !is_given_up).then(|| record.host(side))
+    (is_unrecovered_since(guest, record) && !is_given_up).then(|| record.host(side))
+}
+
+fn is_unrecovered_since(guest: &GuestRecord, record: &AttemptRecord) -> bool {
+    let recoveries = |generation| generation - moves_of(generation);
+    recoveries(guest.generation) == recoveries(record.ticket().generation)
+}
+
+impl View {
+    /// Whether callers should try a lost guest again, since it will be back with their holds.
+    pub fn is_coming_back(&self, guest: &GuestRecord) -> bool {
+        let patience = BACK_WITHIN + 2 * time_to_fill(guest.facts.memory_bytes);
+        let last = self.losses.attempts(guest.facts.id).next_back().map(|id| &self.attempts[&id]);
+        last.is_some_and(|record| {
+            record.decision.saves_for_pledge().is_some()
+                && is_unrecovered_since(guest, record)
+                && record.written.elapsed() < patience
+        })
+    }
 }
 
 impl Controller {
@@ -66,7 +85,12 @@ impl Controller {
             // No other host can have the guest unless a recovery has claimed this file.
             if traces.claimed <= began_at {
                 let silent = view.hosts.values().filter(|it| !it.is_up() && it.name != keeper);
-                order.excuse = silent.map(|host| host.name.clone()).collect();
+                order.excuse = silent.clone().map(|host| host.name.clone()).collect();
+                // Nor can one that this ledger has never heard. Word of a retired machine would be
+                // recorded, so none is given.
+                let unheard =
+                    silent.filter(|it| !it.audited && !it.mark.retired && it.mark.lives == 0);
+                order.powered_off = unheard.map(|host| host.name.clone()).collect();
             }
         }
         self.recover(&guest.to_string(), order).await.map(drop)

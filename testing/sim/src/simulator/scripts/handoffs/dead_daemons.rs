@@ -97,3 +97,48 @@ fn a_move_has_an_outcome_though_its_source_is_cut_off_and_the_controller_restart
         assert_eq!(scene.until_migration(&id, |_| true).await.outcome, Some(Outcome::Aborted));
     });
 }
+
+#[test]
+fn nor_does_one_that_the_ledger_has_not_heard_since_it_started() {
+    play(|scene| async move {
+        scene.cut_off("h2", ms(100_000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        sleep(ms(10_000)).await;
+        scene.assert_goes_on_without(B, Outcome::Committed).await;
+    });
+}
+
+#[test]
+fn callers_are_not_told_that_such_a_guest_is_lost() {
+    play(|scene| async move {
+        scene.fleet.wires.lose_all(r#"{"traces":"#, ms(14_000));
+        let watch = async {
+            for _ in 0..300 {
+                let answer = scene.call(CONTROLLER, GuestCall::Checksum).await;
+                assert!(!answer.is_err_and(|it| it.code == Code::Lost), "it is called lost");
+                sleep(ms(50)).await;
+            }
+        };
+        tokio::join!(biased; scene.assert_goes_on_without(B, Outcome::Committed), watch);
+    });
+}
+
+// Known issue: drain-calls-a-guest-lost-that-came-back-by-itself.
+#[test]
+#[should_panic(expected = "the drain lists a guest that lacks nothing")]
+fn a_drain_does_not_list_such_a_guest_as_lost() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, within(3000)).await;
+        let order = NewDrain { hosts: vec![A.into()], ..NewDrain::default() };
+        let start = |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+        let drain = scene.operator.ask("drain", start).await.unwrap().id;
+        scene.fault(Kind::KillHost, B, ms(8000)).await;
+        scene.fault(Kind::KillGuest, B, ms(0)).await;
+        drop(reached);
+        scene.end_of(&id).await;
+        sleep(ms(10_000)).await;
+        let show = |api: Arc<dyn FleetService>| async move { api.drain(&drain).await };
+        let lost = scene.operator.ask("show the drain", show).await.unwrap().lost;
+        assert!(lost.is_empty(), "the drain lists a guest that lacks nothing");
+    });
+}

@@ -1,0 +1,14 @@
+# A pledged guest stayed lost beside an absent host
+
+**Found by** the tester of the core's fixes, a model. Release 0.3.0 runs the guest on.
+
+**How it showed.** An unrelated host had been off since the ledger started. The [unasked recovery](bug-pledge-loses-a-guest-whose-destination-crashed.md) was refused for good.
+
+**Cause.** A recovery suspects every host that this ledger has not heard.
+
+**Fix.** The marks and an unclaimed file rule such hosts out, so the controller vouches for them. It does not for a name that has ever been retired.
+
+**Still open.** If the host that saved is cordoned and no other takes guests, the guest stays lost until one does. The recovery also ignores a
+drain's `avoid`, and the drain lists the guest as lost. No fix was tried for these, for lack of time.
+
+**Test.** `nor_does_one_that_the_ledger_has_not_heard_since_it_started`. `a_drain_does_not_list_such_a_guest_as_lost` is marked.
