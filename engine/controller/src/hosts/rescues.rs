@@ -117,11 +117,26 @@ pub fn obstacle(
 ) -> Option<(String, String)> {
     let news = rescues.map(|it| corrections(view, &host.name, it)).into_iter().flatten();
     let news = news.filter_map(|it| Some(LastCopy { snapshot: it.rescued?, guest: it.facts.name }));
-    let LastCopy { guest, snapshot } = kept_by(view, host).chain(news).next()?;
+    let Some(LastCopy { guest, snapshot }) = kept_by(view, host).chain(news).next() else {
+        return rescues?.iter().find_map(|rescue| unrecorded_loss(view, rescue));
+    };
     let reason = format!(
         "this lost guest's last copy is here, as {snapshot}; recover the guest, or delete it"
     );
     Some((guest, reason))
+}
+
+/// A copy is saved only for a guest that seemed dead, which a silent host may not have told the ledger.
+fn unrecorded_loss(view: &View, rescue: &RescueReport) -> Option<(String, String)> {
+    let guest = view.guests.get(&rescue.guest.id).filter(|it| it.life == Life::Live)?;
+    let (snapshot, host) = (&rescue.snapshot, &guest.host);
+    (outdated_below(view, guest, snapshot) <= rescue.generation).then(|| {
+        let reason = format!(
+            "{snapshot} may be this guest's last copy; bring {host} back or retire it, or if the \
+             guest runs, delete that snapshot"
+        );
+        (guest.facts.name.clone(), reason)
+    })
 }
 
 /// Whether the host needs an audit.

@@ -1,9 +1,10 @@
 //! Which machine gets a name, on ledgers that are old.
 
-use stillpoint_protocol::MachineFacts;
+use stillpoint_protocol::{MachineFacts, RescueReport};
 
 use super::*;
 use crate::hosts::machine::judge;
+use crate::hosts::rescues::obstacle;
 
 fn machine(number: u64) -> HostFacts {
     let machine =
@@ -93,5 +94,19 @@ fn without_a_card_a_new_address_is_no_reboot_of_a_host_that_has_guests() {
         fleet.rewrite(|record| (record.facts, record.silent) = (first.clone(), true));
         assert_eq!(fleet.admits(&next, false), is_admitted, "{cards} {has_a_guest}");
         assert!(fleet.admits(&HostFacts { address: first.address, ..next }, false));
+    }
+}
+
+#[test]
+fn a_saved_copy_blocks_its_host_before_the_ledger_knows_that_its_guest_is_lost() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let guest = fleet.new_guest(1);
+    let snapshot = "a.g1.2".into();
+    let rescues = [RescueReport { snapshot, guest: guest.clone(), generation: 0, epoch: 2 }];
+    // In the second it has made another move.
+    for (generation, blocks) in [(1, true), (2, false)] {
+        let live = GuestRecord::new(guest.clone(), "b".into(), generation, Life::Live);
+        fleet.edit(|edit| edit.put(Key::Guest(guest.id), &live));
+        assert_eq!(obstacle(&fleet.view, fleet.host("a"), Some(&rescues)).is_some(), blocks);
     }
 }

@@ -198,8 +198,9 @@ async fn a_last_copy_that_cannot_be_saved_is_kept_and_blocks_the_drain_by_name()
     .await;
     assert_eq!(lab.guest_processes(Some(A)).len(), 1);
     drop(full);
-    lab.wait_for_drain(&id, DrainState::Done).await;
+    lab.assert_lost("g").await;
     crate::recovery::recover(&lab, Recover::default()).await.unwrap();
+    lab.wait_for_drain(&id, DrainState::Done).await;
 }
 
 #[tokio::test]

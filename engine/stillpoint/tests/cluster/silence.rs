@@ -118,12 +118,14 @@ async fn retiring_a_dead_destination_saves_the_sources_copy_and_frees_the_source
     assert_eq!(lab.guest_processes(Some(A)).len(), 1);
 
     retire(&lab, B).await;
-    assert!(lab.wait_for_drain(&drain, DrainState::Done).await.hosts[0].safe_to_reboot);
     lab.assert_lost("g").await;
     let on_source = Filter { host: Some(A.into()), ..Filter::default() };
     let saved = lab.api.snapshots(on_source).await.unwrap().items;
     assert_eq!(Vec::from_iter(saved.iter().map(|it| (&*it.guest, &it.checksum))), [("g", &sum)]);
     assert_whole(&saved[0]);
+    assert!(!lab.api.drain(&drain).await.unwrap().hosts[0].safe_to_reboot);
+    lab.api.delete_guest("g").await.unwrap();
+    assert!(lab.wait_for_drain(&drain, DrainState::Done).await.hosts[0].safe_to_reboot);
     lab.assert_tidy().await;
 }
 
