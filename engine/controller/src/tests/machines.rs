@@ -102,7 +102,8 @@ fn a_saved_copy_blocks_its_host_before_the_ledger_knows_that_its_guest_is_lost()
     let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
     let guest = fleet.new_guest(1);
     let snapshot = "a.g1.2".into();
-    let rescues = [RescueReport { snapshot, guest: guest.clone(), generation: 0, epoch: 2 }];
+    let rescues =
+        [RescueReport { snapshot, guest: guest.clone(), generation: 0, epoch: 2, lost_with: None }];
     // In the second it has made another move.
     for (generation, blocks) in [(1, true), (2, false)] {
         let live = GuestRecord::new(guest.clone(), "b".into(), generation, Life::Live);

@@ -73,6 +73,9 @@ async fn a_drain_is_blocked_while_a_move_that_cannot_end_has_its_only_seat() {
     let blocked = lab.wait_for_drain(&id, DrainState::Blocked).await;
     assert!(names(&blocked.blockers, "second", "host-1 is silent"), "{blocked:?}");
     lab.recover(dead).await;
+    lab.assert_lost("first").await;
+    let recover = async || Ok(lab.api.recover("first", Recover::default()).await?);
+    eventually("it is recovered", recover).await;
     lab.wait_for_drain(&id, DrainState::Done).await;
 }
 

@@ -186,7 +186,8 @@ fn a_reissued_certificate_orphans_no_guest() {
     }
 
     site.start("controller --config first/controller.toml");
-    assert!(Group::spawn(&mut site.command(HOST)).serves(&site, &pids, "the reissue"));
+    let mut daemon = Group::spawn(&mut site.command(HOST));
+    assert!(daemon.serves(&site, &pids, "the reissue"));
     site.join_and_start("b", "@3");
     assert_eq!(cluster_id_in(&site.path("b/host")).unwrap(), id);
 }
