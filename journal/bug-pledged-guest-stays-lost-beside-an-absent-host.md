@@ -11,4 +11,4 @@
 **Still open.** If the host that saved is cordoned and no other takes guests, the guest stays lost until one does. The recovery also ignores a
 drain's `avoid`, and the drain lists the guest as lost. No fix was tried for these, for lack of time.
 
-**Test.** `nor_does_one_that_the_ledger_has_not_heard_since_it_started`. `a_drain_does_not_list_such_a_guest_as_lost` is marked.
+**Test.** `nor_does_one_that_the_ledger_has_not_heard_since_it_started`. The three open cases have marked scripts beside it.

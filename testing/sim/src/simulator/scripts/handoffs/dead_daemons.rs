@@ -123,22 +123,51 @@ fn callers_are_not_told_that_such_a_guest_is_lost() {
     });
 }
 
+impl Scene {
+    /// The destination's copy dies with its daemon as this drain begins.
+    async fn drain_through_a_pledge(&self, hosts: &[&str], avoid: &[&str]) -> Drain {
+        let (id, reached) = self.hold_at(Step::Given, within(3000)).await;
+        let [hosts, avoid] = [hosts, avoid].map(|it| it.iter().map(|it| it.to_string()).collect());
+        let order = NewDrain { hosts, avoid, ..NewDrain::default() };
+        let start = |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+        let drain = self.operator.ask("drain", start).await.unwrap().id;
+        self.fault(Kind::KillHost, B, ms(8000)).await;
+        self.fault(Kind::KillGuest, B, ms(0)).await;
+        drop(reached);
+        self.end_of(&id).await;
+        sleep(ms(10_000)).await;
+        let show = |api: Arc<dyn FleetService>| async move { api.drain(&drain).await };
+        self.operator.ask("show the drain", show).await.unwrap()
+    }
+}
+
 // Known issue: drain-calls-a-guest-lost-that-came-back-by-itself.
 #[test]
 #[should_panic(expected = "the drain lists a guest that lacks nothing")]
 fn a_drain_does_not_list_such_a_guest_as_lost() {
     play(|scene| async move {
-        let (id, reached) = scene.hold_at(Step::Given, within(3000)).await;
-        let order = NewDrain { hosts: vec![A.into()], ..NewDrain::default() };
-        let start = |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
-        let drain = scene.operator.ask("drain", start).await.unwrap().id;
-        scene.fault(Kind::KillHost, B, ms(8000)).await;
-        scene.fault(Kind::KillGuest, B, ms(0)).await;
-        drop(reached);
-        scene.end_of(&id).await;
-        sleep(ms(10_000)).await;
-        let show = |api: Arc<dyn FleetService>| async move { api.drain(&drain).await };
-        let lost = scene.operator.ask("show the drain", show).await.unwrap().lost;
+        let lost = scene.drain_through_a_pledge(&[A], &[]).await.lost;
         assert!(lost.is_empty(), "the drain lists a guest that lacks nothing");
+    });
+}
+
+// Known issue: drain-calls-a-guest-lost-that-came-back-by-itself.
+#[test]
+#[should_panic(expected = "it is on the host that the drain avoids")]
+fn such_a_guest_keeps_off_the_hosts_that_its_drain_avoids() {
+    play(|scene| async move {
+        scene.drain_through_a_pledge(&[A, B], &["h2"]).await;
+        let is_empty = scene.node("h2").computer.processes().is_empty();
+        assert!(is_empty, "it is on the host that the drain avoids");
+    });
+}
+
+// Known issue: pledged-guest-stays-lost-beside-an-absent-host.
+#[test]
+#[should_panic(expected = "it has not come back")]
+fn such_a_guest_comes_back_though_every_host_is_cordoned() {
+    play(|scene| async move {
+        scene.drain_through_a_pledge(&[A, B, "h2"], &[]).await;
+        assert!(!scene.node(A).computer.processes().is_empty(), "it has not come back");
     });
 }
