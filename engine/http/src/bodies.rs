@@ -258,7 +258,7 @@ pub struct Invite {
     /// How long the invitation lasts: an hour by default, 7 days at most.
     #[schema(value_type = Option<String>, example = "1h")]
     pub ttl: Option<Span>,
-    /// Accepted as everywhere. Inviting changes nothing, so a repeat just gets another token.
+    /// Accepted as everywhere. A repeat gets an invitation with the same `id`.
     pub request_id: Option<String>,
 }
 

@@ -71,9 +71,13 @@ fn missing<'v>(view: &'v View, id: DrainId, order: &DrainRecord) -> Vec<&'v Stor
     view.losses.guests().map(|guest| &view.guests[&guest]).filter(is_new).filter(is_ours).collect()
 }
 
+fn is_certain(view: &View, guest: &Stored<GuestRecord>) -> bool {
+    view.is_lost(guest) && !view.is_coming_back(guest)
+}
+
 /// Those in its record, and those that the view shows while it runs.
 pub fn losses(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
-    let new = missing(view, id, order).into_iter().filter(|guest| view.is_lost(guest));
+    let new = missing(view, id, order).into_iter().filter(|guest| is_certain(view, guest));
     let is_counted = |attempt: &AttemptId| {
         let record = &view.attempts[attempt];
         record.drain() == Some(id) && record.has_moved()
@@ -87,17 +91,22 @@ pub fn losses(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Loss> {
     order.lost.iter().cloned().chain(new).collect()
 }
 
-/// The missing guests that may be on a host that has not answered. The drain cannot end before it
-/// knows, or it might report a success that hides a loss.
+/// The missing guests that may be on a host that has not answered, or come back by themselves. The
+/// drain cannot end before it knows, or it might report a success that hides a loss.
 pub fn doubts(view: &View, id: DrainId, order: &DrainRecord) -> Vec<Blocker> {
-    if view.has_all_answers() {
+    if view.has_all_answers()
+        && !view.losses.guests().any(|it| view.is_coming_back(&view.guests[&it]))
+    {
         return Vec::new();
     }
-    let doubtful = missing(view, id, order).into_iter().filter(|guest| !view.is_lost(guest));
+    let doubtful = missing(view, id, order).into_iter().filter(|guest| !is_certain(view, guest));
     let blocker = |guest: &Stored<GuestRecord>| Blocker {
         guest: guest.facts.name.clone(),
         host: guest.host.clone(),
-        reason: view.lost(guest).detail,
+        reason: match view.is_lost(guest) {
+            true => "its move has saved it, and it is being recovered".into(),
+            false => view.lost(guest).detail,
+        },
     };
     doubtful.map(blocker).collect()
 }

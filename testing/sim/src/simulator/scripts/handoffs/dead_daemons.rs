@@ -141,9 +141,7 @@ impl Scene {
     }
 }
 
-// Known issue: drain-calls-a-guest-lost-that-came-back-by-itself.
 #[test]
-#[should_panic(expected = "the drain lists a guest that lacks nothing")]
 fn a_drain_does_not_list_such_a_guest_as_lost() {
     play(|scene| async move {
         let lost = scene.drain_through_a_pledge(&[A], &[]).await.lost;
