@@ -18,3 +18,7 @@ lets one recovery alone start the guest, and two keepers would break that.
 `retiring_its_keeper_...`. The first replaces a test that demanded the old answer. The simulator's operator now does what the blocker asks.
 
 **Cost.** Such a host waits for an operator, who has a lost guest to see to anyway. A program that retires it must give the new flag.
+
+**A later find.** In the simulator a copy blocked its drain for good, although its recovery was `too_late`:
+only another host knew it to be outdated. Such a refusal now tells the keeper, so the file becomes an ordinary snapshot, and a repeat gets `lost`.
+`recovery::no_old_disk_of_the_ledger_or_of_the_keeper_starts_a_guest_again` now ends with that drain.

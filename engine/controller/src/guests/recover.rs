@@ -194,7 +194,11 @@ impl Controller {
             return Err(self.refuse_unlost(&guest).await);
         }
         check_no_namesake(&self.store.view(), &guest)?;
-        let choice = first.choose(&guest, &order.excuse)?;
+        let choice = first.choose(&guest, &order.excuse);
+        if choice.as_ref().is_err_and(|problem| problem.code == Code::TooLate) {
+            self.tell_keepers(id, &first).await;
+        }
+        let choice = choice?;
         // The recovery that made the keeper's claim shows as a process only to whoever asks later.
         let is_skipped = |host: &str| first.unanswered.contains_key(host);
         let second = self.survey(id, &guest.facts.name, is_skipped).await?;
@@ -207,6 +211,16 @@ impl Controller {
             warn!(guest = guest.facts.name, host, "recovering without the word of an excused host");
         }
         Ok(Some(choice))
+    }
+
+    /// Another host knows that their copies are outdated, which then need not block their drains.
+    async fn tell_keepers(&self, id: GuestId, survey: &Survey) {
+        let below = survey.traces.values().map(|traces| traces.outdated_below).fold(0, u64::max);
+        for (host, _) in survey.traces.iter().filter(|(_, traces)| !traces.rescues.is_empty()) {
+            if let Ok(peer) = self.peer_named(host) {
+                let _ = self.host_client(&peer, ASK_BUDGET).outdate_rescues(id, below).await;
+            }
+        }
     }
 
     /// The ledger lags behind a death, so only the guest's host can say that it is not lost.

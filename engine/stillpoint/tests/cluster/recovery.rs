@@ -149,6 +149,7 @@ async fn no_old_disk_of_the_ledger_or_of_the_keeper_starts_a_guest_again() {
     roll_back().await;
     assert!(refused(recover(&lab, on(D)).await, Code::TooLate).detail.contains(&saved.id));
     assert_eq!(lab.guest_processes(None).len(), 0);
+    lab.wait_for_drain(&lab.drain(&[A]).await, DrainState::Done).await;
 }
 
 #[tokio::test]
