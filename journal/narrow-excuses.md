@@ -34,11 +34,10 @@ They found one bug: [a shared word outlived an uncordon](bug-shared-word-outlive
 
 A controller that restarts takes a migration's age from the wall clock, so a jump of that clock shows in `elapsed_s`. A marked script shows it.
 
-These fail on cdb0fc4, of 40,000 seeds and 8,000 rollouts from 14,000,000 on. None has a script yet.
+These fail on cdb0fc4, of 40,000 seeds and 8,000 rollouts from 14,000,000 on, beside [one that is fixed](bug-controller-takes-a-token-that-it-knows-as-revoked.md). None has a script yet.
 
 | Seeds | What happens |
 | --- | --- |
 | 14008735, 14023296; rollout 14007985 | A saved copy keeps its host from being safe for good. In the first two the blocker advises a recovery, which is refused as `too_late`. |
 | 14007240, 14028912, 14037034 | A move with a deadline under 0.2 s, whose host's daemon dies, gets its outcome 4 to 13 ms late. The margin is probably too short for a pledge's round trips. |
-| 14023383 | After a lost ledger, a controller refuses a revoked token for one guest, and 40 ms later takes it for the fleet. The cause was not traced. |
 | Rollout 14005810 | 15 ms after the ledger came back old, the rollout shows more cordons than `max_hosts_down`. |

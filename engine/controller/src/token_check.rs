@@ -57,7 +57,7 @@ impl TokenCheck for Controller {
             let patience = BRIEFLY.min(due.saturating_duration_since(Instant::now()));
             timeout(patience, self.caught_up()).await.map_err(|_| Problem::unsent(refusal))??;
         }
-        if self.store.view().tokens.is_revoked(id) { Err(revoked_token()) } else { Ok(()) }
+        if self.has_heard_of_revoking(id) { Err(revoked_token()) } else { Ok(()) }
     }
 
     fn check_origin(&self, id: &str, is_founding: bool) -> Result<()> {
@@ -89,10 +89,15 @@ const CUT_OFF: &str =
     "this controller cannot get a current answer from the ledger, and so cannot check the token";
 
 impl Controller {
+    /// A ledger that has forgotten a revocation may not take it back at once.
+    pub(crate) fn has_heard_of_revoking(&self, id: &str) -> bool {
+        self.store.is_revoked(id) || self.config.revoked.contains(id)
+    }
+
     /// Metrics are needed most when all else is down, and hold no names. So if neither the ledger nor
     /// a host can judge the token, the revocations that this controller has heard of do.
     async fn check_scrape(&self, token: &str, due: Instant) -> Result<()> {
-        if self.store.is_revoked(token) || self.config.revoked.contains(token) {
+        if self.has_heard_of_revoking(token) {
             return Err(revoked_token());
         }
         if self.store.is_current() && !self.is_behind(&self.store.view()) {

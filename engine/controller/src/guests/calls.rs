@@ -59,7 +59,7 @@ impl GuestService for Controller {
     }
 
     fn is_revoked(&self, token_id: &str) -> bool {
-        self.store.is_revoked(token_id) || self.config.revoked.contains(token_id)
+        self.has_heard_of_revoking(token_id)
     }
 }
 

@@ -108,7 +108,7 @@ impl Store {
             }
         }
         (state.ledger, state.trouble) = (Some(ledger), None);
-        *self.revoked.write() = state.view.tokens.revoked.clone();
+        self.note_revoked(&state.view.tokens.revoked);
         self.is_loaded.store(true, Ordering::Release);
         *self.authorship.lock() = Default::default();
         // A reading that began before a write does not have it.
@@ -137,7 +137,7 @@ impl Store {
             }
             match key {
                 Key::Tokens | Key::TokenChanges => {
-                    *self.revoked.write() = state.view.tokens.revoked.clone();
+                    self.note_revoked(&state.view.tokens.revoked);
                     waits.on_write.remove(&Key::Tokens);
                 }
                 Key::Attempt(id) => self.authorship.lock().note_seen(id, value.as_deref()),

@@ -124,6 +124,15 @@ impl Store {
         self.revoked.read().contains(id)
     }
 
+    /// The list only grows, whatever the ledger forgets.
+    fn note_revoked(&self, recorded: &Arc<BTreeSet<String>>) {
+        let known = &mut *self.revoked.write();
+        *known = match known.is_subset(recorded) {
+            true => recorded.clone(),
+            false => Arc::new(known.union(recorded).cloned().collect()),
+        };
+    }
+
     /// For how long every write has failed, if the last one did.
     pub fn refusing_for(&self) -> Option<Duration> {
         self.refusing_since.lock().map(|since| since.elapsed())

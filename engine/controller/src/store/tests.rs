@@ -77,3 +77,12 @@ async fn reading_the_ledger_again_gives_only_a_new_patch_a_new_start() {
     assert_eq!(read_with(1), began);
     assert_eq!(read_with(2), Instant::now());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_is_remembered_while_the_ledger_lacks_it() {
+    let ledger = Arc::new(Memory::new());
+    let store = follow(&ledger).await;
+    write(&ledger, "tokens", Some(r#"{"issued": {}, "revoked": ["first"]}"#)).await;
+    write(&ledger, "tokens", Some(r#"{"issued": {}, "revoked": ["second"]}"#)).await;
+    assert_eq!(["first", "second", "third"].map(|id| store.is_revoked(id)), [true, true, false]);
+}
