@@ -38,6 +38,6 @@ These fail on cdb0fc4, of 40,000 seeds and 8,000 rollouts from 14,000,000 on, be
 
 | Seeds | What happens |
 | --- | --- |
-| 14008735, 14023296; rollout 14007985 | A saved copy keeps its host from being safe for good. In the first two the blocker advises a recovery, which is refused as `too_late`. |
+| Rollout 14007985 | A saved copy keeps its host from being safe for good. It passes on later code, perhaps by chance. 14008735 and 14023296 had an outdated copy, which no longer blocks. |
 | 14007240, 14028912, 14037034 | A move with a deadline under 0.2 s, whose host's daemon dies, gets its outcome 4 to 13 ms late. The margin is probably too short for a pledge's round trips. |
 | Rollout 14005810 | 15 ms after the ledger came back old, the rollout shows more cordons than `max_hosts_down`. |

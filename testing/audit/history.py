@@ -187,16 +187,23 @@ class History:
     @cached_property
     def recovered(self) -> set[str]:
         saved = {call.subject for call in self.calls if call.reply.get("rescued")}
-        return saved | {call.subject for call in self.served("recover")} | self.recovered_unasked
+        return (
+            saved
+            | {call.subject for call in self.served("recover")}
+            | {guest for guest, *_ in self.recovered_unasked}
+        )
 
     @cached_property
-    def recovered_unasked(self) -> set[str]:
-        """Saved by a host that had pledged at the deadline, when only the other process died."""
+    def recovered_unasked(self) -> set[tuple[str, float, float]]:
+        """Saved by a host that had pledged at the deadline, when only the other process died.
+
+        Each guest comes with the start of its move, and the time at which that was seen landed.
+        """
         return {
-            move["guest_id"]
-            for *_, seen in self.migrations.values()
-            if (move := seen.fields)["landed"] == "saved"
-            if move["elapsed_s"] >= 0.9 * move["deadline_s"]
+            (move["guest_id"], self.began(seen), seen.call.done)
+            for looks in self.migrations.values()
+            for seen in [it for it in looks if it.fields["landed"] == "saved"][:1]
+            if (move := seen.fields)["elapsed_s"] >= 0.9 * move["deadline_s"]
             for fault in self.faults_during(self.began(seen), seen.call.done)
             if fault.kind == "kill_guest" and move["guest_id"] in fault.killed_guests
         }

@@ -205,6 +205,7 @@ fn a_resume_by_an_automatic_id_that_may_be_forgotten_never_succeeds() {
 #[test]
 fn the_final_pause_carries_no_digests_however_long_the_history() {
     let mut guest = Guest::remembering(WINDOW);
+    keep_busy(&mut guest, DIGESTED_WINDOWS * WINDOW / 2);
     keep_hot(&mut guest, 1000 * WINDOW);
     let (attempt, _) = guest.begin();
     let ahead = guest.authority.receipts_since(0);

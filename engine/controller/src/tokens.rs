@@ -302,6 +302,7 @@ mod tests {
         });
         for number in 0..120 {
             bytes += ledger.change(|book| book.revoke(&token(number, None).id));
+            assert!(number > 0 || bytes < 4096, "a revocation writes {bytes} bytes");
             bytes += ledger.change(|book| book.issue(&token(MAX_ISSUED + number, None), 0));
             if number % 17 == 0 {
                 ledger.assert_shows_in(&["token-changes", "tokens"]);

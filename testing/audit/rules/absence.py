@@ -69,6 +69,16 @@ def losses_told(history: History) -> list[tuple[str, Call]]:
     return told
 
 
+def may_come_back(history: History, guest: str, call: Call) -> bool:
+    """Whether a move had saved it for a recovery that nobody asks for, and it was not back yet."""
+    return any(
+        saved == guest
+        and began < call.done
+        and not any(within(history.looks[guest], landed, call.sent))
+        for saved, began, landed in history.recovered_unasked
+    )
+
+
 def lost_is_true(history: History, tally: Tally) -> None:
     for guest, call in losses_told(history):
         if guest not in history.guests or call.done > history.first_sent(guest, "delete"):
@@ -76,7 +86,7 @@ def lost_is_true(history: History, tally: Tally) -> None:
         tally.check(may_have_died(history, guest, call), "it is lost, and nothing killed it", call)
         for alive in within(history.looks[guest], call.done, math.inf):
             recoveries = [c for c in history.by_subject[guest] if c.verb == "recover"]
-            recovered = guest in history.recovered_unasked or any(
+            recovered = may_come_back(history, guest, call) or any(
                 (c.ok or c.unknown) and c.sent < alive.done and c.may_act_after(call.sent)
                 for c in recoveries
             )

@@ -9,6 +9,7 @@ use stillpoint_lab::Process;
 use crate::harness::*;
 use crate::recovery::{lose_in_a_move, recover};
 use crate::vm_copies::lab_for;
+use crate::vms::status_once;
 
 /// Asks the BIOS to write its second sector, prints `B` on the serial port, and halts.
 const WRITER: &[u8] = b"\x31\xc0\x8e\xc0\xb8\x01\x03\xb9\x02\x00\xba\x80\x00\xbb\x00\x80\xcd\x13\
@@ -120,6 +121,7 @@ async fn a_vm_boots_from_its_own_initrd_after_an_update_a_move_and_a_recovery() 
     // Its firmware may be reading the files just then.
     try_to_move(&lab, "g", C).await.done();
     assert_boots(&lab, 2).await;
+    assert_eq!(status_once(&lab, "g", |_| true).await.errors, 0);
     try_to_move(&lab, "g", A).await.done();
     lab.cli("guest reboot g").await.done();
     assert_boots(&lab, 3).await;

@@ -263,13 +263,8 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
             // An undecided one may have been read at the call's start, and timed at its end.
             let During(sent, returned) = look.during;
             let doubt = if look.outcome.is_none() { returned.saturating_sub(sent) } else { 0 };
-            // Known issue: restarted-controller-times-a-move-by-the-wall-clock.
-            let is_of_a_jump = look.not_before.is_some_and(|began| {
-                look.elapsed > returned.saturating_sub(began) + TAKEOVER
-                    && world.control_faults().any(|fault| fault.is_felt_in(began..=returned))
-            });
             require!(
-                is_of_a_jump || look.elapsed.saturating_sub(doubt) <= *deadline || excused(),
+                look.elapsed.saturating_sub(doubt) <= *deadline || excused(),
                 Promise::P2,
                 "migration {id:?} took {:.3} s, with a deadline of {:.3} s",
                 seconds(look.elapsed),

@@ -132,7 +132,11 @@ impl Client {
             Err(problem) => {
                 let has_left =
                     copies.iter().any(|it| it.shape.id == self.guest && it.gone.is_cancelled());
-                self.judge_refusal(problem, asked, has_left);
+                self.judge_refusal(
+                    problem,
+                    asked,
+                    has_left && matches!(call, GuestCall::Command(_)),
+                );
             }
             Ok(GuestReply::Guest(guest)) if guest.state == api::GuestState::Lost => {
                 fleet.truth.judge_absence(self.guest, asked, "it is shown as lost".into());

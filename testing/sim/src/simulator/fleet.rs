@@ -27,6 +27,8 @@ use super::truth::Truth;
 
 pub const GUEST_BYTES: u64 = 1 << 20;
 
+const CLOCK_ORIGIN: u64 = 1_800_000_000;
+
 /// A daemon that refuses to start is started again after this.
 const START_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
@@ -82,6 +84,10 @@ impl Node {
         self.daemon.lock().life.clone()
     }
 
+    pub fn has_clock_jumped(&self) -> bool {
+        self.clock_origin.load(Relaxed) != CLOCK_ORIGIN
+    }
+
     pub fn is_written_off(&self) -> bool {
         self.written_off.load(Relaxed)
     }
@@ -129,7 +135,7 @@ impl Fleet {
                 name,
                 disk,
                 memory_bytes: room * GUEST_BYTES,
-                clock_origin: Arc::new(1_800_000_000.into()),
+                clock_origin: Arc::new(CLOCK_ORIGIN.into()),
                 written_off: false.into(),
                 is_dead: false.into(),
                 revoked: Arc::default(),

@@ -390,7 +390,7 @@ impl Operator {
         let is_returned = self.returned.lock().contains(&host.name)
             || self.uncordoned.lock().contains(&host.name)
             // A rollout may take back a turn that no runner has begun.
-            || listed.cordons.iter().all(|it| it.owner.as_deref() == Some(RUNNER));
+            || !listed.cordons.is_empty() && listed.cordons.iter().all(|it| it.owner.as_deref() == Some(RUNNER));
         let counts =
             |it: &Arc<Process>| !is_returned || before.iter().any(|old| Arc::ptr_eq(old, it));
         if host.computer.processes().iter().any(counts) {

@@ -29,21 +29,22 @@ impl Operator {
             return;
         }
         sleep(stage.dice.millis(2000)).await;
-        let have_all_heard = loop {
+        let unheard = loop {
             match self.ask("revoke", |api| async move { api.revoke_token(TOKEN).await }).await {
-                Ok(_) => break true,
+                Ok(_) => break None,
                 // A host has stored it, and it names those that have not heard.
                 Err(problem) if problem.detail.contains("these hosts have not heard") => {
-                    break false;
+                    break Some(problem.detail);
                 }
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         };
-        if have_all_heard {
+        if unheard.is_none() {
             self.check_all_have_heard();
         }
         // A host that is named may have got its list back just before the revocation.
-        let binds_from = if have_all_heard { 0 } else { stage.now() };
+        let (answered, unheard) = (stage.now(), unheard.unwrap_or_default());
+        let binds_from = |host: &str| if unheard.contains(host) { answered } else { 0 };
         self.has_revoked.store(true, Relaxed);
         let is_kept = fleet.hosts.iter().any(|host| host.notes_contain(TOKEN));
         // A ledger that knows no host takes itself for a new cluster's, in which none could.
@@ -62,7 +63,7 @@ impl Operator {
                     stage.fail(format_args!("{} has forgotten a revocation", host.name));
                 }
             }
-            self.show_to_a_wiped_host(binds_from).await;
+            self.show_to_a_wiped_host(&binds_from).await;
             let controller = stage.dice.pick(&fleet.controllers);
             let is_known = revoked.elapsed() > GRACE
                 && fleet.hosts.iter().all(|host| host.notes_contain(TOKEN));
@@ -117,10 +118,10 @@ impl Operator {
     }
 
     /// One without notes knows that it does not know, whatever else has failed.
-    async fn show_to_a_wiped_host(&self, since: Nanos) {
+    async fn show_to_a_wiped_host(&self, binds_from: impl Fn(&str) -> Nanos) {
         let (fleet, stage) = (&self.fleet, &self.fleet.stage);
         let host = stage.dice.pick(&fleet.hosts);
-        let is_blank = fleet.was_wiped(&host.name, |at| *at >= since)
+        let is_blank = fleet.was_wiped(&host.name, |at| *at >= binds_from(&host.name))
             && !host.notes_contain(&format!("host/{}", host.name));
         let Some(door) = host.host_door().ok().filter(|_| is_blank) else { return };
         let verdict = door.life.spawn(async move { door.service.check_token(TOKEN).await });

@@ -88,8 +88,15 @@ async fn a_controller_that_restarts_while_the_ledger_is_down_serves_pauses() {
     lab.api.revoke_token(&thief.record.id).await.unwrap();
     kill(&lab, &MEMBERS).await;
     let client = restart_controller(&lab).await;
-    let hold =
-        eventually("it serves a pause", async || Ok(client.pause("g", forever()).await?)).await;
+    wait_for_sum(&lab, &[CONTROLLER], "build_info", |builds| builds == 1.0).await;
+    let mut tries = 1..20;
+    let hold = loop {
+        match client.pause("g", forever()).await {
+            Ok(hold) => break hold,
+            Err(refusal) => assert!(tries.next().is_some(), "it serves no pause: {refusal}"),
+        }
+        sleep(std::time::Duration::from_millis(250)).await;
+    };
     assert_eq!(lab.host_client(A).unwrap().guest("g").await.unwrap().state, GuestState::Paused);
     refused(
         lab.bearing(&thief, CONTROLLER).resume("g", Resume::of(&hold)).await,
