@@ -10,7 +10,7 @@ back after the deadline and said `dropped`. The source was whole, yet the guest 
 
 **Fix.** The pledge still binds, so the outcome stays true. A pledger's `saved` now says that it pledged, and when the other
 host's word proves that nothing ran there, a controller recovers the guest unasked. It excuses silent hosts while nobody has
-claimed the file. A VM with a writable disk would come back without its memory, so its hosts give no pledge, and its outcome waits.
+claimed the file. A VM with a writable disk [needed more](bug-vm-with-a-disk-misses-its-deadline.md).
 
 **Weighed.** Resuming in place brings back the outcome that names the wrong side. Dropping pledges misses the deadline on one fault.
 
@@ -18,5 +18,4 @@ claimed the file. A VM with a writable disk would come back without its memory, 
 lacks nothing, and that every pledger's save with such proof is recovered. It found one more case: both hosts save, as the other copy refuses to run.
 
 **Cost.** The guest is `lost` for a save and a restore, its epoch jumps, and a drain lists the loss. If the ledger is lost just then, or the
-pledger loses power before it has reported, the guest needs `guest recover`. A VM with a writable disk now misses its deadline if one host
-falls silent in the switch-over, and those cases of the fault table fail. That is open, with a marked test. Saving such a VM's memory for this one recovery would end that, and was not tried.
+pledger loses power before it has reported, the guest needs `guest recover`.

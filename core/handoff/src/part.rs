@@ -109,6 +109,16 @@ impl Part {
         self.is_pledged
     }
 
+    /// Whether only its pledge keeps this copy from running. The other never ran, so this one's
+    /// memory still goes with the guest's disks.
+    pub fn saves_for_pledge(&self) -> bool {
+        let never_ran = |peer: Word| match self.side {
+            Side::Source => peer.mark == Mark::Dropped,
+            Side::Destination => peer.died_stopped(),
+        };
+        self.is_pledged && self.peer.is_some_and(never_ran)
+    }
+
     /// A source whose destination is not ready by then takes the guest back.
     pub fn give_by(&mut self, limit: Duration) {
         self.limit = Some(limit);

@@ -82,7 +82,8 @@ impl Recovered {
             true => "has booted afresh, with a new id. Its memory and holds are lost.",
             false if writes_disks => {
                 "boots again from its disks, with its id and holds. Its memory is lost, as are any \
-                 later writes and commands."
+                 later writes and commands. Only a VM that its move saved for a pledge, and whose \
+                 disks have not been written since, goes on with its memory instead."
             }
             false => "goes on from its saved copy. Any later writes and commands are lost.",
         };

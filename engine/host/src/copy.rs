@@ -5,8 +5,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use stillpoint_api::Vm;
 use stillpoint_handoff::AttemptId;
-use stillpoint_machine::{Machine, Result, Shape};
+use stillpoint_machine::{Machine, Result, Shape, Status};
 use stillpoint_protocol::{CopyReport, GuestFacts, Role};
 use stillpoint_runstate::{State, Tenure};
 
@@ -22,6 +23,8 @@ pub struct GuestCopy {
     pub sealing: tokio::sync::Mutex<()>,
     /// Its guest is being deleted, so it begins no attempt.
     pub is_doomed: AtomicBool,
+    /// Its process is known to be of a later release than 0.3.
+    is_recent: AtomicBool,
     pub capturing: Captures,
     /// Set once this copy is known to have been replaced by one on another host.
     pub moved_to: Mutex<Option<String>>,
@@ -31,6 +34,8 @@ impl GuestCopy {
     pub fn new(machine: Arc<dyn Machine>, state: Option<State>) -> Arc<Self> {
         Arc::new(Self {
             machine,
+            // Only one that this daemon has launched comes with its state.
+            is_recent: state.is_some().into(),
             state: Mutex::new(state),
             sealing: Default::default(),
             is_doomed: Default::default(),
@@ -57,6 +62,16 @@ impl GuestCopy {
 
     pub fn is_doomed(&self) -> bool {
         self.is_doomed.load(Relaxed)
+    }
+
+    pub fn writes_disks(&self) -> bool {
+        let vm = Vm::shown(&self.machine.shape().machine);
+        vm.iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only)
+    }
+
+    /// A supervisor of release 0.3 saves no memory beside a writable disk.
+    pub fn can_save_whole(&self) -> bool {
+        !self.writes_disks() || self.is_recent.load(Relaxed)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -104,7 +119,8 @@ pub fn shape_of(facts: &GuestFacts) -> Shape {
 impl Host {
     /// Asks the process for its state. It waits for as long as the process is frozen.
     pub(crate) async fn refresh(&self, copy: &GuestCopy) -> Result<State> {
-        let state = copy.machine.status().await?.state;
+        let Status { state, build, .. } = copy.machine.status().await?;
+        copy.is_recent.store(build.is_some_and(|it| !it.starts_with("0.3.")), Relaxed);
         self.update(|_| {
             // This answer may have crossed a later one.
             let known = &mut *copy.state.lock();

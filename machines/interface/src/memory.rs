@@ -107,6 +107,9 @@ pub enum Purpose {
     Move { patience: Duration },
     /// A file of a held, sealed or arrived copy. It has no memory if the guest is to boot afresh.
     Save,
+    /// A file of a sealed or arrived copy whose other copy has never run. Its memory goes with its
+    /// disks until those are next written.
+    SaveLatest,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -1,4 +1,5 @@
-//! Tells a disk that a VM reads from another that has taken its name.
+//! Tells the disks that a VM's memory goes with from others that have taken their names, or have
+//! been written since.
 
 use std::fs::File;
 use std::io;
@@ -6,13 +7,16 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, Timespec, Timestamps, UTIME_NOW, statx};
 use serde::{Deserialize, Serialize};
 
 use crate::locks;
 
 const LOOK_WITHIN: Duration = Duration::from_millis(250);
+/// Another host may have written to the file.
+const UNCACHED: AtFlags = AtFlags::STATX_FORCE_SYNC;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Edition {
     path: String,
     /// As the operator is told it.
@@ -23,9 +27,54 @@ impl Edition {
     /// A disk is too large to read at each move.
     fn of(path: &str, disk: &File) -> io::Result<Self> {
         let facts = disk.metadata()?;
-        let (bytes, seconds, nanos) = (facts.len(), facts.mtime(), facts.mtime_nsec());
-        let traits = format!("{bytes} bytes, modified @{seconds}.{nanos:09}");
-        Ok(Self { path: path.into(), traits })
+        Ok(Self::new(path, facts.len(), facts.mtime(), facts.mtime_nsec()))
+    }
+
+    fn new(path: &str, bytes: u64, seconds: i64, nanos: i64) -> Self {
+        Self { path: path.into(), traits: format!("{bytes} bytes, modified @{seconds}.{nanos:09}") }
+    }
+
+    fn told_by(path: &str, facts: Statx) -> Self {
+        Self::new(path, facts.stx_size, facts.stx_mtime.tv_sec, facts.stx_mtime.tv_nsec.into())
+    }
+
+    /// Whether its name still leads to this edition.
+    pub fn is_current(&self) -> io::Result<bool> {
+        let facts = statx(CWD, &self.path, UNCACHED, StatxFlags::BASIC_STATS)?;
+        Ok(Self::told_by(&self.path, facts) == *self)
+    }
+}
+
+/// The writable disks of this copy.
+#[derive(Clone, Debug, Default)]
+pub struct Writable(Vec<(String, Arc<File>)>);
+
+impl Writable {
+    pub fn add(&mut self, path: &str, disk: &File) -> io::Result<()> {
+        self.0.push((path.into(), disk.try_clone()?.into()));
+        Ok(())
+    }
+
+    /// It waits for their storage.
+    pub fn editions(&self) -> io::Result<Vec<Edition>> {
+        let edition = |(path, file): &(String, Arc<File>)| {
+            let facts = statx(file, "", UNCACHED | AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS)?;
+            Ok(Edition::told_by(path, facts))
+        };
+        self.0.iter().map(edition).collect()
+    }
+
+    /// Ends the `expected` editions before their guest runs. A host that loses power may have
+    /// written to a disk and not yet to its time.
+    pub fn use_up(&self, expected: &[Edition]) -> io::Result<()> {
+        if self.editions()? != expected {
+            return Err(io::Error::other("a disk has been written while the VM was loaded"));
+        }
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        self.0.iter().try_for_each(|(_, file)| {
+            rustix::fs::futimens(file, &Timestamps { last_access: now, last_modification: now })?;
+            file.sync_all()
+        })
     }
 }
 

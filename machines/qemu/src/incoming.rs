@@ -69,7 +69,7 @@ fn take_up_files(
 ) -> io::Result<Vec<u8>> {
     let ours = shared.files.lock().clone();
     let (preface, start) = preface::read(daemon, &ours.machine_type)?;
-    let Some(Preface { editions, boot }) = preface else {
+    let Some(Preface { editions, boot, .. }) = preface else {
         let unbootable =
             |cause| io::Error::other(format!("QEMU cannot use the VM's files: {cause}"));
         return ours.complaint.map_or(Ok(start), |cause| Err(unbootable(cause)));

@@ -1,5 +1,5 @@
 //! What a VM's stream says of its files, before QEMU's own bytes: the kernel and the initrd
-//! themselves, and the editions of the read-only disks.
+//! themselves, and the editions of the disks that its memory goes with.
 //!
 //! ```text
 //! QEMU's header
@@ -19,7 +19,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stillpoint_machine::encoding;
 
-use crate::editions::{Edition, Editions};
+use crate::editions::{Edition, Editions, Writable};
 use crate::files::sealed_copy;
 
 const PACKAGE: [u8; 5] = [0x08, 0, 7, 0, 4];
@@ -38,17 +38,24 @@ pub struct OwnFiles {
     /// Why QEMU could not start with those under their paths. It then has none.
     pub complaint: Option<String>,
     pub editions: Editions,
+    pub writable: Writable,
+    /// The stream is for a file with memory, which goes only with the writable disks as they are.
+    pub names_writable: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Index {
     editions: Vec<Edition>,
     boot_bytes: Vec<u64>,
+    #[serde(default)]
+    writable: Vec<Edition>,
 }
 
 /// The files of the copy that wrote a stream.
 pub struct Preface {
     pub editions: Vec<Edition>,
+    /// Empty unless it is a file that has memory beside such disks.
+    pub writable: Vec<Edition>,
     pub boot: BootFiles,
 }
 
@@ -61,7 +68,7 @@ pub fn header(machine_type: &str) -> Vec<u8> {
 impl OwnFiles {
     /// Its streams then have no preface.
     pub fn is_empty(&self) -> bool {
-        self.boot.is_empty() && self.editions.is_empty()
+        self.boot.is_empty() && self.editions.is_empty() && !self.names_writable
     }
 
     /// Gives `put` the header and the preface in pieces, each with how many bytes follow it.
@@ -69,7 +76,9 @@ impl OwnFiles {
         let sizes = self.boot.iter().map(|file| Ok(file.metadata()?.len()));
         let boot_bytes: Vec<u64> = sizes.collect::<io::Result<_>>()?;
         let mut left: u64 = boot_bytes.iter().sum();
-        let index = encoding::encode(&Index { editions: self.editions.now(), boot_bytes });
+        let writable = if self.names_writable { self.writable.editions()? } else { Vec::new() };
+        let index =
+            encoding::encode(&Index { editions: self.editions.now(), boot_bytes, writable });
         let index = [&[END_MARK][..], &(index.len() as u32).to_be_bytes(), &index].concat();
         let length = (index.len() as u32 + left as u32).to_be_bytes();
         put(&[&header(&self.machine_type), &PACKAGE[..], &length, &index].concat(), left)?;
@@ -120,7 +129,8 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     let mut index = Vec::new();
     let length = number(package)?.min(LONGEST_INDEX);
     package.take(length.into()).read_to_end(&mut index)?;
-    let Index { editions, boot_bytes } = encoding::decode(&index).map_err(|_| damaged())?;
+    let Index { editions, boot_bytes, writable } =
+        encoding::decode(&index).map_err(|_| damaged())?;
     if boot_bytes.len() > 2 {
         return Err(damaged());
     }
@@ -131,7 +141,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     }
     // A later release may add to it.
     io::copy(package, &mut io::sink())?;
-    Ok((Some(Preface { editions, boot }), header))
+    Ok((Some(Preface { editions, writable, boot }), header))
 }
 
 fn number(stream: &mut impl Read) -> io::Result<u32> {

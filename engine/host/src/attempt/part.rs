@@ -5,10 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stillpoint_api::Vm;
 use stillpoint_handoff::part::{self as rules, Action, Condition};
 use stillpoint_handoff::{AttemptId, Mark, Side, Word};
-use stillpoint_machine::MachineError;
+use stillpoint_machine::{MachineError, Purpose};
 use stillpoint_protocol::Attempt;
 use stillpoint_transfer::Inbound;
 use tokio::sync::{Notify, OnceCell};
@@ -125,10 +124,9 @@ impl Part {
     }
 
     /// Does nothing unless the mark allows it, and the next daemon will know of it. A pledged copy
-    /// may have to go on from a file, which would cost a VM with a writable disk its memory.
+    /// may have to go on from a file, which must not cost it its memory.
     pub fn pledge(&self) {
-        let vm = Vm::shown(&self.copy.machine.shape().machine);
-        if vm.iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only) {
+        if !self.copy.can_save_whole() {
             return;
         }
         let (trace, is_pledged) = (&self.trace, &self.trace.label.is_pledged);
@@ -145,6 +143,11 @@ impl Part {
 
     pub fn is_pledged(&self) -> bool {
         self.known.lock().0.is_pledged()
+    }
+
+    pub fn purpose_of_save(&self) -> Purpose {
+        let is_latest = self.known.lock().0.saves_for_pledge();
+        if is_latest && self.copy.writes_disks() { Purpose::SaveLatest } else { Purpose::Save }
     }
 
     pub fn fail(&self, failure: Failure) {

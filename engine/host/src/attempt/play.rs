@@ -194,7 +194,8 @@ impl Host {
     async fn save(&self, part: &Part) {
         let (mark, guest) = (part.mark(), &part.attempt().guest.name);
         part.may_have_saved.store(true, Relaxed);
-        match self.rescue(&*part.copy.machine, &part.attempt().ticket).await {
+        let (ticket, purpose) = (&part.attempt().ticket, part.purpose_of_save());
+        match self.rescue(&*part.copy.machine, ticket, purpose).await {
             Ok(snapshot) if part.replace(mark, Mark::Saved) => {
                 warn!(guest, snapshot = snapshot.id, "saved what may be a guest's last copy");
                 part.trace.note_saved(&snapshot.id);

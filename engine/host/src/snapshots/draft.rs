@@ -88,6 +88,7 @@ impl<'a> Slot<'a> {
             id,
             request_id: None,
             rescue: None,
+            purpose: Purpose::Save,
             guard: None,
             damage: None,
             writer: None,
@@ -101,6 +102,7 @@ pub struct Draft<'a> {
     id: String,
     pub request_id: Option<String>,
     pub rescue: Option<Rescue>,
+    pub purpose: Purpose,
     /// Kept until the file has its name, even if the draft is dropped, so that no discard comes first.
     pub guard: Option<Arc<OwnedMutexGuard<()>>>,
     /// Wrong sums that are accepted, since an earlier capture found the same.
@@ -197,7 +199,7 @@ impl Draft<'_> {
         memory: &dyn Streaming,
         queue: Queue,
     ) -> Result<(), CaptureError> {
-        let pipe = unless_stalled(memory.open_outlet(Purpose::Save)).await?;
+        let pipe = unless_stalled(memory.open_outlet(self.purpose)).await?;
         let (mut numbers, mut has_ended) = (0.., false);
         while !has_ended {
             let mut bytes = Vec::with_capacity(LANE_PAGES * PAGE_BYTES);

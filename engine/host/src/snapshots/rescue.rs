@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, Snapshot, snapshot_id};
 use stillpoint_machine::snapshot::{Rescue, Verifier};
-use stillpoint_machine::{Machine, MachineError};
+use stillpoint_machine::{Machine, MachineError, Purpose};
 use stillpoint_runstate::{AttemptId, Refusal, Tenure, Ticket};
 use tokio::time::timeout;
 use tracing::warn;
@@ -66,7 +66,12 @@ impl SnapshotStore {
 impl Host {
     /// Saves a sealed source or an arrived destination. Returns once the file is durable, and has
     /// been read back and verified. A repeat verifies the same file again.
-    pub async fn rescue(&self, machine: &dyn Machine, ticket: &Ticket) -> Result<Snapshot> {
+    pub async fn rescue(
+        &self,
+        machine: &dyn Machine,
+        ticket: &Ticket,
+        purpose: Purpose,
+    ) -> Result<Snapshot> {
         let store = &self.snapshots;
         let alone = Arc::new(store.rescuing.clone().lock_owned().await);
         let rescue = unless_stalled(read_state(machine, ticket)).await.map_err(problem_of)?;
@@ -89,7 +94,7 @@ impl Host {
                 store.reserve()?.with_buffer(&*self.hypervisor, machine.shape().memory_bytes);
             let mut draft = slot.await.begin(file.id.clone());
             (draft.rescue, draft.guard) = (Some(rescue.clone()), Some(alone.clone()));
-            draft.damage = damage;
+            (draft.damage, draft.purpose) = (damage, purpose);
             Ok::<_, Problem>(match draft.capture(machine, epoch).await {
                 Ok(()) => draft.commit().await,
                 Err(error) => Err(error),

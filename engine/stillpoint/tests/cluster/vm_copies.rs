@@ -19,7 +19,7 @@ pub async fn lab_for(test: &str, adjust: impl FnOnce(&mut LabConfig)) -> Option<
     Some(Lab::with(adjust).await)
 }
 
-fn linux(vm: Vm) -> NewGuest {
+pub fn linux(vm: Vm) -> NewGuest {
     let guest = NewGuest::new("g", 1, unit("128MiB"));
     NewGuest { machine: MachineKind::Qemu, vm: Some(vm), host: Some(A.into()), ..guest }
 }

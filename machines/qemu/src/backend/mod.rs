@@ -257,6 +257,7 @@ impl Backend {
         let state = self.shared.control.with(|authority| authority.state().clone());
         let snapshots = state.hold_of(HoldKind::Snapshot).map(|hold| hold.epoch);
         let live = self.live_stream();
+        self.shared.files.lock().names_writable = purpose == Purpose::SaveLatest;
         let errand = match (purpose, &state.tenure) {
             (Purpose::Move { patience }, Tenure::Leaving(ticket))
                 if live.is_none() && snapshots.is_none() =>
@@ -275,7 +276,9 @@ impl Backend {
                 let save = move || files.write(|piece, _| pipe.write_all(piece));
                 return thread("relay").spawn(save).map(drop).map_err(cannot("start a thread"));
             }
-            (Purpose::Save, Tenure::Sealed(_) | Tenure::Arrived(_)) => Errand::Save(None),
+            (Purpose::Save | Purpose::SaveLatest, Tenure::Sealed(_) | Tenure::Arrived(_)) => {
+                Errand::Save(None)
+            }
             _ => return Err(Refusal::WrongAttempt.into()),
         };
         self.saves_nothing = false;

@@ -34,6 +34,7 @@ struct Plan {
     /// What a file has brought along.
     boot: Option<BootFiles>,
     editions: Vec<Edition>,
+    writable: Vec<Edition>,
     writes_disks: bool,
 }
 
@@ -116,7 +117,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
             let snapshot = open(&path)?;
             let vcpus = decode(&snapshot.header().saved.bytes)?;
             let mut authority = snapshot.header().recover(shape, generation, decode)?;
-            if !writes_disks {
+            if !writes_disks || is_unwritten(preface.as_ref())? {
                 (authority, vcpus, Memory::File(snapshot.into()))
             } else {
                 snapshot.replay(None)?;
@@ -129,9 +130,28 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         }
     };
     let (badge, witness_dir) = (badge.clone(), witness_dir.map(Path::to_owned));
-    let (boot, editions) = preface.map(|Preface { boot, editions }| (boot, editions)).unzip();
-    let editions = editions.unwrap_or_default();
-    Ok(Plan { badge, witness_dir, authority, vcpus, memory, boot, editions, writes_disks })
+    let (boot, editions) = preface.map(|it| (it.boot, (it.editions, it.writable))).unzip();
+    let (editions, writable) = editions.unwrap_or_default();
+    Ok(Plan {
+        badge,
+        witness_dir,
+        authority,
+        vcpus,
+        memory,
+        boot,
+        editions,
+        writable,
+        writes_disks,
+    })
+}
+
+/// Whether a file has memory beside its writable disks, and those are as they were then.
+fn is_unwritten(preface: Option<&Preface>) -> Result<bool> {
+    let disks = preface.map_or(&[][..], |it| &it.writable);
+    let current = disks.iter().map(Edition::is_current).collect::<io::Result<Vec<_>>>();
+    let current = current
+        .map_err(|cause| MachineError::NoRoom(format!("cannot look at the VM's disks: {cause}")))?;
+    Ok(!current.is_empty() && !current.contains(&false))
 }
 
 /// Takes hold of a QEMU that has just been started.
@@ -151,7 +171,9 @@ fn meet(qemu: &Qemu, shape: &Shape) -> io::Result<(Expendable, Qmp, Ram, Disks)>
 
 /// Returns when QEMU is of no further use.
 fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Result<()> {
-    let Plan { badge, witness_dir, authority, vcpus, memory, editions, writes_disks, .. } = plan;
+    let Plan {
+        badge, witness_dir, authority, vcpus, memory, editions, writable, writes_disks, ..
+    } = plan;
     let failed = |cause: io::Error| MachineError::Failed(cause.to_string());
     if matches!(memory, Memory::File(_)) {
         qemu.opened.own.editions.require(&editions).map_err(MachineError::Invalid)?;
@@ -182,6 +204,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
             if found != expected {
                 return Err(MachineError::Mismatch { expected, found });
             }
+            qemu.opened.own.writable.use_up(&writable).map_err(failed)?;
             None
         }
     };

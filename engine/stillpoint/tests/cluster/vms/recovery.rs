@@ -1,12 +1,16 @@
-//! Booting a lost VM afresh.
+//! Bringing a lost VM back.
 
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
 
+use anyhow::Context;
+use stillpoint_lab::Fault;
+
+use super::status_once;
 use crate::afresh::afresh;
 use crate::harness::*;
 use crate::recovery::{lose_in_a_move, recover};
-use crate::vm_copies::lab_for;
+use crate::vm_copies::{lab_for, linux};
 use crate::vm_files::{idle_image, on_disk};
 
 #[tokio::test]
@@ -59,12 +63,9 @@ async fn the_recovery_of_a_saved_vm_with_a_writable_disk_says_that_its_memory_is
     assert!(warning.contains("memory is lost"), "the loss of memory is not told: {warning}");
 }
 
-// Known issue: vm-with-a-disk-misses-its-deadline.
 #[tokio::test]
-#[should_panic(expected = "no outcome after the deadline")]
 async fn the_move_of_a_vm_with_a_writable_disk_has_an_outcome_though_its_source_is_silent() {
-    let lab = lab_for("a VM's handoff", |_| {}).await;
-    let lab = lab.expect("no outcome after the deadline can be shown without QEMU");
+    let Some(lab) = lab_for("a VM's handoff", |_| {}).await else { return };
     lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
     let (id, reached) = lab.hold_at(Step::Sealed, unhurried("g", B)).await;
     let silence = lab.fault(FaultKind::Freeze, A).await;
@@ -80,4 +81,57 @@ async fn the_move_of_a_vm_with_a_writable_disk_has_an_outcome_though_its_source_
     lab.recover(silence).await;
     lab.outcome_of(&id).await;
     assert!(outcome.is_some(), "no outcome after the deadline");
+}
+
+/// The copy on `victim` dies with its daemon at go. Returns once the other host has pledged.
+async fn pledge_without(lab: &Lab, victim: &str) -> Fault {
+    let order = NewMigration { deadline: Some(unit("25s")), ..unhurried("g", B) };
+    let (id, reached) = lab.hold_at(Step::Given, order).await;
+    let outage = lab.fault(FaultKind::Kill, victim).await;
+    lab.fault(FaultKind::KillGuest, victim).await;
+    drop(reached);
+    eventually("it has an outcome", async || lab.api.migration(&id).await?.outcome.context("none"))
+        .await;
+    outage
+}
+
+async fn assert_keeps_its_memory_without(victim: &str) {
+    let Some(lab) = lab_for("a VM's handoff", |_| {}).await else { return };
+    lab.create(linux(lab.define_vm("g", "").unwrap())).await;
+    status_once(&lab, "g", |_| true).await;
+    let outage = pledge_without(&lab, victim).await;
+    let before = status_once(&lab, "g", |_| true).await;
+    lab.recover(outage).await;
+    let after =
+        status_once(&lab, "g", |now| now.boots > 1 || now.writes > before.writes + 256).await;
+    assert_eq!((after.boots, after.errors), (1, 0));
+    assert_eq!(lab.assert_runs("g").await.reboots, 0);
+}
+
+#[tokio::test]
+async fn a_vm_with_a_writable_disk_keeps_its_memory_though_its_source_has_pledged() {
+    assert_keeps_its_memory_without(B).await;
+}
+
+#[tokio::test]
+async fn a_vm_with_a_writable_disk_keeps_its_memory_though_its_destination_has_pledged() {
+    assert_keeps_its_memory_without(A).await;
+}
+
+#[tokio::test]
+async fn a_vms_saved_memory_is_not_used_with_a_disk_that_has_been_written_since() {
+    let Some(lab) = lab_for("a VM's handoff", |_| {}).await else { return };
+    let disk = idle_image(&lab, "disk");
+    lab.create(on_disk("g", &disk, false, None)).await;
+    let outage = pledge_without(&lab, B).await;
+    let no_controller = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    lab.undo(outage).await.unwrap();
+    eventually("the source has saved its copy", async || {
+        anyhow::ensure!(lab.guest_processes(Some(A)).is_empty());
+        Ok(())
+    })
+    .await;
+    fs::File::options().write(true).open(&disk).unwrap().write_all_at(b"mended", 512).unwrap();
+    lab.recover(no_controller).await;
+    assert_eq!(lab.assert_runs("g").await.reboots, 1);
 }

@@ -78,6 +78,13 @@ pub fn all(bounds: &Bounds) -> Vec<Property<Bounds>> {
                     })
                 },
             ),
+            Property::always("memory that is saved for a pledge is the latest", |_, it: &World| {
+                it.seats().all(|seat| {
+                    let part = it.role(seat).part.as_ref();
+                    !part.is_some_and(|part| part.rules.saves_for_pledge())
+                        || !it.role(seat.other()).went_on
+                })
+            }),
             Property::always("room is freed only once it is unused", |_, world: &World| {
                 world.seats().all(|seat| world.is_room_counted(seat))
             }),
