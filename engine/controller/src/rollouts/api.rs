@@ -169,6 +169,15 @@ impl Controller {
         self.report_rollout(&id.to_string())
     }
 
+    /// An old disk has turns that have ended since. Hosts that are alive put that right in a moment.
+    async fn await_first_answers(&self) {
+        let deadline = Instant::now() + WAIT / 2;
+        let is_hearing = |view: &View| view.is_gathering() && view.unanswered().len() > 0;
+        while is_hearing(&self.store.view()) && Instant::now() < deadline {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
     /// Only from a current view: `ready` must not outlive a pause or a silence.
     async fn show_rollout(&self, id: &str, seen: Option<String>) -> Result<Rollout> {
         let deadline = Instant::now() + WAIT;
@@ -176,6 +185,7 @@ impl Controller {
         loop {
             let mut news = pin!(self.rollout_news.notified());
             news.as_mut().enable();
+            self.await_first_answers().await;
             let rollout = self.confirmed(async { self.report_rollout(id) }).await?;
             if seen.as_ref() != Some(&rollout.version) || Instant::now() >= deadline {
                 return Ok(rollout);

@@ -1,0 +1,52 @@
+//! A rollout on a ledger whose old disk has turns that have ended since.
+
+use super::*;
+use crate::simulator::operator::OWNER;
+
+impl Scene {
+    async fn turn_of_b(&self, id: &str) -> Result<TurnState> {
+        let (id, seen) = (id.to_owned(), Seen::default());
+        let read = |api: Arc<dyn FleetService>| async move { api.rollout(&id, seen).await };
+        let rollout = self.operator.ask("rollout", read).await?;
+        Ok(rollout.hosts.iter().find(|host| host.name == B).unwrap().state)
+    }
+
+    async fn until_b_is(&self, id: &str, state: TurnState) {
+        while self.turn_of_b(id).await.unwrap() != state {
+            sleep(ms(20)).await;
+        }
+    }
+}
+
+#[test]
+fn a_turn_that_has_ended_is_not_shown_as_open_just_after_an_old_disk() {
+    let script = |scene: Scene| async move {
+        let (operator, order) =
+            (&scene.operator, NewRollout { hosts: vec![B.into()], ..NewRollout::default() });
+        let start =
+            operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await });
+        let id = start.await.unwrap().id;
+        scene.until_b_is(&id, TurnState::Ready).await;
+        let (first, second) = (id.clone(), id.clone());
+        let begin =
+            |api: Arc<dyn FleetService>| async move { api.begin_patch(&first, B, "b").await };
+        operator.ask("begin", begin).await.unwrap();
+        let disk = scene.fleet.store.memory.backup();
+        let finish = |api: Arc<dyn FleetService>| async move {
+            api.finish_patch(&second, B, Finish { force: true, ..Finish::new(Ok(())) }).await
+        };
+        operator.ask("finish", finish).await.unwrap();
+        scene.until_b_is(&id, TurnState::Done).await;
+        sleep(ms(2000)).await;
+
+        scene.roll_back(disk).await;
+        for _ in 0..100 {
+            let shown = scene.turn_of_b(&id).await;
+            assert!(matches!(shown, Ok(TurnState::Done) | Err(_)), "it is shown as {shown:?}");
+            sleep(ms(1)).await;
+        }
+        assert_eq!(scene.turn_of_b(&id).await.unwrap(), TurnState::Done);
+    };
+    play(script);
+    play_on_etcd(script);
+}
