@@ -157,7 +157,8 @@ async fn a_revocation_that_the_disk_never_took_outlives_the_daemon() {
     let scope = access::Scope::Admin;
     let new = NewToken { name: "thief".into(), scope, ttl: None, request_id: None };
     let issued = lab.api.create_token(new).await.unwrap();
-    lab.api.revoke_token(&issued.record.id).await.unwrap();
+    let problem = refused(lab.api.revoke_token(&issued.record.id).await, Code::Unreachable);
+    assert!(problem.detail.contains(&format!("after a reboot: {A}.")), "{problem}");
     let config = ClientConfig { token: issued.token, ..lab.client_config().clone() };
     let api = vec![lab.node(A).unwrap().api];
     let thief = Client::new(&ClientConfig { api, ..config }).unwrap();

@@ -32,8 +32,8 @@ impl Operator {
         let unheard = loop {
             match self.ask("revoke", |api| async move { api.revoke_token(TOKEN).await }).await {
                 Ok(_) => break None,
-                // A host has stored it, and it names those that have not heard.
-                Err(problem) if problem.detail.contains("these hosts have not heard") => {
+                // A host has stored it, and it names those that have not.
+                Err(problem) if problem.detail.contains("these hosts have not") => {
                     break Some(problem.detail);
                 }
                 Err(_) => sleep(RETRY_AFTER).await,
@@ -98,6 +98,9 @@ impl Operator {
         for host in fleet.hosts.iter().filter(is_due) {
             if host.guest_door().is_ok_and(|door| !door.service.is_revoked(TOKEN)) {
                 fleet.stage.fail(format_args!("{} takes a token that was revoked", host.name));
+            }
+            if !host.notes_contain(TOKEN) {
+                fleet.stage.fail(format_args!("{}'s disk lacks a revocation", host.name));
             }
         }
     }

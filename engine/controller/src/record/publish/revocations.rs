@@ -25,14 +25,13 @@ const MAX_UNFINISHED: usize = 16;
 type Reached = BTreeMap<String, bool>;
 
 impl Controller {
-    /// Succeeds once every host but `spared` has the revocation, and one of them on disk.
+    /// Succeeds once every host but `spared` has the revocation on disk.
     pub(crate) async fn announce_revocation(&self, id: &str, spared: Option<&str>) -> Result<()> {
         let item = self.store.view().record.get(&Subject::Revoked(id.into())).cloned();
         let item = item.ok_or_else(|| Problem::unreachable("the ledger has just restarted"))?;
         let mut reached = self.unfinished_revocations.lock().remove(id).unwrap_or_default();
-        let mut due = self.yet_to_hear(spared, &reached);
+        let mut due = self.yet_to_store(spared, &reached);
         let deadline = Instant::now() + LONGEST.min(STORING + PER_HOST * due.len() as u32);
-        let is_stored = |reached: &Reached| reached.values().any(|on_disk| *on_disk);
         loop {
             let mut calls = Vec::new();
             for (name, peer) in due {
@@ -41,12 +40,8 @@ impl Controller {
             let answers: Vec<_> =
                 stream::iter(calls).buffer_unordered(HOSTS_AT_ONCE).collect().await;
             reached.extend(answers.into_iter().flatten());
-            let has_heard = !reached.is_empty();
-            if !is_stored(&reached) {
-                reached.clear();
-            }
-            due = self.yet_to_hear(spared, &reached);
-            if due.is_empty() && (is_stored(&reached) || !has_heard) {
+            due = self.yet_to_store(spared, &reached);
+            if due.is_empty() {
                 return Ok(());
             }
             if Instant::now() >= deadline {
@@ -54,26 +49,31 @@ impl Controller {
             }
             sleep(REST).await;
         }
-        if !is_stored(&reached) {
+        if !reached.values().any(|on_disk| *on_disk) {
             return Err(Problem::unreachable(format!(
                 "controllers refuse it now, but no host has stored that, so a lost ledger would \
                  undo it. {}",
                 advice(id, spared, "a host is up")
             )));
         }
+        let (sick, unheard) =
+            due.into_iter().map(|(name, _)| name).partition(|name| reached.contains_key(name));
+        // What a host had only in memory may be gone by the repeat.
+        reached.retain(|_, on_disk| *on_disk);
         let unfinished = &mut self.unfinished_revocations.lock();
         if unfinished.len() >= MAX_UNFINISHED {
             unfinished.pop_first();
         }
         unfinished.insert(id.into(), reached);
-        let advice = advice(id, spared, "they are up or retired");
-        Err(unheard(due.into_iter().map(|(name, _)| name).collect(), &advice))
+        let when = if BTreeSet::is_empty(&sick) { "they are up" } else { "they are well" };
+        let advice = advice(id, spared, &format!("{when} or retired"));
+        Err(unfinished_by(&unheard, &sick, &advice))
     }
 
     /// Those that are up come first.
-    fn yet_to_hear(&self, spared: Option<&str>, reached: &Reached) -> Vec<(String, Option<Peer>)> {
+    fn yet_to_store(&self, spared: Option<&str>, reached: &Reached) -> Vec<(String, Option<Peer>)> {
         let view = self.store.view();
-        let is_due = |name: &&str| Some(*name) != spared && !reached.contains_key(*name);
+        let is_due = |name: &&str| Some(*name) != spared && reached.get(*name) != Some(&true);
         let mut hosts: Vec<_> =
             view.members_of_the_ring().filter(is_due).map(|name| &view.hosts[name]).collect();
         hosts.sort_by_key(|host| !host.is_up());
@@ -111,13 +111,21 @@ fn advice(id: &str, owner: Option<&str>, when: &str) -> String {
     }
 }
 
-fn unheard(hosts: BTreeSet<String>, advice: &str) -> Problem {
+fn unfinished_by(unheard: &BTreeSet<String>, sick: &BTreeSet<String>, advice: &str) -> Problem {
+    let lacks = [
+        (unheard, "not heard, and take it until they do"),
+        (sick, "not stored that, and may take it after a reboot"),
+    ];
+    let lacks = lacks.iter().filter(|(hosts, _)| !hosts.is_empty());
+    let lacks = lacks.map(|(hosts, lack)| format!("these hosts have {lack}: {}", names(hosts)));
+    let lacks = Vec::from_iter(lacks).join("; and ");
+    Problem::unreachable(format!("controllers refuse it now, but {lacks}. {advice}"))
+}
+
+fn names(hosts: &BTreeSet<String>) -> String {
     let mut named = Vec::from_iter(hosts.iter().take(MAX_NAMED).map(String::as_str)).join(", ");
     if let more @ 1.. = hosts.len().saturating_sub(MAX_NAMED) {
         named += &format!(" and {more} more");
     }
-    Problem::unreachable(format!(
-        "controllers refuse it now, but these hosts have not heard, and take it until they do: \
-         {named}. {advice}"
-    ))
+    named
 }

@@ -1,6 +1,7 @@
 //! A revocation holds on a host that has lost its disk.
 
 use super::*;
+use crate::simulator::faults::count_during;
 use crate::simulator::ledger::LEDGER;
 use crate::simulator::operator::OWNER;
 use crate::simulator::revoker::TOKEN;
@@ -28,6 +29,26 @@ fn a_wiped_host_that_is_cordoned_before_its_first_audit_takes_no_revoked_token()
         check(TOKEN).await.unwrap_err();
         sleep(ms(5000)).await;
         assert_eq!((check(TOKEN).await, check("another").await), (Err(revoked_token()), Ok(())));
+    });
+}
+
+/// A power cut would take it from that host.
+#[test]
+fn a_revocation_that_a_host_has_only_in_memory_fails_and_names_it() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.record(B, Harm::HostDisturbed, ms(6000));
+        let troubles = scene.node(B).disk.troubles.clone();
+        let full = scene.begin(async move { count_during(&troubles.full, ms(6000)).await }).await;
+        let revoke = |api: Arc<dyn FleetService>| async move { api.revoke_token(TOKEN).await };
+        let answer = scene.operator.ask("revoke", revoke).await;
+        let refusal = answer.expect_err("a disk lacks it").detail;
+        assert!(refusal.contains("after a reboot: h1."), "{refusal}");
+        assert!(scene.node(B).guest_door().unwrap().service.is_revoked(TOKEN));
+
+        full.await.unwrap();
+        scene.operator.ask("revoke", revoke).await.unwrap();
+        assert!(scene.fleet.hosts.iter().all(|host| host.notes_contain(TOKEN)));
     });
 }
 
