@@ -291,6 +291,18 @@ fn one_controller_of_several_excuses_no_lateness_and_one_member_only_an_election
 }
 
 #[test]
+fn a_slow_answer_excuses_only_what_no_quick_one_refutes() {
+    let look = |sent: u64, returned: u64, age: u64| {
+        let (during, elapsed) = (During(sent * MS, returned * MS), age * MS);
+        Event::Migration(MigrationLook { during, elapsed, ..migration(0, None) })
+    };
+    let slow = || Night(vec![look(0, 3000, 0), look(11_000, 14_000, 12_000)]);
+    slow().passes();
+    slow().and(look(4000, 4001, 4000)).breaks(P2, "after its deadline");
+    Night(vec![look(0, 1, 0), look(9000, 12_000, 12_000)]).passes();
+}
+
+#[test]
 fn a_host_that_is_given_up_may_still_report_that_it_ran_the_guest() {
     let slow = |harm| Night::good().undecided_until(9000).and(fault("b", harm, 7, None));
     slow(Harm::HostGivenUp).passes();

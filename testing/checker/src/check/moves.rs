@@ -50,11 +50,20 @@ impl Migration<'_> {
         if grows && was_seen { began } else { 0 }
     }
 
+    fn undecided(&self) -> impl Iterator<Item = &MigrationLook> {
+        self.looks.iter().copied().take_while(|it| it.outcome.is_none() && it.landed.is_none())
+    }
+
     /// It was still undecided at these times.
     fn undecided_at(&self) -> impl Iterator<Item = Nanos> {
-        let undecided =
-            self.looks.iter().take_while(|it| it.outcome.is_none() && it.landed.is_none());
-        undecided.map(|look| look.during.sent())
+        self.undecided().map(|look| look.during.sent())
+    }
+
+    /// It had begun by then. The quickest answer tells best.
+    fn begun_by(&self) -> Nanos {
+        self.undecided()
+            .map(MigrationLook::latest_start)
+            .fold(self.first.latest_start(), Nanos::min)
     }
 }
 
@@ -196,6 +205,11 @@ impl MigrationLook {
         self.during.sent().saturating_sub(age)
     }
 
+    fn latest_start(&self) -> Nanos {
+        let age = if self.is_rebuilt() { 0 } else { self.elapsed };
+        self.during.returned().saturating_sub(age)
+    }
+
     /// The ledger has it only from a host's word, without its deadline.
     fn is_rebuilt(&self) -> bool {
         self.deadline == 0
@@ -229,9 +243,8 @@ fn without_trace_from(migration: &Migration, record: &Record, world: &World) -> 
 
 pub fn end_in_time(record: &Record, world: &World) -> Verdict {
     for migration in migrations(record) {
-        let MigrationLook { id, deadline, during, elapsed, .. } = migration.first;
-        let age = if migration.first.is_rebuilt() { 0 } else { *elapsed };
-        let due = during.returned().saturating_sub(age).saturating_add(*deadline);
+        let MigrationLook { id, deadline, .. } = migration.first;
+        let due = migration.begun_by().saturating_add(*deadline);
         if migration.outcome().is_none() {
             let erased = without_trace_from(&migration, record, world);
             if erased.is_some_and(|at| world.may_be_undecided(migration.first, due, at)) {
@@ -260,9 +273,10 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
                         && until.is_none_or(|until| until.saturating_add(TAKEOVER) >= began)
                 })
             };
-            // An undecided one may have been read at the call's start, and timed at its end.
+            // An open one may have been read at the call's start, and timed at its end.
             let During(sent, returned) = look.during;
-            let doubt = if look.outcome.is_none() { returned.saturating_sub(sent) } else { 0 };
+            let is_open = look.outcome.is_none() && look.landed.is_none();
+            let doubt = if is_open { returned.saturating_sub(sent) } else { 0 };
             require!(
                 look.elapsed.saturating_sub(doubt) <= *deadline || excused(),
                 Promise::P2,
