@@ -2,14 +2,17 @@
 
 import json
 import os
+import secrets
 import select
 import signal
+import socket
 import struct
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -147,3 +150,37 @@ def start_lab(program: str, newest: str, flags: Sequence[str]) -> Iterator[Lab]:
             for cluster in {file.read_text().strip() for file in stored}:
                 reap = [newest, "lab", "reap", str(folder / "data"), cluster]
                 subprocess.run(reap, stdin=subprocess.DEVNULL, check=True)
+
+
+def report_steps_to(trap: socket.socket, lab: Lab, program: str, hosts: Sequence[str] = ()) -> None:
+    address = f"stillpoint/steps/{secrets.token_hex(8)}"
+    trap.bind(f"\0{address}")
+    trap.listen(64)
+    trap.settimeout(PATIENCE_S)
+    for host in hosts or lab.named("host"):
+        lab.restart(host, program, ["--step-socket", address])
+
+
+def hold_at(listener: socket.socket, step: str, count: int) -> list[socket.socket]:
+    """A host waits at a step until the connection on which it reported that is closed."""
+    held: list[socket.socket] = []
+    while len(held) < count:
+        try:
+            host = listener.accept()[0]
+        except TimeoutError:
+            raise Failure(f"only {len(held)} moves reached {step}") from None
+        if json.loads(b"".join(iter(partial(host.recv, 4096), b"")))[0] == step:
+            held.append(host)
+        else:
+            host.close()
+    return held
+
+
+def report(title: str, check: Callable[[], str]) -> bool:
+    try:
+        result = check()
+    except Failure as failure:
+        print(f"FAILED {title}: {failure}", flush=True)
+        return False
+    print(f"ok     {title}: {result}", flush=True)
+    return True
