@@ -32,12 +32,15 @@ They found one bug: [a shared word outlived an uncordon](bug-shared-word-outlive
 
 ## Left open
 
-A controller that restarts takes a migration's age from the wall clock, so a jump of that clock shows in `elapsed_s`. A marked script shows it.
+Fresh seeds failed after that too. Each failure has since been traced.
 
-These fail on cdb0fc4, of 40,000 seeds and 8,000 rollouts from 14,000,000 on, beside [one that is fixed](bug-controller-takes-a-token-that-it-knows-as-revoked.md). None has a script yet.
+| Seeds | What happened | Whose fault |
+| --- | --- | --- |
+| 14007240, 14028912, 14037034 on cdb0fc4 | A move with a deadline under 0.2 s, whose host's daemon died, got its outcome 4 to 13 ms late. | The engine's: the margin was shorter than a pledge's round trips. |
+| Rollout 14005810 on cdb0fc4 | A rollout showed more cordons than `max_hosts_down`. | [The engine's](bug-rollout-shows-ended-turns-after-an-old-disk.md). |
+| 20018559, 20025199 on 9b65939 | A host took a token whose revocation had succeeded. | [The engine's](bug-revocation-succeeds-while-a-host-has-it-only-in-memory.md). |
+| 20056917 on 9b65939 | A saved copy blocked a drain for good. The answer to its guest's create had been lost, so no client knew it. | The simulated operator's. It now recovers such a guest, as the blocker asks. |
+| 20050315 on 9b65939 | The ledger and one host lost their disks, and a repeated create took the name of a guest that a silent host then saved. Its recovery was refused. | The same. It now deletes the namesake, and the recovery must then succeed. |
 
-| Seeds | What happens |
-| --- | --- |
-| Rollout 14007985 | A saved copy keeps its host from being safe for good. It passes on later code, perhaps by chance. 14008735 and 14023296 had an outdated copy, which no longer blocks. |
-| 14007240, 14028912, 14037034 | A move with a deadline under 0.2 s, whose host's daemon dies, gets its outcome 4 to 13 ms late. The margin is probably too short for a pledge's round trips. |
-| Rollout 14005810 | 15 ms after the ledger came back old, the rollout shows more cordons than `max_hosts_down`. |
+The checker gave an undecided migration the whole length of the call that read it as doubt. It now dates the start by the quickest answer, so a
+slow one excuses only what no other refutes.

@@ -167,6 +167,11 @@ impl Operator {
             let (name, is_wanted) = (&client.created.name, !client.tried_to_delete.load(Relaxed));
             if client.is_gone() && is_wanted && fleet.has_rescue(client.guest) {
                 let recovered = self.recover(&client).await;
+                if recovered.as_ref().is_err_and(|problem| problem.code == Code::AlreadyExists)
+                    && fleet.may_lack_records()
+                {
+                    self.delete_namesakes(&client).await;
+                }
                 let is_due =
                     fleet.truth.last_rescue(client.guest).is_some_and(|(attempt, host)| {
                         let host = fleet.host(&host);

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use stillpoint_api::{Guest, Recover, Result};
+use stillpoint_api::{Guest, GuestCall, Recover, Result};
 use stillpoint_checker::{Event, Nanos, Reply};
+use stillpoint_handoff::GuestId;
 use stillpoint_runstate::moves_of;
 use tokio::time::sleep;
 
@@ -42,6 +43,29 @@ impl Operator {
                 drop(self.recover(client).await);
             }
         }
+        // A guest has no client if the answer to its create was lost.
+        for guest in self.fleet.truth.guests() {
+            if clients.iter().all(|client| client.guest != guest)
+                && self.fleet.copies_of(guest).next().is_none()
+                && self.fleet.has_rescue(guest)
+            {
+                drop(self.recover_by_id(guest, "a stranger").await);
+            }
+        }
+    }
+
+    /// A create that acted again after a lost ledger can have taken a saved guest's name.
+    pub async fn delete_namesakes(&self, client: &Client) {
+        let fleet = &self.fleet;
+        let all: Vec<_> = fleet.living_hosts().flat_map(|it| it.computer.processes()).collect();
+        let namesakes = all.iter().filter(|it| it.shape.name == client.created.name);
+        for twin in namesakes.map(|it| it.shape.id).filter(|id| *id != client.guest) {
+            let Ok(door) = fleet.stage.dice.pick(&fleet.controllers).guest_door() else { continue };
+            fleet.truth.allow_deletion(twin);
+            let id = twin.to_string();
+            let delete = async move { door.service.guest_call(&id, GuestCall::Delete).await };
+            drop(door.life.spawn(delete).await);
+        }
     }
 
     /// What a truthful operator can say. A host that was retired may only be cut off.
@@ -51,15 +75,19 @@ impl Operator {
     }
 
     pub async fn recover(&self, client: &Client) -> Result<Guest> {
-        let (dice, id) = (&self.fleet.stage.dice, client.created.id.clone());
+        self.recover_by_id(client.guest, &client.created.name).await
+    }
+
+    async fn recover_by_id(&self, lost: GuestId, name: &str) -> Result<Guest> {
+        let (dice, id) = (&self.fleet.stage.dice, lost.to_string());
         let host = self.fleet.stage.strikes(50).then(|| dice.pick(&self.fleet.hosts).name.clone());
         let request_id = Some(self.name("recover"));
         let order =
             Recover { host, request_id, powered_off: self.powered_off(), ..Recover::default() };
-        let what = format!("recover {}", client.created.name);
+        let what = format!("recover {name}");
         let guest =
             self.ask(&what, |api| async move { api.recover_guest(&id, order).await }).await?;
-        self.fleet.truth.acknowledge_recovery(client.guest);
+        self.fleet.truth.acknowledge_recovery(lost);
         Ok(guest)
     }
 }

@@ -1,6 +1,7 @@
 //! `guest recover`, when it does not go smoothly.
 
 use super::*;
+use crate::simulator::operator::OWNER;
 
 const C: &str = "h2";
 
@@ -42,6 +43,18 @@ fn a_recovery_whose_order_is_lost_frees_its_room() {
         assert_eq!((refusal.code, scene.reserved_on(C).await), (Code::Lost, GUEST_BYTES));
         sleep(ms(15_000)).await;
         assert_eq!(scene.reserved_on(C).await, 0);
+    });
+}
+
+#[test]
+fn a_keeper_is_drained_once_a_saved_guest_that_no_client_knows_is_recovered() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        scene.operator.clients.lock().clear();
+        let order = NewDrain { hosts: vec![A.into()], ..NewDrain::default() };
+        let drain = |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+        let id = scene.operator.ask("drain", drain).await.unwrap().id;
+        scene.operator.drains.lock().push(id);
     });
 }
 
