@@ -9,7 +9,7 @@ use crate::choice::{Fit, Terms};
 use crate::fleet::{Fleet, Mobility, Standing};
 use crate::refusal::Refusal;
 use crate::rules::Breach;
-use crate::search::{Goal, TooLarge};
+use crate::search::{Goal, MAX_HOSTS, TooLarge};
 
 /// How often a guest that is moved aside may need room made for it in turn.
 const LEVELS: u32 = 3;
@@ -56,6 +56,12 @@ impl Fleet {
                 return plans.map(|((host, _), steps)| Ok(self.adopt(*host, steps))).collect();
             }
         }
+        let mut outcomes = self.most_hosts(hosts);
+        self.free_domains(hosts, &mut outcomes);
+        outcomes
+    }
+
+    fn most_hosts(&mut self, hosts: &[(usize, &Terms)]) -> Vec<Outcome> {
         let fast = self.host_by_host(hosts, Fit::Idlest);
         let emptied = |outcomes: &[Outcome]| outcomes.iter().flatten().count();
         if emptied(&fast) == hosts.len() || hosts.len() == 1 {
@@ -69,6 +75,33 @@ impl Fleet {
         }
         *self = after_fast;
         fast
+    }
+
+    /// A member of a spread group keeps the others out of its domain, also from a host that is
+    /// refused. So that member may leave for another host's sake.
+    fn free_domains(&mut self, hosts: &[(usize, &Terms)], outcomes: &mut [Outcome]) {
+        let refused = Vec::from_iter((0..hosts.len()).filter(|it| outcomes[*it].is_err()));
+        if refused.len() >= MAX_HOSTS {
+            return;
+        }
+        // One that gives up a guest gets no plan now: that could not be carried out alone.
+        let mut givers = Vec::new();
+        for &number in &refused {
+            let (host, terms) = hosts[number];
+            let others = refused.iter().filter(|it| **it != number && outcomes[**it].is_err());
+            let is_of_use = |other: &usize| {
+                self.hosts[*other].drain == self.hosts[host].drain
+                    && self.leavers(*other).iter().any(|it| self.guests[*it].spread.is_some())
+            };
+            let blocked = Vec::from_iter(others.map(|it| hosts[*it].0).filter(is_of_use));
+            if !blocked.is_empty()
+                && !givers.contains(&host)
+                && let Ok(Some((steps, _))) = self.search(&[host], &blocked, terms, Goal::FewMoves)
+            {
+                givers.extend(steps.iter().map(|step| step.from));
+                outcomes[number] = Ok(self.adopt(host, steps));
+            }
+        }
     }
 
     /// Takes back the latest plan.
@@ -161,7 +194,7 @@ impl Fleet {
         if homeless.iter().any(|guest| self.is_shut_out(*guest, terms)) {
             return Err(refusals);
         }
-        match self.search(&[host], terms, Goal::FewMoves) {
+        match self.search(&[host], &[], terms, Goal::FewMoves) {
             Ok(Some((steps, _))) => return Ok(self.adopt(host, steps)),
             Ok(None) => refusals.iter_mut().for_each(Refusal::note_proof),
             Err(TooLarge) => {}

@@ -25,6 +25,8 @@ pub struct Host {
     pub name: String,
     pub labels: Labels,
     pub standing: Standing,
+    /// The drain that empties it, whose limits the moves of its guests must keep.
+    pub drain: Option<u128>,
     pub memory_bytes: u64,
     pub free_bytes: u64,
     /// None is no limit.

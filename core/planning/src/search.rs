@@ -36,9 +36,10 @@ type Moves = Vec<(usize, u8)>;
 
 /// Guests and hosts are known by their places in these lists.
 struct Scene {
-    /// The `sources` to empty come first.
+    /// The `sources` to empty come first, and are among the first `closed`, which take no guests.
     hosts: Vec<usize>,
     sources: u8,
+    closed: u8,
     guests: Vec<usize>,
     /// Guests that are alike can take each other's places.
     kinds: Vec<u8>,
@@ -89,15 +90,17 @@ impl Node {
 
 impl Fleet {
     /// Leaves the steps applied, if there are any that empty these hosts, and says what they cost.
+    /// Guests may also leave the `blocked` hosts, if that frees a domain for their groups.
     pub(crate) fn search(
         &mut self,
         sources: &[usize],
+        blocked: &[usize],
         terms: &Terms,
         goal: Goal,
     ) -> Result<Option<(Vec<Step>, u64)>, TooLarge> {
         let open = self.by_room.iter().map(|(.., host)| *host);
         let open = open.filter(|host| self.is_allowed(*host, terms)).take(MAX_HOSTS);
-        let hosts: Vec<usize> = sources.iter().copied().chain(open).collect();
+        let hosts: Vec<usize> = sources.iter().chain(blocked).copied().chain(open).collect();
         if hosts.len() > MAX_HOSTS {
             return Err(TooLarge);
         }
@@ -108,7 +111,11 @@ impl Fleet {
         let residents = may_move.iter().zip(0..).flat_map(|(host, place)| {
             self.leavers(*host).into_iter().map(move |guest| (guest, place))
         });
-        let (guests, places): (Vec<usize>, Vec<u8>) = residents.unzip();
+        let is_of_use = |(guest, _): &(usize, u8)| {
+            let guest = &self.guests[*guest];
+            guest.spread.is_some() || !blocked.contains(&guest.host)
+        };
+        let (guests, places): (Vec<usize>, Vec<u8>) = residents.filter(is_of_use).unzip();
         if guests.len() > MAX_GUESTS {
             return Err(TooLarge);
         }
@@ -120,7 +127,8 @@ impl Fleet {
             guests.iter().position(|other| traits(*other) == traits(*guest)).unwrap_or(0) as u8
         };
         let kinds = guests.iter().map(kind_of).collect();
-        let scene = Scene { hosts, sources: sources.len() as u8, guests, kinds };
+        let (sources, closed) = (sources.len() as u8, (sources.len() + blocked.len()) as u8);
+        let scene = Scene { hosts, sources, closed, guests, kinds };
         let found = self.explore(&scene, Node { places: places.clone(), ..Node::default() }, goal);
         self.arrange(&scene, &places);
         Ok(found?.map(|(moves, cost)| {
@@ -204,7 +212,7 @@ impl Fleet {
             if node.copies.iter().any(must_wait) || !tried.insert((scene.kinds[guest], from)) {
                 continue;
             }
-            for (to, host) in (0..).zip(&scene.hosts).skip(scene.sources.into()) {
+            for (to, host) in (0..).zip(&scene.hosts).skip(scene.closed.into()) {
                 let is_busy = to == from || node.copies.iter().any(|it| it.2 == to);
                 let is_late =
                     group(guest).is_none() && node.calm >> from & node.calm >> to & 1 == 1;
@@ -235,7 +243,7 @@ impl Fleet {
 
     /// No way on from here costs less.
     fn least_left(&self, scene: &Scene, node: &Node, goal: Goal) -> u64 {
-        let (open, mut each) = (scene.sources..scene.hosts.len() as u8, [0; MAX_HOSTS]);
+        let (open, mut each) = (scene.closed..scene.hosts.len() as u8, [0; MAX_HOSTS]);
         for (guest, from) in node.places.iter().enumerate().filter(|it| *it.1 < scene.sources) {
             let costs = open.clone().map(|to| self.cost(scene, guest, (*from, to), goal));
             let left = node.copy_of(guest).map(|(left, _)| left);

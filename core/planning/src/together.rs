@@ -39,7 +39,7 @@ impl Fleet {
     ) -> Option<(Self, Vec<Step>)> {
         let search = |goal| {
             let mut fleet = self.clone();
-            let (steps, cost) = fleet.search(hosts, terms, goal).ok()??;
+            let (steps, cost) = fleet.search(hosts, &[], terms, goal).ok()??;
             Some(((fleet, steps), cost))
         };
         let (mut best, mut time) = (None, u64::MAX);

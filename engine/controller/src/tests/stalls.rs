@@ -273,3 +273,17 @@ async fn a_source_is_at_no_standstill_while_a_move_of_its_drain_goes_well() {
     fleet.complete(&attempt);
     assert!(is_still(&fleet), "with nothing in flight, it must begin or say why");
 }
+
+#[test]
+fn a_member_leaves_a_blocked_host_to_let_its_group_into_that_domain() {
+    let moves = |drains: &[&[&str]]| {
+        let mut fleet = Fleet::new(&[("r1", 16), ("r2", 4), ("s", 4), ("t", 1)]);
+        fleet.add_ruled("r1", 1, member("initial"));
+        fleet.add_guest("r1", 8);
+        fleet.add_ruled("s", 2, member("initial"));
+        drains.iter().for_each(|hosts| _ = fleet.drain(hosts, DrainRecord::default()));
+        fleet.empty("s")
+    };
+    assert_eq!(moves(&[&["r1", "s"]]), ["r1>t", "s>r2"]);
+    assert_eq!(moves(&[&["r1"], &["s"]]), [""; 0], "it took a guest of another drain");
+}
