@@ -156,8 +156,8 @@ impl Client {
             outcome.unwrap_or(Err("its patch took too long".into()))
         };
         let said = Finish::new(outcome);
-        let answer = insist(timeout, async || self.finish_patch(id, &name, &said).await).await;
-        patcher.ended(&name, &answer);
+        let finish = async || self.finish_patch(id, &name, &said).await;
+        patcher.ended(&name, &insist(outage.max(timeout), finish).await);
         Ok(None)
     }
 }

@@ -204,12 +204,13 @@ impl<'a> Chooser<'a> {
         let is_alone = |it: &AttemptRecord| self.setbacks.goes_alone(view, it.attempt.guest.id);
         let must_be_alone =
             || goes_alone || view.attempts_of(to).any(|it| it.is_undecided() && is_alone(it));
-        match traffic.admit(&copy, to) {
+        let [link, uplinks] = traffic.admit(&copy, to);
+        let may_share = |it| it == Admission::Free || it == Admission::Shared && from.outbound == 0;
+        match link.max(uplinks) {
             Admission::Free => Way::Open,
             Admission::Late => Way::Busy,
             _ if must_be_alone() => Way::Busy,
-            _ if asked.is_some() => Way::Shared,
-            Admission::Shared if from.outbound == 0 => Way::Shared,
+            _ if may_share(uplinks) && (asked.is_some() || may_share(link)) => Way::Shared,
             Admission::Shared | Admission::Crowded => Way::Busy,
         }
     }

@@ -1,11 +1,15 @@
 //! What a drain would do, and how long it will take.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use stillpoint_api::{Drain, DrainState, DrainedHost};
-use stillpoint_planning::{Mobility, Refusal, Standing, Terms, Why};
+use stillpoint_handoff::Side;
+use stillpoint_planning::{Mobility, Refusal, Standing, Step, Terms, Why};
 use stillpoint_store::Member;
 
 use super::model::Model;
 use super::report::add_blockers;
+use super::stuck::last_copy;
 use crate::hosts::majority;
 use crate::records::{DrainId, DrainRecord};
 use crate::view::{HostEntry, View};
@@ -13,8 +17,36 @@ use crate::view::{HostEntry, View};
 /// Bounds the time that a dry run takes.
 const MAX_ROUNDS: u32 = 4;
 
+/// Bounds the time that a report takes.
+const MAX_TIMED_MOVES: usize = 4096;
+
 /// In seconds, if every page of the guests that are not blocked crosses once and no link idles.
 pub fn time_left(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Option<f64> {
+    let plans = sources.iter().filter_map(|source| view.evacuations.plans.get(&source.name));
+    let steps = plans.flat_map(|plan| &plan.steps).filter(|step| step.is_pending(view));
+    let moves = steps.map(|it| (&*it.from, &*it.to, view.guests[&it.guest].facts.memory_bytes));
+    Some(time_of_sources(view, order, sources)?.max(time_of_moves(view, moves)))
+}
+
+/// Of the busiest link or uplink that these moves cross. Each is a source, a destination and bytes.
+fn time_of_moves<'a>(view: &View, moves: impl Iterator<Item = (&'a str, &'a str, u64)>) -> f64 {
+    let (mut hosts, mut racks) = (BTreeMap::<_, f64>::new(), BTreeMap::<_, f64>::new());
+    for (from, to, bytes) in moves.take(MAX_TIMED_MOVES) {
+        let Some((source, destination)) = view.hosts.get(from).zip(view.hosts.get(to)) else {
+            continue;
+        };
+        let time = |rate: Option<u64>| rate.map_or(0.0, |rate| bytes as f64 / rate.max(1) as f64);
+        *hosts.entry((from, true)).or_default() += time(view.path_bytes_s(source, destination));
+        *hosts.entry((to, false)).or_default() += time(destination.link_bytes_s());
+        for (rack, side) in view.racks_between(from, to) {
+            *racks.entry((rack, side == Side::Source)).or_default() += time(view.uplink(rack));
+        }
+    }
+    hosts.into_values().chain(racks.into_values()).fold(0.0, f64::max)
+}
+
+/// What is known before any guest has a destination.
+fn time_of_sources(view: &View, order: &DrainRecord, sources: &[&HostEntry]) -> Option<f64> {
     let mut times = Vec::new();
     for source in sources.iter().filter(|source| source.is_up()) {
         let blocked = source.status.blockers.keys().filter_map(|id| view.guests.get(id));
@@ -41,6 +73,7 @@ pub struct Rehearsal {
     hosts: Vec<usize>,
     terms: Terms,
     is_together: bool,
+    steps: Vec<Step>,
 }
 
 impl Rehearsal {
@@ -57,6 +90,7 @@ impl Rehearsal {
         hosts.iter().for_each(|host| model.fleet.set_standing(*host, Standing::Closed));
         let mut blockers =
             Vec::from_iter(up.iter().filter_map(|host| majority::blocker(view, host, members)));
+        blockers.extend(up.iter().filter_map(|host| last_copy(view, host)));
         for host in down.iter().filter(|host| !host.mark.retired) {
             add_blockers(view, host, &mut blockers);
         }
@@ -80,16 +114,23 @@ impl Rehearsal {
             moved_bytes: 0,
             remaining_bytes: sources.iter().map(|host| host.used_bytes).sum(),
             elapsed_s: 0.0,
-            time_left_s: time_left(view, order, &sources),
+            time_left_s: time_of_sources(view, order, &sources),
         };
         let is_together = order.empties_all_at_once();
-        Self { drain, terms: model.terms(view, order), model, hosts, is_together }
+        Self {
+            drain,
+            terms: model.terms(view, order),
+            model,
+            hosts,
+            is_together,
+            steps: Vec::new(),
+        }
     }
 
     /// The guests that would stay.
     pub fn plan(&mut self) -> Vec<Refusal> {
         let fleet = &mut self.model.fleet;
-        let hosts = std::collections::BTreeSet::from_iter(&self.hosts);
+        let hosts = BTreeSet::from_iter(&self.hosts);
         let pinned =
             fleet.guests().iter().enumerate().filter(|(_, guest)| {
                 guest.mobility == Mobility::Pinned && hosts.contains(&guest.host)
@@ -104,6 +145,7 @@ impl Rehearsal {
                 true => fleet.evacuate_together(&left, &self.terms),
                 false => fleet.evacuate(&asked),
             };
+            self.steps.extend(outcomes.iter().flatten().flat_map(|plan| &plan.steps));
             let has_moved = outcomes.iter().flatten().any(|plan| !plan.steps.is_empty());
             if !has_moved || round == MAX_ROUNDS || outcomes.iter().all(Result::is_ok) {
                 refusals.extend(outcomes.into_iter().filter_map(Result::err).flatten());
@@ -118,6 +160,11 @@ impl Rehearsal {
 
     pub fn finish(mut self, view: &View, order: &DrainRecord, refusals: &[Refusal]) -> Drain {
         self.drain.blockers.extend(self.model.blockers(view, refusals, order));
+        let (name, guests) = (|host| self.model.name(host).as_str(), self.model.fleet.guests());
+        let moves =
+            self.steps.iter().map(|it| (name(it.from), name(it.to), guests[it.guest].bytes));
+        self.drain.time_left_s =
+            self.drain.time_left_s.map(|it| it.max(time_of_moves(view, moves)));
         if !self.drain.blockers.is_empty() {
             self.drain.state = DrainState::Blocked;
         }

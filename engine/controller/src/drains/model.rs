@@ -200,11 +200,12 @@ impl Model {
 
     /// `view` is the one that it was made from.
     pub fn terms(&self, view: &View, order: &DrainRecord) -> Terms {
-        let [preferred, avoided] = [&order.prefer, &order.avoid].map(|selector| {
+        let selectors = [&order.prefer, &order.avoid, &order.last_resort];
+        let [preferred, avoided, last_resort]: [BTreeSet<usize>; 3] = selectors.map(|selector| {
             let hosts = view.hosts.values().enumerate().take_while(|_| !selector.is_empty());
             hosts.filter(|(_, host)| selector.matches(host)).map(|(at, _)| at).collect()
         });
-        Terms { preferred, avoided, shunned: self.shunned.clone() }
+        Terms { preferred, avoided, shunned: &self.shunned | &last_resort }
     }
 
     /// The same for the same question.

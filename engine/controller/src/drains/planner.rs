@@ -329,7 +329,7 @@ impl Round {
         let (mut terms, mut orders, mut hosts) = (Vec::new(), Vec::new(), Vec::<Entrant>::new());
         for (entry, drain) in entries {
             let order = &view.drains[&drain].record;
-            let selectors = (&order.prefer, &order.avoid);
+            let selectors = (&order.prefer, &order.avoid, &order.last_resort);
             let number = orders.iter().position(|it| *it == selectors).unwrap_or_else(|| {
                 orders.push(selectors);
                 terms.push(model.terms(view, order));

@@ -34,6 +34,9 @@ pub struct DrainRecord {
     pub max_hosts_at_once: Option<u32>,
     pub prefer: Selector,
     pub avoid: Selector,
+    /// What was avoided before its host's shutdown took over: only for guests with no other place.
+    #[serde(skip_serializing_if = "Selector::is_empty")]
+    pub last_resort: Selector,
     /// Whether it leaves a host's moves to the earlier drains of that host.
     pub follows: bool,
     /// Its hosts' guests that were lost before it began. Format 1 did not record them.

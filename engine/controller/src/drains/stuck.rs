@@ -112,3 +112,9 @@ pub fn blocker(view: &View, record: &Stored<AttemptRecord>, now: Instant) -> Opt
         )
     })
 }
+
+/// A lost guest's last copy, which keeps the host from being safe however empty it is.
+pub fn last_copy(view: &View, host: &HostEntry) -> Option<Blocker> {
+    let (guest, reason) = crate::hosts::rescues::obstacle(view, host, None)?;
+    Some(Blocker { guest, host: host.name.clone(), reason })
+}

@@ -55,7 +55,8 @@ impl<'a> Traffic<'a> {
         self.copies(self.view.attempts_of(host).filter(|record| record.ticket().from == host.name))
     }
 
-    pub fn admit(&self, new: &Copy, to: &'a HostEntry) -> Admission {
+    /// At its destination's link, and at the uplinks on its path.
+    pub fn admit(&self, new: &Copy, to: &'a HostEntry) -> [Admission; 2] {
         let view = self.view;
         let arriving = view.attempts_of(to).filter(|record| record.ticket().to == to.name);
         let bytes_s = self.pace.link_bytes_s(to, self.now).unwrap_or(new.bytes_s);
@@ -66,7 +67,7 @@ impl<'a> Traffic<'a> {
                 view.uplink(rack).map(|bytes_s| Link { bytes_s, copies: self.copies(crossing) }),
             );
         }
-        links::admit(new, &links)
+        [&links[..1], &links[1..]].map(|links| links::admit(new, links))
     }
 
     fn copies(&self, records: impl Iterator<Item = &'a Stored<AttemptRecord>>) -> Vec<Copy<'a>> {

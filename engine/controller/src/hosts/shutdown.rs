@@ -1,6 +1,7 @@
 //! The drain that a host orders for itself when its machine shuts down.
 
 use stillpoint_api::{NewDrain, Result, Uncordon};
+use stillpoint_handoff::GuestId;
 
 use super::mark;
 use crate::Controller;
@@ -19,8 +20,9 @@ fn mover<'v>(view: &'v View, host: &HostEntry) -> Option<&'v DrainRecord> {
 }
 
 /// Whether the host's guests have no place, and might have one but for the drain's `avoid`.
-fn is_fenced_in(host: &HostEntry, mover: &DrainRecord) -> bool {
-    host.status.stalled && !mover.avoid.is_empty()
+fn is_fenced_in(view: &View, host: &HostEntry, mover: &DrainRecord) -> bool {
+    let may_leave = |id: &GuestId| !view.rules.of(*id).pinned;
+    host.status.stalled && !mover.avoid.is_empty() && host.status.blockers.keys().any(may_leave)
 }
 
 /// If a host has ordered this for itself, it takes the host over from any other drain. It keeps that
@@ -29,13 +31,18 @@ pub fn take_over(view: &View, order: &DrainRecord) -> Option<DrainRecord> {
     let name = order.hosts.first().filter(|name| order.owner == Some(owner(name)))?;
     let host = &view.hosts[name];
     let old = mover(view, host)?;
+    let (avoid, last_resort) = match is_fenced_in(view, host, old) {
+        true => (Selector::default(), old.avoid.clone()),
+        false => (old.avoid.clone(), old.last_resort.clone()),
+    };
     Some(DrainRecord {
         deadline: old.deadline,
         max_blackout: old.max_blackout,
         per_host: old.per_host,
         per_destination: old.per_destination,
         prefer: old.prefer.clone(),
-        avoid: if is_fenced_in(host, old) { Selector::default() } else { old.avoid.clone() },
+        avoid,
+        last_resort,
         ..order.clone()
     })
 }
@@ -55,9 +62,10 @@ impl Controller {
         let is_needed = {
             let view = self.store.view();
             let host = self.host_named(&view, name)?;
+            let goes_on =
+                host.open_drains().any(|(id, _)| view.drains[&id].owner == Some(owner(name)));
             mover(&view, host).map_or(is_first, |mover| {
-                let is_own = mover.owner == Some(owner(name));
-                (is_first || is_own) && (is_paced(mover) || is_fenced_in(host, mover))
+                (is_first || goes_on) && (is_paced(mover) || is_fenced_in(&view, host, mover))
             })
         };
         if !is_needed {

@@ -3,6 +3,7 @@
 use stillpoint_api::{Blocker, TurnState};
 
 use super::record::{Rollout, Stage, Stop, Turn};
+use crate::drains::stuck::last_copy;
 use crate::hosts::mark::Cordon;
 use crate::records::{DrainId, DrainRecord, Ending, Mark};
 use crate::view::{HostEntry, View};
@@ -160,12 +161,12 @@ impl<'v> Standing<'v> {
 
     /// Why a waiting host can have no turn now, whatever its guests need.
     pub fn blocker(self, host: &HostEntry) -> Option<Blocker> {
-        let reason = self.obstacle(host)?;
+        let Some(reason) = self.obstacle(host) else { return last_copy(self.view, host) };
         Some(Blocker { guest: String::new(), host: host.name.clone(), reason })
     }
 
     pub fn may_start(self, host: &HostEntry) -> bool {
-        self.state_of(host) == TurnState::Waiting && self.obstacle(host).is_none()
+        self.state_of(host) == TurnState::Waiting && self.blocker(host).is_none()
     }
 
     fn obstacle(self, host: &HostEntry) -> Option<String> {

@@ -65,3 +65,29 @@ fn sources_that_crowd_an_untold_uplink_go_elsewhere_after_one_copy() {
         assert!(fleet.step(source, &setbacks).unwrap().ticket.to.starts_with('y'));
     }
 }
+
+fn limit_uplink(fleet: &mut Fleet, rack: &str, bytes_s: u64) {
+    let record = RackRecord { stamp: 1, uplink_bytes_s: Some(bytes_s), served: Default::default() };
+    fleet.edit(|edit| edit.put(Key::Rack(rack.into()), &record));
+}
+
+#[test]
+fn a_limit_on_destinations_lets_no_more_copies_onto_an_uplink() {
+    let started = |per_destination| {
+        let sources = ["s1", "s2", "s3", "s4"];
+        let hosts = [sources, ["x1", "x2", "x3", "x4"]].concat();
+        let mut fleet = draining(&Vec::from_iter(hosts.into_iter().map(|name| (name, 8))));
+        limit_uplink(&mut fleet, "s", GIB);
+        fleet.drain(&sources, DrainRecord { per_destination, ..DrainRecord::default() });
+        sources.iter().filter(|source| fleet.step(source, &Setbacks::default()).is_ok()).count()
+    };
+    assert_eq!([started(None), started(Some(1))], [2, 2]);
+}
+
+#[test]
+fn the_time_that_a_drain_has_left_counts_its_uplinks() {
+    let mut fleet = draining(&[("s1", 8), ("s2", 8), ("x1", 8), ("x2", 8)]);
+    limit_uplink(&mut fleet, "x", GIB / 4);
+    assert!(fleet.try_plan(&Setbacks::default()));
+    assert_eq!(fleet.report(fleet.host("s1").drain().unwrap()).time_left_s, Some(32.0));
+}

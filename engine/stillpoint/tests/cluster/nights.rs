@@ -196,3 +196,15 @@ async fn a_rollout_that_starts_before_another_move_has_landed_ends_as_its_dry_ru
     let rollout = lab.until_rollout(&id, |it| it.state == Blocked || is_ready(it)).await;
     assert!(is_ready(&rollout), "its dry run was done: {rollout:?}");
 }
+
+#[tokio::test]
+async fn a_drains_dry_run_counts_the_link_of_its_destination() {
+    let lab = Lab::start().await;
+    lab.create(on(A, small("g"))).await;
+    for (host, link) in [(A, "10Gbit"), (B, "1Mbit")] {
+        lab.cli(&format!("host set {host} --link {link}")).await.done();
+    }
+    let rehearsed = lab.cli(&format!("drain {A} --avoid {C} --dry-run --json")).await.json();
+    let needed = rehearsed["remaining_bytes"].as_f64().unwrap() / 125_000.0;
+    assert_eq!(rehearsed["time_left_s"], needed);
+}

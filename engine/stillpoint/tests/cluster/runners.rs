@@ -126,6 +126,58 @@ async fn a_runner_takes_a_ready_host_after_an_outage_longer_than_the_patch_timeo
     assert_eq!(runner.patches.load(SeqCst), 1);
 }
 
+/// Its patch succeeds, and the controller dies before it hears of that.
+struct Unheard(Unlucky);
+
+impl Patcher for Unheard {
+    async fn patch(&self, _: &str) -> Result<(), String> {
+        kill_process(self.0.controller, Signal::STOP).unwrap();
+        self.0.struck.notify_one();
+        Ok(())
+    }
+
+    fn look(&self, rollout: &Rollout) -> ControlFlow<()> {
+        self.0.has_struck.store(true, SeqCst);
+        self.0.look(rollout)
+    }
+}
+
+#[tokio::test]
+async fn a_runner_reports_a_patch_after_an_outage_longer_than_the_patch_timeout() {
+    let lab = Lab::start().await;
+    let id = lab.roll(NewRollout { patch_timeout: Some(unit("8s")), ..rolling(&[A]) }).await;
+    let runner = Unheard(Unlucky::new(&lab));
+    let outage = async {
+        runner.0.struck.notified().await;
+        let fault = lab.fault(FaultKind::Kill, CONTROLLER).await;
+        sleep(Duration::from_secs(10)).await;
+        lab.recover(fault).await;
+    };
+    let run = lab.api.run_rollout(&id, &runner, PATIENCE * 2, std::future::pending());
+    tokio::join!(run, outage).0.unwrap();
+    assert_eq!(lab.api.rollout(&id).await.unwrap().hosts[0].state, TurnState::Done);
+}
+
+#[tokio::test]
+async fn a_patch_is_ended_in_time_while_nobody_reads_the_runners_output() {
+    let (lab, dir) = (Lab::start().await, scratch());
+    // The runner has news of one host while the other's patch has filled the pipe.
+    let body = format!(
+        "[ $STILLPOINT_HOST = {A} ] || exec sleep 3
+        head -c 1000000 /dev/zero & echo $$ > step; exec sleep 300"
+    );
+    let script = patch_script(dir.path(), &body);
+    let options = "--json --max-hosts-down 2 --patch-timeout 6s";
+    let line = format!("rollout start {A} {B} {options} -- {}", script.display());
+    let _runner = lab.command(&line).kill_on_drop(true).spawn().unwrap();
+    let pid = word_in(&dir.path().join("step")).await;
+    eventually("the patch has been ended", async || {
+        ensure!(!is_alive(&pid));
+        Ok(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn no_patch_begins_after_the_runner_is_stopped() {
     let lab = Lab::start().await;

@@ -44,6 +44,32 @@ fn a_host_that_shuts_down_sends_its_guests_to_an_avoided_host_rather_than_lose_t
     until("it is empty", || site.json("guest show resident")["host"] != "a");
 }
 
+#[test]
+fn only_the_guests_that_have_no_other_place_go_to_an_avoided_host() {
+    let (site, machine) = site();
+    site.ok("guest create wide --host a --memory 2MiB --vcpus 8");
+    site.ok("guest create narrow --host a --memory 1MiB --vcpus 2");
+    site.ok("host set c --vcpus 2");
+    site.ok("drain a --avoid b --detach");
+    begin_shutdown(&machine);
+    let host_of = |name: &str| site.json(&format!("guest show {name}"))["host"].clone();
+    until("it is empty", || host_of("wide") != "a" && host_of("narrow") != "a");
+    assert_eq!([host_of("wide"), host_of("narrow")], ["b", "c"]);
+}
+
+#[test]
+fn a_drain_that_is_ordered_during_a_shutdown_does_not_hold_it_up() {
+    let (site, machine) = site();
+    site.ok("guest create resident --host a --memory 1MiB");
+    site.ok("host cordon b");
+    site.ok("host cordon c");
+    begin_shutdown(&machine);
+    until("it drains itself", || site.ok("host cordons a").contains("shutting down"));
+    site.ok("drain a --avoid c --detach");
+    site.ok("host uncordon c");
+    until("it is empty", || site.json("guest show resident")["host"] == "c");
+}
+
 #[tokio::test]
 async fn a_host_is_not_done_while_the_reboot_that_its_patch_has_scheduled_is_to_come() {
     let (site, machine) = site();

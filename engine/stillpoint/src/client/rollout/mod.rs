@@ -3,6 +3,7 @@
 mod describe;
 mod program;
 mod run;
+mod screen;
 
 use std::ffi::OsString;
 use std::time::{SystemTime, UNIX_EPOCH};

@@ -86,9 +86,10 @@ impl Drop for Overrun<'_> {
         let Some(command) = self.0.id().and_then(|id| Pid::from_raw(id as i32)) else { return };
         // It goes last, or its children would leave its tree.
         _ = kill_process_group(command, Signal::STOP);
-        if let Err(cause) = kill_descendants(command).and(kill_all_with(&self.1)) {
+        let found = kill_descendants(command).and(kill_all_with(&self.1));
+        _ = (kill_process_group(command, Signal::KILL), kill_process(command, Signal::KILL));
+        if let Err(cause) = found {
             terminal::note(format!("cannot find what the command has started: {cause}"));
         }
-        _ = (kill_process_group(command, Signal::KILL), kill_process(command, Signal::KILL));
     }
 }

@@ -13,10 +13,11 @@ use stillpoint_os::interrupted;
 
 use super::describe::{headline, outcome};
 use super::program::Program;
+use super::screen::Screen;
 use crate::client::Session;
 use crate::client::drain::describe::{blockers, losses};
 use crate::exit::Unfinished;
-use crate::terminal::{self, Progress, Tame, seconds, word};
+use crate::terminal::{self, Tame, seconds, word};
 
 /// Nobody is awake to start a runner again, so it sits out a long repair of the controllers.
 const OUTAGE: Duration = Duration::from_secs(3600);
@@ -36,11 +37,12 @@ struct Runner<'a> {
     json: bool,
     program: Option<Program>,
     wait_blocked: Option<Limit<Span>>,
+    screen: Screen,
     seen: RefCell<Seen>,
 }
 
+#[derive(Default)]
 struct Seen {
-    bar: Progress,
     states: HashMap<String, TurnState>,
     blocked_since: Option<Instant>,
     /// A refusal that every further host would get too.
@@ -55,11 +57,11 @@ impl Runner<'_> {
             if old != Some(host.state) && matches!(host.state, TurnState::Done | TurnState::Failed)
             {
                 let write = if self.json { terminal::note } else { terminal::print };
-                seen.bar.above(|| write(outcome(host)));
+                self.screen.line(write, outcome(host));
             }
         }
         let done = rollout.hosts_in(TurnState::Done).count();
-        seen.bar.show(done as u64, (rollout.hosts.len() - done) as u64, &headline(rollout));
+        self.screen.show(done as u64, (rollout.hosts.len() - done) as u64, headline(rollout));
     }
 }
 
@@ -94,7 +96,7 @@ impl Patcher for Runner<'_> {
     fn ended(&self, host: &str, answer: &Result<RolloutHost, Problem>) {
         let Err(problem) = answer else { return };
         let seen = &mut *self.seen.borrow_mut();
-        seen.bar.above(|| terminal::note(Tame(format!("{host}: {problem}"))));
+        self.screen.line(terminal::note, Tame(format!("{host}: {problem}")).to_string());
         if matches!(problem.code.status(), 401 | 403) {
             seen.refusal = Some(problem.clone());
         }
@@ -108,18 +110,15 @@ pub async fn run(
     program: Option<Program>,
     Patience { wait_blocked }: Patience,
 ) -> Result<()> {
-    let seen =
-        Seen { bar: Progress::new(), states: HashMap::new(), blocked_since: None, refusal: None };
-    let json = session.json;
-    let runner = Runner { id, json, program, wait_blocked, seen: seen.into() };
+    let (json, screen) = (session.json, Screen::new());
+    let runner = Runner { id, json, program, wait_blocked, screen, seen: RefCell::default() };
     let (first, (tell, told)) = (interrupted(), tokio::sync::oneshot::channel());
     let stop = async {
         first.await;
         _ = tell.send(interrupted());
         if runner.takes_hosts() {
-            terminal::note(
-                "Waiting for the commands that have begun. Interrupt again to end them.",
-            );
+            let line = "Waiting for the commands that have begun. Interrupt again to end them.";
+            runner.screen.line(terminal::note, line.into());
         }
     };
     let insisted = async {

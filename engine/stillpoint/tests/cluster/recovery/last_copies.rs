@@ -62,6 +62,15 @@ async fn a_rollout_passes_over_the_keeper_of_a_last_copy_and_says_why() {
 }
 
 #[tokio::test]
+async fn a_dry_run_names_a_last_copy_that_would_block_the_real_one() {
+    let (lab, saved) = lab_with_a_lost_guest().await;
+    for verb in ["drain", "rollout start"] {
+        let ran = lab.cli(&format!("{verb} {A} --dry-run")).await;
+        assert!(ran.code == 1 && ran.stdout.contains(&saved.id), "{ran:?}");
+    }
+}
+
+#[tokio::test]
 async fn retiring_its_keeper_gives_up_a_last_copy_only_on_request() {
     let (lab, saved) = lab_with_a_lost_guest().await;
     lab.fault(FaultKind::PowerOff, A).await;
