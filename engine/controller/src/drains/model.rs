@@ -92,7 +92,7 @@ impl Model {
             name: host.name.clone(),
             labels: host.labels().clone(),
             standing: standing(host),
-            drain: host.drain().map(|id| id.0.into()),
+            drain: host.drain().map(|id| id.0),
             memory_bytes: host.memory_bytes(),
             free_bytes: host.free_bytes(),
             free_vcpus: host.vcpus().map(|_| host.free_vcpus()),
