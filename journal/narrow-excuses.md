@@ -32,7 +32,7 @@ They found one bug: [a shared word outlived an uncordon](bug-shared-word-outlive
 
 ## Left open
 
-Fresh seeds failed after that too. Each failure has since been traced.
+Fresh seeds failed after that too. All but one have since been traced.
 
 | Seeds | What happened | Whose fault |
 | --- | --- | --- |
@@ -40,7 +40,8 @@ Fresh seeds failed after that too. Each failure has since been traced.
 | Rollout 14005810 on cdb0fc4 | A rollout showed more cordons than `max_hosts_down`. | [The engine's](bug-rollout-shows-ended-turns-after-an-old-disk.md). |
 | 20018559, 20025199 on 9b65939 | A host took a token whose revocation had succeeded. | [The engine's](bug-revocation-succeeds-while-a-host-has-it-only-in-memory.md). |
 | 20056917 on 9b65939 | A saved copy blocked a drain for good. The answer to its guest's create had been lost, so no client knew it. | The simulated operator's. It now recovers such a guest, as the blocker asks. |
-| 20050315 on 9b65939 | The ledger and one host lost their disks, and a repeated create took the name of a guest that a silent host then saved. Its recovery was refused. | The same. It now deletes the namesake, and the recovery must then succeed. |
+| Rollout 14007985 on cdb0fc4 | A saved copy kept its host from being safe for good. | Not traced, since it passes on later code. It looks like the row above. |
+| 20050315 on 9b65939 | The ledger and one host lost their disks, and a repeated create took the name of a guest that a silent host then saved. Its recovery was refused. | The simulated operator's. It now deletes the namesake, and the recovery must then succeed. |
 
 The checker gave an undecided migration the whole length of the call that read it as doubt. It now dates the start by the quickest answer, so a
 slow one excuses only what no other refutes.
