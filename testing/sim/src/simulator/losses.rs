@@ -1,5 +1,6 @@
 //! The causes for which a guest may end up shown as lost. The guarantees name the same ones.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -25,10 +26,22 @@ impl Fleet {
         self.truth.cause_of_death(client.guest)
     }
 
-    /// Whether no disk is left that can have what the signed record had then.
-    pub fn lost_all_records_since(&self, time: Nanos) -> bool {
+    /// Whether no disk is left that can have what the signed record had then. The `unaware` never had it.
+    pub fn lost_all_records_since(&self, time: Nanos, unaware: &[String]) -> bool {
+        let mut keepers = self.living_hosts().filter(|host| !unaware.contains(&host.name));
         self.storm.forgettings.lock().last() >= Some(&time)
-            && self.living_hosts().all(|host| self.was_wiped(&host.name, |at| *at >= time))
+            && keepers.all(|host| self.was_wiped(&host.name, |at| *at >= time))
+    }
+
+    /// The living hosts that a fault kept from writing their notes at some of those times.
+    pub fn unable_to_write_in(&self, times: RangeInclusive<Nanos>) -> Vec<String> {
+        let spans = self.storm.unwritable.lock();
+        let during = spans.iter().filter(|(host, span)| {
+            span.start() <= times.end()
+                && span.end() >= times.start()
+                && !self.host(host).is_written_off()
+        });
+        during.map(|(host, _)| host.clone()).collect()
     }
 
     /// An entry of the signed record is acknowledged once the ledger and one host's disk have it.

@@ -58,8 +58,7 @@ struct Night {
 /// What the runners and the operator know between them.
 #[derive(Default)]
 struct Knowledge {
-    /// With the time at which a runner last asked for it.
-    handed_out: BTreeMap<String, Nanos>,
+    handed_out: BTreeMap<String, HandOut>,
     /// Handed out, and nobody has tried to call it patched.
     down: BTreeSet<String>,
     /// Acknowledged as failed, and nobody has tried to repair it.
@@ -72,6 +71,14 @@ struct Knowledge {
     is_paused: bool,
     /// How many resumes and repairs have been sent.
     openings: u32,
+}
+
+struct HandOut {
+    asked: Nanos,
+    /// Its time, as a host's notes have it.
+    stamp: String,
+    /// Hosts that a fault kept from storing it, and whose disks have never had it since.
+    unaware: Vec<String>,
 }
 
 impl Knowledge {
@@ -192,7 +199,8 @@ impl Night {
             self.operator
                 .ask(&what, |api| async move { api.begin_patch(&id, &host, &request).await })
         });
-        let is_begun = begun.await.is_ok();
+        let begun = begun.await;
+        let is_begun = begun.is_ok();
         if let Some(stop) = stop.filter(|_| self.seen.lock().openings == openings) {
             stage.mark(format_args!("rollout: a host is asked for while it is {stop}"));
             if is_begun {
@@ -200,16 +208,18 @@ impl Night {
                 stage.charge(Cost::Mistake(what));
             }
         }
-        if is_begun {
-            self.note_hand_out(host, asked);
+        if let Ok(turn) = begun {
+            self.note_hand_out(&turn, asked);
             self.patch(host).await;
         }
     }
 
-    fn note_hand_out(&self, host: &str, asked: Nanos) {
-        let (stage, seen) = (self.stage(), &mut *self.seen.lock());
-        let earlier = seen.handed_out.insert(host.into(), asked);
-        if earlier.is_some_and(|at| !self.operator.fleet.lost_all_records_since(at)) {
+    fn note_hand_out(&self, turn: &RolloutHost, asked: Nanos) {
+        let (fleet, stage, seen) = (&self.operator.fleet, self.stage(), &mut *self.seen.lock());
+        let stamp = format!("{:.0}", turn.patching_at.unwrap_or_default() * 1e3);
+        let (host, unaware) = (&*turn.name, fleet.unable_to_write_in(asked..=stage.now()));
+        let earlier = seen.handed_out.insert(host.into(), HandOut { asked, stamp, unaware });
+        if earlier.is_some_and(|it| !fleet.lost_all_records_since(it.asked, &it.unaware)) {
             stage.fail(format_args!("{host} was handed out twice"));
         }
         seen.down.insert(host.into());
@@ -245,6 +255,9 @@ impl Night {
     async fn guard(self: Arc<Self>) {
         loop {
             self.judge_emptiness(&self.seen.lock().down);
+            for HandOut { stamp, unaware, .. } in self.seen.lock().handed_out.values_mut() {
+                unaware.retain(|host| !self.operator.fleet.host(host).notes_contain(stamp));
+            }
             sleep(Duration::from_millis(10)).await;
         }
     }
@@ -270,7 +283,7 @@ impl Night {
             let rollout = match self.read().await {
                 Ok(rollout) => rollout,
                 Err(problem)
-                    if problem.code == Code::NotFound && fleet.lost_all_records_since(0) =>
+                    if problem.code == Code::NotFound && fleet.lost_all_records_since(0, &[]) =>
                 {
                     return;
                 }
