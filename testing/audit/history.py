@@ -203,7 +203,8 @@ class History:
             (move["guest_id"], self.began(seen), seen.call.done)
             for looks in self.migrations.values()
             for seen in [it for it in looks if it.fields["landed"] == "saved"][:1]
-            if (move := seen.fields)["elapsed_s"] >= 0.9 * move["deadline_s"]
+            for move in [seen.fields]
+            if move["elapsed_s"] >= min(0.9 * move["deadline_s"], move["deadline_s"] - 0.1)
             for fault in self.faults_during(self.began(seen), seen.call.done)
             if fault.kind == "kill_guest" and move["guest_id"] in fault.killed_guests
         }

@@ -114,7 +114,8 @@ impl World<'_> {
     fn waits_for_one(&self, migration: &MigrationLook) -> Vec<(Nanos, Option<Nanos>)> {
         let MigrationLook { from, to, deadline, .. } = migration;
         let began = migration.earliest_start();
-        let asked_from = began + deadline - (deadline / 10).min(SECOND);
+        let asked_from =
+            began + deadline.saturating_sub((deadline / 10).clamp(SECOND / 10, SECOND));
         // A controller that has restarted counts the age from its own start.
         let began = migration.not_before.unwrap_or(began);
         let is_second = |fault: &&&Fault| match fault.harm {
