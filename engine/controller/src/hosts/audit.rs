@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::machine;
 use super::repair::{self, Evidence};
-use super::{rescues, safety};
+use super::{holder, rescues, safety};
 use crate::Controller;
 use crate::key::Key;
 use crate::record::Subject;
@@ -152,7 +152,7 @@ impl Controller {
         }
         if !has_joined && !self.store.view().is_gathering() {
             // If the ledger were lost now, nothing would say that the host must be waited for.
-            let others = self.publish([Subject::Host(name.into())]);
+            let others = self.publish([Subject::Host(name.into()), Subject::Holder(name.into())]);
             has = tokio::join!(biased; self.tell_all(name, peer, has), others).0?;
         }
         self.note_digests(name, self.tell_own(name, peer, has).await?);
@@ -185,11 +185,13 @@ impl Controller {
             silent: false,
             audited: view.incarnation,
             keeper,
-            rivals: old.map(|old| old.rivals.clone()).unwrap_or_default(),
+            rivals: old
+                .map_or_else(|| holder::first_rivals(view, name, facts), |old| old.rivals.clone()),
             was_retired: false,
         };
         if old.is_none_or(|old| old.record != record) {
             edit.put(Key::Host(name.to_owned()), &record);
         }
+        holder::note(edit, name, &record);
     }
 }

@@ -7,9 +7,11 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use stillpoint_api::{Code, LastCopy, Problem, Result};
 use stillpoint_handoff::Incarnation;
-use stillpoint_protocol::{Heartbeat, HostFacts, Inventory, Peer, Pulse};
+use stillpoint_protocol::{Heartbeat, HostFacts, Inventory, Peer, Pulse, spawn};
 use tokio::time::timeout;
 
+use super::holder;
+use super::returns::peer_of;
 use crate::Controller;
 use crate::key::Key;
 use crate::records::{HostRecord, Rival};
@@ -17,7 +19,7 @@ use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
 /// One is enough to flag the host, and the others are noted as it goes.
-const MAX_RIVALS: usize = 8;
+pub(super) const MAX_RIVALS: usize = 8;
 
 impl Controller {
     /// Refuses the heartbeat of any machine but the host's own. Only a machine that is new to the
@@ -39,6 +41,13 @@ impl Controller {
         {
             let view = self.store.view();
             check_not_renamed(&view, name, &beat.facts)?;
+            if let Err(refusal) = holder::check(&view, name, &beat.facts, has_guests) {
+                // It alone may carry the entry by which the name has passed to it.
+                let (this, name, peer) = (self.shared(), name.to_owned(), peer_of(name, beat));
+                let has = beat.record;
+                spawn(async move { this.recall_from(&name, &peer, has).await });
+                return Err(refusal);
+            }
             if is_on_record(&view, name, &beat.facts) {
                 return Ok(());
             }
@@ -89,12 +98,14 @@ pub fn is_from_another(
     let filed = record_of(view, name);
     let expected = filed.map(|it| &it.facts).into_iter().chain(unfiled.map(|(facts, _)| facts));
     let mut known = expected.map(|facts| &facts.machine).filter(|machine| !machine.is_unknown());
-    filed.is_some_and(|record| record.was_retired)
+    let has_guests = !inventory.copies.is_empty();
+    let is_let_in = |(facts, _): &(_, _)| holder::check(view, name, facts, has_guests).is_ok();
+    filed.map_or_else(|| !unfiled.is_some_and(is_let_in), |record| record.was_retired)
         || view.host_is(name, |host| host.mark.retirees.has_boot(inventory.machine_boot))
         || known.any(|machine| machine.boot != inventory.machine_boot)
 }
 
-fn record_of<'a>(view: &'a View, name: &str) -> Option<&'a HostRecord> {
+pub(super) fn record_of<'a>(view: &'a View, name: &str) -> Option<&'a HostRecord> {
     Some(&view.hosts.get(name)?.record.as_ref()?.record)
 }
 
@@ -126,7 +137,7 @@ fn renamed(name: &str, shared: &str, old: &str) -> Problem {
 
 /// Any one mark can change across a reboot. A clone has at least its own address and cards, and a
 /// reinstalled machine its own system and folder.
-fn look_alike(old: &HostFacts, new: &HostFacts) -> bool {
+pub(super) fn look_alike(old: &HostFacts, new: &HostFacts) -> bool {
     let (then, now) = (&old.machine, &new.machine);
     let changes = [
         old.address != new.address,
@@ -135,6 +146,24 @@ fn look_alike(old: &HostFacts, new: &HostFacts) -> bool {
         then.cards != now.cards,
     ];
     changes.into_iter().filter(|changed| *changed).count() <= 1
+}
+
+/// With no cards, an address is all in which a clone differs.
+pub(super) fn may_be_a_clone(old: &HostFacts, new: &HostFacts) -> bool {
+    !old.machine.is_unknown() && old.machine.cards == 0 && old.address != new.address
+}
+
+/// Such a host has no guests, whether or not it has answered this ledger.
+pub(super) fn is_drained(view: &View, host: &HostEntry) -> bool {
+    !view.is_gathering()
+        && host.is_vacant()
+        && super::rescues::kept_by(view, host).next().is_none()
+        && host.mark.cordons.iter().any(|cordon| cordon.found_safe)
+}
+
+fn put(edit: &mut Edit, name: &str, record: &HostRecord) {
+    edit.put(Key::Host(name.to_owned()), record);
+    holder::note(edit, name, record);
 }
 
 /// Stricter, since it stands in for an operator's word, and a spare may be made to look alike.
@@ -171,20 +200,13 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
     // Where the record says nothing, only guests show that this is the machine that had them.
     let is_the_same =
         has_stopped && if then.is_unknown() { has_guests } else { look_alike(&old.facts, new) };
-    // With no cards, an address is all in which a clone differs.
-    let may_be_a_clone = !then.is_unknown() && then.cards == 0 && old.facts.address != new.address;
-    let is_the_same = is_the_same && (!may_be_a_clone || host.is_vacant());
+    let is_the_same = is_the_same && (!may_be_a_clone(&old.facts, new) || host.is_vacant());
     let kept = super::rescues::kept_by(view, host).next();
-    let is_drained = !view.is_gathering()
-        && host.is_vacant()
-        && kept.is_none()
-        && host.mark.cordons.iter().any(|cordon| cordon.found_safe);
     let may_succeed = match host.audited {
         // A name that stands for no guests may pass on. One with guests needs it, to be drained.
         true => host.is_vacant() && kept.is_none() && (has_stopped || has_guests),
         // Only a machine that had the name can have guests, so this ledger may be from before that.
-        // A host that was drained has none, whether or not it has answered this ledger.
-        false => has_stopped && if has_guests { known.is_none() } else { is_drained },
+        false => has_stopped && if has_guests { known.is_none() } else { is_drained(view, host) },
     };
 
     if let Some(known) = known.filter(|_| is_the_same || may_succeed || !has_guests) {
@@ -205,7 +227,7 @@ pub fn judge(edit: &mut Edit, name: &str, new: &HostFacts, has_guests: bool) -> 
         record.rivals.push(Rival { facts: new.clone() });
     }
     if record != *old {
-        edit.put(Key::Host(name.to_owned()), &record);
+        put(edit, name, &record);
     }
     Err(refusal(host, old, kept))
 }

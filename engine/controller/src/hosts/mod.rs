@@ -10,6 +10,7 @@ mod confirm;
 pub(crate) mod cordons;
 pub(crate) mod fork;
 pub mod hearsay;
+pub(crate) mod holder;
 mod host_settings;
 pub(crate) mod machine;
 pub(crate) mod majority;

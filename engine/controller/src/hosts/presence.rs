@@ -91,6 +91,7 @@ impl Controller {
                     && record.boot == beat.boot
                     && record.facts == beat.facts
                     && !has_come_home
+                    && super::holder::is_noted(&view, name, record)
             });
         let agrees = host.is_some_and(|host| host.digest == beat.digest && host.starting == 0);
         // While guests come and go, the two are often a moment apart.

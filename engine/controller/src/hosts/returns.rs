@@ -17,7 +17,7 @@ const CALL_BUDGET: Duration = Duration::from_millis(1500);
 const HOLDER: &str = "its host is retired";
 const STRAYS_HOLDER: &str = "it was deleted or recovered as lost";
 
-fn peer_of(name: &str, beat: &Heartbeat) -> Peer {
+pub(super) fn peer_of(name: &str, beat: &Heartbeat) -> Peer {
     Peer { identity: Identity::Host(name.into()), address: beat.facts.address.clone() }
 }
 

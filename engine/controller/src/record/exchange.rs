@@ -11,7 +11,7 @@ use stillpoint_protocol::record::{Digests, Holdings, Label, Offer, batch};
 use tokio::time::Instant;
 
 use super::index::DOMAIN;
-use super::restore::restore;
+use super::restore::{is_twin, restore};
 use super::{Item, Subject};
 use crate::Controller;
 use crate::hosts::heartbeat_interval;
@@ -38,7 +38,9 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String
         Some(Subject::Grave(_)) if view.has_trimmed_grave(label.version) => false,
         Some(it) => view.record.get(&it).is_none_or(|known| {
             let is_own = matches!(&it, Subject::Host(name) if name == host);
-            label.version > known.label.version || is_own && known.entry.forks_from(**label)
+            label.version > known.label.version
+                || is_own && known.entry.forks_from(**label)
+                || is_twin(&it, known.label, **label)
         }),
     };
     labels.iter().filter(is_news).map(|(subject, _)| subject.clone()).collect()

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
-use stillpoint_protocol::record::{Digests, Entry, GuestName, Label, Names, Sector, Version};
+use stillpoint_protocol::record::{
+    Digests, Entry, GuestName, Label, Names, Sector, Version, host_subject,
+};
 use stillpoint_protocol::{GuestFacts, Signed, SigningKey};
 
 use super::{Floor, Subject};
@@ -53,8 +55,16 @@ impl Item {
 
 type Place = (u64, Subject);
 
+/// Entries that are judged together lie together, and so have the same carriers.
+fn spot(subject: &Subject) -> u64 {
+    match subject {
+        Subject::Holder(name) => hash(&host_subject(name)),
+        _ => hash(&subject.to_string()),
+    }
+}
+
 fn place(subject: Subject) -> Place {
-    (hash(&subject.to_string()), subject)
+    (spot(&subject), subject)
 }
 
 fn host_place(name: &str) -> Place {
@@ -105,7 +115,7 @@ impl Index {
     }
 
     pub fn carriers_of(&self, subject: &Subject) -> impl Iterator<Item = &str> {
-        self.carriers_at(hash(&subject.to_string()))
+        self.carriers_at(spot(subject))
     }
 
     fn sector(&self, host: &str) -> Sector {
@@ -244,6 +254,15 @@ impl View {
                     }
                 }
                 record.ring.entry(place).or_insert_with(|| Item::unmarked(name));
+            }
+            Key::Holder(name) => {
+                let version = self.hosts[name].holder.as_ref().map(|it| it.version());
+                record.set(
+                    Subject::Holder(name.clone()),
+                    version.unwrap_or_default(),
+                    value,
+                    false,
+                );
             }
             Key::Drain(id) => {
                 let drain = self.drains.get(id).filter(|drain| !record.floor.covers(drain));

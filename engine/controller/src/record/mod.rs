@@ -1,6 +1,6 @@
 //! The signed record: the part of the ledger that hosts carry, and give back when it forgets.
 //!
-//! Guests and attempts are found again by asking their hosts. Which hosts have joined, their
+//! Guests and attempts are found again by asking their hosts. Which hosts have joined, their machines,
 //! cordons, settings and retirements, drains, tokens, uplinks and guests' rules exist only as
 //! records, so hosts carry signed copies.
 //!
@@ -39,6 +39,8 @@ use crate::records::DrainId;
 pub enum Subject {
     /// That it has joined, and its mark.
     Host(String),
+    /// The machine that has a host's name.
+    Holder(String),
     Drain(DrainId),
     Floor,
     Rules(GuestId),
@@ -54,6 +56,7 @@ impl Subject {
         let (kind, rest) = text.split_once('/').unwrap_or((text, ""));
         Some(match kind {
             "host" => Self::Host(rest.into()),
+            "holder" => Self::Holder(rest.into()),
             "drain" => Self::Drain(rest.parse().ok()?),
             "floor" => Self::Floor,
             "rules" => Self::Rules(rest.parse().ok()?),
@@ -70,6 +73,7 @@ impl fmt::Display for Subject {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Host(name) => f.write_str(&host_subject(name)),
+            Self::Holder(name) => write!(f, "holder/{name}"),
             Self::Drain(id) => write!(f, "drain/{id}"),
             Self::Floor => f.write_str("floor"),
             Self::Rules(id) => f.write_str(&rules_subject(*id)),

@@ -1,11 +1,11 @@
 //! Writes entries that a host has given back into the ledger.
 
 use serde::de::DeserializeOwned;
-use stillpoint_protocol::record::Entry;
+use stillpoint_protocol::record::{Entry, Label};
 
 use super::{Floor, Subject};
 use crate::guests::graves::{self, Grave};
-use crate::hosts::fork;
+use crate::hosts::{fork, holder};
 use crate::key::Key;
 use crate::records::{DrainRecord, Mark, RackRecord, RulesRecord};
 use crate::store::Edit;
@@ -32,18 +32,24 @@ fn is_fork(view: &View, subject: &Subject, entry: &Entry) -> bool {
     })
 }
 
+/// Whether a ledger that had forgotten a name's machine has given another the same version.
+pub(super) fn is_twin(subject: &Subject, known: Label, given: Label) -> bool {
+    matches!(subject, Subject::Holder(_)) && known.version == given.version && known != given
+}
+
 /// Adds those of the verified `entries` that are news, until the edit is full.
 pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     let view = edit.view;
     let is_news = |(subject, entry): &(Subject, &Entry)| {
         let known = view.record.get(subject);
         known.is_none_or(|known| entry.version > known.label.version)
+            || known.is_some_and(|known| is_twin(subject, known.label, entry.label()))
             || is_fork(view, subject, entry)
     };
     let subjects = entries.iter().filter_map(|it| Some((Subject::parse(&it.subject)?, it)));
     let mut news: Vec<_> = subjects.filter(is_news).collect();
     // Drains come after the floor and the marks, so that an ended one does not run again.
-    news.sort_by_key(|(subject, _)| matches!(subject, Subject::Drain(_)));
+    news.sort_by_key(|(subject, _)| matches!(subject, Subject::Drain(_) | Subject::Holder(_)));
 
     let (mut tokens, mut revoked) = (Vec::new(), Vec::new());
     for (subject, entry) in &news {
@@ -71,6 +77,15 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
         }
         let key = match subject {
             Subject::Host(name) if parse::<Mark>(entry).is_some() => Key::Mark(name),
+            Subject::Holder(name) if !edit.is_full() => {
+                // A machine on record is judged by the host's mark, which the view must show first.
+                let has_record = view.host_is(&name, |host| host.record.is_some());
+                if has_record && edit.has_written(&Key::Mark(name.clone())) {
+                    return edit.close();
+                }
+                parse(entry).into_iter().for_each(|given| holder::restore(edit, &name, given));
+                continue;
+            }
             Subject::Rules(id) if parse::<RulesRecord>(entry).is_some() => Key::Rules(id),
             Subject::Grave(id) if parse::<Grave>(entry).is_some() && !edit.is_full() => {
                 graves::honour(edit, id);

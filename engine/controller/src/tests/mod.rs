@@ -3,6 +3,7 @@
 mod attempts;
 mod cordons;
 mod drains;
+mod holders;
 mod losses;
 mod machines;
 mod majority;

@@ -155,6 +155,10 @@ impl View {
                 });
                 events.push(Event::Host(name.clone()));
             }
+            Key::Holder(name) => {
+                let holder = write.decode()?;
+                self.change_host(name, |host| host.holder = holder);
+            }
             Key::Mark(name) => {
                 let mark: Mark = write.decode()?.unwrap_or_default();
                 self.latest_stamp = self.latest_stamp.max(mark.stamp);

@@ -10,6 +10,7 @@ use stillpoint_protocol::{Identity, Peer};
 use super::Stored;
 use super::residents::Residents;
 use crate::hosts::Snapshots;
+use crate::hosts::holder::Holder;
 use crate::records::{DrainId, DrainRecord, HostRecord, Mark, Stamp, Status};
 use crate::recovery::Account;
 
@@ -20,6 +21,7 @@ pub struct HostEntry {
     pub record: Option<Stored<HostRecord>>,
     /// Whether `record` was put right in the view's incarnation.
     pub audited: bool,
+    pub holder: Option<Box<Holder>>,
     pub mark: Mark,
     /// When this controller first saw `mark`.
     pub(super) marked: Option<tokio::time::Instant>,

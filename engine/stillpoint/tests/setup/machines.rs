@@ -122,22 +122,34 @@ fn two_machines_with_guests_under_one_name_are_flagged_and_both_drained() {
     assert_eq!(site.host("a")["problems"], serde_json::json!([]));
 }
 
-// Known issue: lost-ledger-believes-the-first-machine.
 #[test]
-#[should_panic(expected = "the second machine has the name")]
 fn a_lost_ledger_gives_a_silent_hosts_name_to_no_other_machine() {
-    let (mut site, first) = site();
-    site.join_and_start("b", "@21");
-    site.join("a", "again");
-    first.stop_daemon();
-    site.stop(0);
-    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
-    site.start("controller --config first/controller.toml");
-    let second = Machine::boot(&site, "second");
-    second.start(&site, "again", 12, "");
-    let is_up = || site.host("a")["state"] == "up";
-    until("it is judged", || second.log().contains("a is another machine") || is_up());
-    assert!(!is_up(), "the second machine has the name");
+    for is_carrier_late in [false, true] {
+        let (mut site, first) = site();
+        let pid = site.json("guest show vm")["pid"].clone();
+        site.join_and_start("b", "@21");
+        site.join("a", "again");
+        let notes = site.path("b/host-data/notes.json");
+        until("b carries a", || fs::read_to_string(&notes).is_ok_and(|it| it.contains("host/a")));
+        first.stop_daemon();
+        site.stop_daemons();
+        fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+        site.start("controller --config first/controller.toml");
+        let second = Machine::boot(&site, "second");
+        second.start(&site, "again", 12, "");
+        if is_carrier_late {
+            site.wait_until_up_at("a", 12);
+        }
+        site.start("host --config b/host.toml");
+        until("the second machine is refused", || second.log().contains("a is another machine"));
+        site.ok("host cordon a");
+        let a = site.host("a");
+        assert!(a["state"] == "silent" && a["awaited"] == true && a["safe_to_reboot"] == false);
+        site.refused("guest show vm", 3, "has not heard from a");
+
+        first.start(&site, "a", 11, "");
+        assert_eq!(site.json("guest show vm")["pid"], pid);
+    }
 }
 
 #[test]
