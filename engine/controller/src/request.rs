@@ -7,10 +7,13 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::Entropy;
 
-use crate::key::{Key, hash};
+use crate::hosts::cordons::MAX_RECEIPTS;
+use crate::key::{Key, hash, hash_with};
 use crate::store::Edit;
+use crate::view::{Receipt, View};
 
 #[derive(Clone, Copy)]
 pub struct FreshId {
@@ -40,7 +43,7 @@ impl FreshId {
 }
 
 /// Hashes of the last few requests that changed a record, so that a late repeat of one does not
-/// undo a later one.
+/// undo a later one. An earlier one has a receipt, under the record's `subject`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Served(Vec<u64>);
 
@@ -62,13 +65,27 @@ impl Served {
         self.0.drain(..self.0.len().saturating_sub(Self::REMEMBERED));
     }
 
+    pub fn has(&self, view: &View, subject: &str, request: u64) -> bool {
+        self.0.contains(&request) || view.receipts.get(hash_with(request, subject)).is_some()
+    }
+
     /// None for a repeat.
-    pub fn and(&self, request: u64) -> Option<Self> {
-        let kept = &self.0[self.0.len().saturating_sub(Self::REMEMBERED - 1)..];
-        (!self.0.contains(&request)).then(|| Self([kept, &[request]].concat()))
+    pub fn and(&self, edit: &mut Edit, subject: &str, request: u64) -> Result<Option<Self>> {
+        if self.has(edit.view, subject, request) {
+            return Ok(None);
+        }
+        let (earlier, kept) = self.0.split_at(self.0.len().saturating_sub(Self::REMEMBERED - 1));
+        if !earlier.is_empty() && edit.view.receipts.len() >= MAX_RECEIPTS / 2 {
+            let detail = format!("{} changes are remembered already", MAX_RECEIPTS / 2);
+            return Err(Problem::new(Code::Overloaded, detail));
+        }
+        for request in earlier {
+            edit.put(Key::Receipt(hash_with(*request, subject)), &Receipt::default());
+        }
+        Ok(Some(Self([kept, &[request]].concat())))
     }
 }
 
-pub fn reused() -> stillpoint_api::Problem {
-    stillpoint_api::Problem::invalid("the request id was used before for a different request")
+pub fn reused() -> Problem {
+    Problem::invalid("the request id was used before for a different request")
 }

@@ -71,7 +71,9 @@ impl Controller {
         let guest = self.guest_named(view, guest)?;
         let (id, name, host) = (guest.facts.id, &guest.facts.name, &view.hosts[&guest.host]);
         let served = view.rules.record(id).map(|old| old.served.clone()).unwrap_or_default();
-        let Some(served) = served.and(request) else { return Ok(id) };
+        let Some(served) = served.and(edit, &format!("rules/{id}"), request)? else {
+            return Ok(id);
+        };
         // It may carry rules that the ledger has forgotten, and that this would overwrite.
         if !host.audited && guest.life != Life::Lost {
             let detail = format!("{} has not answered since the ledger started", host.name);
@@ -129,7 +131,11 @@ impl Controller {
         let request = self.request_hash(change.request_id.as_deref());
         let write = |edit: &mut Edit| {
             let host = self.host_named(edit.view, name)?;
-            let Some(served) = host.mark.settings.served.and(request) else { return Ok(()) };
+            let Some(served) =
+                host.mark.settings.served.and(edit, &format!("settings/{name}"), request)?
+            else {
+                return Ok(());
+            };
             if host.mark.retired {
                 return Err(Problem::invalid(format!("{name} has been retired")));
             }
@@ -154,7 +160,9 @@ impl Controller {
         let write = |edit: &mut Edit| {
             let (view, old) = (edit.view, edit.view.uplinks.get(name));
             let served = old.map(|old| old.served.clone()).unwrap_or_default();
-            let Some(served) = served.and(request) else { return Ok(()) };
+            let Some(served) = served.and(edit, &format!("rack/{name}"), request)? else {
+                return Ok(());
+            };
             if old.is_none() && view.uplinks.len() >= MAX_RACKS {
                 let detail =
                     format!("{MAX_RACKS} racks have been given an uplink, which is the limit");

@@ -16,7 +16,7 @@ pub const MAX_CORDONS: usize = 512;
 const MAX_REASON_BYTES: usize = 200;
 
 /// Uncordons that are remembered at once, in the whole cluster.
-const MAX_RECEIPTS: usize = 500_000;
+pub const MAX_RECEIPTS: usize = 500_000;
 
 /// How many of a host's cordons and uncordons a ledger that forgets can tell from their repeats.
 pub const REMEMBERED_REQUESTS: usize = 8;

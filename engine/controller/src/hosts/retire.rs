@@ -68,11 +68,12 @@ impl Controller {
     pub(crate) async fn retire_host(&self, name: &str, request_id: &str) -> Result<Retirement> {
         let (arrived, deadline) = (Instant::now(), Instant::now() + PATIENCE);
         self.caught_up().await?;
-        let served = |host: &HostEntry| host.mark.retirees.retired_by.and(hash(request_id));
+        let (subject, request) = (format!("retire/{name}"), hash(request_id));
         let (peer, filed) = {
             let view = self.store.view();
             let host = self.host_named(&view, name)?;
-            (host.peer().filter(|_| !host.mark.retired && served(host).is_some()), view.revision)
+            let is_repeat = host.mark.retirees.retired_by.has(&view, &subject, request);
+            (host.peer().filter(|_| !host.mark.retired && !is_repeat), view.revision)
         };
         let alive = || Problem::invalid(format!("{name} is alive; drain it and stop it first"));
         if let Some(peer) = peer
@@ -84,7 +85,10 @@ impl Controller {
         let retire = || {
             self.store.transact(|edit| {
                 let (view, host) = (edit.view, self.host_named(edit.view, name)?);
-                let Some(served) = served(host) else { return Ok(true) };
+                let Some(served) = host.mark.retirees.retired_by.and(edit, &subject, request)?
+                else {
+                    return Ok(true);
+                };
                 if host.mark.retired {
                     mark::amend(edit, host, self.wall_ms(), |mark| {
                         mark.retirees.retired_by = served
@@ -139,7 +143,8 @@ impl Controller {
         self.caught_up().await?;
         let excused = self.store.transact(|edit| {
             let (view, host) = (edit.view, self.host_named(edit.view, name)?);
-            let Some(served) = host.mark.retirees.excused_by.and(hash(request_id)) else {
+            let (subject, request) = (format!("excuse/{name}"), hash(request_id));
+            let Some(served) = host.mark.retirees.excused_by.and(edit, &subject, request)? else {
                 return Ok(false);
             };
             if !host.mark.retired && check_known(view, host).is_ok() {

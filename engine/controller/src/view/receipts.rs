@@ -1,4 +1,5 @@
 //! What uncordons did, so that no repeat of one, or of a cordon that it ended, acts again.
+//! An empty one stands for any other request that has been [`Served`](crate::request::Served).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -9,7 +10,7 @@ use tokio::time::Instant;
 use super::apply::toggle;
 use crate::hosts::mark::CordonId;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Receipt {
     /// A hash of the cordon or the drain that it named.
     pub target: u64,

@@ -1,5 +1,6 @@
 //! What a ledger that has lost its disk, or has an old one, may say and believe.
 
+mod repeats;
 mod retirements;
 mod revocations;
 
@@ -53,7 +54,7 @@ impl Lab {
     }
 
     /// Waits until the host's disk has `text`.
-    async fn until_noted(&self, host: &str, text: &str) -> String {
+    pub async fn until_noted(&self, host: &str, text: &str) -> String {
         eventually("the host has noted it", async || {
             let notes = std::fs::read_to_string(self.notes_of(host))?;
             ensure!(notes.contains(text), "{notes}");

@@ -1,0 +1,35 @@
+//! A late repeat of a change undoes no later one.
+
+use super::*;
+
+/// Labels the guest and its host with the number, and gives a rack that uplink.
+async fn change(lab: &Lab, number: u64) -> (String, String, Option<u64>) {
+    let request_id = Some(format!("change-{number}"));
+    let labels = Some(Some([("n".to_owned(), Some(number.to_string()))].into()));
+    let rules = GuestChange {
+        labels: labels.clone(),
+        request_id: request_id.clone(),
+        ..GuestChange::default()
+    };
+    let settings = HostChange { labels, request_id: request_id.clone(), ..HostChange::default() };
+    let uplink = RackChange { uplink: Some(Limit(Some(Rate(number << 30)))), request_id };
+    (
+        lab.api.change_guest("g", rules).await.unwrap().rules.labels["n"].clone(),
+        lab.api.change_host(A, settings).await.unwrap().labels["n"].clone(),
+        lab.api.change_rack("r", uplink).await.unwrap().uplink_bytes_s,
+    )
+}
+
+#[tokio::test]
+async fn a_change_of_rules_or_settings_is_recognised_after_many_others_and_a_restart() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    for number in 1..12 {
+        change(&lab, number).await;
+    }
+    let last = change(&lab, 12).await;
+    lab.bounce(FaultKind::Kill, CONTROLLER).await;
+    for number in [1, 4, 5] {
+        assert_eq!(change(&lab, number).await, last);
+    }
+}
