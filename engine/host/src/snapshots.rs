@@ -1,6 +1,7 @@
 //! The snapshot files on this host. Every answer is read from the folder, so none is out of date,
 //! and a file that cannot be read is never taken for one that is not there.
 
+mod closing;
 mod draft;
 mod keeper;
 mod recovery;
@@ -54,6 +55,8 @@ pub struct SnapshotStore {
     takings: Mutex<BTreeMap<(GuestId, Epoch), Taking>>,
     /// The epochs of 0.2's processes before their first snapshot under this release.
     upgraded_at: Mutex<BTreeMap<GuestId, Epoch>>,
+    /// The ids of those whose guests are not known to have heard that they were taken.
+    unclosed: Mutex<BTreeSet<String>>,
     /// Held while a rescue is saved or discarded.
     rescuing: Arc<tokio::sync::Mutex<()>>,
     /// Held while the record of a guest's recoveries changes.
@@ -117,6 +120,7 @@ impl SnapshotStore {
             upgraded_at: Mutex::new(
                 runtime_files.recall(upgrades::UPGRADED_AT).unwrap_or_default(),
             ),
+            unclosed: Mutex::new(runtime_files.recall(closing::UNCLOSED).unwrap_or_default()),
             disk,
             runtime_files,
             unfinished: Mutex::default(),
@@ -237,11 +241,6 @@ impl SnapshotStore {
     pub async fn get(&self, id: &str) -> Result<Snapshot> {
         let found = self.open(&self.find(id).await?).await?;
         found.map(|(snapshot, _)| snapshot).ok_or_else(|| missing(id))
-    }
-
-    /// A damaged file can be deleted too.
-    pub async fn delete(&self, id: &str) -> Result<()> {
-        self.remove(&self.find(id).await?).await
     }
 
     async fn remove(&self, file: &FileName) -> Result<()> {

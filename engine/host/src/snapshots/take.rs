@@ -82,10 +82,11 @@ impl Host {
                 found => break found?,
             }
         };
-        Ok(match self.close(guest, &current, snapshot.epoch).await {
-            true => SnapshotTaken::Here(snapshot),
-            false => SnapshotTaken::Unclosed(snapshot),
-        })
+        if !self.close(guest, &current, snapshot.epoch).await {
+            return Ok(SnapshotTaken::Unclosed(snapshot));
+        }
+        self.snapshots.note_unclosed(&snapshot.id, false);
+        Ok(SnapshotTaken::Here(snapshot))
     }
 
     /// For a client of this host's own API, which follows nothing to another host.
@@ -120,7 +121,9 @@ impl Host {
         let first = SnapshotTry { request_id, caller: None, max_hold: Duration::ZERO, after: None };
         let closing = first.closing(snapshot.epoch);
         let closed = self.uplink.call(|to| Box::pin(to.withdraw(guest, closing.clone()))).await;
-        SnapshotTry::check_closed(&snapshot.id, closed).map(|()| snapshot)
+        SnapshotTry::check_closed(&snapshot.id, closed)?;
+        self.snapshots.note_unclosed(&snapshot.id, false);
+        Ok(snapshot)
     }
 
     async fn close(&self, guest: GuestId, current: &SnapshotTry, hold: Epoch) -> bool {
@@ -145,7 +148,8 @@ impl Host {
         }
         let slot = slot.with_buffer(&*self.hypervisor, machine.shape().memory_bytes).await;
         let slot = slot.check_affordable()?;
-        let mut draft = slot.begin(snapshot_id(&self.config.name, &guest.to_string(), epoch));
+        let id = snapshot_id(&self.config.name, &guest.to_string(), epoch);
+        let mut draft = slot.begin(id.clone());
         draft.request_id = Some(current.request_id.clone());
 
         let overran = |_| {
@@ -160,6 +164,7 @@ impl Host {
             let captured = timeout(current.max_hold, draft.capture(&*machine, epoch)).await;
             captured.map_err(overran)?.map_err(|error| error.into_problem(failure_of_capture))?;
             turn.release().await.map_err(failure_of_capture)?;
+            self.snapshots.note_unclosed(&id, true);
             draft.finish().await
         };
         let taken = tokio::select! {
@@ -168,6 +173,7 @@ impl Host {
             taken = take => taken,
         };
         if let Err(problem) = &taken {
+            self.snapshots.note_unclosed(&id, false);
             self.try_disk();
             // The hold ends before the refusal is given, unless the guest is slow to answer.
             let _ = machine.order(&Order::Release(epoch), COMMAND_BUDGET).await;

@@ -328,6 +328,33 @@ async fn a_deleted_snapshot_is_not_taken_again_though_its_guest_left_before_it_w
 }
 
 #[tokio::test]
+async fn a_snapshot_that_was_answered_unreachable_and_deleted_is_not_taken_again() {
+    let lab = lab_with_a_guest().await;
+    let stalled = spoil(&lab, A, "stalled");
+    let (direct, before) = (lab.host_client(A).unwrap(), lab.show("g").await.epoch);
+    let first = tokio::spawn(async move { direct.take_snapshot("g", under("backup")).await });
+    eventually("the capture has begun", async || {
+        anyhow::ensure!(lab.show("g").await.epoch > before);
+        Ok(())
+    })
+    .await;
+    lab.move_to("g", B).await;
+    let away = lab.fault(FaultKind::Kill, B).await;
+    drop(stalled);
+    refused(first.await.unwrap(), Code::Unreachable);
+
+    lab.undo(lab.fault(FaultKind::Kill, A).await).await.unwrap();
+    let on_a = || Filter { host: Some(A.into()), ..Filter::default() };
+    let list = async || Ok(lab.api.snapshots(on_a()).await?.items);
+    let id = eventually("its host answers", list).await.remove(0).id;
+    let waits = refused(lab.api.delete_snapshot(&id).await, Code::Unreachable);
+    assert!(waits.detail.contains("its guest has heard"), "{waits}");
+    lab.recover(away).await;
+    eventually("it is deleted", async || Ok(lab.api.delete_snapshot(&id).await?)).await;
+    refused(lab.api.take_snapshot("g", under("backup")).await, Code::TooLate);
+}
+
+#[tokio::test]
 async fn a_retirement_names_a_snapshot_of_the_hosts_last_moment() {
     let (lab, first) = lab_with_a_snapshot().await;
     let last = lab.api.take_snapshot("g", under("last")).await.unwrap();
