@@ -32,6 +32,8 @@ pub enum Key {
     Rules(GuestId),
     /// Of a guest that was deleted when it was lost.
     Grave(GuestId),
+    /// Of a guest that its host has deleted.
+    Deletion(GuestId),
     Rack(String),
     Attempt(AttemptId),
     Drain(DrainId),
@@ -39,7 +41,7 @@ pub enum Key {
     /// Why a rollout's waiting hosts get no turn.
     Obstacles(DrainId),
     Evacuation(String),
-    /// Of an uncordon, by its request.
+    /// Of an uncordon, or a change that its record no longer lists, by its request.
     Receipt(u64),
     /// Of a failed pause, until the guest has confirmed it.
     Withdrawal(GuestId, DeliveryId),
@@ -102,6 +104,7 @@ impl Key {
             "guest" => Self::Guest(rest.parse().ok()?),
             "rules" => Self::Rules(rest.parse().ok()?),
             "grave" => Self::Grave(rest.parse().ok()?),
+            "deletion" => Self::Deletion(rest.parse().ok()?),
             "rack" => Self::Rack(rest.into()),
             "attempt" => Self::Attempt(rest.parse().ok()?),
             "drain" => Self::Drain(rest.parse().ok()?),
@@ -146,6 +149,7 @@ impl fmt::Display for Key {
             Self::Guest(id) => write!(f, "guest/{id}"),
             Self::Rules(id) => write!(f, "rules/{id}"),
             Self::Grave(id) => write!(f, "grave/{id}"),
+            Self::Deletion(id) => write!(f, "deletion/{id}"),
             Self::Rack(name) => write!(f, "rack/{name}"),
             Self::Attempt(id) => write!(f, "attempt/{id}"),
             Self::Drain(id) => write!(f, "drain/{id}"),

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Controller;
 use crate::chores::Alarm;
-use crate::guests::graves;
+use crate::guests::{deletions, graves};
 use crate::key::Key;
 use crate::record::raise_floor;
 use crate::rollouts::record::Turn;
@@ -71,6 +71,7 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
     let due =
         |seen: Instant, is_surplus: bool| seen + if is_surplus { KEEP_AT_LEAST } else { keep };
     let mut next = graves::trim(edit, keep, now);
+    deletions::trim(edit);
 
     let mut trimmed = 0;
     for (id, drain) in view.ended_drains() {

@@ -71,15 +71,20 @@ impl Host {
 
     fn heartbeat(&self, boot: u64) -> Heartbeat {
         let facts = self.facts();
-        let registry = self.registry.lock();
+        let mut registry = self.registry.lock();
+        let copies: Vec<_> = registry.reports().collect();
+        if registry.notes.note_residents(&copies) {
+            self.notes_changed.notify_one();
+        }
         let owned =
-            registry.reports().filter(|copy| matches!(copy.role, Role::Owner(_) | Role::Unknown));
+            copies.iter().filter(|copy| matches!(copy.role, Role::Owner(_) | Role::Unknown));
         Heartbeat {
             boot,
             facts,
             digest: digest(owned.map(|copy| (copy.guest.id, copy.generation))),
             rescues: self.snapshots.rescues(),
             has_deleted: !registry.notes.deleted.is_empty(),
+            has_dead: registry.notes.dead(&copies).next().is_some(),
             record: registry.notes.record.digests(&self.config.name),
             snapshots: self.snapshots.summary().as_ref().map(stillpoint_protocol::snapshots_digest),
             oldest_hold: self.oldest_hold.lock().clone(),
@@ -92,10 +97,12 @@ impl Host {
         let stored = &registry.stored_notes.record;
         let cordon = registry.notes.record.cordon_stamp(name);
         let is_stored = stored.cordon_stamp(name) == cordon;
+        let copies: Vec<_> = registry.reports().collect();
         Inventory {
             machine_boot: self.config.facts.machine.boot,
             boot: self.boot,
-            copies: registry.reports().collect(),
+            dead: registry.notes.dead(&copies).cloned().collect(),
+            copies,
             attempts: registry.attempts.under_way(),
             arrivals: registry.arrivals(),
             departures: registry.notes.latest_departures(),

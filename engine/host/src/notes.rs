@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::{AttemptId, GuestId, Ticket};
-use stillpoint_protocol::GuestFacts;
 use stillpoint_protocol::record::Carried;
+use stillpoint_protocol::{CopyReport, GuestFacts, Role};
 use tokio::time::Instant;
 
 use crate::recent::Recent;
@@ -42,6 +42,8 @@ pub struct Notes {
     pub deleted: BTreeSet<GuestId>,
     /// Deleted here lately, oldest first.
     graves: VecDeque<Grave>,
+    /// The guests that run here, or have died unknown to the ledger, with their generations.
+    pub residents: BTreeMap<GuestId, (GuestFacts, u64)>,
     /// Guests that have left, and where to, unless they were deleted.
     pub departed: Recent<GuestId, Option<String>>,
     /// The attempt by which each last left, for a ledger that has lost that move.
@@ -71,12 +73,46 @@ struct Grave {
 impl Notes {
     pub fn add_deletion(&mut self, guest: GuestFacts) {
         self.deleted.insert(guest.id);
+        self.residents.remove(&guest.id);
         self.departed.insert(guest.id, None);
         self.graves.retain(|grave| grave.guest.id != guest.id && grave.dug.elapsed() < KEEP_GRAVES);
         if self.graves.len() >= MAX_GRAVES {
             self.graves.pop_front();
         }
         self.graves.push_back(Grave { guest, dug: Instant::now() });
+    }
+
+    fn has_left(&self, guest: GuestId, generation: u64) -> bool {
+        self.departures.get(&guest).is_some_and(|ticket| ticket.generation >= generation)
+    }
+
+    /// Follows the host's processes. Returns whether that was news.
+    pub fn note_residents(&mut self, copies: &[CopyReport]) -> bool {
+        let left: Vec<_> = self
+            .absent(copies)
+            .filter(|(it, at)| self.has_left(it.id, *at))
+            .map(|(it, _)| it.id)
+            .collect();
+        left.iter().for_each(|guest| _ = self.residents.remove(guest));
+        let mut is_news = !left.is_empty();
+        for CopyReport { guest, generation, .. } in
+            copies.iter().filter(|it| matches!(it.role, Role::Owner(_)))
+        {
+            if self.residents.get(&guest.id).is_none_or(|(_, noted)| noted != generation) {
+                self.residents.insert(guest.id, (guest.clone(), *generation));
+                is_news = true;
+            }
+        }
+        is_news
+    }
+
+    fn absent(&self, copies: &[CopyReport]) -> impl Iterator<Item = &(GuestFacts, u64)> {
+        let present = BTreeSet::from_iter(copies.iter().map(|copy| copy.guest.id));
+        self.residents.values().filter(move |(guest, _)| !present.contains(&guest.id))
+    }
+
+    pub fn dead(&self, copies: &[CopyReport]) -> impl Iterator<Item = &(GuestFacts, u64)> {
+        self.absent(copies).filter(|(guest, generation)| !self.has_left(guest.id, *generation))
     }
 
     pub fn latest_departures(&self) -> Vec<(GuestId, Ticket)> {

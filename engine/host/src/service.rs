@@ -218,7 +218,7 @@ impl HostService for Host {
     }
 
     async fn delete_snapshot(&self, _: Context, id: String) -> Result<()> {
-        self.snapshots.delete(&id).await
+        self.remove_snapshot(&id).await
     }
 
     async fn traces(&self, _: Context, guest: GuestId, named: Option<String>) -> Result<Traces> {
@@ -293,7 +293,11 @@ impl HostService for Host {
     }
 
     async fn forget_deleted(&self, _: Context, guests: Vec<GuestId>) -> Result<()> {
-        self.note(|notes| notes.deleted.retain(|guest| !guests.contains(guest)));
+        self.note(|notes| {
+            notes.deleted.retain(|guest| !guests.contains(guest));
+            // One that has come back since is noted again at the next heartbeat.
+            notes.residents.retain(|guest, _| !guests.contains(guest));
+        });
         Ok(())
     }
 

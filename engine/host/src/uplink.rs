@@ -200,6 +200,7 @@ mod tests {
             boot: 0,
             digest: 0,
             has_deleted: false,
+            has_dead: false,
             rescues: None,
             record: Default::default(),
             snapshots: None,

@@ -89,6 +89,9 @@ pub struct Heartbeat {
     pub digest: u64,
     /// Whether the inventory has deletions to report.
     pub has_deleted: bool,
+    /// The same for dead guests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_dead: bool,
     /// As in the inventory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescues: Option<Vec<crate::RescueReport>>,
@@ -146,6 +149,9 @@ pub struct Inventory {
     pub deleted: Vec<GuestId>,
     /// The same for a ledger that does not know them and, on request, all of the last 12 hours.
     pub graves: Vec<GuestFacts>,
+    /// Guests that ran here and have died, with their generations, until `forget_deleted`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dead: Vec<(GuestFacts, u64)>,
     pub unfinished_snapshots: u32,
     pub snapshots: Option<SnapshotsKept>,
     /// None if the folder could not be read.

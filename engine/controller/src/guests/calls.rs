@@ -164,6 +164,10 @@ impl Controller {
         });
         // A host reports its deletions until the ledger has noted them.
         noted.await.or_else(|problem| if was_lost { Err(problem) } else { Ok(()) })?;
-        if was_lost { self.entrust_grave(id).await } else { Ok(()) }
+        if was_lost {
+            return self.entrust_grave(id).await;
+        }
+        self.publish_ends(&[id]).await;
+        Ok(())
     }
 }

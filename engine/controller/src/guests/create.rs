@@ -261,7 +261,9 @@ impl Controller {
         Range { start: claimed, end: deadline }: Range<Instant>,
     ) -> Result<Guest> {
         let (id, peer) = (record.facts.id, self.peer_named(&record.host)?);
-        self.spread_name(record, true).await;
+        // A ledger that gets the lost guest back must learn of its successor too.
+        let replaced = Vec::from_iter(record.replaces.as_deref().copied());
+        tokio::join!(biased; self.spread_name(record, true), self.publish_ends(&replaced));
         let usual = deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
         let budget = if new.snapshot.is_some() { usual.max(LONGEST_WORK) } else { usual };
         let first_epoch = self.first_epoch(&new.name);

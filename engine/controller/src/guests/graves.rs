@@ -65,7 +65,7 @@ impl View {
         self.record.graves.all.contains_key(&guest)
     }
 
-    fn graves_kept(&self) -> usize {
+    pub(super) fn graves_kept(&self) -> usize {
         KEPT + KEPT_PER_HOST * self.tally.hosts
     }
 

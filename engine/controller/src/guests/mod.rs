@@ -3,6 +3,8 @@
 mod afresh;
 mod calls;
 mod create;
+pub mod deletions;
+pub mod forgotten;
 pub mod graves;
 mod list;
 mod recover;

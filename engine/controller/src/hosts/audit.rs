@@ -10,6 +10,7 @@ use super::machine;
 use super::repair::{self, Evidence};
 use super::{holder, rescues, safety};
 use crate::Controller;
+use crate::guests::forgotten;
 use crate::key::Key;
 use crate::record::Subject;
 use crate::records::HostRecord;
@@ -146,8 +147,10 @@ impl Controller {
             // The next heartbeat asks for this again, so a full disk need not fail the audit.
             let _ = self.host_client(peer, CALL_BUDGET).outdate_rescues(guest, below).await;
         }
-        let noted = repair::noted_deletions(&self.store.view(), &inventory.deleted);
+        let mut noted = repair::noted_deletions(&self.store.view(), &inventory.deleted);
+        noted.extend(forgotten::noted_dead(&self.store.view(), name, inventory));
         if !noted.is_empty() {
+            self.publish_ends(&noted).await;
             self.host_client(peer, CALL_BUDGET).forget_deleted(noted).await?;
         }
         if !has_joined && !self.store.view().is_gathering() {

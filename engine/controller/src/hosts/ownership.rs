@@ -9,7 +9,7 @@ use stillpoint_protocol::{CopyReport, GuestFacts, Role};
 
 use super::repair::Evidence;
 use crate::attempts::is_in_transit;
-use crate::guests::graves;
+use crate::guests::{deletions, graves};
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
@@ -61,6 +61,10 @@ pub fn note_deletion(edit: &mut Edit, host: &str, id: GuestId, facts: Option<&Gu
     match (view.guests.get(&id), facts) {
         (Some(known), _) if known.life == Life::Deleted => {}
         (Some(known), _) if known.host == host || is_first_audit && !is_placed(known) => {
+            // Any other host may have deleted a copy from before a recovery.
+            if known.host == host {
+                deletions::note(edit, known);
+            }
             let facts = known.facts.clone();
             put(edit, GuestRecord::new(facts, host.into(), known.generation, Life::Deleted));
         }
@@ -81,6 +85,9 @@ pub fn yield_to_dispute(edit: &mut Edit, guest: &GuestRecord) -> bool {
     let life = if dispute.is_deleted { Life::Deleted } else { Life::Live };
     let found =
         GuestRecord::new(guest.facts.clone(), dispute.host.clone(), dispute.generation, life);
+    if dispute.is_deleted {
+        deletions::note(edit, &found);
+    }
     put(edit, found);
     true
 }

@@ -97,6 +97,7 @@ impl Controller {
         // While guests come and go, the two are often a moment apart.
         let is_busy = host.is_some_and(|host| !host.attempts.is_empty() || host.starting > 0);
         let has_news = host.zip(beat.snapshots).is_some_and(|(it, new)| it.snapshots.digest != new);
+        let has_ends = beat.has_deleted || beat.has_dead;
         let is_unsure = host.is_some_and(|host| host.account.is_unsure);
         let is_told = view.is_told(name, beat.record);
         let has_names = is_told && view.vouches_for_names(name, beat.record);
@@ -106,7 +107,7 @@ impl Controller {
         let has_work = self.with_presence(name, |presence| {
             let differs = !agrees && (presence.differed || !is_busy);
             presence.wants_audit |=
-                !is_filed || differs || beat.has_deleted || has_news || is_unsure || rescues_differ;
+                !is_filed || differs || has_ends || has_news || is_unsure || rescues_differ;
             presence.wants_record = is_filed && !is_told;
             presence.differed = !agrees;
             presence.heard = Some(Instant::now());

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::{ownership, rescues};
 use crate::attempts::{is_in_transit, rebuild};
-use crate::guests::graves;
+use crate::guests::{deletions, forgotten, graves};
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
@@ -68,6 +68,7 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
         }
     }
     ownership::drop_disputes(edit, evidence);
+    forgotten::note_dead(edit, evidence.host, inventory);
 
     let present: BTreeSet<GuestId> = inventory.copies.iter().map(|copy| copy.guest.id).collect();
     let placed = view.hosts.get(evidence.host).into_iter().flat_map(|host| host.guests.iter());
@@ -128,6 +129,8 @@ fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>, departure: Option<&Tick
         edit.delete(Key::Guest(guest.facts.id));
     } else if edit.view.has_grave(guest.facts.id) {
         graves::honour(edit, guest.facts.id);
+    } else if edit.view.was_deleted(guest.facts.id, guest.generation) {
+        deletions::honour(edit, guest);
     } else if is_in_transit(edit.view, guest.facts.id) {
         // That attempt will place it.
     } else if let Some(Ticket { to, generation, .. }) = departure {
@@ -154,7 +157,10 @@ pub fn set_deleted(edit: &mut Edit, guest: &Stored<GuestRecord>) {
     graves::delete_predecessor(edit, guest.facts.id);
     match guest.life {
         Life::Lost => graves::delete_lost(edit, guest),
-        _ => set_life(edit, guest, Life::Deleted),
+        _ => {
+            deletions::note(edit, guest);
+            set_life(edit, guest, Life::Deleted);
+        }
     }
 }
 

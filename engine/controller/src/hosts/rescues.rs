@@ -40,12 +40,17 @@ fn outdated_below(view: &View, guest: &GuestRecord, snapshot: &str) -> u64 {
     }
 }
 
+/// For a guest of which the ledger has no record.
+fn is_deleted(view: &View, rescue: &RescueReport) -> bool {
+    view.has_grave(rescue.guest.id) || view.was_deleted(rescue.guest.id, rescue.generation)
+}
+
 /// The guests whose saved copies here the host should no longer offer, and below which generation.
 pub fn outdated(view: &View, rescues: Option<&[RescueReport]>) -> Vec<(GuestId, u64)> {
     let check = |rescue: &RescueReport| {
         let below = match view.guests.get(&rescue.guest.id) {
             Some(guest) => outdated_below(view, guest, &rescue.snapshot),
-            None => view.has_grave(rescue.guest.id).then_some(u64::MAX)?,
+            None => is_deleted(view, rescue).then_some(u64::MAX)?,
         };
         (below > rescue.generation).then_some((rescue.guest.id, below))
     };
@@ -60,7 +65,7 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
         let reported = rescue.lost_with.as_deref().map(Into::into);
         let lost_with = reported.or_else(|| other_party(view, rescue.guest.id, host));
         let generation = match view.guests.get(&rescue.guest.id) {
-            None if view.has_grave(rescue.guest.id) => return None,
+            None if is_deleted(view, rescue) => return None,
             None => rescue.generation,
             Some(known) => {
                 let is_news = match known.rescued.as_deref() {

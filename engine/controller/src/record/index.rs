@@ -9,8 +9,11 @@ use stillpoint_protocol::record::{
 use stillpoint_protocol::{GuestFacts, Signed, SigningKey};
 
 use super::{Floor, Subject};
+use crate::guests::deletions::{Deletion, Deletions};
+use crate::guests::forgotten;
 use crate::guests::graves::{Grave, Graves};
 use crate::key::{Key, hash};
+use crate::records::{GuestRecord, Life};
 use crate::tokens::TokenBook;
 use crate::view::View;
 
@@ -59,6 +62,7 @@ type Place = (u64, Subject);
 fn spot(subject: &Subject) -> u64 {
     match subject {
         Subject::Holder(name) => hash(&host_subject(name)),
+        Subject::Deletion(id) | Subject::Loss(id) => spot(&Subject::Grave(*id)),
         _ => hash(&subject.to_string()),
     }
 }
@@ -88,6 +92,7 @@ pub struct Index {
     names: BTreeSet<GuestName>,
     pub floor: Floor,
     pub graves: Graves,
+    pub deletions: Deletions,
 }
 
 impl Index {
@@ -201,6 +206,15 @@ impl Index {
         };
     }
 
+    /// Follows a write of a guest's record.
+    pub fn note_loss(&mut self, old: Option<&GuestRecord>, new: Option<&GuestRecord>) {
+        let [old, new] = [old, new].map(|it| it.filter(|guest| guest.life == Life::Lost));
+        let Some(guest) = new.or(old) else { return };
+        let (version, lasting) = forgotten::entry_of(guest);
+        let value = new.map(|_| serde_json::to_vec(&lasting).expect("it has only string keys"));
+        self.set(Subject::Loss(guest.facts.id), version, value.as_deref(), false);
+    }
+
     pub fn note_tokens(&mut self, old: &TokenBook, new: &TokenBook) {
         for id in old.issued.keys().filter(|id| !new.issued.contains_key(*id)) {
             self.ring.remove(&place(Subject::Token(id.clone())));
@@ -276,6 +290,10 @@ impl View {
             Key::Grave(id) => {
                 let version = record.graves.get(*id).map(Grave::version).unwrap_or_default();
                 record.set(Subject::Grave(*id), version, value, false);
+            }
+            Key::Deletion(id) => {
+                let version = record.deletions.get(*id).map(Deletion::version).unwrap_or_default();
+                record.set(Subject::Deletion(*id), version, value, false);
             }
             Key::Rack(name) => {
                 let version = stamped(self.uplinks.get(name).map_or(0, |rack| rack.stamp));

@@ -1,8 +1,8 @@
 //! The signed record: the part of the ledger that hosts carry, and give back when it forgets.
 //!
 //! Guests and attempts are found again by asking their hosts. Which hosts have joined, their machines,
-//! cordons, settings and retirements, drains, tokens, uplinks and guests' rules exist only as
-//! records, so hosts carry signed copies.
+//! cordons, settings and retirements, drains, tokens, uplinks, guests' rules and lost guests exist
+//! only as records, so hosts carry signed copies.
 //!
 //! Entries and hosts are placed on one ring by hash. A host carries the sector from its own entry
 //! to the sixth host after it, and every revocation. Each host is thus named by the five before it,
@@ -45,6 +45,9 @@ pub enum Subject {
     Floor,
     Rules(GuestId),
     Grave(GuestId),
+    Deletion(GuestId),
+    /// A lost guest's record.
+    Loss(GuestId),
     Rack(String),
     Token(String),
     Revoked(String),
@@ -61,6 +64,8 @@ impl Subject {
             "floor" => Self::Floor,
             "rules" => Self::Rules(rest.parse().ok()?),
             "grave" => Self::Grave(rest.parse().ok()?),
+            "deletion" => Self::Deletion(rest.parse().ok()?),
+            "loss" => Self::Loss(rest.parse().ok()?),
             "rack" => Self::Rack(rest.into()),
             "token" => Self::Token(rest.into()),
             "revoked" => Self::Revoked(rest.into()),
@@ -78,6 +83,8 @@ impl fmt::Display for Subject {
             Self::Floor => f.write_str("floor"),
             Self::Rules(id) => f.write_str(&rules_subject(*id)),
             Self::Grave(id) => write!(f, "grave/{id}"),
+            Self::Deletion(id) => write!(f, "deletion/{id}"),
+            Self::Loss(id) => write!(f, "loss/{id}"),
             Self::Rack(name) => write!(f, "rack/{name}"),
             Self::Token(id) => write!(f, "token/{id}"),
             Self::Revoked(id) => write!(f, "{REVOKED}{id}"),

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{Problem, Result};
+use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::Offer;
 use stillpoint_protocol::{Peer, spawn};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::exchange::MAX_TOLD;
 use super::{Item, Subject};
@@ -117,6 +118,16 @@ impl Controller {
     /// Gives these entries' carriers a moment to learn of them. No answer may rest on it.
     pub(crate) async fn publish(&self, subjects: impl IntoIterator<Item = Subject>) {
         self.deliver_entries(self.entries(subjects), false).await;
+    }
+
+    /// The same for these guests' deletions or losses, for which a hung carrier must cost little.
+    pub(crate) async fn publish_ends(&self, guests: &[GuestId]) {
+        let subjects: Vec<_> = {
+            let view = self.store.view();
+            let all = guests.iter().flat_map(|id| [Subject::Deletion(*id), Subject::Loss(*id)]);
+            all.filter(|subject| view.record.get(subject).is_some()).collect()
+        };
+        let _ = timeout(REST, self.publish(subjects)).await;
     }
 
     fn entries(&self, subjects: impl IntoIterator<Item = Subject>) -> Vec<(Subject, Arc<Item>)> {

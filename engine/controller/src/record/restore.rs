@@ -5,6 +5,7 @@ use stillpoint_protocol::record::{Entry, Label};
 
 use super::{Floor, Subject};
 use crate::guests::graves::{self, Grave};
+use crate::guests::{deletions, forgotten};
 use crate::hosts::{fork, holder};
 use crate::key::Key;
 use crate::records::{DrainRecord, Mark, RackRecord, RulesRecord};
@@ -49,7 +50,10 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     let subjects = entries.iter().filter_map(|it| Some((Subject::parse(&it.subject)?, it)));
     let mut news: Vec<_> = subjects.filter(is_news).collect();
     // Drains come after the floor and the marks, so that an ended one does not run again.
-    news.sort_by_key(|(subject, _)| matches!(subject, Subject::Drain(_) | Subject::Holder(_)));
+    // Machines come after marks too, and losses after deletions.
+    news.sort_by_key(|(it, _)| {
+        matches!(it, Subject::Drain(_) | Subject::Holder(_) | Subject::Loss(_))
+    });
 
     let (mut tokens, mut revoked) = (Vec::new(), Vec::new());
     for (subject, entry) in &news {
@@ -90,6 +94,14 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
             Subject::Grave(id) if parse::<Grave>(entry).is_some() && !edit.is_full() => {
                 graves::honour(edit, id);
                 edit.put_bytes(Key::Grave(id), entry.value.clone().into());
+                continue;
+            }
+            Subject::Deletion(id) if !edit.is_full() => {
+                parse(entry).into_iter().for_each(|given| deletions::restore(edit, id, given));
+                continue;
+            }
+            Subject::Loss(_) if !edit.is_full() => {
+                parse(entry).into_iter().for_each(|guest| forgotten::restore(edit, guest));
                 continue;
             }
             Subject::Rack(name) if parse::<RackRecord>(entry).is_some() => Key::Rack(name),

@@ -17,6 +17,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         copies,
         deleted: Vec::new(),
         graves: Vec::new(),
+        dead: Vec::new(),
         unfinished_snapshots: 0,
         record: Default::default(),
         stored_cordon: None,

@@ -117,6 +117,10 @@ impl View {
                 events.extend(self.guests.get(id).map(|guest| Event::Load(guest.host.clone())));
             }
             Key::Grave(id) => self.record.graves.set(*id, write.decode()?, write.now),
+            Key::Deletion(id) => {
+                self.record.deletions.set(*id, write.decode()?);
+                events.push(Event::Finished);
+            }
             Key::Rack(name) => match write.decode::<RackRecord>()? {
                 Some(record) => {
                     self.latest_stamp = self.latest_stamp.max(record.stamp);
@@ -236,6 +240,7 @@ impl View {
         let record: Option<GuestRecord> = write.decode()?;
         let old = self.guests.remove(&id);
         self.index_name(old.as_deref(), record.as_ref());
+        self.record.note_loss(old.as_deref(), record.as_ref());
         if let Some(old) = &old {
             self.count_guest(old, false, events);
         }

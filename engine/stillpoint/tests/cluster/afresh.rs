@@ -257,9 +257,7 @@ async fn the_repeat_of_a_lost_guests_deletion_waits_for_a_host_to_store_it() {
     refused(lab.api.delete_guest("g").await, Code::NotFound);
 }
 
-// Known issue: deleted-guest-is-lost-after-two-disks.
 #[tokio::test]
-#[should_panic(expected = "the deleted guest is listed again")]
 async fn a_deletion_outlives_an_old_ledger_and_its_hosts_disk() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
@@ -275,12 +273,60 @@ async fn a_deletion_outlives_an_old_ledger_and_its_hosts_disk() {
     );
 }
 
-// Known issue: lost-ledger-forgets-a-lost-guest.
 #[tokio::test]
-#[should_panic(expected = "the lost guest is forgotten")]
 async fn a_lost_guest_outlives_the_ledger() {
-    let (lab, _) = lab_with_a_lost_guest().await;
+    let (lab, old) = lab_with_a_lost_guest().await;
+    until_carried(&lab, &old).await;
     lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
     let list = async || Ok(lab.api.guests(Filter::default()).await?.items);
     assert!(!eventually("guests are listed", list).await.is_empty(), "the lost guest is forgotten");
+}
+
+async fn until_carried(lab: &Lab, lost: &Guest) {
+    lab.until_noted(B, &format!("loss/{}", lost.id)).await;
+}
+
+#[tokio::test]
+async fn a_retired_hosts_guest_is_booted_as_it_was_after_a_lost_ledger() {
+    let lab = Lab::start().await;
+    let workload = Workload { seed: Some(7), write_rate: unit("0B/s"), ..Workload::default() };
+    let labels = [("app".into(), "db".into())].into();
+    let old = lab.create(NewGuest { workload, labels, ..small("g") }).await;
+    let sum = lab.checksum("g").await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    eventually("the host is retired", async || Ok(lab.api.retire(A).await?)).await;
+    until_carried(&lab, &old).await;
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    assert_listed(&lab, &[&old.id]).await;
+    lab.assert_lost("g").await;
+
+    refused(lab.api.recover("g", afresh("first")).await, Code::Unreachable);
+    let order = Recover { powered_off: vec![A.into()], ..afresh("first") };
+    let new = lab.api.recover("g", order).await.unwrap().guest;
+    assert_eq!((&new.rules, lab.checksum("g").await), (&old.rules, sum));
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    assert_listed(&lab, &[&new.id]).await;
+}
+
+#[tokio::test]
+async fn only_the_guests_that_die_together_with_the_ledger_are_lost() {
+    let lab = Lab::start().await;
+    let mut guests = Vec::new();
+    for name in ["dead", "deleted", "moved"] {
+        guests.push(lab.create(small(name)).await.id);
+    }
+    let notes = lab.until_noted(A, &guests[2]).await;
+    lab.api.delete_guest("deleted").await.unwrap();
+    lab.move_to("moved", B).await;
+    lab.assert_tidy().await;
+    let ledger = lab.fault(FaultKind::Wipe, CONTROLLER).await;
+    let power = lab.fault(FaultKind::PowerOff, A).await;
+    std::fs::write(lab.notes_of(A), notes).unwrap();
+    lab.undo(power).await.unwrap();
+    lab.recover(ledger).await;
+    assert_listed(&lab, &[&guests[0], &guests[2]]).await;
+    lab.assert_runs("moved").await;
+    lab.assert_lost("dead").await;
+    lab.cli(&format!("host recover {A}")).await.done();
+    lab.assert_runs("dead").await;
 }

@@ -1,0 +1,78 @@
+//! Lost guests that the ledger has forgotten.
+//!
+//! A guest's host remembers it until the ledger has recorded the loss, and the signed record from
+//! then on. Either may be out of date, so all else that is known of the guest comes first.
+
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::record::Version;
+use stillpoint_protocol::{GuestFacts, Inventory};
+
+use crate::key::Key;
+use crate::records::{GuestRecord, Life};
+use crate::store::Edit;
+use crate::view::View;
+
+/// What hosts carry of a lost guest. Of two records of one generation, the fuller is the higher.
+pub fn entry_of(guest: &GuestRecord) -> (Version, GuestRecord) {
+    let stamp = 2 * u64::from(guest.successor.is_some()) + u64::from(guest.terms.is_some());
+    let (dispute, recovering_on, inferred_in) = Default::default();
+    let lasting = GuestRecord { dispute, recovering_on, inferred_in, ..guest.clone() };
+    (Version { rank: guest.generation, stamp }, lasting)
+}
+
+impl View {
+    /// Whether the ledger has nothing on the guest, or only what another host has given back.
+    pub fn may_lack_loss(&self, id: GuestId, version: Version) -> bool {
+        let is_given_back = |known: &GuestRecord| {
+            known.life == Life::Lost
+                && known.inferred_in == Some(self.incarnation)
+                && known.rescued.is_none()
+                && known.recovering_on.is_empty()
+        };
+        !self.has_grave(id)
+            && !self.was_deleted(id, version.rank)
+            && self.guests.get(&id).is_none_or(|it| is_given_back(it) && entry_of(it).0 < version)
+    }
+
+    /// Whether the ledger may have trimmed the guest's deletion, or has given its name to another.
+    fn has_gone_on_from(&self, guest: &GuestFacts) -> bool {
+        let has_trimmed = |(bucket, _)| self.revision_of(&Key::UsedNames(bucket)) > 0;
+        self.used_names.may_contain(&guest.name)
+            && self.used_names.bucket_of(&guest.name).is_some_and(has_trimmed)
+            || self.guests_named(&guest.name).any(|other| other.life != Life::Lost)
+    }
+}
+
+/// It is called lost only once every host has answered, since it may have been recovered.
+pub fn restore(edit: &mut Edit, guest: GuestRecord) {
+    let (view, id) = (edit.view, guest.facts.id);
+    let keys = [Key::Guest(id), Key::Grave(id), Key::Deletion(id)];
+    if view.may_lack_loss(id, entry_of(&guest).0)
+        && !view.has_gone_on_from(&guest.facts)
+        && !keys.iter().any(|key| edit.has_written(key))
+    {
+        keys.into_iter().for_each(|key| edit.require(key));
+        let inferred_in = Some(view.incarnation);
+        edit.put(Key::Guest(id), &GuestRecord { life: Life::Lost, inferred_in, ..guest });
+    }
+}
+
+/// Takes in the guests that died on a host, when that first answers this ledger.
+pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
+    let view = edit.view;
+    let is_first = !view.host_is(host, |host| host.audited);
+    for (facts, generation) in inventory.dead.iter().filter(|_| is_first) {
+        if !edit.is_full() && !view.guests.contains_key(&facts.id) {
+            restore(edit, GuestRecord::new(facts.clone(), host.into(), *generation, Life::Lost));
+        }
+    }
+}
+
+/// Those that the host need not remember any longer.
+pub fn noted_dead(view: &View, host: &str, inventory: &Inventory) -> Vec<GuestId> {
+    let is_here =
+        |it: &GuestRecord| it.host == host && matches!(it.life, Life::Live | Life::Starting);
+    let is_noted =
+        |id: &GuestId| !view.is_gathering() && !view.guests.get(id).is_some_and(|it| is_here(it));
+    inventory.dead.iter().map(|(facts, _)| facts.id).filter(is_noted).collect()
+}
