@@ -27,6 +27,7 @@ refuses the operator too. Each kind of call was weighed:
 | Suspends and reboots | Served | They are promised too, and mend a sick guest. It keeps its disks and its name. |
 | Deleting a guest or a last copy | Refused | Nothing undoes it, and no outage needs it: a suspend stops a guest. |
 
-A controller without a ledger does the same, and its answers do not count as word for a host. The minute starts anew with
-the daemon. `only_a_node_that_has_long_had_no_current_word_is_out_of_touch` in the simulator and
-`a_node_that_is_out_of_touch_serves_commands_and_destroys_no_guest` in `engine/http` test it. [The rest is a limit](limit-unheard-revocations.md).
+A controller without a ledger does the same, and its answers do not count as word for a host. A new daemon has had no
+word. `only_a_node_that_has_long_had_no_current_word_is_out_of_touch` in the simulator and
+`a_node_that_is_out_of_touch_serves_commands_and_destroys_no_guest` in `engine/http` test it. [The rest is a limit](limit-unheard-revocations.md), which
+`a_host_that_is_cut_off_refuses_a_token_that_was_revoked_meanwhile` shows. It is expected to fail.

@@ -1,13 +1,21 @@
-# A deleted guest is `lost` again after two disks are lost (open)
+# A deleted guest was `lost` again after two disks were lost
 
 **Found by** the simulator, before 0.3.0.
 
-**How it shows.** The ledger comes back with a disk from before a deletion, or never had it, and the guest's host loses its disk or
-is retired. The guest is listed as `lost`, and `host recover` would boot it afresh.
+**How it showed.** The ledger came back with a disk from before a deletion, and the guest's host lost its disk or was retired. The guest was
+listed as `lost`, and `host recover` would boot it afresh.
 
-**Cause.** A living guest's deletion has two records, and only a lost guest's is part of the signed record.
+**Cause.** A living guest's deletion had two records, and only a lost guest's was part of the signed record.
 
-**Not built.** A grave for each deletion would give it six more. But graves are kept for 12 hours whatever their number, in notes that
-hosts rewrite whole, so a busy fleet needs a smaller form first. Deletions would also fail while the ledger is away.
+**Fix.** The write that takes in a deletion adds an entry to the signed record, which is handed to its carriers before the deletion is
+answered. It is no grave: it stops no process, speaks of no later recovery, and is trimmed by number alone, beyond 1,024 and 16 for each
+host. So a busy small cluster cannot fill its hosts' notes.
 
-**Test.** `afresh::a_deletion_outlives_an_old_ledger_and_its_hosts_disk`, which is expected to fail.
+**What stays.** A deletion that only its host knew of, because the ledger was away, goes with that host. Refusing it would take the deletion
+from outages, after the guest has ended. A disk that is older than all that hosts remember also brings the guest back as lost, since no
+bounded record reaches back for ever.
+
+**Test.** `afresh::a_deletion_outlives_an_old_ledger_and_its_hosts_disk`, and the controller's `remembered`.
+
+**Cost.** A deletion waits for one more round trip, or 0.2 s for a carrier that hangs. In a small cluster each host's notes hold about 1,100
+more entries.

@@ -1,13 +1,21 @@
-# A lost ledger forgets a lost guest (open)
+# A lost ledger forgot a lost guest
 
-**Found by** the helper who listed the known bugs, a model, by reading 0.3.0.
+**Found by** the helper who listed the known bugs, a model, by reading the code.
 
-**How it shows.** A guest dies with its host's power, and the ledger loses its disk. The guest is `not_found`, and cannot be booted
-afresh. A living stand-in keeps its life, but loses the workload that it would be booted with.
+**How it showed.** A guest died with its host's power, and the ledger lost its disk. The guest was `not_found`, and could not be booted
+afresh.
 
-**Cause.** Hosts give back only processes, saved copies and deletions.
+**Cause.** Hosts gave back only processes, saved copies and deletions.
 
-**Not built.** A host could keep each guest's definition on its disk. But an old disk would then bring back guests that have moved on and been deleted, so
-this needs [lasting deletions](bug-deleted-guest-is-lost-after-two-disks.md) first.
+**Fix.** A host notes its guests on its disk, and reports those that have died until the ledger has recorded that. From then on the guest's
+record is an entry of the signed record, which also outlives a retirement.
 
-**Test.** `afresh::a_lost_guest_outlives_the_ledger`, which is expected to fail.
+Both can be stale. So neither counts against a record, a grave, a deletion or a living namesake, or once the ledger has trimmed a deleted
+guest of that name. A guest that comes back this way is called lost only when every host has answered.
+
+**What stays.** A guest that dies within a heartbeat of its arrival, together with the ledger, is forgotten. A host that has been off for
+longer than deletions are remembered can give a lost ledger a guest that was deleted meanwhile, as an old ledger disk can.
+
+**Test.** Three in `afresh`, from `a_lost_guest_outlives_the_ledger` on, and the controller's `remembered`.
+
+**Cost.** One entry for each lost guest, and a write of a host's notes when its guests change.

@@ -242,7 +242,10 @@ mod tests {
         assert!(book.issue(&second, 11).is_err());
 
         (1..=MAX_REVOKED).for_each(|number| book.revoke(&token(number, None).id).unwrap());
-        assert!(book.revoke(&token(0, None).id).is_err());
+        assert_eq!(book.revoke(&token(0, None).id).unwrap_err().code, Code::NoCapacity);
+        assert!(
+            !book.describe(&token(0, None).id).revoked && book.revoke(&token(1, None).id).is_ok()
+        );
         let given_back: Vec<_> = (0..MAX_RESTORED).map(|it| token(it + 20_000, None).id).collect();
         book = book
             .with_restored(Vec::new(), &Vec::from_iter(given_back.iter().map(|it| &**it)))
@@ -325,6 +328,15 @@ mod tests {
         ledger.assert_shows_in(&["tokens"]);
         ledger.change(|book| book.revoke(&token(1, None).id));
         ledger.assert_shows_in(&["tokens"]);
+
+        // It stalls, and is then upgraded.
+        ledger.edit(|edit| edit.delete(Key::Member("old".into())));
+        ledger.change(|book| book.revoke(&token(2, None).id));
+        ledger.assert_shows_in(&["tokens"]);
+        let new = crate::records::Member { reads_token_changes: true, ..Default::default() };
+        ledger.edit(|edit| edit.put(Key::Member("old".into()), &new));
+        ledger.edit(write_whole_if_needed);
+        assert!(ledger.change(|book| book.revoke(&token(3, None).id)) < 4096);
     }
 
     #[test]

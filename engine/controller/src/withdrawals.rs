@@ -90,6 +90,13 @@ fn check_in_force(hold: Epoch, shown: Result<Vec<Hold>>) -> Result<()> {
 impl Controller {
     fn checks_holds(&self, peer: &Peer) -> bool {
         let Identity::Host(name) = &peer.identity else { return false };
+        if self.store.check_loaded().is_err() {
+            let hosts = self.presence.lock();
+            return hosts
+                .get(name)
+                .and_then(|it| it.hearsay.as_ref())
+                .is_some_and(|it| it.checks_holds);
+        }
         let view = self.store.view();
         view.host_is(name, |host| host.record.as_ref().is_some_and(|it| it.facts.checks_holds))
     }

@@ -28,7 +28,13 @@ const LEDGER_PATIENCE: Duration = Duration::from_millis(400);
 
 impl Host {
     pub(crate) async fn delete_guest(&self, guest: GuestId, deadline: Instant) -> Result<()> {
-        if self.registry.lock().notes.departed.get(&guest) != Some(&None) {
+        let is_repeat = {
+            let registry = self.registry.lock();
+            let is_back = |copy: &Arc<GuestCopy>| copy.has_right() && !copy.is_doomed();
+            registry.notes.deleted_below(guest).is_some()
+                && !registry.copies_of(guest).iter().any(is_back)
+        };
+        if !is_repeat {
             // In a task, since the process may end after the caller has given up.
             let end = async |copy| spawn(self.shared().end(copy)).await;
             let ended = |copy| async { end(copy).await.unwrap_or(Err(MachineError::Silent)) };
@@ -87,7 +93,8 @@ impl Host {
 
     pub(crate) fn note_deletion(&self, copy: &GuestCopy) {
         info!(guest = copy.machine.shape().name, "deleted");
-        self.note(|notes| notes.add_deletion(facts_of(copy.machine.shape())));
+        let generation = copy.state().map(|state| state.generation);
+        self.note(|notes| notes.add_deletion(facts_of(copy.machine.shape()), generation));
         self.beat_now.notify_one();
     }
 

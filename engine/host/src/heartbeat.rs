@@ -24,8 +24,8 @@ impl Host {
         loop {
             let beat = self.heartbeat(boot);
             let (pulse, rest) = self.uplink.heartbeat(&beat, self.entropy.draw()).await;
-            self.note_pulse(pulse.as_ref().ok());
             self.note_touch(&pulse);
+            self.note_pulse(pulse.as_ref().ok());
             match &pulse {
                 Ok(pulse) => {
                     *self.unheard_since.lock() = None;
@@ -53,6 +53,7 @@ impl Host {
             notes.controllers.retain(|address| !live.contains(address));
             notes.controllers.truncate(MAX_FORMER_CONTROLLERS);
             notes.controllers.splice(..0, live.iter().cloned());
+            self.uplink.remember(notes.controllers.clone());
         }
         let names = notes.controllers.iter().chain(&self.config.controllers);
         let resolved = names.map(|name| (name.clone(), self.network.resolved(name)));
@@ -108,6 +109,7 @@ impl Host {
             departures: registry.notes.latest_departures(),
             deleted: registry.notes.deleted.iter().copied().collect(),
             graves: registry.notes.graves(with_graves).cloned().collect(),
+            deleted_at: registry.notes.generations_deleted(with_graves),
             rescues: self.snapshots.rescues(),
             snapshots: self.snapshots.summary(),
             unfinished_snapshots: self.snapshots.unfinished(),

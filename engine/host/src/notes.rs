@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_protocol::record::Carried;
 use stillpoint_protocol::{CopyReport, GuestFacts, Role};
+use stillpoint_runstate::recovered_generation;
 use tokio::time::Instant;
 
 use crate::recent::Recent;
@@ -38,10 +39,15 @@ pub struct Notes {
     /// The notes were lost while guests ran. A ledger that is itself gathering cannot make up for that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub lacks_revocations: bool,
+    /// The last current controller to give this daemon a digest had other revocations.
+    #[serde(skip)]
+    pub is_behind: bool,
     /// Deleted here, and not yet noted by the ledger.
     pub deleted: BTreeSet<GuestId>,
     /// Deleted here lately, oldest first.
     graves: VecDeque<Grave>,
+    /// The generation of each deleted copy, which may have been from before a recovery.
+    deleted_at: Recent<GuestId, u64>,
     /// The guests that run here, or have died unknown to the ledger, with their generations.
     pub residents: BTreeMap<GuestId, (GuestFacts, u64)>,
     /// Guests that have left, and where to, unless they were deleted.
@@ -71,8 +77,12 @@ struct Grave {
 }
 
 impl Notes {
-    pub fn add_deletion(&mut self, guest: GuestFacts) {
+    pub fn add_deletion(&mut self, guest: GuestFacts, generation: Option<u64>) {
         self.deleted.insert(guest.id);
+        match generation {
+            Some(generation) => self.deleted_at.insert(guest.id, generation),
+            None => self.deleted_at.remove(&guest.id),
+        }
         self.residents.remove(&guest.id);
         self.departed.insert(guest.id, None);
         self.graves.retain(|grave| grave.guest.id != guest.id && grave.dug.elapsed() < KEEP_GRAVES);
@@ -80,6 +90,29 @@ impl Notes {
             self.graves.pop_front();
         }
         self.graves.push_back(Grave { guest, dug: Instant::now() });
+    }
+
+    /// For a guest that has been recovered since the copy that was deleted here.
+    pub fn drop_deletion(&mut self, guest: GuestId) {
+        self.deleted.remove(&guest);
+        self.deleted_at.remove(&guest);
+        self.graves.retain(|grave| grave.guest.id != guest);
+        if self.departed.get(&guest) == Some(&None) {
+            self.departed.remove(&guest);
+        }
+    }
+
+    /// The generation below which a deletion here has ended the guest.
+    pub fn deleted_below(&self, guest: GuestId) -> Option<u64> {
+        let next_recovery = |at: &u64| recovered_generation(0, *at);
+        let below = self.deleted_at.get(&guest).map_or(u64::MAX, next_recovery);
+        (self.departed.get(&guest) == Some(&None)).then_some(below)
+    }
+
+    /// Of the deletions that an inventory reports.
+    pub fn generations_deleted(&self, all: bool) -> Vec<(GuestId, u64)> {
+        let is_told = |(guest, _): &&(GuestId, u64)| all || self.deleted.contains(guest);
+        self.deleted_at.newest_first().filter(is_told).copied().collect()
     }
 
     fn has_left(&self, guest: GuestId, generation: u64) -> bool {
@@ -99,6 +132,12 @@ impl Notes {
             copies.iter().filter(|it| matches!(it.role, Role::Owner(_)))
         {
             if self.residents.get(&guest.id).is_none_or(|(_, noted)| noted != generation) {
+                let deleted_at = self.deleted_at.get(&guest.id).copied().unwrap_or(0);
+                if *generation >= recovered_generation(0, deleted_at) {
+                    self.drop_deletion(guest.id);
+                } else if self.deleted_below(guest.id).is_some() {
+                    continue;
+                }
                 self.residents.insert(guest.id, (guest.clone(), *generation));
                 is_news = true;
             }
@@ -123,5 +162,30 @@ impl Notes {
     pub fn graves(&self, all: bool) -> impl Iterator<Item = &GuestFacts> {
         let fresh = self.graves.iter().filter(|grave| grave.dug.elapsed() < KEEP_GRAVES);
         fresh.map(|grave| &grave.guest).filter(move |guest| all || self.deleted.contains(&guest.id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deletion_says_nothing_of_the_guest_once_it_has_been_recovered() {
+        let (id, recovered) = (GuestId(1), recovered_generation(3, 0));
+        let guest = GuestFacts { id, name: "g".into(), vcpus: 2, memory_bytes: 1, machine: None };
+        let owner =
+            |generation| CopyReport { guest: guest.clone(), generation, role: Role::Owner(None) };
+        for generation in [Some(3), None] {
+            let mut notes = Notes::default();
+            notes.add_deletion(guest.clone(), generation);
+            notes.note_residents(&[owner(3)]);
+            let below = notes.deleted_below(id).unwrap();
+            assert!(below > 4 && (below <= recovered) == generation.is_some());
+            assert_eq!(notes.dead(&[]).count(), 0);
+
+            notes.note_residents(&[owner(recovered)]);
+            assert!(notes.deleted_below(id).is_none() && notes.deleted.is_empty());
+            assert_eq!((notes.graves(true).count(), notes.dead(&[]).count()), (0, 1));
+        }
     }
 }

@@ -24,8 +24,12 @@ impl<K: PartialEq, V> Recent<K, V> {
         self.0.iter().rev()
     }
 
+    pub fn remove(&mut self, key: &K) {
+        self.0.retain(|(other, _)| other != key);
+    }
+
     pub fn insert(&mut self, key: K, value: V) {
-        self.0.retain(|(other, _)| *other != key);
+        self.remove(&key);
         if self.0.len() >= CAPACITY {
             self.0.pop_front();
         }

@@ -77,6 +77,7 @@ impl Host {
             notes.edition += u64::from(holdings.digests != before);
             let edition = notes.edition;
             registry.compare_revocations(name);
+            registry.note_touch_if_retired(name, theirs);
             if was_blank {
                 registry.doubt_first_list(name, theirs);
             }

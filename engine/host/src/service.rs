@@ -292,8 +292,14 @@ impl HostService for Host {
         self.exchange_record(offer).await
     }
 
-    async fn forget_deleted(&self, _: Context, guests: Vec<GuestId>) -> Result<()> {
+    async fn forget_deleted(
+        &self,
+        _: Context,
+        guests: Vec<GuestId>,
+        superseded: Option<Vec<GuestId>>,
+    ) -> Result<()> {
         self.note(|notes| {
+            superseded.into_iter().flatten().for_each(|guest| notes.drop_deletion(guest));
             notes.deleted.retain(|guest| !guests.contains(guest));
             // One that has come back since is noted again at the next heartbeat.
             notes.residents.retain(|guest, _| !guests.contains(guest));

@@ -243,6 +243,10 @@ impl SnapshotStore {
         found.map(|(snapshot, _)| snapshot).ok_or_else(|| missing(id))
     }
 
+    async fn delete(&self, id: &str) -> Result<()> {
+        self.remove(&self.find(id).await?).await
+    }
+
     async fn remove(&self, file: &FileName) -> Result<()> {
         let removed = unless_absent(self.disk.remove(&file.text()).await);
         self.summary.outdate();

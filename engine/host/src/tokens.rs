@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, OUT_OF_TOUCH_AFTER, Problem, Result, out_of_touch, revoked_token};
+use stillpoint_api::{OUT_OF_TOUCH_AFTER, Problem, Result, out_of_touch, revoked_token};
 use stillpoint_protocol::Pulse;
 use tokio::time::{Instant, timeout_at};
 
@@ -45,6 +45,26 @@ impl Registry {
         self.notes.lacks_revocations |= !is_whole && !self.notes.is_blank(host);
     }
 
+    /// Revocations come only by a controller's call, so an answer may show that some have not.
+    fn note_touch(&mut self, host: &str, pulse: &Result<Pulse>) {
+        let Some(pulse) = pulse.as_ref().ok().filter(|pulse| !pulse.is_stale) else { return };
+        let own = self.notes.record.digests(host).revocations;
+        self.notes.is_behind =
+            pulse.revocations.map_or(self.notes.is_behind, |theirs| theirs != own);
+        if !self.notes.is_behind {
+            self.in_touch = Some(Instant::now());
+        }
+    }
+
+    /// A retired machine gets no pulse, and its own API is the way to delete its guests. So a call
+    /// with the digest of its own revocations counts instead.
+    pub fn note_touch_if_retired(&mut self, host: &str, theirs: Option<u64>) {
+        let record = &self.notes.record;
+        if record.is_retired(host) && theirs == Some(record.digests(host).revocations) {
+            self.in_touch = Some(Instant::now());
+        }
+    }
+
     pub fn compare_revocations(&mut self, host: &str) {
         if self.comparison == Comparison::Differs(self.notes.record.digests(host).revocations) {
             (self.comparison, self.notes.lacks_revocations) = (Comparison::Agreed, false);
@@ -74,18 +94,14 @@ impl Host {
         Ok(())
     }
 
-    /// Refuses if it may have missed revocations for long.
+    /// Refuses if it may have missed revocations for long, as a daemon may have before it started.
     pub fn check_in_touch(&self) -> Result<()> {
-        let last = self.registry.lock().in_touch.unwrap_or(self.started);
-        (last.elapsed() < OUT_OF_TOUCH_AFTER).then_some(()).ok_or_else(out_of_touch)
+        let last = self.registry.lock().in_touch;
+        last.filter(|last| last.elapsed() < OUT_OF_TOUCH_AFTER).map(drop).ok_or_else(out_of_touch)
     }
 
-    /// A retired machine gets only refusals. Its guests have been given up, and its own API is the
-    /// way to delete them.
     pub(crate) fn note_touch(&self, pulse: &Result<Pulse>) {
-        if pulse.as_ref().map_or_else(|no| no.code == Code::Forbidden, |pulse| !pulse.is_stale) {
-            self.registry.lock().in_touch = Some(Instant::now());
-        }
+        self.registry.lock().note_touch(&self.config.name, pulse);
     }
 
     pub(crate) fn note_pulse(&self, pulse: Option<&Pulse>) {
@@ -97,6 +113,33 @@ impl Host {
         });
         if has_ended {
             self.notes_changed.notify_one();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stillpoint_api::Code;
+
+    use super::*;
+
+    #[test]
+    fn only_a_pulse_that_shows_no_missed_revocation_keeps_a_host_in_touch() {
+        let pulse = |revocations| {
+            let (interval, controllers) = Default::default();
+            Ok(Pulse { interval, controllers, is_stale: false, revocations, has_names: false })
+        };
+        let mut registry = Registry::default();
+        let shut_out = Err(Problem::new(Code::Forbidden, "the certificate is revoked"));
+        for (answer, counts) in [
+            (pulse(None), true),
+            (shut_out, false),
+            (pulse(Some(7)), false),
+            (pulse(None), false),
+            (pulse(Some(0)), true),
+        ] {
+            registry.note_touch("a", &answer);
+            assert_eq!(registry.in_touch.take().is_some(), counts, "{answer:?}");
         }
     }
 }

@@ -25,6 +25,8 @@ pub struct Uplink {
 struct Addresses {
     /// In the order that the controllers asked for.
     live: Vec<String>,
+    /// Those that were live since this daemon started, and may be again.
+    former: Vec<String>,
     last_to_answer: Option<String>,
     /// How many others have been tried in vain since this host's controller became stale.
     others_tried: usize,
@@ -110,6 +112,10 @@ impl Uplink {
         Ok(pulse)
     }
 
+    pub fn remember(&self, controllers: Vec<String>) {
+        self.addresses.lock().former = controllers;
+    }
+
     pub fn has_lone_controller(&self) -> bool {
         self.addresses.lock().live.len() <= 1
     }
@@ -146,7 +152,8 @@ impl Uplink {
         let addresses = self.addresses.lock();
         let last = addresses.last_to_answer.iter().filter(|_| first == First::LastToAnswer);
         let mut candidates = Vec::new();
-        for address in last.chain(&addresses.live).chain(&self.configured) {
+        for address in last.chain(&addresses.live).chain(&self.configured).chain(&addresses.former)
+        {
             if !candidates.contains(address) {
                 candidates.push(address.clone());
             }
@@ -189,6 +196,14 @@ mod tests {
         fn stream_bytes(&self) -> u64 {
             0
         }
+    }
+
+    #[test]
+    fn a_controller_that_is_no_longer_named_as_live_is_still_tried_last() {
+        let uplink = Uplink::new(Arc::<Controllers>::default(), vec!["a".into()]);
+        uplink.remember(vec!["b".into(), "a".into()]);
+        uplink.addresses.lock().live = vec!["a".into()];
+        assert_eq!(uplink.candidates(First::Assigned), ["a", "b"]);
     }
 
     #[tokio::test]

@@ -149,6 +149,9 @@ pub struct Inventory {
     pub deleted: Vec<GuestId>,
     /// The same for a ledger that does not know them and, on request, all of the last 12 hours.
     pub graves: Vec<GuestFacts>,
+    /// The generations of those copies, where they are known.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deleted_at: Vec<(GuestId, u64)>,
     /// Guests that ran here and have died, with their generations, until `forget_deleted`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dead: Vec<(GuestFacts, u64)>,

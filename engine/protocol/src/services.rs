@@ -161,8 +161,9 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn inventory(with_graves: bool, barred: Vec<GuestId>, auditor: Option<Incarnation>) -> Inventory;
     /// Changes and reads the host's part of the signed record.
     fn exchange(offer: record::Offer) -> record::Holdings;
-    /// The ledger has noted these deletions.
-    fn forget_deleted(guests: Vec<GuestId>) -> ();
+    /// The ledger has noted these deletions. The `superseded` ones ended only a copy from before
+    /// a recovery, and say nothing of the guest.
+    fn forget_deleted(guests: Vec<GuestId>, superseded: Option<Vec<GuestId>>) -> ();
     /// Refuses a token that the host knows to be revoked.
     fn judge(token: Option<String>) -> ();
     fn stats() -> HostStats;

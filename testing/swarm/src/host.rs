@@ -227,6 +227,7 @@ impl HostService for LightHost {
             departures: Vec::new(),
             deleted: Vec::new(),
             graves: Vec::new(),
+            deleted_at: Vec::new(),
             dead: Vec::new(),
             unfinished_snapshots: 0,
             snapshots: None,
@@ -350,7 +351,12 @@ impl HostService for LightHost {
         not_simulated()
     }
 
-    async fn forget_deleted(&self, _: Context, _: Vec<GuestId>) -> Result<()> {
+    async fn forget_deleted(
+        &self,
+        _: Context,
+        _: Vec<GuestId>,
+        _: Option<Vec<GuestId>>,
+    ) -> Result<()> {
         not_simulated()
     }
 

@@ -8,7 +8,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{COMMAND_BUDGET, GuestFacts, SnapshotTry};
 use tokio::time::Instant;
 
-use super::{DOUBLE_CHECK, time_to_fill};
+use super::{DOUBLE_CHECK, being_recovered, time_to_fill};
 use crate::Controller;
 use crate::hosts::repair::set_deleted;
 use crate::hosts::rescues::rescued;
@@ -38,10 +38,16 @@ impl GuestService for Controller {
             let has_time = deadline.saturating_duration_since(Instant::now()) >= DOUBLE_CHECK;
             has_time.then_some(facts).ok_or_else(|| Problem::unsent("the guest was found too late"))
         };
-        let facts = match look_up() {
-            Err(problem) if problem.code == Code::NotFound => look_up_afresh().await?,
-            found => found?,
+        let found = match look_up() {
+            Err(problem) if problem.code == Code::NotFound => look_up_afresh().await,
+            found => found,
         };
+        // A client that deletes by name first asks for the id.
+        let asks_id = matches!(call, GuestCall::Show) && guest.parse::<GuestId>().is_err();
+        if asks_id && found.as_ref().is_err_and(|problem| problem.code == Code::NotFound) {
+            self.entrust_grave_of(guest).await?;
+        }
+        let facts = found?;
         match self.call_guest(&facts, call.clone(), deadline).await {
             Err(gone) if gone.code == Code::NotFound => match look_up_afresh().await {
                 Ok(other) if other.id != facts.id => {
@@ -156,7 +162,10 @@ impl Controller {
                 Some(guest) if was_lost && guest.life != Life::Lost => {
                     return Err(Problem::unsent("the guest has just been found again"));
                 }
-                Some(guest) => set_deleted(edit, guest),
+                Some(guest) => match guest.recovering_on.first().filter(|_| was_lost) {
+                    Some(host) => return Err(being_recovered(&guest.facts.name, host)),
+                    None => set_deleted(edit, guest),
+                },
                 None => {}
             }
             edit.forget_rules(id);

@@ -140,13 +140,15 @@ fn latest_grave_of(view: &View, guest: &str) -> Option<GuestId> {
 }
 
 impl Controller {
+    /// Whoever repeats a deletion takes `not_found` for its acknowledgement.
+    pub(super) async fn entrust_grave_of(&self, guest: &str) -> Result<()> {
+        let Some(id) = latest_grave_of(&self.store.view(), guest) else { return Ok(()) };
+        self.entrust(Subject::Grave(id)).await
+    }
+
     /// Finishes a lost guest's deletion. True if that has ended a process, which takes its id.
     pub(super) async fn finish_deletion(&self, guest: &str) -> Result<bool> {
-        // Whoever repeats a deletion takes `not_found` for its acknowledgement.
-        let deleted = latest_grave_of(&self.store.view(), guest);
-        if let Some(id) = deleted {
-            self.entrust(Subject::Grave(id)).await?;
-        }
+        self.entrust_grave_of(guest).await?;
         let Ok(id) = guest.parse::<GuestId>() else { return Ok(false) };
         let dispute = {
             let view = self.store.view();

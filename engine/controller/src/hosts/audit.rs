@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::machine;
 use super::repair::{self, Evidence};
-use super::{holder, rescues, safety};
+use super::{holder, ownership, rescues, safety};
 use crate::Controller;
 use crate::guests::forgotten;
 use crate::key::Key;
@@ -60,7 +60,8 @@ impl Controller {
         // The host may not have the answer to the very heartbeat that brought this audit on.
         inventory.is_unheard &= heard.is_none_or(|heard| heard + CALL_BUDGET < asked);
 
-        self.note_deleted(name, &inventory.deleted);
+        let ended = ownership::surely_deleted(&self.store.view(), name, &inventory);
+        self.note_deleted(name, &ended);
         let evidence = Evidence {
             host: name,
             inventory: &inventory,
@@ -149,9 +150,10 @@ impl Controller {
         }
         let mut noted = repair::noted_deletions(&self.store.view(), &inventory.deleted);
         noted.extend(forgotten::noted_dead(&self.store.view(), name, inventory));
-        if !noted.is_empty() {
+        let superseded = Vec::from_iter(ownership::superseded(&self.store.view(), name, inventory));
+        if !noted.is_empty() || !superseded.is_empty() {
             self.publish_ends(&noted).await;
-            self.host_client(peer, CALL_BUDGET).forget_deleted(noted).await?;
+            self.host_client(peer, CALL_BUDGET).forget_deleted(noted, Some(superseded)).await?;
         }
         if !has_joined && !self.store.view().is_gathering() {
             // If the ledger were lost now, nothing would say that the host must be waited for.

@@ -3,9 +3,12 @@
 //! A host speaks for itself, and for attempts whose signed ticket names it. Anything else that it
 //! says of a guest is noted as a dispute, and counts only once the guest's own host has not got it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{CopyReport, GuestFacts, Role};
+use stillpoint_protocol::{CopyReport, GuestFacts, Inventory, Role};
+use stillpoint_runstate::{moves_of, recovered_generation};
 
 use super::repair::Evidence;
 use crate::attempts::is_in_transit;
@@ -13,7 +16,7 @@ use crate::guests::{deletions, graves};
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
-use crate::view::Stored;
+use crate::view::{Stored, View};
 
 /// Another host says that it runs the guest, or has deleted it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +57,36 @@ pub fn note_copy(edit: &mut Edit, evidence: &Evidence, copy: &CopyReport) {
     }
 }
 
+/// The host's deletions that ended only a copy from before the guest's recovery.
+pub fn superseded(view: &View, host: &str, inventory: &Inventory) -> BTreeSet<GuestId> {
+    let generations = BTreeMap::from_iter(inventory.deleted_at.iter().copied());
+    let is_superseded = |id: &GuestId| {
+        let Some(known) = view.guests.get(id).filter(|it| it.life != Life::Deleted) else {
+            return false;
+        };
+        // 0.3.0 noted no generation, so the guest's own host must have contradicted it.
+        let is_denied = |it: &Dispute| it.host == host && it.is_deleted && it.is_contested;
+        let deleted = generations
+            .get(id)
+            .copied()
+            .or_else(|| known.dispute.as_deref().is_some_and(is_denied).then_some(0));
+        deleted.is_some_and(|deleted| known.generation >= recovered_generation(0, deleted))
+    };
+    let graves = inventory.graves.iter().map(|facts| facts.id);
+    graves.chain(inventory.deleted.iter().copied()).filter(is_superseded).collect()
+}
+
+/// Those of its deletions that cannot turn out to be [`superseded`].
+pub fn surely_deleted(view: &View, host: &str, inventory: &Inventory) -> Vec<GuestId> {
+    let superseded = superseded(view, host, inventory);
+    let is_recovered_elsewhere =
+        |it: &Stored<GuestRecord>| it.host != host && it.generation != moves_of(it.generation);
+    let is_sure = |id: &GuestId| {
+        !superseded.contains(id) && !view.guests.get(id).is_some_and(is_recovered_elsewhere)
+    };
+    inventory.deleted.iter().copied().filter(is_sure).collect()
+}
+
 /// Takes in that the audited host has deleted this guest. `facts` are for a ledger that lacks it.
 pub fn note_deletion(edit: &mut Edit, host: &str, id: GuestId, facts: Option<&GuestFacts>) {
     let view = edit.view;
@@ -61,11 +94,11 @@ pub fn note_deletion(edit: &mut Edit, host: &str, id: GuestId, facts: Option<&Gu
     match (view.guests.get(&id), facts) {
         (Some(known), _) if known.life == Life::Deleted => {}
         (Some(known), _) if known.host == host || is_first_audit && !is_placed(known) => {
+            let facts = known.facts.clone();
             // Any other host may have deleted a copy from before a recovery.
             if known.host == host {
                 deletions::note(edit, known);
             }
-            let facts = known.facts.clone();
             put(edit, GuestRecord::new(facts, host.into(), known.generation, Life::Deleted));
         }
         (Some(known), _) if is_placed(known) => dispute(edit, known, host, known.generation, true),

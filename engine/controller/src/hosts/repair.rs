@@ -62,8 +62,9 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
         }
     }
     let graves = inventory.graves.iter().map(|facts| (facts.id, Some(facts)));
+    let superseded = ownership::superseded(view, evidence.host, inventory);
     for (id, facts) in graves.chain(inventory.deleted.iter().map(|id| (*id, None))) {
-        if !edit.is_full() {
+        if !edit.is_full() && !superseded.contains(&id) {
             ownership::note_deletion(edit, evidence.host, id, facts);
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{Code, Problem, Result};
+use stillpoint_protocol::record::Offer;
 use stillpoint_protocol::{CopyReport, Heartbeat, Identity, Peer, Role, spawn};
 use stillpoint_runstate::{Command, Request, moves_of};
 
@@ -56,6 +57,10 @@ impl Controller {
             // One that keeps a later entry is a successor, of which the ledger has yet to hear.
             if has.own != this.store.view().record.own(&name).label.digest {
                 return this.recall_succession(&name, &peer).await;
+            }
+            // It deletes guests only while it is shown that it has every revocation.
+            if this.store.is_current() {
+                this.offer(&peer, &[], Offer::default()).await?;
             }
             if has_guests { this.stop_superseded(&name, &peer).await } else { Ok(()) }
         });

@@ -11,6 +11,7 @@ mod marks;
 mod pace;
 mod placement;
 mod record;
+mod remembered;
 mod repair;
 mod retirees;
 mod small_fleets;

@@ -17,6 +17,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         copies,
         deleted: Vec::new(),
         graves: Vec::new(),
+        deleted_at: Vec::new(),
         dead: Vec::new(),
         unfinished_snapshots: 0,
         record: Default::default(),
@@ -68,7 +69,7 @@ impl Fleet {
         }) {}
     }
 
-    fn audit(&mut self, host: &str, inventory: &Inventory) {
+    pub fn audit(&mut self, host: &str, inventory: &Inventory) {
         self.audit_as_of(self.view.revision, host, inventory, true);
     }
 }

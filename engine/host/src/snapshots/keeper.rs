@@ -275,14 +275,14 @@ impl Host {
     /// Reads in the order in which a copy goes on, from a process to a file or a record, so that it
     /// cannot slip between two reads.
     pub(crate) async fn traces_of(&self, guest: GuestId, named: Option<String>) -> Result<Traces> {
-        let (has_process, was_deleted) = {
+        let (has_process, deleted_below) = {
             let registry = self.registry.lock();
             let has_process = registry
                 .reports()
                 .any(|copy| copy.guest.id == guest || Some(&copy.guest.name) == named.as_ref());
-            (has_process, registry.notes.departed.get(&guest) == Some(&None))
+            (has_process, registry.notes.deleted_below(guest))
         };
-        let moved_from = if was_deleted { u64::MAX } else { self.newest_move_of(guest) };
+        let moved_from = self.newest_move_of(guest).max(deleted_below.unwrap_or(0));
         let mut reading = pin!(self.snapshots.read_rescues_of(guest));
         let (rescues, record) = match timeout(LIST_PATIENCE, &mut reading).await {
             // Every recovery asks every host, so a sick disk must hold up only its own guests.

@@ -5,10 +5,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use stillpoint_api::{
-    Code, Cordon, Filter, GuestState, Host, HostState, LastCopy, Limit, NewCordon, Problem, Rate,
-    Recover, Retire, Retirement, Uncordon,
+    Code, Cordon, Filter, GuestState, Host, HostState, Landed, LastCopy, Limit, Migration,
+    NewCordon, Phase, Problem, Rate, Recover, Retire, Retirement, Uncordon,
 };
-use stillpoint_http::{Certification, HostList, Revoke};
+use stillpoint_http::{Certification, Client, HostList, Revoke};
 
 use super::guest::describe::recovered;
 use super::placement::{SetHost, joined};
@@ -147,12 +147,37 @@ impl Command {
     }
 }
 
+/// A guest that the other host of its move is still saving is not listed under this one yet.
+async fn unsettled_moves(client: &Client, host: &Filter) -> Result<Vec<String>> {
+    const LOOKS: u32 = 50;
+    let filter = Filter { state: Some("switching_over".into()), ..host.clone() };
+    let mut moves = client.migrations(filter).await?.items;
+    for look in 1.. {
+        moves.retain(|it| {
+            it.progress.phase != Phase::Done
+                && !matches!(it.landed, Some(Landed::Source | Landed::Destination))
+        });
+        if moves.is_empty() || look == LOOKS {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        for migration in &mut moves {
+            *migration = client.migration(&migration.id).await?;
+        }
+    }
+    let doubt = |it: &Migration| {
+        format!("{} may be lost: its move from {} to {} has not ended", it.guest, it.from, it.to)
+    };
+    Ok(moves.iter().map(doubt).collect())
+}
+
 /// One that fails does not keep the others down.
 async fn recover_guests(session: &Session, host: String, word: Recover) -> Result<()> {
     let (client, only) =
         (&session.client, Filter { host: Some(host.clone()), ..Filter::default() });
     let listed = client.hosts(only.clone()).await?.items;
     require_listed(&host, &listed)?;
+    let unsettled = unsettled_moves(client, &only).await?;
     let page = client.guests(only).await?;
     let awaited = Vec::from_iter(
         page.awaited
@@ -172,7 +197,7 @@ async fn recover_guests(session: &Session, host: String, word: Recover) -> Resul
             format!("{host} is silent, and may still run its guests; if it is dead, retire it");
         ensure!(page.items.is_empty(), Problem::unsent(detail));
     }
-    let (mut guests, mut failures, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut guests, mut failures, mut unknown) = (Vec::new(), Vec::new(), unsettled);
     // The list may not know yet that a guest is lost, so the others' host is asked.
     for guest in page.items {
         if !guest.lost && client.guest(&guest.id).await.is_ok_and(|it| it.state != GuestState::Lost)

@@ -248,7 +248,7 @@ async fn a_deleted_guest_that_a_host_still_runs_is_stopped_and_stays_deleted() {
 async fn the_repeat_of_a_lost_guests_deletion_waits_for_a_host_to_store_it() {
     let (lab, old) = lab_with_a_lost_guest().await;
     let outages = join_all([A, B, C].map(|host| lab.fault(FaultKind::Kill, host))).await;
-    for guest in ["g", &old.id] {
+    for guest in ["g", &old.id, "g"] {
         refused(lab.api.delete_guest(guest).await, Code::Unreachable);
     }
     for outage in outages {
@@ -329,4 +329,45 @@ async fn only_the_guests_that_die_together_with_the_ledger_are_lost() {
     lab.assert_lost("dead").await;
     lab.cli(&format!("host recover {A}")).await.done();
     lab.assert_runs("dead").await;
+}
+
+#[tokio::test]
+async fn recovering_a_host_fails_while_the_other_host_of_a_move_saves_its_guest() {
+    let lab = Lab::with(crate::disks::with_bad_disks).await;
+    let old = lab.create(small("g")).await;
+    let (_, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
+    let stalled = crate::disks::spoil(&lab, A, "stalled");
+    lab.fault(FaultKind::PowerOff, B).await;
+    drop(reached);
+    eventually("the host is retired", async || Ok(lab.api.retire(B).await?)).await;
+    let line = format!("host recover {B} --powered-off {B}");
+    lab.cli(&line).await.assert_fails(3, "g may be lost");
+    drop(stalled);
+    eventually("it is recovered", async || {
+        let ran = lab.cli(&line).await;
+        ensure!(ran.code == 0, "{ran:?}");
+        Ok(())
+    })
+    .await;
+    assert_eq!(lab.assert_runs("g").await.id, old.id);
+}
+
+#[tokio::test]
+async fn a_guest_is_not_deleted_while_its_recovery_fetches_it() {
+    let lab = Lab::with(crate::disks::with_bad_disks).await;
+    lab.create(small("g")).await;
+    lose_in_a_move(&lab).await;
+    let (stalled, api) = (crate::disks::spoil(&lab, C, "stalled"), lab.client());
+    let order = Recover { host: Some(C.into()), powered_off: vec![B.into()], ..Recover::default() };
+    let recovery = tokio::spawn(async move { api.recover("g", order).await });
+    eventually("the recovery has begun", async || {
+        ensure!(lab.host(C).await.reserved_bytes > 0);
+        Ok(())
+    })
+    .await;
+    refused(lab.api.delete_guest("g").await, Code::Unreachable);
+    drop(stalled);
+    recovery.await.unwrap().unwrap();
+    lab.api.delete_guest("g").await.unwrap();
+    assert!(lab.guest_processes(None).is_empty());
 }

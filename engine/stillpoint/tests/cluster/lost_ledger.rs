@@ -49,7 +49,7 @@ impl Lab {
         argv.iter().skip_while(|word| *word != "--identity").nth(1).unwrap().into()
     }
 
-    fn notes_of(&self, host: &str) -> PathBuf {
+    pub fn notes_of(&self, host: &str) -> PathBuf {
         self.node(host).unwrap().data_dir.join("notes.json")
     }
 

@@ -105,6 +105,16 @@ async fn a_controller_that_restarts_while_the_ledger_is_down_serves_pauses() {
     refused(client.pause("unknown", forever()).await, Code::Unreachable);
     refused(client.delete_guest("g").await, Code::Unreachable);
     client.resume("g", Resume::of(&hold)).await.unwrap();
+
+    let (pause_request_id, try_id) = (Some("job".into()), Some("run".into()));
+    let withdrawal = Resume { pause_request_id, try_id, ..Resume::default() };
+    client.resume("g", withdrawal).await.unwrap();
+
+    let direct = lab.host_client(A).unwrap();
+    refused(client.take_snapshot("g", Once::default()).await, Code::Unreachable);
+    let taken = direct.take_snapshot("g", Once::default()).await.unwrap();
+    refused(client.snapshot(&taken.id).await, Code::Unreachable);
+    assert_eq!(direct.guest("g").await.unwrap().state, GuestState::Running);
 }
 
 #[tokio::test]

@@ -33,3 +33,23 @@ async fn a_change_of_rules_or_settings_is_recognised_after_many_others_and_a_res
         assert_eq!(change(&lab, number).await, last);
     }
 }
+
+// Known issue: lost-ledger-repeats-an-earlier-migration.
+#[tokio::test]
+#[should_panic(expected = "the repeat has begun another move")]
+async fn a_migration_before_a_guests_latest_is_not_repeated_after_a_lost_ledger() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let order = NewMigration { request_id: Some("once".into()), ..moving("g", B) };
+    let first = lab.api.migrate(order.clone()).await.unwrap().id;
+    lab.assert_commits(&first).await;
+    lab.move_to("g", C).await;
+    lab.assert_tidy().await;
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    let repeat =
+        eventually("the repeat is answered", async || match lab.api.migrate(order.clone()).await {
+            Err(problem) if problem.retryable => Err(problem.into()),
+            outcome => Ok(outcome),
+        });
+    assert!(!repeat.await.is_ok_and(|it| it.id != first), "the repeat has begun another move");
+}

@@ -94,3 +94,32 @@ async fn a_lost_ledger_takes_no_name_for_new_though_no_host_knows_of_a_guest() {
         eventually("it is made", async || Ok(lab.api.create_guest(small("g")).await?)).await;
     assert!(guest.epoch > 1 << 32, "an earlier guest's stamp could match {}", guest.epoch);
 }
+
+#[tokio::test]
+async fn a_daemon_that_has_heard_no_controller_since_it_started_deletes_no_guest() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    lab.undo(lab.fault(FaultKind::Kill, A).await).await.unwrap();
+    let direct = lab.host_client(A).unwrap();
+    eventually("the daemon answers", async || Ok(direct.guest("g").await?)).await;
+    refused(direct.delete_guest("g").await, Code::Unreachable);
+    lab.recover(outage).await;
+    eventually("it is deleted", async || Ok(direct.delete_guest("g").await?)).await;
+}
+
+// Known issue: cut-off-host-takes-a-revoked-token.
+#[tokio::test]
+#[should_panic(expected = "the revoked token is taken")]
+async fn a_host_that_is_cut_off_refuses_a_token_that_was_revoked_meanwhile() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let leaver = lab.new_token("leaver").await;
+    let away = lab.fault(FaultKind::Kill, A).await;
+    refused(lab.api.revoke_token(&leaver.record.id).await, Code::Unreachable);
+    lab.fault(FaultKind::Kill, CONTROLLER).await;
+    lab.undo(away).await.unwrap();
+    let direct = lab.host_client(A).unwrap();
+    eventually("the daemon answers", async || Ok(direct.guest("g").await?)).await;
+    assert!(lab.bearing(&leaver, A).guest("g").await.is_err(), "the revoked token is taken");
+}

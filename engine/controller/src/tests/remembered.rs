@@ -1,0 +1,110 @@
+//! Deletions and lost guests that hosts give back, however late and in whichever order.
+
+use std::time::Duration;
+
+use stillpoint_protocol::Inventory;
+use stillpoint_protocol::record::Entry;
+use stillpoint_runstate::recovered_generation;
+
+use super::repair::holding;
+use super::*;
+use crate::hosts::ownership::{superseded, surely_deleted};
+use crate::hosts::repair::{set_deleted, set_life};
+use crate::trim::trim;
+
+const HOSTS: [(&str, u64); 2] = [("a", 8), ("b", 8)];
+
+impl Fleet {
+    fn with_a_lost_guest() -> (Self, GuestId, Vec<Entry>) {
+        let mut fleet = Self::new(&HOSTS);
+        let id = fleet.add_guest("a", 1);
+        fleet.edit(|edit| set_life(edit, &edit.view.guests[&id], Life::Lost));
+        let entries = fleet.share("b");
+        (fleet, id, entries)
+    }
+
+    fn recover_on(&mut self, id: GuestId, host: &str) {
+        let facts = self.view.guests[&id].facts.clone();
+        let back = GuestRecord::new(facts, host.into(), recovered_generation(0, 0), Life::Live);
+        self.edit(|edit| edit.put(Key::Guest(id), &back));
+    }
+
+    fn delete(&mut self, id: GuestId) {
+        self.edit(|edit| set_deleted(edit, &edit.view.guests[&id]));
+    }
+
+    fn lists(&self, id: GuestId) -> bool {
+        self.view.guests.get(&id).is_some_and(|guest| guest.life != Life::Deleted)
+    }
+
+    fn trim_all(&mut self) {
+        while self.edit(|edit| {
+            trim(edit, Duration::ZERO, Instant::now());
+            edit.is_full()
+        }) {}
+    }
+}
+
+#[test]
+fn a_stale_carrier_brings_back_no_lost_guest_that_was_deleted_or_recovered_and_deleted() {
+    for is_recovered in [false, true] {
+        let (mut old, id, stale) = Fleet::with_a_lost_guest();
+        if is_recovered {
+            old.recover_on(id, "b");
+            old.restore(&stale);
+            assert_eq!(old.placement(id).2, Life::Live);
+        }
+        old.delete(id);
+        let (fresh, both) = (old.share("b"), [stale.clone(), old.share("b")].concat());
+        for order in [[&stale, &fresh], [&fresh, &stale], [&both, &both]] {
+            let mut fleet = Fleet::new(&[]);
+            order.into_iter().for_each(|entries| fleet.restore(entries));
+            assert!(!fleet.lists(id));
+        }
+
+        // Much later, with nothing left of the deletion but the name.
+        old.trim_all();
+        old.edit(|edit| [Key::Grave(id), Key::Deletion(id)].map(|key| edit.delete(key)));
+        old.restore(&stale);
+        assert!(!old.lists(id));
+    }
+}
+
+#[test]
+fn a_guest_that_is_given_back_is_not_called_lost_while_a_host_is_awaited() {
+    let (_, id, entries) = Fleet::with_a_lost_guest();
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    fleet.edit(|edit| crate::recovery::set_stage(edit, crate::recovery::Stage::Gathered));
+    fleet.restore(&Fleet::new(&HOSTS).share("a"));
+    fleet.edit(|edit| crate::recovery::note_agreement(edit, "a"));
+    fleet.restore(&entries);
+    assert!(fleet.lists(id) && !fleet.view.is_lost(&fleet.view.guests[&id]));
+    fleet.change_mark("b", 0, |mark| mark.retired = true);
+    assert!(fleet.view.is_lost(&fleet.view.guests[&id]));
+}
+
+#[test]
+fn hosts_carry_a_bounded_number_of_deletions() {
+    let mut fleet = Fleet::new(&HOSTS);
+    for _ in 0..1200 {
+        let id = fleet.add_guest("a", 1);
+        fleet.delete(id);
+    }
+    fleet.trim_all();
+    assert_eq!(fleet.view.share("a").count(), 1024 + 17 * HOSTS.len());
+    assert!(fleet.view.was_deleted(GuestId(1200), 0) && !fleet.view.was_deleted(GuestId(1), 0));
+}
+
+#[test]
+fn the_deletion_of_a_copy_from_before_a_recovery_does_not_end_the_guest() {
+    for host in ["a", "b"] {
+        let (mut fleet, id, _) = Fleet::with_a_lost_guest();
+        fleet.recover_on(id, host);
+        let inventory =
+            Inventory { deleted: vec![id], deleted_at: vec![(id, 1)], ..holding(vec![]) };
+        fleet.audit("a", &inventory);
+        assert!(fleet.lists(id) && fleet.view.guests[&id].dispute.is_none());
+        assert!(superseded(&fleet.view, "a", &inventory).contains(&id));
+        assert_eq!(surely_deleted(&fleet.view, "a", &inventory), []);
+    }
+}
