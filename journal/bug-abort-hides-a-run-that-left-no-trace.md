@@ -1,4 +1,4 @@
-# An abort can hide a run that left no trace (partly open)
+# An abort hid a run that left no trace
 
 **Found by** the simulator, on release 0.3.0.
 
@@ -7,12 +7,16 @@ The move read `aborted` and `lost`.
 
 **Cause.** A source that never heard ready and a destination without a trace look like a copy that never ran.
 
-**Fix.** A destination notes such a run on its disk, and answers `ran` after a reboot.
+**Fix.** A destination that revives a guest which was not given runs it only before a witness: the source's daemon has answered its `revived`, or
+a controller has recorded it. The source stores that in its mark's label, and reports it. A move with such a word commits. The destination
+also notes the run on its disk, and answers `ran` after a reboot.
 
-**Tried.** Giving these moves no outcome. That is never false, and the model passed without its excuse. But it takes the outcome for good from
+**Tried.** That note alone, which is lost with a host that is retired or reinstalled. And giving these moves no outcome, which is never false. But it takes the outcome for good from
 the likelier case, in which the destination died first, and `a_move_whose_source_died_sealed_aborts_though_its_destination_has_no_trace` failed.
 
-**Still open.** The abort stands if the note is lost too: the destination is retired, reinstalled or runs 0.3.0, or loses power within about 0.1 s.
-Likewise a source whose save was overtaken, and which then loses power, makes a move read `committed` and `saved`.
+**What stays.** The abort stands if the witness forgets too before the move is closed, or if a node of 0.3.0 takes part.
+Likewise a source whose save was overtaken, and which then loses power, makes a move read `committed` and `saved`. Nobody is left who knows better.
 
-**Test.** `a_guest_that_was_revived_unheard_has_committed_though_its_host_then_loses_power`. The rest has a marked test in `core/handoff/tests/outcomes.rs`.
+**Test.** `no_abort_hides_a_run_on_a_destination_that_is_heard_by_nobody_and_then_retired`, and the one after it. The model excuses such an abort only if the witness has forgotten.
+
+**Cost.** One round trip in that blackout. A destination that nobody hears keeps such a guest stopped until somebody does.

@@ -15,6 +15,15 @@ refuses two connections a second apart, and has told of no dead process by any p
 Dropping those pages is how 0.3.0 [lost guests](bug-calling-off-a-move-ends-the-last-copy-of-a-dead-source.md), and pages without a state cannot
 be saved as a guest. So that drain waits, as for any stopped copy, and now names the silent source and `retire`.
 
+Each way round that keeps the same wait, or loses the guest:
+
+| Option | Why not |
+| --- | --- |
+| Drop the pages after a time, or with the pledge | The source's process may have died sealed at the start of the cut. No time rules that out. |
+| Put them in a file, and end the process | That file may be a last copy, and a host with one is not safe to reboot. |
+| Send the state with the last pages | The destination then has a whole copy, which waits for the source likewise, as in 0.3.0. |
+| Hand them to a third host | It would work, but it is a second kind of move, of a copy without a state, and was not built. |
+
 **Test.** `the_destination_of_a_source_whose_daemon_died_before_it_sent_the_state_can_be_drained`, and
 `a_drain_names_a_source_that_lost_power_before_it_sent_the_state`. The model has the new step.
 

@@ -8,8 +8,7 @@
 **Cause.** The drain recorded the loss in the moment before the recovery.
 
 **Fix.** A guest that is coming back keeps the drain from ending, and is a loss only if it is not back in time.
-`--avoid` is still open: keeping it would leave the guest down where only such a host has room. The right fix is to
-start it on the cordoned host that saved it, which hosts refuse.
+It starts on the host that saved it, cordoned or not, as it would have without the pledge, and the drain then moves it on its own terms. A host with
+a last copy has not been called safe to reboot. If that host cannot take it, the guest goes to none that its source's drains avoid.
 
-**Test.** `a_drain_does_not_list_such_a_guest_as_lost` in the simulator.
-`such_a_guest_keeps_off_the_hosts_that_its_drain_avoids` is expected to fail.
+**Test.** `a_drain_does_not_list_such_a_guest_as_lost` and `such_a_guest_keeps_off_the_hosts_that_its_drain_avoids` in the simulator.

@@ -8,7 +8,6 @@
 
 **Fix.** The marks and an unclaimed file rule such hosts out, so the controller vouches for them. It does not for a name that has ever been retired.
 
-**Still open.** If the host that saved is cordoned and no other takes guests, the guest stays lost until one does. The recovery also ignores a
-drain's `avoid`, and the drain lists the guest as lost. No fix was tried for these, for lack of time.
+It also stayed lost while every host was cordoned, and now [starts where it was saved](bug-drain-calls-a-guest-lost-that-came-back-by-itself.md).
 
-**Test.** `nor_does_one_that_the_ledger_has_not_heard_since_it_started`. The three open cases have marked scripts beside it.
+**Test.** `nor_does_one_that_the_ledger_has_not_heard_since_it_started` and `such_a_guest_comes_back_though_every_host_is_cordoned`.

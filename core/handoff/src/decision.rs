@@ -35,6 +35,9 @@ pub struct Decision {
     /// The one host that may be asked to pledge the outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     arbiter: Option<Side>,
+    /// The destination was about to run the guest of a dead source. Its mark may be lost since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    revived: bool,
     verdict: Option<Verdict>,
     #[serde(deserialize_with = "read_word")]
     source: Option<Word>,
@@ -59,6 +62,7 @@ impl Decision {
             unmarked: false,
             called_off: false,
             arbiter: None,
+            revived: false,
             verdict: None,
             source: None,
             destination: None,
@@ -79,6 +83,11 @@ impl Decision {
         if self.verdict.is_none() && !self.cleared && !self.is_orphan(current) {
             self.verdict = Some(Verdict::Aborted);
         }
+        self.ask_hosts_to_end();
+    }
+
+    /// Calls off an attempt whose clearance the ledger may have lost unnoticed.
+    pub fn ask_hosts_to_end(&mut self) {
         self.called_off |= self.verdict.is_none();
     }
 
@@ -89,6 +98,7 @@ impl Decision {
             Side::Destination => &mut self.destination,
         };
         *known = Some(word.merged_with(*known));
+        self.revived |= word.mark == Mark::Revived;
         self.cleared |=
             !matches!(word.mark, Mark::Open | Mark::Kept | Mark::Dropped | Mark::NoTrace);
         let verdict = match self.landed() {
@@ -102,6 +112,11 @@ impl Decision {
             _ => return,
         };
         self.verdict.get_or_insert(verdict);
+    }
+
+    /// Records that the source has heard the destination say [`Mark::Revived`].
+    pub fn hear_of_revival(&mut self) {
+        (self.revived, self.cleared) = (true, true);
     }
 
     /// Records that a daemon has run since before the attempt, and has no trace of it.
@@ -172,10 +187,13 @@ impl Decision {
                 (true, false) => Landing::Lost,
                 (false, _) => Landing::Unknown,
             });
-            // Of any other, nobody is left who knows whether the source gave the guest away.
+            // Of any other, nobody is left who knows whether the source gave the guest away. A
+            // destination revives one that was not given only before a witness.
             let was_never_given = !self.cleared && !self.is_orphan(current)
                 || self.source.is_some_and(|it| it.died_stopped() && it.mark != Mark::Given);
-            if is_lost && was_never_given {
+            if self.revived {
+                self.verdict.get_or_insert(Verdict::Committed);
+            } else if is_lost && was_never_given {
                 self.verdict.get_or_insert(Verdict::Aborted);
             }
         }

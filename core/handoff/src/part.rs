@@ -109,6 +109,12 @@ impl Part {
         self.is_pledged
     }
 
+    /// Whether the source or the ledger must hear this mark before the copy runs. Otherwise they
+    /// could not tell the run from a copy that was never verified, once this host has lost its marks.
+    pub fn needs_witness(&self, mark: Mark) -> bool {
+        mark == Mark::Revived && self.peer.is_none_or(|peer| peer.mark != Mark::Given)
+    }
+
     /// Whether only its pledge keeps this copy from running. The other never ran, so this one's
     /// memory still goes with the guest's disks.
     pub fn saves_for_pledge(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use stillpoint_handoff::Side::{Destination, Source};
 use stillpoint_handoff::Verdict::{Aborted, Committed};
+use stillpoint_handoff::part::Part;
 use stillpoint_handoff::{Decision, Incarnation, Mark, Side, Word};
 
 const NOW: Incarnation = Incarnation(1);
@@ -85,12 +86,22 @@ fn a_move_that_an_old_disk_shows_uncleared_gets_no_outcome_once_both_hosts_lost_
     assert_eq!(decision.verdict(), None, "it may have been committed");
 }
 
-// Known issue: abort-hides-a-run-that-left-no-trace.
 #[test]
-#[should_panic(expected = "it may have run on the destination")]
 fn a_move_is_not_called_aborted_if_its_destination_may_have_revived_the_guest_and_lost_power() {
     let dead = Word { died: true, finished: true, ..Mark::Frozen.into() };
-    let mut decision = heard(&[(Source, dead), (Destination, Mark::NoTrace.into())]);
-    decision.close(true, NOW);
-    assert_eq!(decision.verdict(), None, "it may have run on the destination");
+    let mut destination = Part::new(Destination);
+    destination.hear(dead);
+    assert!(destination.needs_witness(Mark::Revived));
+
+    let (dead, gone) = ((Source, dead), (Destination, Mark::NoTrace.into()));
+    let mut told_by_source = heard(&[dead, gone]);
+    told_by_source.hear_of_revival();
+    for (mut decision, verdict) in [
+        (heard(&[dead, (Destination, Mark::Revived.into()), gone]), Committed),
+        (told_by_source, Committed),
+        (heard(&[dead, gone]), Aborted),
+    ] {
+        decision.close(true, NOW);
+        assert_eq!(decision.verdict(), Some(verdict));
+    }
 }

@@ -217,8 +217,11 @@ pub struct AttemptRecord {
     /// None if the record was rebuilt from a host's word.
     pub terms: Option<Terms>,
     pub seats: Vec<Seat>,
-    /// On the recorder's wall clock, for lists.
+    /// On the recorder's wall clock, but later than that of every attempt before it. It orders them.
     pub recorded_ms: u64,
+    /// From that to when it began by the wall clock, if that is another time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offset_ms: Option<i64>,
     /// From the recording to the verdict.
     pub elapsed: Option<Duration>,
     pub reason: Option<String>,

@@ -83,6 +83,12 @@ impl Host {
     }
 
     pub(crate) fn reserve(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
+        registry.check_open(&self.config.name)?;
+        self.reserve_room(registry, launch)
+    }
+
+    /// Whatever its cordons say.
+    pub(crate) fn reserve_room(&self, registry: &mut Registry, launch: &CopyReport) -> Result<()> {
         // Those that are starting may have no threads yet.
         let starting = registry.launching.iter().chain([launch]);
         self.check_fit(&Vec::from_iter(starting.map(|it| it.guest.vcpus)))?;

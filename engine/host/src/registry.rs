@@ -85,11 +85,13 @@ impl Registry {
         running.chain(self.launching.iter().cloned())
     }
 
+    pub fn check_open(&self, host: &str) -> Result<(), Problem> {
+        let refusal = |cordon| Problem::new(Code::NoCapacity, format!("{host} {cordon}"));
+        self.notes.cordon(host).map(refusal).map_or(Ok(()), Err)
+    }
+
     /// The controllers count room too, but a ledger that has forgotten counts it wrong.
     pub fn check_room(&self, host: &str, capacity: u64, wanted: u64) -> Result<(), Problem> {
-        if let Some(cordon) = self.notes.cordon(host) {
-            return Err(Problem::new(Code::NoCapacity, format!("{host} {cordon}")));
-        }
         let free =
             capacity.saturating_sub(self.reports().map(|copy| copy.guest.memory_bytes).sum());
         if wanted > free {

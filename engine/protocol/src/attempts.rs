@@ -52,6 +52,12 @@ pub struct Report {
     /// The snapshot in which this host has saved its copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,
+    /// The destination has told this source that it revives the guest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_heard_revival: bool,
+    /// How long ago this host began its part, if this daemon did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began_ago: Option<Duration>,
 }
 
 impl Report {
@@ -63,6 +69,8 @@ impl Report {
             rescued: None,
             never_began_in: None,
             was_never_cleared: false,
+            has_heard_revival: false,
+            began_ago: None,
         }
     }
 

@@ -130,6 +130,9 @@ pub struct Recovery {
     pub claimed: u64,
     pub generation: u64,
     pub request_id: String,
+    /// The keeper starts it, cordoned or not, since it saved the guest only for a pledge.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub in_place: bool,
 }
 
 /// Part of a file.

@@ -130,7 +130,7 @@ pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
         from: ticket.from.clone(),
         to: ticket.to.clone(),
         drain: record.drain().map(|id| id.to_string()),
-        since: record.recorded_ms as f64 / 1e3,
+        since: record.began_ms() as f64 / 1e3,
         deadline_s: record.terms.as_ref().map_or(0.0, |terms| terms.deadline.as_secs_f64()),
         elapsed_s: record.elapsed.unwrap_or_else(|| record.since.elapsed()).as_secs_f64(),
         outcome: record.decision.verdict().map(|verdict| match verdict {

@@ -14,7 +14,7 @@ use crate::Controller;
 use crate::chores::Chore;
 use crate::guests::time_to_fill;
 use crate::records::{AttemptRecord, GuestRecord, Life};
-use crate::view::View;
+use crate::view::{HostEntry, View};
 
 /// A guest that takes longer needs an operator after all, and is called lost.
 const BACK_WITHIN: Duration = Duration::from_secs(10);
@@ -36,6 +36,31 @@ fn is_unrecovered_since(guest: &GuestRecord, record: &AttemptRecord) -> bool {
 }
 
 impl View {
+    fn saving_pledge(&self, guest: &GuestRecord) -> Option<&AttemptRecord> {
+        let mut attempts =
+            self.losses.attempts(guest.facts.id).map(|id| &self.attempts[&id].record);
+        attempts.rfind(|record| keeper(self, record).is_some())
+    }
+
+    /// Whether a guest that `host` has saved for its pledge may go on there, as it would have
+    /// without the pledge. No cordon forbids that, and a drain then moves it on its own terms.
+    pub fn may_come_back_on(&self, guest: &GuestRecord, host: &HostEntry) -> bool {
+        self.saving_pledge(guest).is_some_and(|it| keeper(self, it) == Some(&host.name))
+            && host.is_usable()
+            && host.problems().next().is_none()
+            && !host.mark.cordons.iter().any(|cordon| cordon.found_safe)
+    }
+
+    /// Whether a drain that such a guest was leaving by avoids the host.
+    pub fn must_not_come_back_on(&self, guest: &GuestRecord, host: &str) -> bool {
+        self.saving_pledge(guest).zip(self.hosts.get(host)).is_some_and(|(record, host)| {
+            let from = self.hosts.get(&record.ticket().from);
+            let drains = from.into_iter().flat_map(|it| it.drains.keys().copied());
+            let mut orders = drains.chain(record.drain()).filter_map(|id| self.drains.get(&id));
+            orders.any(|order| order.ended.is_none() && order.avoid.matches(host))
+        })
+    }
+
     /// Whether callers should try a lost guest again, since it will be back with their holds.
     pub fn is_coming_back(&self, guest: &GuestRecord) -> bool {
         let patience = BACK_WITHIN + 2 * time_to_fill(guest.facts.memory_bytes);

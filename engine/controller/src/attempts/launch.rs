@@ -55,8 +55,7 @@ impl Controller {
         else {
             return;
         };
-        // The source gives up first, since it knows better why.
-        let deadline = terms.abort_at(record.since + terms.margin() / 2) - terms.margin();
+        let deadline = terms.give_up_at(record.since);
         let plan = Plan {
             attempt: record.attempt.clone(),
             time_left: Duration::ZERO,

@@ -1,5 +1,6 @@
 //! Attempts to move a guest, from their recording until both hosts have finished their parts.
 
+mod age;
 mod api;
 mod bring_back;
 mod calls;

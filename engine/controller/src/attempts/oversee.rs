@@ -27,6 +27,9 @@ const PREPARE_WITHIN: Duration = Duration::from_secs(1);
 /// The deadline of an attempt that was rebuilt from a host's word, which does not give one.
 const REBUILT_DEADLINE: Duration = Duration::from_secs(3);
 
+/// A pledge takes three writes to the ledger, and two round trips to a host.
+const LEAST_MARGIN: Duration = Duration::from_millis(100);
+
 const AUDIT_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Why an attempt must end, and whose fault that is.
@@ -35,7 +38,13 @@ pub(super) type Grounds = (String, Option<Side>);
 impl Terms {
     /// Time for the outcome to be written before the deadline.
     pub(super) fn margin(&self) -> Duration {
-        (self.deadline / 10).clamp(Duration::from_millis(10), Duration::from_secs(1))
+        (self.deadline / 10).clamp(LEAST_MARGIN, Duration::from_secs(1))
+    }
+
+    /// The source gives up before the controller does, since it knows better why.
+    pub(super) fn give_up_at(&self, since: Instant) -> Instant {
+        let lead = (self.deadline / 20).clamp(Duration::from_millis(5), Duration::from_millis(500));
+        since + self.deadline.saturating_sub(self.margin() + lead)
     }
 
     /// From the recording, as this controller saw it. One that loaded the record later cannot know
@@ -70,6 +79,11 @@ fn grounds_to_call_off(view: &View, record: &Stored<AttemptRecord>) -> Option<Gr
         "the drain was cancelled".to_owned()
     } else if guest.is_none_or(|guest| guest.life == Life::Deleted) {
         "the guest was deleted".to_owned()
+    } else if terms.deadline <= LEAST_MARGIN {
+        let (deadline, margin) = (Span(terms.deadline), Span(LEAST_MARGIN));
+        format!(
+            "it did not finish within its deadline of {deadline}, of which an outcome needs {margin}"
+        )
     } else if Instant::now() >= terms.abort_at(record.since) {
         format!("it did not finish within its deadline of {}", Span(terms.deadline))
     } else {
@@ -120,6 +134,15 @@ fn was_deleted_on_source(view: &View, record: &AttemptRecord) -> bool {
         })
 }
 
+/// A ledger that goes back ends every watch. So a record that was loaded may have lost its
+/// clearance unnoticed, and one that was watched from its start cannot have.
+fn end_early(view: &View, record: &mut AttemptRecord) {
+    match view.attempts.get(&record.ticket().attempt).is_some_and(|it| it.inherited) {
+        true => record.decision.ask_hosts_to_end(),
+        false => record.decision.call_off(view.incarnation),
+    }
+}
+
 enum Duty {
     CallOff(Grounds),
     /// Ask this run of the host's daemon whether it has its part. The daemon has restarted, perhaps
@@ -143,11 +166,11 @@ impl Controller {
         self.oversees(view, record) || record.is_undecided() && overdue_at(record) <= Instant::now()
     }
 
-    /// Aborts an attempt that was never cleared. Of any other, the hosts decide.
+    /// Aborts an attempt that it knows was never cleared. Of any other, the hosts decide.
     pub(super) async fn call_off(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
         let call_off = |view: &View, record: &mut AttemptRecord| {
             if !record.decision.is_over() {
-                record.decision.call_off(view.incarnation);
+                end_early(view, record);
                 record.explain(Some(reason));
                 record.blame = *blame;
             }
@@ -282,6 +305,12 @@ impl Controller {
             return None;
         }
         if record.decision.is_over() {
+            let decision = &record.decision;
+            // Another controller has left to the hosts what this one knows.
+            if !record.inherited && !decision.is_cleared() && !decision.is_orphan(view.incarnation)
+            {
+                return Some(Duty::Amend(end_early));
+            }
             return self.duty_once_called_off(&view, record);
         }
         match grounds_to_call_off(&view, record) {
@@ -296,9 +325,8 @@ impl Controller {
             expires_at = terms.abort_at(record.since);
             let mut age = record.since.elapsed();
             if record.inherited {
-                // Only the wall clock knows its age. If that is wrong, one host's word counts early.
-                age = age
-                    .max(Duration::from_millis(self.wall_ms().saturating_sub(record.recorded_ms)));
+                // If the wall clock is wrong, one host's word counts early.
+                age = record.age(self.wall_ms(), age);
                 let left = terms.deadline.saturating_sub(terms.margin() + age);
                 expires_at = expires_at.min(Instant::now() + left);
             }

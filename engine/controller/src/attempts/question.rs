@@ -126,13 +126,23 @@ impl Controller {
             return Err(Problem::invalid("that mark is the other side's"));
         }
         let heard = self.store.transact(|edit| {
+            let is_inherited =
+                edit.view.attempts.get(&attempt.ticket.attempt).is_some_and(|it| it.inherited);
             let change = |record: &mut AttemptRecord| {
+                if let Some(ago) =
+                    report.began_ago.filter(|_| is_inherited && record.is_undecided())
+                {
+                    record.date(self.wall_ms(), ago);
+                }
                 match has_never_begun(record, side, report) {
                     true => record.decision.never_began(side),
                     false => record.decision.hear(side, word),
                 }
                 if report.was_never_cleared && side == Side::Source {
                     record.decision.never_cleared();
+                }
+                if report.has_heard_revival && side == Side::Source {
+                    record.decision.hear_of_revival();
                 }
                 record.explain(report.reason.as_deref());
                 if let (Mark::Saved, Some(reason)) = (word.mark, &report.reason) {

@@ -7,6 +7,7 @@ use stillpoint_api::{Code, DEFAULT_MAX_BLACKOUT, Problem, Progress, Result};
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Landing, Mark, Side, Ticket, Verdict};
 use stillpoint_protocol::{Attempt, Report};
 
+use super::age::offset;
 use crate::hosts::ownership::Dispute;
 use crate::key::{Key, Pool, Seat};
 use crate::records::{AttemptRecord, DrainId, GuestRecord, Life, Terms};
@@ -101,19 +102,21 @@ pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) -> Attemp
         decision: Decision::pending(edit.view.incarnation),
         terms: Some(terms),
         seats: step.seats,
-        ..rebuilt(&Attempt { guest: facts.clone(), ticket }, wall_ms)
+        ..rebuilt(edit.view, &Attempt { guest: facts.clone(), ticket }, wall_ms)
     };
     edit.put(Key::Attempt(step.id), &record);
     record
 }
 
-fn rebuilt(attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
+fn rebuilt(view: &View, attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
+    let recorded_ms = view.chronicle.last().map_or(wall_ms, |(last, _)| wall_ms.max(last + 1));
     AttemptRecord {
         attempt: attempt.clone(),
         decision: Decision::rebuilt(),
         terms: None,
         seats: Vec::new(),
-        recorded_ms: wall_ms,
+        recorded_ms,
+        offset_ms: offset(recorded_ms, wall_ms),
         elapsed: None,
         reason: None,
         blame: None,
@@ -141,7 +144,7 @@ pub fn amend(
     }) {
         return Err(Problem::new(Code::Forbidden, format!("attempt {id} was recorded otherwise")));
     }
-    let mut new = old.map_or_else(|| rebuilt(attempt, wall_ms), |old| old.record.clone());
+    let mut new = old.map_or_else(|| rebuilt(view, attempt, wall_ms), |old| old.record.clone());
     change(&mut new);
     // A host that has no trace of a forgotten attempt gives nothing back.
     let is_traceless =
@@ -153,7 +156,8 @@ pub fn amend(
     if !new.is_undecided() {
         new.elapsed.get_or_insert(match old {
             Some(old) if !old.inherited => old.since.elapsed(),
-            _ => Duration::from_millis(wall_ms.saturating_sub(new.recorded_ms)),
+            Some(old) => new.age(wall_ms, old.since.elapsed()),
+            None => Duration::ZERO,
         });
     }
     if !new.is_undecided() {
@@ -224,7 +228,7 @@ fn record_revival(edit: &mut Edit, aborted: &mut AttemptRecord, wall_ms: u64) {
     let ticket = Ticket { attempt: id, ..aborted.ticket().clone() };
     aborted.reason =
         Some(format!("the guest went on at {} all the same, as migration {id}", ticket.to));
-    let mut revival = rebuilt(&Attempt { ticket, ..aborted.attempt.clone() }, wall_ms);
+    let mut revival = rebuilt(edit.view, &Attempt { ticket, ..aborted.attempt.clone() }, wall_ms);
     for (side, mark) in [(Side::Destination, Mark::Ran), (Side::Source, Mark::Left)] {
         revival.decision.hear(side, Report::finished(mark).statement.word);
     }

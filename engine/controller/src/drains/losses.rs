@@ -60,7 +60,7 @@ fn missing<'v>(view: &'v View, id: DrainId, order: &DrainRecord) -> Vec<&'v Stor
     // For a guest whose record was rebuilt, or written by 0.3.0.
     let is_concerned = |record: &Stored<AttemptRecord>| {
         let lasted_ms = record.elapsed.map(|elapsed| elapsed.as_millis() as u64);
-        let was_open = lasted_ms.is_none_or(|it| record.recorded_ms + it >= order.began_ms());
+        let was_open = lasted_ms.is_none_or(|it| record.began_ms() + it >= order.began_ms());
         record.drain() == Some(id) || was_open && is_drained(&record.ticket().from)
     };
     let is_ours = |guest: &&Stored<GuestRecord>| {

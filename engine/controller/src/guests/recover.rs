@@ -137,9 +137,11 @@ impl Controller {
             let reserve = |edit: &mut Edit| self.reserve_host(edit, id, &keeper, named, &refusers);
             let (peer, began) = (self.peer_named(&keeper)?, Instant::now());
             // The last host's cause says more than that no other host has room.
-            let to = self.transact_for_client(reserve).await.map_err(|it| last.unwrap_or(it))?;
+            let (to, in_place) =
+                self.transact_for_client(reserve).await.map_err(|it| last.unwrap_or(it))?;
             let request_id = request_id.clone();
-            let recovery = Recovery { rescue, keeper: peer, to, claimed, generation, request_id };
+            let recovery =
+                Recovery { rescue, keeper: peer, to, claimed, generation, request_id, in_place };
             let lent = self.host_client(&recovery.keeper, ASK_BUDGET).lend_rescue(recovery.clone());
             // Audits free the room of a recovery that has not reached its host in time.
             let in_time = |()| match began.elapsed() < RESERVATION_GRACE / 2 {
@@ -272,7 +274,8 @@ impl Controller {
         Ok(survey)
     }
 
-    /// Chooses the host, and keeps the guest's place there from every other decision.
+    /// Chooses the host, and keeps the guest's place there from every other decision. Also returns
+    /// whether the guest goes on where its move has saved it.
     fn reserve_host(
         &self,
         edit: &mut Edit,
@@ -280,7 +283,7 @@ impl Controller {
         keeper: &str,
         named: Option<&str>,
         refusers: &[String],
-    ) -> Result<String> {
+    ) -> Result<(String, bool)> {
         let view = edit.view;
         let guest = self.guest_named(view, &id.to_string())?;
         if guest.life != Life::Lost {
@@ -289,9 +292,23 @@ impl Controller {
         check_no_namesake(view, guest)?;
         edit.require(Key::name_guard(hash(&guest.facts.name)));
         let (rules, demand) = (view.rules.of(id), Demand::of(view, &guest.facts)?);
-        let has_refused = |name: &str| refusers.iter().any(|refuser| refuser == name);
+        let in_place = view.hosts.get(keeper).filter(|host| {
+            let is_reserved = guest.recovering_on.contains(keeper);
+            named.is_none()
+                && !refusers.contains(&host.name)
+                && view.may_come_back_on(guest, host)
+                && if is_reserved { demand.check_rules(host) } else { demand.check(host) }.is_ok()
+        });
+        let is_shunned = |name: &str| {
+            refusers.iter().any(|refuser| refuser == name)
+                || named.is_none() && in_place.is_none() && view.must_not_come_back_on(guest, name)
+        };
         let home = &view.hosts[&guest.host];
-        if rules.pinned && (named.is_some_and(|it| it != home.name) || !home.takes_guests()) {
+        let stays_home = in_place.is_some_and(|host| host.name == home.name);
+        if rules.pinned
+            && !stays_home
+            && (named.is_some_and(|it| it != home.name) || !home.takes_guests())
+        {
             return Err(pinned(guest));
         }
         let named = named.or(rules.pinned.then_some(&*home.name));
@@ -301,8 +318,8 @@ impl Controller {
                 && host.takes_guests()
                 && demand.check_rules(host).is_ok()
         });
-        let wish = Wish::of(&demand, self.entropy.draw()).shunning(&has_refused);
-        let host = match (reserved, named) {
+        let wish = Wish::of(&demand, self.entropy.draw()).shunning(&is_shunned);
+        let host = match (in_place.or(reserved), named) {
             (Some(host), _) => host,
             (None, Some(name)) => check_takes(self.host_named(view, name)?, &demand)?,
             (None, None) => match (wish.place_among(view, &[keeper.into()]), wish.place(view)) {
@@ -310,7 +327,7 @@ impl Controller {
                 _ => return Err(demand.fits_nowhere(view)),
             },
         };
-        if has_refused(&host.name) {
+        if is_shunned(&host.name) {
             return Err(demand.fits_nowhere(view));
         }
         let mut record = guest.record.clone();
@@ -319,7 +336,7 @@ impl Controller {
         edit.touch(Key::HostGuard(host.name.clone()));
         edit.require(Key::Mark(host.name.clone()));
         edit.guard_rules(id, rules);
-        Ok(host.name.clone())
+        Ok((host.name.clone(), in_place.is_some()))
     }
 
     /// If this fails, an audit does the same.

@@ -31,6 +31,9 @@ pub struct Label {
     /// A final pause has overrun its limit, or has not been seen to end.
     #[serde(default, skip_serializing_if = "is_unset")]
     pub may_have_overrun: AtomicBool,
+    /// This source is the witness that its destination revives the guest.
+    #[serde(default, skip_serializing_if = "is_unset")]
+    pub has_heard_revival: AtomicBool,
 }
 
 fn is_unset(flag: &AtomicBool) -> bool {
@@ -55,6 +58,7 @@ impl Label {
             is_restored: false.into(),
             has_gone_on: false.into(),
             may_have_overrun: false.into(),
+            has_heard_revival: false.into(),
         }
     }
 

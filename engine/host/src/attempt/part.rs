@@ -29,6 +29,7 @@ pub struct Part {
     pub inbound: Option<Arc<Inbound>>,
     pub blackout: Mutex<Option<Blackout>>,
     pub may_have_saved: AtomicBool,
+    pub has_witness: AtomicBool,
     known: Mutex<(rules::Part, Condition)>,
     /// The rules' times count from here.
     born: Instant,
@@ -45,6 +46,7 @@ impl Part {
         Self {
             known: Mutex::new((rules, Condition::Engaged)),
             may_have_saved: (!trace.is_own).into(),
+            has_witness: false.into(),
             trace,
             copy: copy.clone(),
             inbound,
@@ -143,6 +145,10 @@ impl Part {
 
     pub fn is_pledged(&self) -> bool {
         self.known.lock().0.is_pledged()
+    }
+
+    pub fn needs_witness(&self) -> bool {
+        !self.has_witness.load(SeqCst) && self.known.lock().0.needs_witness(self.mark())
     }
 
     pub fn purpose_of_save(&self) -> Purpose {

@@ -162,6 +162,9 @@ impl Host {
         if part.mark() != Mark::Ran {
             self.reached(Step::Committed, part).await;
         }
+        if part.needs_witness() {
+            self.find_witness(part).await;
+        }
         remind_of_mark(part).await?;
         part.copy.machine.order(&Order::Activate(part.id()), COMMAND_BUDGET).await?;
         if part.peer().is_some_and(|word| word.died_stopped() && word.mark != Mark::Given) {

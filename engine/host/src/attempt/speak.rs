@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Progress, Result};
@@ -115,6 +116,34 @@ impl Host {
         }
     }
 
+    /// Returns once the source has heard this host's word, or a controller has recorded it.
+    pub(super) async fn find_witness(&self, part: &Part) {
+        let tell_source = keep_asking(|| async {
+            let Some(peer) = &part.trace.label.peer else { return };
+            let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
+            let answer = to.exchange(part.attempt().clone(), self.statement(&part.trace)).await;
+            if let Some(it) = answer.ok().filter(|it| it.statement.word.mark != Mark::NoTrace) {
+                part.has_witness.store(true, SeqCst);
+                part.hear(it.statement.word, None);
+            }
+        });
+        tokio::select! {
+            biased;
+            () = part.until(|part| (!part.needs_witness()).then_some(())) => {}
+            () = tell_source => {}
+            _ = self.report_until_recorded(&part.trace) => part.has_witness.store(true, SeqCst),
+        }
+    }
+
+    /// The destination may run on this, and then be lost with its marks.
+    fn witness_revival(&self, trace: &Arc<Trace>) {
+        if !trace.label.has_heard_revival.swap(true, SeqCst) {
+            // If that fails, only the next daemon does not know.
+            let _ = trace.store_label();
+            self.report_in_background(trace.clone());
+        }
+    }
+
     /// Tells the controllers each mark at which a part stays, so that an outcome waits for neither
     /// a silent host nor a frozen process.
     pub(super) async fn report_delays(&self, part: &Part) {
@@ -195,6 +224,9 @@ impl Host {
         };
         if trace.label.attempt.ticket != attempt.ticket {
             return Err(Problem::new(Code::Forbidden, "this host knows that attempt otherwise"));
+        }
+        if side == Side::Source && heard.is_some_and(|it| it.word.mark == Mark::Revived) {
+            self.witness_revival(&trace);
         }
         let part = self.registry.lock().attempts.parts.get(&attempt.ticket.attempt).cloned();
         if let Some(part) = part {

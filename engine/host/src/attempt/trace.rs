@@ -35,13 +35,14 @@ pub struct Trace {
     pub ran_at: OnceLock<Instant>,
     /// Whether this daemon began the part, and so has its figures.
     pub is_own: bool,
+    made: Instant,
     reason: Mutex<Option<String>>,
 }
 
 impl Trace {
     fn new(label: Label, cell: Arc<dyn StoredMark>, is_own: bool) -> Arc<Self> {
         let (progress, ran_at, reason) = Default::default();
-        Arc::new(Self { label, cell, progress, ran_at, is_own, reason })
+        Arc::new(Self { label, cell, progress, ran_at, is_own, made: Instant::now(), reason })
     }
 
     fn host(&self) -> &str {
@@ -425,6 +426,8 @@ impl Host {
             progress,
             never_began_in: None,
             was_never_cleared: false,
+            has_heard_revival: trace.label.has_heard_revival.load(SeqCst),
+            began_ago: trace.is_own.then(|| trace.made.elapsed()),
         }
     }
 }

@@ -36,15 +36,19 @@ impl Host {
             role: Role::Starting,
         };
         let id = rescue.guest.id;
+        let is_keeper = recovery.keeper.identity == Identity::Host(name.clone());
         self.update(|registry| {
             if registry.is_launching(id) || !registry.copies_of(id).is_empty() {
                 return Err(Problem::unsent(format!("a copy of the guest is on {name} already")));
             }
-            self.reserve(registry, &launch)
+            // A host with a last copy has not been called safe to reboot.
+            match recovery.in_place && is_keeper {
+                true => self.reserve_room(registry, &launch),
+                false => self.reserve(registry, &launch),
+            }
         })?;
         let reservation = Reservation(self, &launch);
 
-        let is_keeper = recovery.keeper.identity == Identity::Host(name.clone());
         let keeper =
             PeerClient { network: &*self.network, peer: &recovery.keeper, budget: CALL_BUDGET };
         // The next daemon clears a file of this name.

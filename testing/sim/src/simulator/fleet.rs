@@ -84,10 +84,6 @@ impl Node {
         self.daemon.lock().life.clone()
     }
 
-    pub fn has_clock_jumped(&self) -> bool {
-        self.clock_origin.load(Relaxed) != CLOCK_ORIGIN
-    }
-
     pub fn is_written_off(&self) -> bool {
         self.written_off.load(Relaxed)
     }

@@ -88,7 +88,6 @@ fn run<F: Future<Output = ()> + Send + 'static>(
         let mut records = stage.take_records();
         records.failures.extend(costs::unexcused(&records.costs, &records.events, &fleet));
         records.events.extend(noise_as_faults(&fleet));
-        drop_jumped_ages(&mut records.events, &fleet);
         rescuer::cut_at_recoveries(&mut records.events, &fleet.truth.recoveries());
         (records, fleet.storm.deceived_at.get().copied())
     });
@@ -146,18 +145,6 @@ async fn populate(operator: &Operator) -> bool {
         }
     }
     false
-}
-
-/// Known issue: restarted-controller-times-a-move-by-the-wall-clock.
-fn drop_jumped_ages(events: &mut [Event], fleet: &Fleet) {
-    let has_jumped = fleet.controllers.iter().any(|node| node.has_clock_jumped());
-    for event in events.iter_mut().filter(|_| has_jumped) {
-        if let Event::Migration(look) = event
-            && look.elapsed > fleet.stage.now()
-        {
-            look.elapsed = 0;
-        }
-    }
 }
 
 /// Lost and late messages disturb every host, which matters to attempts that wait for their hosts.

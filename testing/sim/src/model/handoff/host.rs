@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stillpoint_handoff::copy::assumed_mark;
 use stillpoint_handoff::part::{Action, Condition, Part};
-use stillpoint_handoff::{Mark, Side, Word};
+use stillpoint_handoff::{Decision, Mark, Side, Word};
 use stillpoint_runstate::{Authority, Order, Tenure};
 
 use super::world::{Attempt, Errand, Playing, Process, Role, Seat, World};
@@ -114,7 +114,14 @@ impl World {
         let process = self.role(seat).process;
         match action {
             Action::Resume => self.send(seat, Errand::Resume, Some(Order::Unseal(seat.id()))),
-            Action::Run(_) => self.send(seat, Errand::Run, Some(Order::Activate(seat.id()))),
+            Action::Run(_) => {
+                let role = self.role(seat);
+                // The source passes it on to the ledger, unless it is lost too.
+                if role.part.as_ref()?.rules.needs_witness(role.mark?) {
+                    self.attempts[seat.0].decision.iter_mut().for_each(Decision::hear_of_revival);
+                }
+                self.send(seat, Errand::Run, Some(Order::Activate(seat.id())))
+            }
             Action::Save if self.role(seat).file.is_none() => {
                 self.role_mut(seat).file = Some(self.processes[process].image?);
                 self.attempts[seat.0].facts.was_saved = true;

@@ -56,7 +56,12 @@ impl World {
     /// A cancel, a deadline, a silent host or a restart.
     pub fn call_off(&mut self, attempt: usize) -> Option<()> {
         let current = self.current();
-        self.attempts[attempt].decision.as_mut()?.call_off(current);
+        let decision = self.attempts[attempt].decision.as_mut()?;
+        // Every controller has then read the ledger anew.
+        match self.lost_writes_unnoticed {
+            true => decision.ask_hosts_to_end(),
+            false => decision.call_off(current),
+        }
         Some(())
     }
 
@@ -135,6 +140,7 @@ impl World {
         for Attempt { decision, facts, .. } in &mut self.attempts {
             let decision = decision.as_mut().filter(|_| !facts.is_released)?;
             let was_cleared = decision.is_cleared();
+            facts.has_lost_abort |= !is_noticed && facts.was_aborted && !was_cleared;
             *decision = match disk {
                 Disk::Whole => continue,
                 Disk::Empty => Decision::rebuilt(),

@@ -170,6 +170,8 @@ pub struct Facts {
     /// The outcomes that any incarnation of the ledger has shown.
     pub was_committed: bool,
     pub was_aborted: bool,
+    /// The ledger has lost an abort unnoticed, which no host may have heard of.
+    pub has_lost_abort: bool,
     /// It began under the released build.
     pub is_released: bool,
 }

@@ -171,18 +171,3 @@ fn a_ledger_that_is_rolled_back_after_the_deadline_does_not_commit_on_an_old_wor
     play(script);
     play_on_etcd(script);
 }
-
-// Known issue: restarted-controller-times-a-move-by-the-wall-clock.
-#[test]
-#[should_panic(expected = "its age is the clock's jump")]
-fn a_moves_age_does_not_follow_a_wall_clock_that_jumps_while_its_controller_restarts() {
-    play(|scene| async move {
-        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
-        let outage = scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
-        scene.node(CONTROLLER).clock_origin.fetch_add(86_400, Relaxed);
-        outage.await.unwrap();
-        drop(reached);
-        let ended = scene.until_migration(&id, |it| it.outcome.is_some()).await;
-        assert!(ended.elapsed_s < 60.0, "its age is the clock's jump");
-    });
-}

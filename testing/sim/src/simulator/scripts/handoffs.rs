@@ -1,5 +1,6 @@
 //! Faults in the switch-over.
 
+mod clocks;
 mod dead_daemons;
 mod last_copies;
 mod marks;

@@ -162,9 +162,7 @@ fn a_drain_does_not_list_such_a_guest_as_lost() {
     });
 }
 
-// Known issue: drain-calls-a-guest-lost-that-came-back-by-itself.
 #[test]
-#[should_panic(expected = "it is on the host that the drain avoids")]
 fn such_a_guest_keeps_off_the_hosts_that_its_drain_avoids() {
     play(|scene| async move {
         scene.drain_through_a_pledge(&[A, B], &["h2"]).await;
@@ -173,12 +171,19 @@ fn such_a_guest_keeps_off_the_hosts_that_its_drain_avoids() {
     });
 }
 
-// Known issue: pledged-guest-stays-lost-beside-an-absent-host.
 #[test]
-#[should_panic(expected = "it has not come back")]
 fn such_a_guest_comes_back_though_every_host_is_cordoned() {
     play(|scene| async move {
         scene.drain_through_a_pledge(&[A, B, "h2"], &[]).await;
         assert!(!scene.node(A).computer.processes().is_empty(), "it has not come back");
+    });
+}
+
+#[test]
+fn such_a_guest_is_drained_from_the_host_that_it_comes_back_on() {
+    play(|scene| async move {
+        let drain = scene.drain_through_a_pledge(&[A], &["h2"]).await;
+        assert_eq!(drain.state, DrainState::Done, "{drain:?}");
+        scene.until_copy(B, runs).await;
     });
 }

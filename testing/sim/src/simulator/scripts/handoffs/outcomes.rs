@@ -108,6 +108,46 @@ fn a_guest_that_was_revived_unheard_has_committed_though_its_host_then_loses_pow
     });
 }
 
+impl Scene {
+    /// Retires the destination, and asserts that no abort hides a run there.
+    async fn assert_true_without_the_destination(&self, id: &str) {
+        let has_run = self.node(B).computer.processes().iter().any(|it| it.inspect(runs));
+        self.fleet.lose_for_good(&self.node(B));
+        while self.operator.retire_the_dead().await.is_err() {
+            sleep(ms(500)).await;
+        }
+        let outcome = if has_run { Outcome::Committed } else { Outcome::Aborted };
+        assert_eq!(self.outcome_of(id).await, outcome, "it has run there: {has_run}");
+    }
+}
+
+#[test]
+fn no_abort_hides_a_run_on_a_destination_that_is_heard_by_nobody_and_then_retired() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        scene.cut(Some(B), None, ms(30_000)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        scene.call_off(&id).await;
+        drop(reached);
+        sleep(ms(3000)).await;
+        scene.assert_true_without_the_destination(&id).await;
+    });
+}
+
+#[test]
+fn a_dead_sources_daemon_bears_witness_to_a_run_while_no_controller_hears_the_destination() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        scene.cut(Some(B), Some(CONTROLLER), ms(30_000)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        scene.fault(Kind::KillHost, A, ms(100)).await;
+        scene.call_off(&id).await;
+        drop(reached);
+        assert!(scene.until_copy(B, runs).await < ms(5000), "it waits for a controller");
+        scene.assert_true_without_the_destination(&id).await;
+    });
+}
+
 #[test]
 fn a_stop_whose_source_lost_power_counts_as_an_overrun() {
     play(|scene| async move {
@@ -161,9 +201,7 @@ fn a_report_that_outlasts_the_record_of_its_move_does_not_bring_a_deleted_guest_
     });
 }
 
-// Known issue: unnoticed-rollback-aborts-a-cleared-move.
 #[test]
-#[should_panic(expected = "a move that committed reads `aborted`")]
 fn a_ledger_that_goes_back_unnoticed_does_not_abort_a_move_that_has_committed() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
@@ -180,6 +218,41 @@ fn a_ledger_that_goes_back_unnoticed_does_not_abort_a_move_that_has_committed() 
         let outcome = scene.until_migration(&id, |_| true).await.outcome;
         assert_ne!(outcome, Some(Outcome::Aborted), "a move that committed reads `aborted`");
     });
+}
+
+// Known issue: unnoticed-rollback-forgets-a-pledge.
+#[test]
+#[should_panic(expected = "a move that committed reads `aborted`")]
+fn a_ledger_that_goes_back_unnoticed_takes_no_pledge_against_one_that_it_has_lost() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
+        let old = scene.fleet.store.memory.backup();
+        scene.cut_off(B, ms(4000)).await;
+        drop(reached);
+        scene.assert_decided_in_time(&id, Outcome::Committed).await;
+        scene.cut_off(A, ms(30_000)).await;
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        sleep(ms(20_000)).await;
+        let outcome = scene.until_migration(&id, |_| true).await.outcome;
+        assert_ne!(outcome, Some(Outcome::Aborted), "a move that committed reads `aborted`");
+    });
+}
+
+#[test]
+fn a_controller_that_has_restarted_aborts_an_uncleared_move_on_one_hosts_word() {
+    async fn without(scene: Scene, silent: &str) {
+        sleep(ms(3000)).await;
+        let order = NewMigration { deadline: Some(Span(ms(20_000))), ..move_to(B) };
+        let (id, _reached) = scene.hold_at(Step::Copying, order).await;
+        scene.cut_off(silent, ms(30_000)).await;
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
+        assert!(decided.outcome == Some(Outcome::Aborted) && decided.elapsed_s < 20.0);
+    }
+    play_on_etcd(|scene| without(scene, A));
+    play_on_etcd(|scene| without(scene, B));
 }
 
 #[test]
