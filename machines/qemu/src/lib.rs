@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | control | Serves the daemon and keeps the authority. It never talks to QEMU. |
 //! | runner | Has QEMU's only monitor. It holds one pass of the gate whenever QEMU may run a vCPU. |
-//! | relay | Carries a stream between QEMU and the daemon, and digests it. |
+//! | relay | Carries a stream between QEMU and the daemon, mends it and digests it. |
 //! | log | Watches the size of the serial log. |
 
 mod backend;
@@ -19,11 +19,13 @@ mod incoming;
 pub mod launch;
 mod locks;
 mod memory;
+mod mending;
 mod odometer;
 mod outgoing;
 mod preface;
 pub mod probe;
 mod qmp;
+mod records;
 mod runner;
 mod saved;
 mod tap;

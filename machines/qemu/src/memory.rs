@@ -1,4 +1,4 @@
-//! Sums a VM's RAM by reading QEMU's own memory, which trusts neither its log nor its stream.
+//! Reads a VM's RAM from QEMU's own memory, which trusts neither its log nor its stream.
 
 use std::fs::File;
 use std::io;
@@ -23,6 +23,8 @@ pub struct Ram {
     /// QEMU keeps all of it in one mapping, even what the guest sees above a hole.
     start: u64,
     pub bytes: u64,
+    /// QEMU's translated code writes it, and not the processor.
+    pub is_emulated: bool,
 }
 
 impl Ram {
@@ -31,12 +33,17 @@ impl Ram {
         let answer = answer.as_str().unwrap_or_default().trim();
         let start = answer.rsplit_once(" is 0x").and_then(|it| u64::from_str_radix(it.1, 16).ok());
         let start = start.ok_or_else(|| io::Error::other(format!("QEMU says: {answer}")))?;
-        Ok(Self { process: File::open(format!("/proc/{pid}/mem")), start, bytes })
+        let is_emulated = qmp.call("query-kvm", json!({}))?["enabled"] == false;
+        Ok(Self { process: File::open(format!("/proc/{pid}/mem")), start, bytes, is_emulated })
+    }
+
+    pub fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let process = self.process.as_ref().map_err(|cause| io::Error::from(cause.kind()))?;
+        process.read_exact_at(bytes, self.start + offset)
     }
 
     /// The wrapping sum of each chunk's hash, which is seeded with its place.
     pub fn sum(&self) -> io::Result<u64> {
-        let process = self.process.as_ref().map_err(|cause| io::Error::from(cause.kind()))?;
         let next = AtomicU64::new(0);
         let share = || {
             let (mut sum, mut buffer) = (0u64, vec![0; CHUNK_BYTES as usize]);
@@ -44,7 +51,7 @@ impl Ram {
                 && offset < self.bytes
             {
                 let chunk = &mut buffer[..CHUNK_BYTES.min(self.bytes - offset) as usize];
-                process.read_exact_at(chunk, self.start + offset)?;
+                self.read_at(offset, chunk)?;
                 sum = sum.wrapping_add(XxHash3_64::oneshot_with_seed(offset, chunk));
             }
             Ok(sum)

@@ -23,11 +23,14 @@ use stillpoint_supervisor::server::thread;
 use twox_hash::XxHash3_64;
 
 use crate::board::Shared;
+use crate::mending::{Doubts, Mender};
 use crate::preface::{self, OwnFiles};
 use crate::qmp::AskedAt;
 use crate::saved::Proof;
 
 pub const RELAY_BYTES: usize = 512 << 10;
+/// With so little left of a pass QEMU begins the next, or takes a stopped guest for drained.
+pub const PASS_ENDS_AT_BYTES: u64 = 256 << 10;
 
 /// What a socket may hold. Every hop waits for a core on a busy host, so far from the end the
 /// buffers are deep. Near it they are shallow, since what they hold is stale when the guest stops.
@@ -88,6 +91,9 @@ pub struct Course {
     pub asked_at: AskedAt,
     /// What the relay has read, and the daemon has yet to take.
     pub spooled_bytes: usize,
+    pub doubts: Doubts,
+    /// What the relay has yet to read again of the pages that QEMU has sent.
+    pub doubted_bytes: u64,
     relieved_at: Option<Instant>,
     /// QEMU is to give the stream up, for this reason.
     failure: Option<String>,
@@ -220,7 +226,9 @@ impl Outgoing {
         let mut digest = XxHash3_64::new();
         let mut count =
             self.begin(shared, files, &mut digest).map_err(|cause| cause.to_string())?;
-        let mut spool = VecDeque::new();
+        let (mut spool, mut mended, ram) = (VecDeque::new(), Vec::new(), shared.ram.read());
+        // A guest does not run while it is saved.
+        let mut mender = (ram.is_emulated && self.is_move()).then(|| Mender::new(ram.bytes));
         loop {
             if !spool.is_empty() {
                 spool.drain(..self.offer(spool.as_slices().0)?);
@@ -237,7 +245,9 @@ impl Outgoing {
                 let _ = set_socket_send_buffer_size(&self.qemus, SHALLOW_BYTES);
             }
             let flags = if spool.is_empty() { RecvFlags::empty() } else { RecvFlags::DONTWAIT };
-            let piece = match recv(&self.socket, &mut buffer[..], flags).map(|(length, _)| length) {
+            let mut piece = match recv(&self.socket, &mut buffer[..], flags)
+                .map(|(length, _)| length)
+            {
                 Ok(0) if !spool.is_empty() => continue,
                 Ok(0) if is_end(&tail) && shared.is_asleep.load(SeqCst) && !says_asleep(&tail) => {
                     return Err(MISSED_SLEEP.into());
@@ -253,6 +263,12 @@ impl Outgoing {
                 let mut course = self.course.lock();
                 course.seems_whole = course.is_ending;
                 shared.signals.runner_bell.ring();
+            }
+            if let Some(mender) = &mut mender {
+                let doubts = self.course.lock().doubts;
+                mender.mend(piece, doubts, |at, page| ram.read_at(at, page), &mut mended)?;
+                self.course.lock().doubted_bytes = mender.doubted_bytes();
+                piece = &mended;
             }
             let taken = if spool.is_empty() { self.offer(piece)? } else { 0 };
             spool.extend(&piece[taken..]);

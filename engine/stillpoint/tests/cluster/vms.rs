@@ -3,6 +3,7 @@
 mod faults;
 mod limits;
 mod links;
+mod memory;
 mod recovery;
 
 use std::path::Path;

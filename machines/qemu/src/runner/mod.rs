@@ -50,6 +50,8 @@ pub struct Runner<'a> {
     odometer: Odometer,
     pass: Option<Pass<'a>>,
     sending: Option<Sending>,
+    /// This QEMU has begun a stream before.
+    has_sent: bool,
     is_loading: bool,
     /// What the guest has done under this pass.
     deeds: Vec<Deed>,
@@ -73,6 +75,7 @@ impl<'a> Runner<'a> {
             odometer: Odometer::new(shared.steps.clone(), recorder),
             pass: None,
             sending: None,
+            has_sent: false,
             is_loading: false,
             deeds: Vec::new(),
             has_strayed: false,

@@ -12,11 +12,9 @@ use stillpoint_machine::PAGE_BYTES;
 use stillpoint_supervisor::clock::nanos;
 
 use super::{MIGRATING, MOMENT, Runner};
-use crate::outgoing::{Course, Errand, MISSED_SLEEP, Outgoing};
+use crate::outgoing::{Course, Errand, MISSED_SLEEP, Outgoing, PASS_ENDS_AT_BYTES};
 use crate::qmp::Qmp;
 
-/// With so little left of a pass QEMU begins the next, or takes a stopped guest for drained.
-const PASS_ENDS_AT_BYTES: u64 = 256 << 10;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A quiet guest makes thousands of passes a second.
 const LOOK_AT_MOST_EVERY: Duration = Duration::from_millis(2);
@@ -25,6 +23,10 @@ const START_TRIES: u32 = 200;
 const START_AGAIN_AFTER: Duration = Duration::from_millis(5);
 /// A stream that QEMU has not ended by then is waited for in the background, less often.
 const ENDS_WITHIN: Duration = Duration::from_millis(250);
+/// A final pause would have to read the pages in doubt, which a short pass after a long one
+/// settles. So the daemon is not told of that pass, unless they stay in doubt.
+const FEW_DOUBTED_BYTES: u64 = 16 << 20;
+const SETTLED_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Sending {
     outgoing: Arc<Outgoing>,
@@ -32,6 +34,7 @@ pub struct Sending {
     has_news: bool,
     pass: u64,
     looked_at: Instant,
+    untold_since: Option<Instant>,
     slowdown: u8,
     /// What QEMU had written just after the guest was last resumed.
     written_at_resumption: Option<u64>,
@@ -118,12 +121,17 @@ impl Sending {
         self.looked_at = Instant::now();
         let figure = |name: &str| ram[name].as_u64().unwrap_or_default();
         self.outgoing.size_buffers(figure("remaining"));
-        let Course { flow, spooled_bytes, .. } = &mut *self.outgoing.course.lock();
+        let Course { flow, spooled_bytes, doubted_bytes, .. } = &mut *self.outgoing.course.lock();
         flow.left_bytes = figure("remaining").saturating_add(*spooled_bytes as u64);
         flow.dirty_bytes_s = figure("dirty-pages-rate").saturating_mul(PAGE_BYTES as u64);
         self.pass = figure("dirty-sync-count");
-        if std::mem::replace(&mut flow.pass, self.pass) != self.pass {
-            flow.pass_bytes = flow.left_bytes;
+        if flow.pass != self.pass {
+            let is_unsettled = *doubted_bytes > FEW_DOUBTED_BYTES + 2 * flow.left_bytes;
+            let since = *self.untold_since.get_or_insert(self.looked_at);
+            if flow.pass < 2 || !is_unsettled || since.elapsed() > SETTLED_WITHIN {
+                (flow.pass, flow.pass_bytes) = (self.pass, flow.left_bytes);
+                self.untold_since.take_if(|_| !is_unsettled);
+            }
         }
         Ok(LOOK_EVERY)
     }
@@ -200,6 +208,11 @@ impl Runner<'_> {
             let uri = self.qmp.hand(&outgoing.qemus)?;
             // The last stream's events are not this one's.
             self.hear()?;
+            let is_stopped = self.pass.is_none() || self.has_strayed;
+            let mut course = outgoing.course.lock();
+            course.doubts.may_inherit_log |= self.has_sent && is_stopped;
+            course.doubts.has_run |= self.pass.is_some();
+            drop(course);
             match self.qmp.ask("migrate", json!({"uri": uri}))? {
                 Ok(_) => break,
                 Err(cause) if tries_left == 0 => {
@@ -212,12 +225,14 @@ impl Runner<'_> {
                 }
             }
         }
+        self.has_sent = true;
         self.sending = Some(Sending {
             outgoing,
             status: String::new(),
             has_news: false,
             pass: 0,
             looked_at: Instant::now(),
+            untold_since: None,
             slowdown: 0,
             written_at_resumption: None,
             is_cancelled: false,
@@ -256,6 +271,7 @@ impl Runner<'_> {
 
     pub(super) fn note_resumption(&mut self) -> io::Result<()> {
         if let Some(sending) = &mut self.sending {
+            sending.outgoing.course.lock().doubts.has_run = true;
             sending.written_at_resumption = written(&mut self.qmp)?;
         }
         Ok(())

@@ -1,0 +1,47 @@
+//! Writes that QEMU's dirty log misses under emulation.
+
+use anyhow::ensure;
+
+use crate::harness::*;
+use crate::vm_copies::lab_for;
+use crate::vm_files::{path, publish, vm};
+
+/// A Multiboot kernel. It fills 29 MiB with noise, prints `B`, and counts in one low page for ever.
+const COUNTER: &[u8] = b"\x02\xb0\xad\x1b\x00\x00\x01\x00\xfe\x4f\x51\xe4\x00\x00\x10\x00\
+    \x00\x00\x10\x00\x00\x00\x00\x00\x00\x00\x00\x00\x20\x00\x10\x00\
+    \xbb\x00\x00\x20\x00\x69\xc0\xcd\x0d\x01\x00\x40\x89\x03\x83\xc3\x04\x81\xfb\x00\x00\xf0\
+    \x01\x72\xec\xb0\x42\x66\xba\xf8\x03\xee\xff\x05\x00\x90\x00\x00\xeb\xf8";
+
+/// The second stream clears the page's dirty bit, and leaves the vCPU its right to write unlogged.
+#[tokio::test]
+async fn a_vm_that_is_resumed_in_its_second_move_arrives_with_every_write() {
+    let slow = |config: &mut LabConfig| config.link = unit("10MB/s");
+    let Some(lab) = lab_for("a missed write", slow).await else { return };
+    // A disk would write a page at the resume, which makes QEMU take that right away.
+    let (kernel, log) = (publish(&lab, "kernel", COUNTER), path(&lab, "log"));
+    let counter = serde_json::json!({"kernel": kernel, "serial_log": log, "compare_memory": true});
+    lab.create(vm("g", "32MiB", counter)).await;
+    eventually("it counts", async || {
+        ensure!(std::fs::read(&log)? == b"B");
+        Ok(())
+    })
+    .await;
+    let begin = async || {
+        let id = lab.api.migrate(unhurried("g", B)).await.unwrap().id;
+        // A test that is held up for the whole move shows nothing, and must not fail for that.
+        eventually("the page has been sent", async || {
+            ensure!(lab.api.migration(&id).await?.progress.sent_bytes > 2 << 20);
+            Ok(())
+        })
+        .await;
+        id
+    };
+    let first = begin().await;
+    let hold = lab.pause("g").await;
+    let _ = lab.api.cancel_migration(&first).await;
+    if lab.outcome_of(&first).await.outcome == Some(Outcome::Aborted) {
+        let second = begin().await;
+        lab.resume("g", hold.epoch).await;
+        lab.assert_commits(&second).await;
+    }
+}
