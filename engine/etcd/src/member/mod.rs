@@ -25,6 +25,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{PathBuf, absolute};
 use std::pin::pin;
 use std::str::FromStr;
+use std::sync::Mutex;
 use std::time::Duration;
 use std::{fmt, fs};
 
@@ -216,6 +217,8 @@ struct Plan<'a> {
     me: &'a Member,
     program: PathBuf,
     disk: Disk<'a>,
+    /// The client URLs that the others have listed last. The config file was read only at the start.
+    listed: Mutex<Vec<String>>,
 }
 
 /// What the identity folder remembers, which outlives the disk.
@@ -234,7 +237,13 @@ impl<'a> Plan<'a> {
         let program =
             program.context("there is no etcd on the PATH; install it, or pass --etcd")?;
         ensure!(program.is_file(), "there is no program {}", program.display());
-        let plan = Self { args, me, program: absolute(program)?, disk: Disk(&args.data_dir) };
+        let plan = Self {
+            args,
+            me,
+            program: absolute(program)?,
+            disk: Disk(&args.data_dir),
+            listed: Mutex::default(),
+        };
         for member in &args.members {
             plan.route(&member.client_url)?;
         }

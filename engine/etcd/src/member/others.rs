@@ -49,17 +49,18 @@ enum Answer {
 impl Others {
     pub async fn ask(plan: &Plan<'_>) -> Self {
         let mut urls: Vec<_> = plan.args.members.iter().map(|it| it.client_url.clone()).collect();
-        let mut answers = ask_all(plan, &urls).await;
         // The config file does not know of a machine that has replaced another since.
-        let listed = answers.iter().flat_map(|answer| match answer {
+        add_new(&mut urls, &plan.listed.lock().unwrap());
+        let mut answers = ask_all(plan, &urls).await;
+        let members = answers.iter().flat_map(|answer| match answer {
             Answer::Serves(voter) => &voter.members[..],
             _ => &[],
         });
+        let listed: Vec<_> = members.filter_map(|it| it.client_urls.first().cloned()).collect();
         let known = urls.len();
-        for url in listed.filter_map(|member| member.client_urls.first()) {
-            if !urls.contains(url) {
-                urls.push(url.clone());
-            }
+        add_new(&mut urls, &listed);
+        if !listed.is_empty() {
+            *plan.listed.lock().unwrap() = listed;
         }
         answers.extend(ask_all(plan, &urls[known..]).await);
 
@@ -83,6 +84,14 @@ impl Others {
                 Self::Serving(Majority { voters, members })
             }
             None => Self::Short { up, serving: voters.len() },
+        }
+    }
+}
+
+fn add_new(urls: &mut Vec<String>, more: &[String]) {
+    for url in more {
+        if !urls.contains(url) {
+            urls.push(url.clone());
         }
     }
 }

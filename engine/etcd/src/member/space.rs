@@ -27,7 +27,11 @@ pub(super) async fn tend(plan: &Plan<'_>) -> Infallible {
         let Ok(connection) = connect.await else { continue };
         rest = LOOK_EVERY;
         while let Ok(Ok(status)) = timeout(ANSWER_TIME, connection.call(Status {})).await {
-            if !is_out_of_space(&status) {
+            let full = out_of_space(&status);
+            if !full.is_empty() {
+                _ = timeout(ANSWER_TIME, disarm_the_departed(&connection, &full)).await;
+            }
+            if !full.contains(&status.header.member_id) {
                 rest = LOOK_EVERY;
             } else {
                 tracing::warn!("its store has met its quota: dropping old values");
@@ -44,9 +48,19 @@ pub(super) async fn tend(plan: &Plan<'_>) -> Infallible {
 }
 
 /// Every member lists every member's alarms, as `memberID:7 alarm:NOSPACE`.
-fn is_out_of_space(status: &StatusReply) -> bool {
-    let own = format!("memberID:{} ", status.header.member_id);
-    status.errors.iter().any(|error| error.contains(&own) && error.contains("NOSPACE"))
+fn out_of_space(status: &StatusReply) -> Vec<u64> {
+    let id = |error: &String| error.split_once("memberID:")?.1.split(' ').next()?.parse().ok();
+    status.errors.iter().filter(|error| error.contains("NOSPACE")).filter_map(id).collect()
+}
+
+/// etcd keeps the alarm of a member that has been removed, as one is that rejoins.
+async fn disarm_the_departed(own: &Connection, full: &[u64]) -> Result<()> {
+    let Members { members } = own.call(ListMembers {}).await?;
+    for &member_id in full.iter().filter(|id| members.iter().all(|member| member.id != **id)) {
+        own.call(Alarm { action: ALARM_DISARM, member_id, kind: ALARM_NO_SPACE }).await?;
+        tracing::info!("the space alarm of the former member {member_id:x} has ended");
+    }
+    Ok(())
 }
 
 async fn mend(own: &Connection, Header { member_id, revision, .. }: Header) -> Result<()> {

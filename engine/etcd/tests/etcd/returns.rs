@@ -107,7 +107,7 @@ async fn a_learner_that_has_founded_a_cluster_of_its_own_rejoins() {
 }
 
 /// Stops all members, and copies the disks of the first two. Returns what puts those back.
-async fn copy_two(cluster: &mut Cluster) -> impl Fn() + use<> {
+pub async fn copy_two(cluster: &mut Cluster) -> impl Fn() + use<> {
     let pair = |it: usize| (cluster.members[it].data_dir.clone(), cluster.scratch(NAMES[it]));
     let pairs = [0, 1].map(pair);
     cluster.kill_all();
@@ -279,4 +279,19 @@ async fn a_watch_that_etcd_refuses_is_named_as_the_trouble() {
         change = watch.next() => panic!("the watch gave {change:?}"),
         trouble = eventually(is_named) => assert!(trouble.contains("watch"), "{trouble}"),
     }
+}
+
+#[tokio::test]
+async fn the_space_alarm_of_a_member_that_is_gone_ends() {
+    let mut cluster = Cluster::<1>::of_size().await;
+    cluster.kill(0);
+    cluster.install(0, "set -- \"$@\" --enable-grpc-gateway=true");
+    cluster.run_all().await;
+    let alarms = |body| cluster.curl(0, "v3/maintenance/alarm", &["-d", body]);
+    let raised = alarms(r#"{"action": "ACTIVATE", "memberID": "7", "alarm": "NOSPACE"}"#);
+    assert!(raised.contains("NOSPACE"), "{raised}");
+    let has_ended = |list: String| {
+        list.starts_with('{') && !list.contains("error") && !list.contains("NOSPACE")
+    };
+    eventually(async || has_ended(alarms("{}")).then_some(())).await;
 }

@@ -160,7 +160,7 @@ async fn a_wrong_program_or_a_taken_port_costs_neither_disk_nor_vote() {
 }
 
 /// Stops the first member, and changes a value in its store. etcd has no checksum for that.
-async fn falsify_first(cluster: &mut Cluster) {
+pub async fn falsify_first(cluster: &mut Cluster) {
     let store = cluster.members[0].data_dir.join("etcd/member/snap/db");
     let places = |bytes: &[u8]| -> Vec<_> {
         (0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"the true value")).collect()
@@ -272,19 +272,45 @@ async fn a_member_is_not_used_while_the_others_are_too_slow_to_compare_it_with()
 
 /// Returns a controller that knows the new address. The new member has yet to be started.
 pub fn replace_last_machine(cluster: &mut Cluster) -> Etcd {
-    cluster.kill(2);
-    let (old, data_dir) = (cluster.members[2].clone(), cluster.scratch("new-data"));
-    let identity = cluster.scratch("new-identity");
+    replace_machine(cluster, 2)
+}
+
+fn replace_machine(cluster: &mut Cluster, member: usize) -> Etcd {
+    cluster.kill(member);
+    let (old, data_dir) =
+        (cluster.members[member].clone(), cluster.scratch(&format!("new-data-{member}")));
+    let identity = cluster.scratch(&format!("new-identity-{member}"));
     copy_folder(&old.identity, &identity);
     fs::remove_file(identity.join(FORMED_FILE)).unwrap();
     let ports = free_ports(old.listen.ip(), 2);
-    let new = &mut cluster.members[2];
+    let new = &mut cluster.members[member];
     (new.listen, new.peer_listen) = (ports[0], ports[1]);
     (new.identity, new.data_dir) = (identity, data_dir);
-    new.members[2] = format!("m2={},{}", ports[0], ports[1]).parse().unwrap();
-    let mut config = cluster.config();
-    config.urls[2] = format!("https://{}", ports[0]);
-    Etcd::connect(&config).unwrap()
+    new.members[member] = format!("m{member}={},{}", ports[0], ports[1]).parse().unwrap();
+    let urls = cluster.members.iter().map(|member| format!("https://{}", member.listen)).collect();
+    Etcd::connect(&EtcdConfig { urls, ..cluster.config() }).unwrap()
+}
+
+#[tokio::test]
+async fn a_member_mends_its_disk_after_both_others_were_replaced() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    for member in [2, 1] {
+        let source = replace_machine(&mut cluster, member);
+        cluster.run(member).await;
+        assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2"]).await, 3);
+        // Its supervisor writes this anew each time that it has asked the others.
+        let note = cluster.members[0].data_dir.join("served-as");
+        for _ in 0..3 {
+            fs::remove_file(&note).unwrap();
+            eventually(async || note.exists().then_some(())).await;
+        }
+    }
+    let mark = cluster.mark_disk(0);
+    cluster.signal(0, Signal::STOP);
+    let store = cluster.members[0].data_dir.join("etcd/member/snap/db");
+    fs::File::options().write(true).open(store).unwrap().write_all_at(&[7; 8192], 0).unwrap();
+    cluster.signal(0, Signal::KILL);
+    eventually(async || (!mark.exists()).then_some(())).await;
 }
 
 #[tokio::test]
