@@ -55,11 +55,6 @@ impl Key {
         Self::of(6, &[&hold.to_le_bytes()[..], &delivery.0.to_le_bytes()].concat())
     }
 
-    /// Its receipt has the lower half of such a delivery's id.
-    pub fn trip(group: DeliveryId, number: u8) -> Self {
-        Self::of(7, &[&group.0.to_le_bytes()[..], &[number]].concat())
-    }
-
     /// Digests are in the order of their keys.
     fn digest(&self) -> Digest {
         self.0.as_chunks().0[0]

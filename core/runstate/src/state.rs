@@ -1,5 +1,6 @@
 //! What the authority knows about its guest.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,9 @@ pub struct Hold {
     /// Once that list is full, the receipts name the deliveries, and this counts those that stand.
     #[serde(default)]
     pub(crate) standing: Option<u32>,
+    /// How many of those each group has.
+    #[serde(default)]
+    pub(crate) trips: BTreeMap<DeliveryId, u32>,
 }
 
 /// An attempt as its two guest processes remember it, which is enough to finish it after every

@@ -4,13 +4,7 @@ use std::time::Duration;
 
 use super::{Authority, MAX_HOLDS};
 use crate::receipts::{Key, Receipt, fingerprint};
-use crate::{
-    Answer, Change, Command, DeliveryId, Epoch, Hold, HoldKind, Refusal, Request, State,
-    is_automatic_id,
-};
-
-/// How many deliveries a hold lists. Release 0.3.0 withdraws no hold whose list is full.
-const LISTED_DELIVERIES: usize = 16;
+use crate::{Answer, Change, Command, Epoch, Hold, HoldKind, Refusal, Request, is_automatic_id};
 
 impl Authority {
     /// Whether every vCPU must be out of guest code before [`submit`](Self::submit) is called.
@@ -25,11 +19,11 @@ impl Authority {
     pub fn submit(&mut self, request: &Request) -> Result<Answer, Refusal> {
         if request.command == Command::Withdraw {
             self.require_right()?;
-            return Ok(self.withdraw(request));
+            return self.withdraw(request);
         }
         if let Some(outcome) = self.screen(request) {
             if outcome.is_ok() {
-                self.add_delivery(request);
+                self.add_delivery(request)?;
             }
             return outcome;
         }
@@ -52,13 +46,12 @@ impl Authority {
             return Some(Err(refusal));
         }
         let is_pause = matches!(request.command, Command::Pause { .. });
-        let is_withdrawn = |delivery| self.receipts.get(Key::withdrawn(delivery)).is_some();
-        let group = Some(request.delivery.group()).filter(|it| request.needs_hold && it.is_group());
-        if is_pause && (is_withdrawn(request.delivery) || group.is_some_and(is_withdrawn)) {
+        let bars = || request.group().into_iter().chain([request.delivery]).map(Key::withdrawn);
+        if is_pause && bars().any(|bar| self.receipts.get(bar).is_some()) {
             return Some(Err(Refusal::Cancelled));
         }
         let too_old = Some(Err(Refusal::TooOld(self.state.epoch)));
-        if is_pause && self.receipts.has_faded(Key::withdrawn(request.delivery)) {
+        if is_pause && bars().any(|bar| self.receipts.has_faded(bar)) {
             return too_old;
         }
         if let Some(Receipt::Answered { fingerprint: first, outcome }) =
@@ -137,7 +130,7 @@ impl Authority {
                 Ok(self.released())
             }
             Command::CancelPause { request_id } => self.cancel_pause(request_id, request),
-            Command::Withdraw => Ok(self.withdraw(request)),
+            Command::Withdraw => self.withdraw(request),
             Command::Suspend => {
                 if let Some(epoch) = self.state.suspended_at {
                     return Err(Refusal::Suspended(epoch));
@@ -192,23 +185,29 @@ impl Authority {
             }
             return Ok(self.released());
         }
+        let outcome = self.require_unbroken(pause);
+        let key = Key::request(pause);
+        if self.receipts.get(key).is_none() && !self.receipts.has_faded(key) {
+            self.remember(pause, &Command::Withdraw, outcome.clone().and(Err(Refusal::Cancelled)));
+        }
+        outcome.map(|()| self.released())
+    }
+
+    /// For a pause that has no hold now. Fails unless it took none, or its owner has ended that by
+    /// the pause's request id.
+    pub(super) fn require_unbroken(&self, pause: &str) -> Result<(), Refusal> {
         let too_old = Err(Refusal::TooOld(self.state.epoch));
         match self.receipts.get(Key::request(pause)) {
             Some(Receipt::Answered { outcome: Ok(Answer::Held { epoch, .. }), .. })
                 if !self.receipts.has_noted(Key::cancelled(*epoch)) =>
             {
-                return Err(self.no_such_hold(*epoch));
+                Err(self.no_such_hold(*epoch))
             }
-            Some(Receipt::Answered { outcome: Err(Refusal::TooOld(_)), .. }) => return too_old,
-            Some(_) => {}
-            None if self.receipts.has_faded(Key::request(pause)) => return too_old,
-            None if is_automatic_id(pause) && !self.receipts.recognise_back_to(0) => {
-                self.remember(pause, &Command::Withdraw, too_old.clone());
-                return too_old;
-            }
-            None => self.remember(pause, &Command::Withdraw, Err(Refusal::Cancelled)),
+            Some(Receipt::Answered { outcome: Err(Refusal::TooOld(_)), .. }) => too_old,
+            None if self.receipts.has_faded(Key::request(pause)) => too_old,
+            None if is_automatic_id(pause) && !self.receipts.recognise_back_to(0) => too_old,
+            _ => Ok(()),
         }
-        Ok(self.released())
     }
 
     /// Once a hold has ended, only its receipt links it to its request.
@@ -218,91 +217,6 @@ impl Authority {
         {
             let held = Answer::Held { epoch: ended.epoch, was_executing: false };
             self.remember(id, &Command::Pause { ttl: None, holder: String::new() }, Ok(held));
-        }
-    }
-
-    fn withdraw(&mut self, request: &Request) -> Answer {
-        let Request { id: pause, delivery, .. } = request;
-        if delivery.is_group() {
-            let unlisted = (0..=u8::MAX).map_while(|number| self.trip(*delivery, number));
-            let mut trips = self.state.trips_of(pause, *delivery);
-            trips.extend(unlisted);
-            trips.into_iter().for_each(|trip| self.withdraw_delivery(pause, trip));
-        }
-        self.withdraw_delivery(pause, *delivery);
-        self.released()
-    }
-
-    fn withdraw_delivery(&mut self, pause: &str, delivery: DeliveryId) {
-        if self.receipts.has_noted(Key::withdrawn(delivery)) {
-            return;
-        }
-        self.file(Key::withdrawn(delivery), Receipt::Noted);
-        if self.remove_delivery(pause, delivery) == Some(0) {
-            self.end_hold(|hold| hold.is_pause_of(pause));
-            // Nobody was given this answer, so a retry needs a hold of its own.
-            self.file(Key::request(pause), Receipt::Void);
-        }
-    }
-
-    /// One that was granted a hold whose list was full.
-    fn trip(&self, group: DeliveryId, number: u8) -> Option<DeliveryId> {
-        match self.receipts.get(Key::trip(group, number))? {
-            Receipt::Answered { outcome: Ok(Answer::Accepted { epoch: half }), .. } => {
-                Some(group.trip(*half))
-            }
-            _ => None,
-        }
-    }
-
-    fn note_trip(&mut self, trip: DeliveryId) {
-        let group = trip.group();
-        if let Some(free) = (0..=u8::MAX).find(|number| self.trip(group, *number).is_none()) {
-            // In a form that every release reads.
-            let outcome = Ok(Answer::Accepted { epoch: trip.0 as u64 });
-            self.file(Key::trip(group, free), Receipt::Answered { fingerprint: 0, outcome });
-        }
-    }
-
-    /// Returns how many still stand.
-    fn remove_delivery(&mut self, pause: &str, delivery: DeliveryId) -> Option<usize> {
-        let hold = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(pause))?;
-        if hold.deliveries.len() < LISTED_DELIVERIES {
-            hold.deliveries.retain(|listed| *listed != delivery);
-            return Some(hold.deliveries.len());
-        }
-        let standing = hold.standing.as_mut()?;
-        if self.receipts.has_noted(Key::granted(hold.epoch, delivery)) {
-            *standing = standing.saturating_sub(1);
-        }
-        Some(*standing as usize)
-    }
-
-    fn add_delivery(&mut self, request: &Request) {
-        let Some(hold) = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(&request.id))
-        else {
-            return;
-        };
-        let (epoch, delivery) = (hold.epoch, request.delivery);
-        let mut unlisted = Vec::new();
-        if let Some(standing) = &mut hold.standing {
-            if !self.receipts.has_noted(Key::granted(epoch, delivery)) {
-                *standing = standing.saturating_add(1);
-                unlisted.push(delivery);
-            }
-        } else if hold.deliveries.len() < LISTED_DELIVERIES && !hold.deliveries.contains(&delivery)
-        {
-            hold.deliveries.push(delivery);
-            if hold.deliveries.len() == LISTED_DELIVERIES {
-                hold.standing = Some(LISTED_DELIVERIES as u32);
-                unlisted.clone_from(&hold.deliveries);
-            }
-        }
-        for delivery in unlisted {
-            self.file(Key::granted(epoch, delivery), Receipt::Noted);
-            if request.needs_hold && delivery == request.delivery {
-                self.note_trip(delivery);
-            }
         }
     }
 
@@ -324,20 +238,12 @@ impl Authority {
         ttl.map(|ttl| self.state.clock.saturating_add(ttl))
     }
 
-    fn released(&self) -> Answer {
+    pub(super) fn released(&self) -> Answer {
         Answer::Released {
             epoch: self.state.epoch,
             state: self.state.run_state(),
             holds_left: self.state.holds.len() as u32,
         }
-    }
-}
-
-impl State {
-    /// Those of the group's trips that the hold of this pause request lists.
-    pub fn trips_of(&self, pause: &str, group: DeliveryId) -> Vec<DeliveryId> {
-        let holds = self.holds.iter().filter(|hold| hold.is_pause_of(pause));
-        holds.flat_map(|hold| &hold.deliveries).filter(|it| it.group() == group).copied().collect()
     }
 }
 
@@ -367,7 +273,7 @@ impl Hold {
         self.kind == HoldKind::DiskError && self.epoch == epoch
     }
 
-    fn is_pause_of(&self, request_id: &str) -> bool {
+    pub(super) fn is_pause_of(&self, request_id: &str) -> bool {
         self.kind == HoldKind::Pause && self.request_id.as_deref() == Some(request_id)
     }
 }

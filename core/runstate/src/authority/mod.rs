@@ -1,6 +1,7 @@
 //! The rules of run state, without I/O, threads or a clock.
 
 mod callers;
+mod deliveries;
 mod engine;
 mod recovery;
 
@@ -150,6 +151,7 @@ impl Authority {
             until: None,
             deliveries: Vec::new(),
             standing: None,
+            trips: Default::default(),
         });
         (Answer::Held { epoch, was_executing }, hold)
     }

@@ -61,7 +61,11 @@ impl Servers {
                 Ok(Ok(body)) => return parse(&body),
                 Ok(Err(Failure::Refused(problem))) if decisive(&problem) => return Err(problem),
                 Ok(Err(Failure::Refused(problem))) if problem.retryable => refusal = problem,
-                _ => {}
+                Ok(Err(Failure::Refused(_))) => {}
+                // It may be the only one that would take the call.
+                Ok(Err(Failure::Broken(_))) | Err(_) => {
+                    refusal = Problem::unreachable(format!("{} did not answer", server.url));
+                }
             }
         }
         Err(refusal)

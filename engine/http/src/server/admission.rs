@@ -89,6 +89,8 @@ async fn screen_and_serve(
         let body = read_body(api, &mut unread, policy.max_body_bytes).await;
         let is_excused = |body: &Bytes| api.tries.is_withdrawn_by(&claims, &parts, body);
         match lapse {
+            // The body might have excused the token.
+            Some(_) if body.as_ref().is_err_and(Refusal::is_retryable) => Ok((claims, body?)),
             Some(lapse) if !body.as_ref().is_ok_and(is_excused) => Err(lapse.into()),
             _ => Ok::<_, Refusal>((claims, body?)),
         }
@@ -219,9 +221,9 @@ async fn read_body(api: &Api, body: &mut Body, limit: usize) -> Result<Bytes, Re
         Ok(Ok(whole)) => Ok(whole.to_bytes()),
         Ok(Err(cause)) if cause.is::<LengthLimitError>() => Err(too_large()),
         Ok(Err(cause)) => Err(Problem::invalid(format!("the body broke off: {cause}")).into()),
-        Err(_) => Err(Refusal::invalid_as(
+        Err(_) => Err(Refusal::new(
             StatusCode::REQUEST_TIMEOUT,
-            format!("the body did not arrive within {BODY_WITHIN:?}"),
+            Problem::unsent(format!("the body did not arrive within {BODY_WITHIN:?}")),
         )),
     }
 }

@@ -128,11 +128,11 @@ fn addressee(in_path: String, guest_id: Option<String>) -> Result<String> {
 }
 
 /// The token's name is among `names`, so that no caller can withdraw another's try. Only the
-/// Rust client, whose try ids are automatic, is known to send each of them once.
+/// Rust client, whose try ids are automatic, is known to send each of them once, so those are in no group.
 fn delivery(names @ [_, _, try_id]: [&String; 3]) -> DeliveryId {
     let hash = digest(&SHA256, &serde_json::to_vec(&names).expect("they are strings"));
     let delivery = DeliveryId(u128::from_le_bytes(hash.as_ref().as_chunks().0[0]));
-    if is_automatic_id(try_id) { delivery } else { delivery.group() }
+    if is_automatic_id(try_id) { DeliveryId(0).trip(delivery.0 as u64) } else { delivery.group() }
 }
 
 struct Answered {

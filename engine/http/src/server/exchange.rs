@@ -37,6 +37,10 @@ impl Refusal {
         Self::new(status, Problem::invalid(detail))
     }
 
+    pub fn is_retryable(&self) -> bool {
+        self.problem.retryable
+    }
+
     pub fn new(status: StatusCode, problem: Problem) -> Self {
         let title = status.canonical_reason().unwrap_or_default();
         Self { title, status: status.as_u16(), problem }

@@ -85,7 +85,7 @@ async fn slow_bodies_are_refused_in_time_and_hold_up_nobody() {
     let answered = std::iter::from_fn(|| replies.try_join_next()).collect::<Vec<_>>();
     assert!(replies.len() > 1024, "{} were refused before the pause", answered.len());
     for (reply, sent) in answered.into_iter().map(Result::unwrap).chain(replies.join_all().await) {
-        reply.assert_problem(408, "invalid", "5s");
+        reply.assert_problem(408, "unreachable", "5s");
         assert!(reply.came - sent < Duration::from_secs(7), "{:?}", reply.came - sent);
     }
 }

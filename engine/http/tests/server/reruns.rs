@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use stillpoint_api::Code;
 use stillpoint_http::access::Scope;
 use stillpoint_http::{Client, Pause, Plain, Resume};
+use tokio::net::TcpSocket;
 
 use crate::rig::{Rig, forever, until};
 
@@ -125,4 +126,26 @@ async fn a_token_that_is_revoked_during_a_pause_can_withdraw_that_pause_and_no_o
             assert_eq!(client.resume("vm", resume).await.unwrap_err().code, Code::Unauthorized);
         }
     }
+}
+
+/// Only the server that took a pause lets a revoked token withdraw it.
+#[tokio::test]
+async fn a_withdrawal_outlasts_the_silence_of_the_server_that_took_its_pause() {
+    let rig = Rig::start().await;
+    let ((taker, freezer), other) = (rig.serve_freezably(), TcpSocket::new_v4().unwrap());
+    other.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let client = rig.client_of(&[taker, other.local_addr().unwrap()]);
+    let freeze = async {
+        until(|| rig.guest.holds() == 1).await;
+        let frozen = freezer.freeze().await;
+        rig.guest.revokes_all.store(true, Ordering::SeqCst);
+        rig.serve_on(other.listen(16).unwrap());
+        frozen
+    };
+    let (outcome, frozen) = tokio::join!(client.pause("mute", nightly()), freeze);
+    outcome.unwrap_err();
+    rig.guest.gate.send_replace(true);
+    tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+    drop(frozen);
+    assert_eq!((client.withdrawn().await, rig.guest.holds()), (vec![], 0));
 }

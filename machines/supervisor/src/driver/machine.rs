@@ -139,14 +139,10 @@ impl Machine for ProcessMachine {
         };
         let status =
             async || timeout_at(deadline, self.status()).await.unwrap_or(Err(MachineError::Silent));
-        // A process of 0.3.0 or earlier knows no groups. The bar comes first, so that a pause which
-        // this does not find finds the bar.
         if request.command == Command::Withdraw && request.delivery.is_group() {
-            let mut answer = submit(request.clone()).await?;
-            for delivery in status().await?.state.trips_of(&request.id, request.delivery) {
-                answer = submit(Request { delivery, ..request.clone() }).await?;
-            }
-            return Ok(answer);
+            // The bar comes first, so that a pause which the status does not show finds the bar.
+            let answer = submit(request.clone()).await?;
+            return old_pauses::finish_withdrawal(request, answer, &status().await?, submit).await;
         }
         if request.needs_hold {
             let answer = submit(request.clone()).await?;

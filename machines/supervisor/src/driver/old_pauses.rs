@@ -1,5 +1,5 @@
 //! A process of 0.3.0 or earlier answers a repeated pause as at first, even if its hold has ended.
-//! It also grants a trip whose group has been withdrawn.
+//! It also knows no groups.
 
 use std::time::Duration;
 
@@ -41,6 +41,33 @@ pub async fn unless_barred<F: Future<Output = Result<Answer>>>(
     Ok(())
 }
 
+/// Withdraws the trips that the withdrawal of their group has left.
+pub async fn finish_withdrawal<F: Future<Output = Result<Answer>>>(
+    withdrawal: &Request,
+    mut answer: Answer,
+    later: &Status,
+    submit: impl Fn(Request) -> F,
+) -> Result<Answer> {
+    if later.state.has_lost_count_of(&withdrawal.id) {
+        let cause = "release 0.3.0 has granted this hold too often to withdraw one try; \
+            resume it without try_id";
+        return Err(MachineError::Failed(cause.into()));
+    }
+    let is_old = |build: &str| build == "0.2" || build.starts_with("0.3.");
+    if !later.build.as_deref().is_none_or(is_old) {
+        return Ok(answer);
+    }
+    let trips = later.state.trips_of(&withdrawal.id, withdrawal.delivery);
+    if trips.is_empty() {
+        // It would not say if the try's hold had lapsed.
+        return Err(Refusal::TooOld(later.state.epoch).into());
+    }
+    for delivery in trips {
+        answer = submit(Request { delivery, ..withdrawal.clone() }).await?;
+    }
+    Ok(answer)
+}
+
 /// Refuses, as a process of this build does, to speak of a hold that is gone.
 pub fn unless_ended(answer: Answer, later: &Status) -> Result<Answer> {
     let is_gone = |epoch| later.state.holds.iter().all(|hold| hold.epoch != epoch);
@@ -80,6 +107,35 @@ mod tests {
                 (verdict.is_ok(), guest.borrow().state().holds.len()),
                 (group == other, holds)
             );
+        }
+    }
+
+    #[tokio::test]
+    async fn an_old_process_confirms_only_a_withdrawal_that_it_can_carry_out() {
+        for (trips, refusal) in [(0, Some("older")), (2, None), (16, Some("too often"))] {
+            let guest = std::cell::RefCell::new(Authority::owner());
+            let submit = |request: Request| {
+                std::future::ready(guest.borrow_mut().submit(&request).map_err(MachineError::from))
+            };
+            let sent = |trip: u128, command| Request {
+                delivery: DeliveryId(1 << 64 | trip),
+                ..Request::new("p", command)
+            };
+            for trip in 1..=trips {
+                submit(sent(trip, Command::Pause { ttl: None, holder: "job".into() }))
+                    .await
+                    .unwrap();
+            }
+            let mut status =
+                json!({"state": guest.borrow().state(), "steps": [], "build": "0.3.0"});
+            let holds = status["state"]["holds"].as_array_mut().unwrap();
+            holds.iter_mut().for_each(|hold| hold["standing"] = json!(null));
+            let (status, barred) =
+                (serde_json::from_value(status).unwrap(), Answer::Accepted { epoch: 0 });
+            match finish_withdrawal(&sent(0, Command::Withdraw), barred, &status, submit).await {
+                Ok(_) => assert!(refusal.is_none() && guest.borrow().state().holds.is_empty()),
+                Err(error) => assert!(error.to_string().contains(refusal.unwrap()), "{error}"),
+            }
         }
     }
 

@@ -1,0 +1,144 @@
+//! The deliveries that were granted a hold, which lasts until the last of them is withdrawn.
+
+use super::Authority;
+use crate::receipts::{Key, Receipt};
+use crate::{Answer, DeliveryId, Hold, Refusal, Request, State};
+
+/// How many deliveries a hold lists. Release 0.3.0 withdraws no hold whose list is full.
+const LISTED_DELIVERIES: usize = 16;
+/// How many groups a guest's holds count. They all travel in the final pause.
+const COUNTED_GROUPS: usize = 4096;
+
+impl Authority {
+    /// A daemon withdraws a delivery, and is never refused. A caller withdraws a group.
+    pub(super) fn withdraw(&mut self, request: &Request) -> Result<Answer, Refusal> {
+        let Request { id: pause, delivery, .. } = request;
+        let (outcome, left) = if delivery.is_group() {
+            (self.bar_group(pause, *delivery), self.remove_group(pause, *delivery))
+        } else if self.receipts.has_noted(Key::withdrawn(*delivery)) {
+            (Ok(()), None)
+        } else {
+            self.file(Key::withdrawn(*delivery), Receipt::Noted);
+            (Ok(()), self.remove_delivery(pause, *delivery))
+        };
+        if left == Some(0) {
+            self.end_hold(|hold| hold.is_pause_of(pause));
+            // Nobody counts on this answer, so a retry needs a hold of its own.
+            self.file(Key::request(pause), Receipt::Void);
+        }
+        outcome.map(|()| self.released())
+    }
+
+    /// A job takes success to mean that its hold has lasted. The bar keeps the outcome for repeats.
+    fn bar_group(&mut self, pause: &str, group: DeliveryId) -> Result<(), Refusal> {
+        let bar = Key::withdrawn(group);
+        let outcome = match self.receipts.get(bar) {
+            Some(Receipt::Answered { outcome, .. }) => return outcome.clone().map(drop),
+            Some(_) => return Ok(()),
+            None if self.receipts.has_faded(bar) => return Err(Refusal::TooOld(self.state.epoch)),
+            None if self.state.hold_of_pause(pause).is_some() => Ok(()),
+            None => self.require_unbroken(pause),
+        };
+        let receipt = match outcome.clone() {
+            Ok(()) => Receipt::Noted,
+            Err(refusal) => Receipt::Answered { fingerprint: 0, outcome: Err(refusal) },
+        };
+        self.file_as(self.receipts.has_room_for_lasting(), bar, receipt);
+        outcome
+    }
+
+    /// Returns how many deliveries still stand.
+    fn remove_group(&mut self, pause: &str, group: DeliveryId) -> Option<usize> {
+        let hold = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(pause))?;
+        if hold.deliveries.len() < LISTED_DELIVERIES {
+            hold.deliveries.retain(|listed| listed.group() != group);
+            return Some(hold.deliveries.len());
+        }
+        let standing = hold.standing.as_mut()?;
+        *standing = standing.saturating_sub(hold.trips.remove(&group).unwrap_or(0));
+        Some(*standing as usize)
+    }
+
+    /// Returns how many still stand.
+    fn remove_delivery(&mut self, pause: &str, delivery: DeliveryId) -> Option<usize> {
+        let hold = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(pause))?;
+        if hold.deliveries.len() < LISTED_DELIVERIES {
+            hold.deliveries.retain(|listed| *listed != delivery);
+            return Some(hold.deliveries.len());
+        }
+        let (standing, group) = (hold.standing.as_mut()?, delivery.group());
+        let is_barred = group.is_group() && self.receipts.has_noted(Key::withdrawn(group));
+        let is_counted = !is_barred || hold.trips.contains_key(&group);
+        if is_counted && self.receipts.has_noted(Key::granted(hold.epoch, delivery)) {
+            *standing = standing.saturating_sub(1);
+            if let Some(trips @ 2..) = hold.trips.remove(&group) {
+                hold.trips.insert(group, trips - 1);
+            }
+        }
+        Some(*standing as usize)
+    }
+
+    pub(super) fn add_delivery(&mut self, request: &Request) -> Result<(), Refusal> {
+        let groups: usize = self.state.holds.iter().map(|hold| hold.trips.len()).sum();
+        let Some(hold) = self.state.holds.iter_mut().find(|hold| hold.is_pause_of(&request.id))
+        else {
+            return Ok(());
+        };
+        let (epoch, delivery) = (hold.epoch, request.delivery);
+        let mut unlisted = Vec::new();
+        if let Some(standing) = &mut hold.standing {
+            if !self.receipts.has_noted(Key::granted(epoch, delivery)) {
+                if let Some(group) = request.group() {
+                    if groups >= COUNTED_GROUPS && !hold.trips.contains_key(&group) {
+                        return Err(Refusal::TooManyHolds);
+                    }
+                    *hold.trips.entry(group).or_default() += 1;
+                }
+                *standing = standing.saturating_add(1);
+                unlisted.push(delivery);
+            }
+        } else if hold.deliveries.len() < LISTED_DELIVERIES && !hold.deliveries.contains(&delivery)
+        {
+            hold.deliveries.push(delivery);
+            if hold.deliveries.len() == LISTED_DELIVERIES {
+                hold.standing = Some(LISTED_DELIVERIES as u32);
+                unlisted.clone_from(&hold.deliveries);
+                // The list does not say which are trips.
+                for group in unlisted.iter().map(|it| it.group()).filter(|it| it.is_group()) {
+                    *hold.trips.entry(group).or_default() += 1;
+                }
+            }
+        }
+        for delivery in unlisted {
+            self.file(Key::granted(epoch, delivery), Receipt::Noted);
+        }
+        Ok(())
+    }
+}
+
+impl Request {
+    /// The group of which this is a trip, if its caller has named the try.
+    pub fn group(&self) -> Option<DeliveryId> {
+        Some(self.delivery.group()).filter(|group| self.needs_hold && group.is_group())
+    }
+}
+
+impl State {
+    fn hold_of_pause(&self, pause: &str) -> Option<&Hold> {
+        self.holds.iter().find(|hold| hold.is_pause_of(pause))
+    }
+
+    /// Those of the group's trips that the hold of this pause request lists.
+    pub fn trips_of(&self, pause: &str, group: DeliveryId) -> Vec<DeliveryId> {
+        let listed = self.hold_of_pause(pause).into_iter().flat_map(|hold| &hold.deliveries);
+        listed.filter(|it| it.group() == group).copied().collect()
+    }
+
+    /// Whether release 0.3.0 has filled the list of this request's hold, so that nobody knows its
+    /// other deliveries.
+    pub fn has_lost_count_of(&self, pause: &str) -> bool {
+        self.hold_of_pause(pause).is_some_and(|hold| {
+            hold.deliveries.len() >= LISTED_DELIVERIES && hold.standing.is_none()
+        })
+    }
+}
