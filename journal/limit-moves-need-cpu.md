@@ -21,3 +21,5 @@ In both cases the guest runs on where it was, and the reason names the rate or t
 **Not explained.** On two cores that other work also filled, `etcds_leader_fails_just_before_commit` failed 2 of 4 runs. Of its five failed cases, one overran
 after the seal, three had outcomes 0.5 to 1.5 s late, and one missed its deadline with 0.0 MiB left at 1.0 MiB/s. That is the governor's least rate, so it may still
 take scheduling delay for a queue in later rounds. That run was not traced.
+
+**Test.** `cluster::starved::a_move_meets_its_deadline_on_a_host_that_is_short_of_cpu`, which is expected to fail. It lets the source's daemon run for a twentieth of the time.

@@ -208,6 +208,25 @@ async fn a_value_that_rots_in_a_store_too_large_to_hash_is_found() {
     assert_eq!(value(&source, "key").await, "the true value");
 }
 
+// Known issue: rotted-value-is-read-until-it-is-found.
+#[tokio::test]
+#[should_panic(expected = "a rotted value was read")]
+async fn a_value_that_rots_in_a_large_store_is_not_read_before_it_is_found() {
+    let (mut cluster, _source) = ledger_with_a_key::<3>().await;
+    let large = "x".repeat(1_000_000);
+    for _ in 0..20 {
+        write(&cluster, "large", &large).await;
+    }
+    falsify_first(&mut cluster).await;
+    cluster.run(0).await;
+    // As in a store whose pass takes an hour.
+    cluster.retire_supervisor(0);
+    cluster.leader().await;
+    let urls = cluster.config().urls[..1].to_vec();
+    let source = Etcd::connect(&EtcdConfig { urls, ..cluster.config() }).unwrap();
+    assert_eq!(value(&source, "key").await, "the true value", "a rotted value was read");
+}
+
 #[tokio::test]
 async fn a_member_with_another_store_is_not_used_even_as_leader() {
     let (mut cluster, source) = ledger_with_a_key::<3>().await;

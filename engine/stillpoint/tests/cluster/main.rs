@@ -41,6 +41,7 @@ mod settings;
 mod sick_hosts;
 mod silence;
 mod snapshots;
+mod starved;
 mod swarm;
 mod travelling_rules;
 mod vm_copies;
