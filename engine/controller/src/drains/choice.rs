@@ -78,15 +78,20 @@ impl<'a> Chooser<'a> {
         let mut found = Hindrances::default();
         let (mut retries, mut is_refused) =
             (vec![self.setbacks.rests_until(&source.name, now)], false);
+        let (dead_end, is_on_trial) =
+            (self.setbacks.pace.dead_ends.of(source), self.is_on_trial(source));
+        retries.push(dead_end.and_then(|streak| streak.rests_until(now)));
+        let cut_off = dead_end.and_then(|streak| streak.blocker(is_on_trial, now));
         for guest in source.guests.iter().map(|(_, id)| &view.guests[id].record) {
             let (id, setback) = (guest.facts.id, self.setbacks.of(view, guest.facts.id));
             retries.push(setback.map(|setback| setback.retry_at).filter(|due| *due > now));
             let refusal = refused.and_then(|refused| refused.get(&id)).cloned();
             is_refused |= refusal.is_some();
-            let goes_well_at = setback.and_then(|setback| {
-                let mut tries = view.open_attempts(id);
-                let retry = tries.find(|it| it.is_undecided() && !it.decision.is_over())?;
-                Some(retry.since + setback.doubted_for(view)?)
+            let retry =
+                view.open_attempts(id).find(|it| it.is_undecided() && !it.decision.is_over());
+            let goes_well_at = retry.and_then(|retry| match dead_end {
+                Some(streak) => Some(streak.goes_well_at(retry.since)),
+                None => Some(retry.since + setback?.doubted_for(view)?),
             });
             retries.push(goes_well_at.filter(|due| *due > now));
             let stuck =
@@ -97,7 +102,9 @@ impl<'a> Chooser<'a> {
                 .or_else(stuck)
                 .or_else(|| stuck::of_peer(view, id, now))
                 .or_else(|| {
-                    setback?.blocker(now).filter(|_| goes_well_at.is_none_or(|at| now < at))
+                    let own = setback.and_then(|setback| setback.blocker(now));
+                    let is_doubted = goes_well_at.is_none_or(|at| now < at);
+                    own.or_else(|| cut_off.clone()).filter(|_| is_doubted)
                 });
             found.blockers.extend(reason.map(|reason| (id, reason)));
         }
@@ -107,10 +114,21 @@ impl<'a> Chooser<'a> {
         found
     }
 
+    /// Whether a source from which nothing has got through has a try that may fail like the others.
+    fn is_on_trial(&self, source: &HostEntry) -> bool {
+        self.setbacks.pace.dead_ends.of(source).is_some_and(|streak| {
+            let mut tries = self.view.attempts_of(source).filter(|it| it.is_undecided());
+            tries.any(|it| {
+                it.ticket().from == source.name && self.now < streak.goes_well_at(it.since)
+            })
+        })
+    }
+
     /// The first step whose links are free. A source shares a link only rather than idle.
     pub fn choose(&self, drain: DrainId, source: &'a HostEntry) -> Choice<'a> {
         let (view, order) = (self.view, &self.view.drains[&drain].record);
-        if stuck::of_seats(view, drain, self.now).is_some() {
+        let rest = self.setbacks.pace.dead_ends.of(source).and_then(|it| it.rests_until(self.now));
+        if rest.is_some() || stuck::of_seats(view, drain, self.now).is_some() {
             return Choice::Idle;
         }
         let plan = view.evacuations.plans.get(&source.name).filter(|plan| plan.drain == drain);
@@ -163,7 +181,9 @@ impl<'a> Chooser<'a> {
         let has_link = |record: &AttemptRecord| {
             record.is_undecided() && self.setbacks.goes_alone(self.view, record.attempt.guest.id)
         };
-        source.outbound >= self.depth(drain) || self.view.attempts_of(source).any(|it| has_link(it))
+        source.outbound >= self.depth(drain)
+            || self.is_on_trial(source)
+            || self.view.attempts_of(source).any(|it| has_link(it))
     }
 
     fn depth(&self, drain: DrainId) -> u32 {

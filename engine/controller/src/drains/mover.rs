@@ -171,7 +171,9 @@ impl Mover {
         self.rations.note_given_back(news.seats, now);
         if news.new_orders {
             self.outlook = None;
-            controller.setbacks.lock().forget_the_past(&view, now);
+            let mut setbacks = controller.setbacks.lock();
+            setbacks.forget_the_past(&view, now);
+            setbacks.pace.dead_ends.forget_the_past(&view);
         }
         let offers = self.busy.len().min(news.vacancies * OFFERS);
         news.sources.extend(self.busy.drain(..offers));

@@ -1,4 +1,4 @@
-//! Finds the destinations and uplinks that carry far less than they should.
+//! Finds the destinations and uplinks that carry far less than they should, and the sources that send nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,6 +7,7 @@ use stillpoint_handoff::Side;
 use stillpoint_store::Revision;
 use tokio::time::Instant;
 
+use super::dead_ends::DeadEnds;
 use crate::records::AttemptRecord;
 use crate::view::{HostEntry, View};
 
@@ -30,6 +31,7 @@ pub struct Pace {
     hosts: Rates,
     /// Into each rack.
     uplinks: Rates,
+    pub dead_ends: DeadEnds,
 }
 
 #[derive(Default)]
@@ -60,6 +62,7 @@ impl Rates {
 impl Pace {
     /// One copy cannot tell a slow host from a slow uplink, so it counts against both.
     pub fn note_end(&mut self, view: &View, record: &AttemptRecord, now: Instant) -> Option<()> {
+        self.dead_ends.note_end(view, record, now);
         let (ticket, progress) = (record.ticket(), record.progress.as_ref()?);
         let (from, to) = (view.hosts.get(&ticket.from)?, view.hosts.get(&ticket.to)?);
         let bytes_s = progress.path_bytes_s?.max(1);

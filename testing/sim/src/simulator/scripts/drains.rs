@@ -1,5 +1,7 @@
 //! Drains and cordons, while controllers and the ledger fail.
 
+mod cut_paths;
+
 use super::*;
 use crate::simulator::operator::OWNER;
 
