@@ -12,6 +12,7 @@ use crate::Controller;
 use crate::attempts::describe;
 use crate::chores::Chore;
 use crate::records::{AttemptRecord, DrainId, Ending};
+use crate::rollouts::record::Stage;
 use crate::view::{Event, HostEntry, View};
 
 impl Controller {
@@ -141,6 +142,10 @@ impl Controller {
             }
             if has_plans {
                 self.mover.note_source(name);
+            }
+            // The controller that tends the rollout may have no path to it.
+            for turn in host.mark.turns.iter().filter(|turn| turn.stage == Stage::Returning) {
+                self.wake(Chore::Welcome(turn.rollout, name.to_owned()));
             }
         }
         let is_evacuated = host.drain().is_some() || view.evacuations.plans.contains_key(name);

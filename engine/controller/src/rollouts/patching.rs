@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stillpoint_api::{Code, Finish, Problem, Result, RolloutHost, TurnState, word};
 use stillpoint_protocol::record::Offer;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::record::Stage;
 use super::report::{describe_host, why_stopped};
@@ -21,6 +21,7 @@ use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
 const CALL_BUDGET: Duration = Duration::from_secs(1);
+const WELCOME_EVERY: Duration = Duration::from_millis(200);
 
 /// Returns whether this request had the host already.
 pub fn begin(
@@ -127,6 +128,10 @@ pub fn finish(
     Ok(())
 }
 
+fn is_returning(host: &HostEntry, id: DrainId) -> bool {
+    host.mark.turn(id).is_some_and(|turn| turn.stage == Stage::Returning)
+}
+
 /// Whether the ledger has the daemon that has answered, and no reboot is still to come.
 fn is_back(view: &View, host: &HostEntry, stage: Stage, answered: Option<Answer>) -> bool {
     let Some(Answer { boot, is_going_down }) = answered else { return false };
@@ -223,18 +228,30 @@ impl Controller {
 
     /// Ends the turn of a host whose runner has said ok, if its daemon is up.
     pub(crate) async fn welcome(&self, id: DrainId, name: &str) {
+        let is_awaited = || {
+            let view = self.store.view();
+            let is_due = |host: &HostEntry| host.is_up() && is_returning(host, id);
+            view.host_is(name, is_due)
+                && (self.keeps_host(&view, name) || self.inherits(&view, &id.to_string()))
+        };
+        while is_awaited() && !self.try_welcome(id, name).await {
+            sleep(WELCOME_EVERY).await;
+        }
+    }
+
+    async fn try_welcome(&self, id: DrainId, name: &str) -> bool {
         let answered = self.call_daemon(name).await;
         let written = self.store.transact(|edit| {
             let is_up = |host: &&HostEntry| is_back(edit.view, host, Stage::Returning, answered);
             let host = edit.view.hosts.get(name).filter(is_up);
-            let is_due =
-                |it: &&HostEntry| it.mark.turn(id).is_some_and(|it| it.stage == Stage::Returning);
-            let host = host.filter(is_due);
+            let host = host.filter(|host| is_returning(host, id));
             Ok(host.map(|host| turns::complete(edit, id, host, self.wall_ms())).is_some())
         });
-        if written.await.unwrap_or(false) {
+        let is_done = written.await.unwrap_or(false);
+        if is_done {
             self.publish([Subject::Host(name.into())]).await;
         }
+        is_done
     }
 
     /// A host refuses guests until it has heard that its cordon has ended.
