@@ -26,7 +26,7 @@ pub struct Unconfirmed {
 }
 
 /// Withdrawals that one client hands to another.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Owed(HashMap<String, VecDeque<Withdrawal>>);
 
 impl Owed {

@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use stillpoint_http::{Client, ClientConfig, Owed};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Session;
 
 const LONGEST: Duration = Duration::from_secs(12 * 3600);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 /// It comes on stdin, since it has the token.
 #[derive(Serialize, Deserialize)]
@@ -42,11 +43,29 @@ pub fn start(session: &Session, ttl: Option<Duration>) -> Result<Option<u32>> {
 pub async fn run() -> Result<()> {
     let Task { config, owed, limit } = serde_json::from_reader(std::io::stdin())?;
     let (client, end) = (Client::new(&config)?, Instant::now() + limit.min(LONGEST));
-    client.take_over(owed);
-    // A cluster whose files are gone, as a lab's soon are, will never answer.
-    while timeout(LOOK_EVERY, client.withdrawn()).await.is_err()
-        && Instant::now() < end
-        && config.ca.try_exists().unwrap_or(true)
-    {}
+    let expired = async {
+        // A cluster whose files are gone, as a lab's soon are, will never answer.
+        while Instant::now() < end && config.ca.try_exists().unwrap_or(true) {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    tokio::select! {
+        () = withdraw(&client, owed) => {}
+        () = expired => {}
+    }
     Ok(())
+}
+
+/// The client gives up at a refusal that proves nothing, but a lost guest may be recovered with its
+/// holds, and another controller may take a token that this one refuses.
+async fn withdraw(client: &Client, owed: Owed) {
+    let mut wait = LOOK_EVERY;
+    loop {
+        client.take_over(owed.clone());
+        if client.withdrawn().await.is_empty() {
+            return;
+        }
+        sleep(wait).await;
+        wait = LONGEST_WAIT.min(wait * 2);
+    }
 }

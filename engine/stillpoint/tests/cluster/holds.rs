@@ -1,5 +1,7 @@
 //! Pauses, resumes and suspension on a guest that stays where it is.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use itertools::Itertools;
 
@@ -175,5 +177,33 @@ async fn a_host_serves_its_own_guests_while_no_controller_is_up() {
     lab.recover(outage).await;
     lab.assert_at("g", A, GuestState::Paused).await;
     lab.resume("g", hold.epoch).await;
+    lab.assert_runs("g").await;
+}
+
+#[tokio::test]
+async fn the_withdrawer_waits_for_a_lost_guest_that_is_recovered_with_its_hold() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    lab.api.pause("g", Pause { request_id: Some("failed".into()), ..forever() }).await.unwrap();
+    let (_, held) = lab.hold_at(Step::Given, unhurried("g", B)).await;
+    let dead = lab.fault(FaultKind::PowerOff, B).await;
+    drop(held);
+    lab.recover(dead).await;
+    lab.assert_lost("g").await;
+
+    let task = serde_json::json!({
+        "config": lab.client_config(),
+        "owed": {"g": [{"request_id": "failed"}]},
+        "limit": 3 * PATIENCE,
+    });
+    let mut command = std::process::Command::new(PROGRAM);
+    let mut process = command.arg("withdraw").stdin(std::process::Stdio::piped()).spawn().unwrap();
+    serde_json::to_writer(process.stdin.take().unwrap(), &task).unwrap();
+    sleep(Duration::from_secs(3)).await;
+    assert!(process.try_wait().unwrap().is_none(), "it has given up");
+    let recover = async || Ok(lab.api.recover("g", Recover::default()).await?);
+    eventually("it is recovered", recover).await;
+    let ended = tokio::task::spawn_blocking(move || process.wait());
+    assert!(patiently("the withdrawal", ended).await.unwrap().unwrap().success());
     lab.assert_runs("g").await;
 }
