@@ -13,5 +13,5 @@ only if it is ahead. It forgets the id when it finds itself replaced. The refusa
 
 **Cost.** A new file, `replaced`, in a member's data folder. A member that came under 0.3.0 has none, and refuses as it did then.
 
-**Left.** A founder's id follows from its address. So a member can still mistake its successor if that has the address of its predecessor, both
-were founders, and it was never started between its replacement and the empty ledger.
+**Left.** A member can still mistake its successor if that has [the address of its predecessor](bug-new-member-refuses-if-its-predecessor-had-rejoined.md),
+and it was never started between its replacement and the empty ledger.

@@ -126,7 +126,7 @@ async fn look(members: &[&Connection], depth: Depth<'_>) -> Vec<Option<Tally>> {
     samples.iter().map(|sample| Some(sample.as_ref()?.tally(&samples))).collect()
 }
 
-async fn is_small(member: &Connection) -> bool {
+pub(crate) async fn is_small(member: &Connection) -> bool {
     let status = timeout(HASH_TIME, member.call(Status {})).await;
     matches!(status, Ok(Ok(status)) if status.store_bytes <= LARGEST_HASHED_WHOLE)
 }

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `etcd` | all that etcd writes |
 //! | `served-as` | the member's id, and the term and the point at which it last served |
-//! | `replaced` | the id of the member whose seat this one took |
+//! | `replaced` | the member whose seat this one took, and where the ledger then stood |
 //! | `set-aside-TIME` | an earlier `etcd`, of a voter that had to rejoin |
 //! | `empty` | for a moment, an etcd that is run without the member's disk |
 
@@ -26,6 +26,14 @@ pub(super) struct Disk<'a>(pub &'a Path);
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Note {
     pub id: u64,
+    pub term: u64,
+    pub point: Point,
+}
+
+pub(super) struct Predecessor {
+    pub id: u64,
+    pub peer_urls: Vec<String>,
+    /// Of the ledger, when it was replaced.
     pub term: u64,
     pub point: Point,
 }
@@ -64,12 +72,23 @@ impl Disk<'_> {
         Ok(write_private(self.0, NOTE_FILE, format!("{id} {term} {revision} {marks}\n"))?)
     }
 
-    pub fn predecessor(&self) -> Option<u64> {
-        fs::read_to_string(self.0.join(PREDECESSOR_FILE)).ok()?.trim().parse().ok()
+    pub fn predecessor(&self) -> Option<Predecessor> {
+        let text = fs::read_to_string(self.0.join(PREDECESSOR_FILE)).ok()?;
+        let words = Vec::from_iter(text.split_whitespace());
+        let ([id, term, revision, marks], urls) = words.split_first_chunk()?;
+        Some(Predecessor {
+            id: id.parse().ok()?,
+            peer_urls: urls.iter().map(|url| url.to_string()).collect(),
+            term: term.parse().ok()?,
+            point: Point { revision: revision.parse().ok()?, marks: marks.parse().ok()? },
+        })
     }
 
-    pub fn note_predecessor(&self, id: u64) -> Result<()> {
-        Ok(write_private(self.0, PREDECESSOR_FILE, format!("{id}\n"))?)
+    pub fn note_predecessor(&self, predecessor: &Predecessor) -> Result<()> {
+        let Predecessor { id, peer_urls, term, point: Point { revision, marks } } = predecessor;
+        let urls = peer_urls.join(" ");
+        let text = format!("{id} {term} {revision} {marks} {urls}\n");
+        Ok(write_private(self.0, PREDECESSOR_FILE, text)?)
     }
 
     pub fn forget_predecessor(&self) -> Result<()> {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::disk::Predecessor;
 use super::launch::Bootstrap;
+use super::lineage::Lineage;
 use super::others::{Majority, Others};
 use super::version::Version;
 use super::{History, Plan, Reporter, porch};
@@ -61,10 +63,10 @@ pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>
                     Err(error) => Err(error),
                     Ok(None) => begin_new_term(&others).await.map(|()| Start::Follower),
                     Ok(Some(reason)) => {
-                        match is_ahead(plan, &others).await {
+                        match lists_predecessor(plan, &others).await {
                             Err(error) => Err(error),
-                            Ok(is_ahead) => {
-                                check_may_join(plan, version, &others, is_ahead)?;
+                            Ok(was_restored) => {
+                                check_may_join(plan, version, &others, was_restored)?;
                                 reporter.say(format_args!("rejoining as a learner: {reason}"));
                                 // First, or after a power cut it would found a cluster of its own.
                                 plan.note_history(History::Ran)?;
@@ -154,19 +156,30 @@ fn rival<'m>(plan: &Plan<'_>, others: &'m Majority) -> Option<&'m Member> {
     namesake.or(strangers.next().filter(|_| is_full)).filter(|_| others.seat_of(plan).is_none())
 }
 
+/// Whether the rival is the one that this member replaced, in copies from before it came. Being
+/// ahead is not enough: a replaced member is ahead of a ledger that was begun anew.
+async fn lists_predecessor(plan: &Plan<'_>, others: &Majority) -> Result<bool> {
+    let Some((rival, old)) = rival(plan, others).zip(plan.disk.predecessor()) else {
+        return Ok(false);
+    };
+    // A machine gets a new id each time it rejoins.
+    let is_the_same = old.id == rival.id
+        || old.peer_urls == rival.peer_urls
+            && (old.term > others.term() || others.disown(old.point).await?);
+    Ok(is_the_same && is_ahead(plan, others).await?)
+}
+
 /// No waiting mends these.
 fn check_may_join(
     plan: &Plan<'_>,
     version: Version,
     others: &Majority,
-    is_ahead: bool,
+    was_restored: bool,
 ) -> Result<()> {
     let versions = others.voters.iter().filter_map(|voter| Version::parse(&voter.status.version));
     versions.min().map_or(Ok(()), |oldest| version.check_can_join(oldest))?;
-    // Being ahead is not enough: a replaced member is ahead of a ledger that was begun anew.
-    let was_restored = |rival: &Member| is_ahead && plan.disk.predecessor() == Some(rival.id);
     match rival(plan, others) {
-        Some(successor) if !was_restored(successor) && plan.history()? == History::Served => {
+        Some(successor) if !was_restored && plan.history()? == History::Served => {
             // A ledger that is begun anew gives an address the same id again.
             plan.disk.forget_predecessor()?;
             bail!(
@@ -190,7 +203,13 @@ async fn become_learner(plan: &Plan<'_>, others: &Majority) -> Result<Vec<String
             "stop the member at {at}, which this one replaces"
         );
         tracing::warn!("replacing the member at {at}");
-        plan.disk.note_predecessor(predecessor.id)?;
+        let ledger = Lineage::read(&others.voters[0].connection).await?;
+        plan.disk.note_predecessor(&Predecessor {
+            id: predecessor.id,
+            peer_urls: predecessor.peer_urls.clone(),
+            term: others.term(),
+            point: ledger.tip(),
+        })?;
     }
     // etcd has room for one learner. Wait for it, unless its machine has gone.
     let is_another = |member: &&Member| ![seat, predecessor].contains(&Some(member));

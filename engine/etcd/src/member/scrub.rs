@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use tokio::time::timeout;
 
 use super::others::Majority;
-use crate::compare::LARGEST_HASHED_WHOLE;
+use crate::compare::{LARGEST_HASHED_WHOLE, is_small};
 use crate::connection::Connection;
 use crate::proto::*;
 
@@ -30,7 +30,9 @@ pub(super) struct Scrub {
 impl Scrub {
     /// Reads on for about a page. Returns whether a majority agrees on another one than `own` has.
     pub async fn finds_rot(&mut self, own: &Connection, others: &Majority, revision: u64) -> bool {
-        if others.voters.iter().all(|voter| voter.status.store_bytes <= LARGEST_HASHED_WHOLE) {
+        if others.voters.iter().all(|voter| voter.status.store_bytes <= LARGEST_HASHED_WHOLE)
+            && is_small(own).await
+        {
             return false;
         }
         let mut keys = 0;

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod remnants;
 mod returns;
 #[path = "../../../store/tests/conformance/suite.rs"]
 mod suite;

@@ -1,0 +1,62 @@
+//! Members whose pasts differ: in the size of their files, or in the ids that they have had.
+
+use std::fs;
+
+use crate::cluster::*;
+use crate::returns::copy_two;
+use crate::supervisor::*;
+
+const NAMES: [&str; 3] = ["m0", "m1", "m2"];
+
+#[tokio::test]
+async fn a_value_that_rots_on_the_only_member_with_a_large_file_is_found() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    cluster.kill_all();
+    (1..3).for_each(|it| cluster.install(it, "set -- \"$@\" --enable-grpc-gateway=true"));
+    cluster.run_all().await;
+    let marks = ALL.map(|member| cluster.mark_disk(member));
+    let large = "x".repeat(1_000_000);
+    for value in [&*large; 20].into_iter().chain([""]) {
+        write(&cluster, "large", value).await;
+    }
+    let revision = ask(&source, async |ledger| ledger.revision().await.ok()).await;
+    let compaction = format!(r#"{{"revision": {revision}, "physical": true}}"#);
+    cluster.curl(1, "v3/kv/compaction", &["-d", &compaction]);
+    for member in 1..3 {
+        let file = cluster.members[member].data_dir.join("etcd/member/snap/db");
+        let shrink = async || {
+            cluster.curl(member, "v3/maintenance/defragment", &["-d", "{}"]);
+            (file.metadata().ok()?.len() < 8 << 20).then_some(())
+        };
+        eventually(shrink).await;
+    }
+    falsify_first(&mut cluster).await;
+    cluster.run(0).await;
+    eventually(async || (!marks[0].exists()).then_some(())).await;
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+    assert!(marks[1].exists() && marks[2].exists());
+}
+
+#[tokio::test]
+async fn a_new_member_rejoins_others_that_know_its_predecessor_by_an_earlier_id() {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    let restore = copy_two(&mut cluster).await;
+    cluster.kill(2);
+    fs::remove_dir_all(&cluster.members[2].data_dir).unwrap();
+    cluster.run(2).await;
+    voters_once_serving(&source, &NAMES).await;
+    for _ in 0..20 {
+        write(&cluster, "later", "").await;
+    }
+    let source = replace_last_machine(&mut cluster);
+    cluster.run(2).await;
+    voters_once_serving(&source, &NAMES).await;
+    let note = cluster.members[2].data_dir.join("served-as");
+    eventually(async || note.exists().then_some(())).await;
+    cluster.kill_all();
+    restore();
+    (0..2).for_each(|member| cluster.supervise(member));
+    voters_once_serving(&source, &["m0", "m1"]).await;
+    cluster.run(2).await;
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+}
