@@ -6,7 +6,7 @@
 
 **Cause.** A recovery suspects every host that this ledger has not heard.
 
-**Fix.** The marks and an unclaimed file rule such hosts out, so the controller vouches for them. It does not for a name that has ever been retired.
+**Fix.** The marks and an unclaimed file rule such hosts out, so the recovery needs no word of them, [retired or not](bug-pledged-guest-stays-lost-after-an-unrelated-retirement.md).
 
 It also stayed lost while every host was cordoned, and now [starts where it was saved](bug-drain-calls-a-guest-lost-that-came-back-by-itself.md).
 

@@ -17,6 +17,17 @@ use crate::copy::{GuestCopy, shape_of};
 use crate::registry::Registry;
 use crate::{Host, problem_of};
 
+/// Shows the guest as starting on this host, and keeps its room.
+pub(crate) struct Reservation<'a>(pub &'a Host, pub &'a CopyReport);
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let Self(host, ours) = self;
+        let is_ours = |other: &CopyReport| (&other.guest, &other.role) == (&ours.guest, &ours.role);
+        host.update(|registry| registry.launching.retain(|other| !is_ours(other)));
+    }
+}
+
 impl Host {
     /// Starts a new guest, or waits for the one that an earlier call with this id started.
     pub(crate) async fn create_guest(
@@ -35,19 +46,6 @@ impl Host {
             Some(GuestState::Paused) => Start::Paused,
             Some(GuestState::Suspended) => Start::Suspended,
             _ => Start::Running,
-        };
-        let origin = match &guest.snapshot {
-            Some(snapshot) => Origin::Snapshot {
-                path: self.snapshots.get(snapshot).await?.path,
-                start,
-                first_epoch,
-            },
-            None => Origin::New {
-                workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
-                start,
-                first_epoch,
-                is_successor,
-            },
         };
         let facts = GuestFacts::of(id, &guest);
         let launch = CopyReport { guest: facts, generation: 0, role: Role::Starting };
@@ -77,6 +75,22 @@ impl Host {
         if is_repeat {
             self.until(|registry| (!registry.is_launching(id)).then_some(())).await;
         } else {
+            // Only now, or the order would lapse while a slow disk is read.
+            let reservation = Reservation(self, &launch);
+            let origin = match &guest.snapshot {
+                Some(snapshot) => Origin::Snapshot {
+                    path: self.snapshots.get(snapshot).await?.path,
+                    start,
+                    first_epoch,
+                },
+                None => Origin::New {
+                    workload: serde_json::to_string(&guest.workload).map_err(Problem::invalid)?,
+                    start,
+                    first_epoch,
+                    is_successor,
+                },
+            };
+            std::mem::forget(reservation);
             self.launch(&launch, origin, |_, _| ()).await?;
         }
         Ok(())

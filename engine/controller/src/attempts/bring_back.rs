@@ -42,6 +42,14 @@ impl View {
         attempts.rfind(|record| keeper(self, record).is_some())
     }
 
+    /// Whether the marks of its move show that the guest runs nowhere, unless a recovery has claimed
+    /// the file that `host` has saved at this generation.
+    pub fn runs_nowhere(&self, guest: &GuestRecord, host: &str, generation: u64) -> bool {
+        self.saving_pledge(guest).is_some_and(|record| {
+            keeper(self, record) == Some(host) && record.ticket().generation == generation
+        })
+    }
+
     /// Whether a guest that `host` has saved for its pledge may go on there, as it would have
     /// without the pledge. No cordon forbids that, and a drain then moves it on its own terms.
     pub fn may_come_back_on(&self, guest: &GuestRecord, host: &HostEntry) -> bool {
@@ -110,12 +118,7 @@ impl Controller {
             // No other host can have the guest unless a recovery has claimed this file.
             if traces.claimed <= began_at {
                 let silent = view.hosts.values().filter(|it| !it.is_up() && it.name != keeper);
-                order.excuse = silent.clone().map(|host| host.name.clone()).collect();
-                // Nor can one that this ledger has never heard. Word of a retired machine would be
-                // recorded, so none is given.
-                let unheard =
-                    silent.filter(|it| !it.audited && !it.mark.retired && it.mark.lives == 0);
-                order.powered_off = unheard.map(|host| host.name.clone()).collect();
+                order.excuse = silent.map(|host| host.name.clone()).collect();
             }
         }
         self.recover(&guest.to_string(), order).await.map(drop)

@@ -38,8 +38,6 @@ const LONGEST_REST: Duration = Duration::from_secs(4 * 3600);
 const GOING_WELL: Duration = Duration::from_secs(1);
 const HOPELESS_FAILURES: u32 = 10;
 
-const REMEMBERED_DESTINATIONS: usize = 4;
-
 pub struct Setback {
     /// A change of either gives the guest a fresh start.
     occasion: (DrainId, u64),
@@ -50,6 +48,7 @@ pub struct Setback {
     failures: u32,
     since: Instant,
     pub retry_at: Instant,
+    /// Newest first.
     pub tried: Vec<String>,
     /// It may have failed for want of the whole link, so its next try has that.
     goes_alone: bool,
@@ -151,8 +150,11 @@ impl Setbacks {
         let mut vain_tries = old.as_ref().map_or(0, |old| old.vain_tries);
         let (failures, since, mut tried) =
             old.map_or((1, now, Vec::new()), |old| (old.failures + 1, old.since, old.tried));
+        // It goes to one that it has tried only if no other will do. Each then gets another turn.
+        if tried.contains(&record.ticket().to) {
+            tried.clear();
+        }
         tried.insert(0, record.ticket().to.clone());
-        tried.truncate(REMEMBERED_DESTINATIONS);
         let times = record.elapsed.zip(record.terms.as_ref());
         let was_slow = times.is_some_and(|(elapsed, terms)| elapsed >= terms.deadline / 2);
         let goes_alone = record.blame.is_none() && (was_slow || failures > 1);

@@ -208,7 +208,11 @@ impl Controller {
             return Err(Problem::unsent("another recovery of the guest is under way"));
         }
         let unanswered = first.unanswered.keys().chain(second.unanswered.keys());
-        self.check_silences(&guest, order, unanswered.clone().collect()).await?;
+        let Choice { keeper, rescue, claimed, .. } = &choice;
+        let is_unclaimed = *claimed <= rescue.generation;
+        if !(is_unclaimed && self.store.view().runs_nowhere(&guest, keeper, rescue.generation)) {
+            self.check_silences(&guest, order, unanswered.clone().collect()).await?;
+        }
         for host in unanswered {
             warn!(guest = guest.facts.name, host, "recovering without the word of an excused host");
         }

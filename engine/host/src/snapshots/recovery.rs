@@ -7,23 +7,29 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_machine::Origin;
 use stillpoint_machine::snapshot::Verifier;
 use stillpoint_protocol::{Chunk, CopyReport, Identity, PeerClient, Recovery, Role};
+use tokio::time::sleep;
 use tracing::warn;
 
 use super::keeper::CHUNK_BYTES;
 use crate::Host;
 use crate::disk::PARTIAL;
+use crate::lifecycle::Reservation;
 
 const CALL_BUDGET: Duration = Duration::from_secs(10);
+/// For the calls that wait for the keeper's disk, as long as the keeper answers others.
+const DISK_BUDGET: Duration = Duration::from_secs(120);
+const GREET_EVERY: Duration = Duration::from_secs(2);
 const CHUNKS_AT_ONCE: usize = 8;
 
-/// Shows the guest as starting on this host, and keeps its room.
-struct Reservation<'a>(&'a Host, &'a CopyReport);
-
-impl Drop for Reservation<'_> {
-    fn drop(&mut self) {
-        let Self(host, ours) = self;
-        let is_ours = |other: &CopyReport| (&other.guest, &other.role) == (&ours.guest, &ours.role);
-        host.update(|registry| registry.launching.retain(|other| !is_ours(other)));
+/// One greeting may be lost, or wait behind the file.
+async fn until_silent(keeper: PeerClient<'_>) -> Problem {
+    let mut has_missed = false;
+    loop {
+        sleep(GREET_EVERY).await;
+        match keeper.greet().await {
+            Err(problem) if has_missed => return problem,
+            answer => has_missed = answer.is_err(),
+        }
     }
 }
 
@@ -57,8 +63,16 @@ impl Host {
             store.claim(name, recovery).await?;
             store.get(&rescue.snapshot).await?.path
         } else {
-            keeper.claim_rescue(recovery.clone()).await?;
-            self.fetch_rescue(keeper, recovery, &fetched).await?;
+            let fetch = async {
+                let keeper = PeerClient { budget: DISK_BUDGET, ..keeper };
+                keeper.claim_rescue(recovery.clone()).await?;
+                self.fetch_rescue(keeper, recovery, &fetched).await
+            };
+            tokio::select! {
+                biased;
+                fetched = fetch => fetched?,
+                silence = until_silent(keeper) => return Err(silence),
+            }
             self.disk.path(&fetched)
         };
         // The launch ends the reservation, and another recovery may then make its own.

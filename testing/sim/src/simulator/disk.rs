@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -47,11 +48,13 @@ pub struct Platter {
     stage: Arc<Stage>,
     pub files: Arc<Mutex<Files>>,
     pub troubles: Arc<Troubles>,
+    /// What a script adds to each read, and to each file's commit.
+    pub lags: Arc<Mutex<(Duration, Duration)>>,
 }
 
 impl Platter {
     pub fn new(stage: Arc<Stage>) -> Self {
-        Self { stage, files: Arc::default(), troubles: Arc::default() }
+        Self { stage, files: Arc::default(), troubles: Arc::default(), lags: Arc::default() }
     }
 
     /// Whether it has an undamaged rescue of the attempt.
@@ -86,6 +89,8 @@ impl Disk for Platter {
     }
 
     async fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let lag = self.lags.lock().0;
+        wait(lag).await;
         self.troubles.delay(&self.stage).await;
         self.fail_by_chance()?;
         let file = self.files.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
@@ -108,6 +113,12 @@ impl Disk for Platter {
     }
 }
 
+async fn wait(lag: Duration) {
+    if !lag.is_zero() {
+        tokio::time::sleep(lag).await;
+    }
+}
+
 struct Draft {
     disk: Platter,
     name: String,
@@ -123,7 +134,9 @@ impl NewFile for Draft {
     }
 
     async fn commit(mut self: Box<Self>) -> io::Result<()> {
-        let Platter { stage, files, troubles } = &self.disk;
+        let Platter { stage, files, troubles, lags } = &self.disk;
+        let lag = lags.lock().1;
+        wait(lag).await;
         self.disk.write().await?;
         if self.name.ends_with(".rescue") && troubles.damaging.load(Relaxed) > 0 {
             stage.mark("disk: it damages a rescue");

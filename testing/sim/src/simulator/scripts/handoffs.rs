@@ -4,6 +4,7 @@ mod clocks;
 mod dead_daemons;
 mod last_copies;
 mod marks;
+mod obstacles;
 mod outcomes;
 
 use stillpoint_handoff::Mark;

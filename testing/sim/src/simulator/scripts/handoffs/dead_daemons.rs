@@ -187,3 +187,14 @@ fn such_a_guest_is_drained_from_the_host_that_it_comes_back_on() {
         scene.until_copy(B, runs).await;
     });
 }
+
+#[test]
+fn such_a_guest_comes_back_though_a_bystander_was_retired_unheard() {
+    play(|scene| async move {
+        scene.fleet.lose_for_good(&scene.node("h2"));
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        sleep(ms(10_000)).await;
+        scene.operator.retire_the_dead().await.unwrap();
+        scene.assert_goes_on_without(B, Outcome::Committed).await;
+    });
+}

@@ -1,0 +1,104 @@
+//! Slow disks and cut paths between a guest and its next host.
+
+use super::*;
+use crate::simulator::operator::OWNER;
+
+#[test]
+fn a_recovery_waits_for_its_keepers_slow_disk() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        scene.fault(Kind::PowerOff, B, ms(100)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+        sleep(ms(3000)).await;
+        scene.record(A, Harm::HostDisturbed, ms(60_000));
+        scene.node(A).disk.lags.lock().1 = ms(12_000);
+        let order = Recover { host: Some("h2".into()), ..Recover::default() };
+        let recover =
+            |api: Arc<dyn FleetService>| async move { api.recover_guest("g", order).await };
+        scene.operator.ask("recover", recover).await.unwrap();
+        *scene.node(A).disk.lags.lock() = Default::default();
+    });
+}
+
+#[test]
+fn a_restore_does_not_lapse_while_its_host_reads_a_slow_disk() {
+    play(|scene| async move {
+        let request_id = "snapshot".into();
+        let take = GuestCall::Snapshot { request_id, caller: None, max_hold: ms(30_000) };
+        let GuestReply::Snapshot(taken) = scene.call(A, take).await.unwrap() else {
+            panic!("a snapshot is answered with the snapshot")
+        };
+        scene.node(A).disk.lags.lock().0 = ms(3200);
+        let restore = |api: Arc<dyn FleetService>| async move {
+            api.restore_guest(&taken.id, "twin".into(), None, "restore".into()).await
+        };
+        // The order has got as far as the simulated machine.
+        let refusal = scene.operator.ask("restore", restore).await.unwrap_err();
+        assert!(refusal.detail.contains("simulated guests are not restored"), "{refusal}");
+        *scene.node(A).disk.lags.lock() = Default::default();
+    });
+}
+
+#[test]
+fn a_drain_tries_every_destination_however_many_it_cannot_reach() {
+    const HOSTS: usize = 9;
+    let calm = |dice: &Dice| Profile {
+        hosts: HOSTS,
+        controllers: 1,
+        embedded: true,
+        link_bytes_s: None,
+        storm: Duration::ZERO,
+        noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1, keeps_order: true },
+        ..Profile::draw(dice)
+    };
+    for good in 1..HOSTS {
+        let records = crate::simulator::run(0, false, calm, move |fleet| async move {
+            let operator = Operator::new(fleet.clone());
+            while !operator.sees_all_hosts().await {
+                sleep(ms(100)).await;
+            }
+            let client = operator.create_as(the_guest()).await.unwrap();
+            let scene = Scene { fleet, operator, client };
+            for host in (1..HOSTS).filter(|host| *host != good) {
+                scene.cut(Some(A), Some(&format!("h{host}")), ms(100_000)).await;
+            }
+            let order = NewDrain { hosts: vec![A.into()], ..NewDrain::default() };
+            let start =
+                |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+            scene.operator.ask("drain", start).await.unwrap();
+            sleep(ms(95_000)).await;
+            assert!(scene.node(A).computer.processes().is_empty(), "it has not tried h{good}");
+        });
+        assert!(records.failures.is_empty(), "{}", records.failures.join("\n"));
+    }
+}
+
+// Known issue: lowered-uplink-spares-running-copies.
+#[test]
+#[should_panic(expected = "the copy has kept its rate")]
+fn a_lowered_uplink_slows_a_copy_that_is_under_way() {
+    play(|scene| async move {
+        let set_uplink = async |bytes_s| {
+            let change = RackChange { uplink: Some(Limit(Some(Rate(bytes_s)))), request_id: None };
+            let set =
+                |api: Arc<dyn FleetService>| async move { api.change_rack("r", change).await };
+            scene.operator.ask("rack", set).await.unwrap();
+        };
+        let change = serde_json::from_str(r#"{"labels": {"rack": "r"}}"#).unwrap();
+        let label = |api: Arc<dyn FleetService>| async move { api.change_host(A, change).await };
+        scene.operator.ask("label", label).await.unwrap();
+        set_uplink(10 << 20).await;
+        let mut full = NewGuest { name: "h".into(), request_id: Some("h".into()), ..the_guest() };
+        full.workload.fill = 1.0;
+        scene.operator.create_as(full).await.unwrap();
+        let order = |to| NewMigration { guest: "h".into(), ..unhurried(to) };
+        let (id, reached) = scene.hold_at(Step::Copying, order(B)).await;
+        set_uplink(128 << 10).await;
+        drop(reached);
+        let under_way = scene.until_migration(&id, |it| it.landed.is_some()).await.elapsed_s;
+        let id = scene.start(order(A)).await;
+        let later = scene.until_migration(&id, |it| it.landed.is_some()).await.elapsed_s;
+        assert!(under_way > later / 2.0, "the copy has kept its rate");
+    });
+}
