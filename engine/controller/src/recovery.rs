@@ -54,7 +54,7 @@ pub struct Account {
     pub incarnation: Incarnation,
     /// An administrator has said not to wait for it.
     pub excused: bool,
-    /// It has answered, but with a guest's process that the ledger cannot account for yet.
+    /// It has answered, but with a guest's process or saved copy that the ledger cannot account for yet.
     pub is_unsure: bool,
     /// By this revision it had been seen with exactly the guests that the ledger gave it.
     pub agreed_at: Option<Revision>,
@@ -205,7 +205,7 @@ fn is_unrecorded(edit: &Edit, name: &str, copy: &CopyReport) -> bool {
 }
 
 /// A host's first answer is not whole until each of its guests' processes has said what it is,
-/// and the ledger has taken that in.
+/// it has read its saved copies, and the ledger has taken that in.
 pub fn note_unknown_copies(edit: &mut Edit, name: &str, inventory: &Inventory) {
     let (view, key) = (edit.view, Key::Account(name.into()));
     let is_unexpected = |copy: &CopyReport| {
@@ -217,7 +217,8 @@ pub fn note_unknown_copies(edit: &mut Edit, name: &str, inventory: &Inventory) {
     let host = view.hosts.get(name);
     let old = host.map(|host| host.account).unwrap_or_default();
     let is_first = old.is_unsure || host.is_none_or(|host| !host.audited);
-    let is_unsure = is_first && inventory.copies.iter().any(is_unexpected);
+    let is_unsure =
+        is_first && (inventory.rescues.is_none() || inventory.copies.iter().any(is_unexpected));
     if is_unsure != old.is_unsure && !edit.has_written(&key) {
         edit.put(key, &Account { incarnation: view.incarnation, is_unsure, ..old });
     }

@@ -157,7 +157,7 @@ pub struct Inventory {
     pub dead: Vec<(GuestFacts, u64)>,
     pub unfinished_snapshots: u32,
     pub snapshots: Option<SnapshotsKept>,
-    /// None if the folder could not be read.
+    /// None if the folder could not be read, and may have one.
     #[serde(default)]
     pub rescues: Option<Vec<crate::RescueReport>>,
     pub record: Digests,

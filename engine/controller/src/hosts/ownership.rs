@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{CopyReport, GuestFacts, Inventory, Role};
 use stillpoint_runstate::{moves_of, recovered_generation};
+use stillpoint_store::Revision;
 
 use super::repair::Evidence;
 use crate::attempts::is_in_transit;
@@ -127,14 +128,37 @@ pub fn yield_to_dispute(edit: &mut Edit, guest: &GuestRecord) -> bool {
 
 /// Ends the disputes over guests that the audited host no longer says that it runs.
 pub fn drop_disputes(edit: &mut Edit, evidence: &Evidence) {
+    drop_disputes_of(edit, evidence.host, &evidence.inventory.copies, evidence.revision);
+}
+
+/// `copies` were asked for at `revision`.
+pub fn drop_disputes_of(edit: &mut Edit, host: &str, copies: &[CopyReport], revision: Revision) {
     let view = edit.view;
-    let has = |id: &GuestId| evidence.inventory.copies.iter().any(|copy| copy.guest.id == *id);
-    let disputed = view.hosts.get(evidence.host).into_iter().flat_map(|host| host.disputed.keys());
+    let has = |id: &GuestId| copies.iter().any(|copy| copy.guest.id == *id);
+    let disputed = view.hosts.get(host).into_iter().flat_map(|host| host.disputed.keys());
     for guest in disputed.filter(|id| !has(id)).map(|id| &view.guests[id]) {
         let key = Key::Guest(guest.facts.id);
-        if guest.revision <= evidence.revision && !edit.is_full() && !edit.has_written(&key) {
+        if guest.revision <= revision && !edit.is_full() && !edit.has_written(&key) {
             edit.put(key, &GuestRecord { dispute: None, ..guest.record.clone() });
         }
+    }
+}
+
+/// Takes in that a retired host runs a guest which has been deleted or recovered since.
+pub fn note_stray(edit: &mut Edit, host: &str, copy: &CopyReport) {
+    let Some(known) = edit.view.guests.get(&copy.guest.id) else { return };
+    let is_superseded = match known.life {
+        Life::Deleted => true,
+        Life::Live => known.generation > copy.generation,
+        _ => false,
+    };
+    if is_superseded
+        && known.dispute.is_none()
+        && !is_in_transit(edit.view, copy.guest.id)
+        && !edit.is_full()
+    {
+        tracing::error!(guest = copy.guest.name, host, "a retired host runs a second copy");
+        dispute(edit, known, host, copy.generation, false);
     }
 }
 

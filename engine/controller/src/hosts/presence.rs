@@ -99,6 +99,7 @@ impl Controller {
         let has_news = host.zip(beat.snapshots).is_some_and(|(it, new)| it.snapshots.digest != new);
         let has_ends = beat.has_deleted || beat.has_dead;
         let is_unsure = host.is_some_and(|host| host.account.is_unsure);
+        let has_ended_a_copy = agrees && host.is_some_and(|host| !host.disputed.is_empty());
         let is_told = view.is_told(name, beat.record);
         let has_names = is_told && view.vouches_for_names(name, beat.record);
 
@@ -108,6 +109,7 @@ impl Controller {
             let differs = !agrees && (presence.differed || !is_busy);
             presence.wants_audit |=
                 !is_filed || differs || has_ends || has_news || is_unsure || rescues_differ;
+            presence.wants_audit |= has_ended_a_copy;
             presence.wants_record = is_filed && !is_told;
             presence.differed = !agrees;
             presence.heard = Some(Instant::now());

@@ -8,7 +8,7 @@ use stillpoint_protocol::record::Offer;
 use stillpoint_protocol::{CopyReport, Heartbeat, Identity, Peer, Role, spawn};
 use stillpoint_runstate::{Command, Request, moves_of};
 
-use super::mark;
+use super::{mark, ownership};
 use crate::Controller;
 use crate::record::Subject;
 use crate::records::Life;
@@ -62,7 +62,8 @@ impl Controller {
             if this.store.is_current() {
                 this.offer(&peer, &[], Offer::default()).await?;
             }
-            if has_guests { this.stop_superseded(&name, &peer).await } else { Ok(()) }
+            let had_strays = this.store.view().host_is(&name, |host| !host.disputed.is_empty());
+            if has_guests || had_strays { this.stop_superseded(&name, &peer).await } else { Ok(()) }
         });
     }
 
@@ -122,7 +123,9 @@ impl Controller {
     /// With a hold, since the copy may have the only trace of what it did meanwhile.
     async fn stop_superseded(&self, name: &str, peer: &Peer) -> Result<()> {
         let host = self.host_client(peer, CALL_BUDGET);
-        let mut copies = host.inventory(false, Vec::new(), None).await?.copies;
+        let revision = self.store.view().revision;
+        let all = host.inventory(false, Vec::new(), None).await?.copies;
+        let mut copies = all.clone();
         {
             let view = self.store.view();
             let runs = |copy: &CopyReport| matches!(copy.role, Role::Owner(_));
@@ -133,6 +136,16 @@ impl Controller {
             host.command(copy.guest.id, Request::new(format!("{name} is retired"), pause))
         };
         // The next heartbeat tries again.
-        join_all(copies.iter().map(pause)).await.into_iter().try_for_each(|it| it.map(drop))
+        let paused = join_all(copies.iter().map(pause)).await;
+        let noted = self.store.transact(|edit| {
+            // Once it has a successor, the name's disputes are that one's.
+            if edit.view.host_is(name, |host| host.mark.retired) {
+                ownership::drop_disputes_of(edit, name, &all, revision);
+                copies.iter().for_each(|copy| ownership::note_stray(edit, name, copy));
+            }
+            Ok(())
+        });
+        noted.await?;
+        paused.into_iter().try_for_each(|it| it.map(drop))
     }
 }

@@ -83,9 +83,11 @@ pub fn judge(
         Ok(members) => majority::obstacle(view, name, &own, members),
         Err(problem) => Some(format!("the ledger's members cannot be listed: {problem}")),
     };
+    let unread = (evidence.inventory.rescues.is_none())
+        .then(|| format!("{name} cannot read its data folder, which may have a guest's last copy"));
     let obstacle = leftover(evidence.inventory)
         .or_else(|| rescues::obstacle(view, host, evidence.inventory.rescues.as_deref()))
-        .or(of_host.map(|reason| (String::new(), reason)));
+        .or(unread.or(of_host).map(|reason| (String::new(), reason)));
     if obstacle.is_none() && !is_told {
         return;
     }

@@ -8,7 +8,7 @@ use crate::recovery::{Account, note_unknown_copies};
 
 pub fn holding(copies: Vec<CopyReport>) -> Inventory {
     Inventory {
-        rescues: None,
+        rescues: Some(Vec::new()),
         attempts: Vec::new(),
         arrivals: Vec::new(),
         departures: Vec::new(),

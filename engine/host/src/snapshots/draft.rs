@@ -117,7 +117,7 @@ struct Queue {
 }
 
 /// A whole file, not yet durable.
-struct Written {
+pub struct Written {
     file: Box<dyn NewFile>,
     name: FileName,
     header: Header,
@@ -281,20 +281,23 @@ impl Draft<'_> {
         writer.await.map_err(io::Error::from)?
     }
 
+    /// Returns once the file is whole. It has no name yet.
+    pub async fn write(&mut self) -> Result<Written> {
+        self.written().await.map_err(failure_of_disk)
+    }
+
     /// Returns once the file is safe on disk.
-    pub async fn finish(self) -> Result<Snapshot> {
-        self.commit().await.map_err(|error| match error {
-            // The file may yet get its name.
-            CaptureError::Disk(ref cause) if cause.kind() == io::ErrorKind::TimedOut => {
-                Problem::unreachable(error)
-            }
-            _ => Problem::new(Code::Failed, error),
-        })
+    pub async fn finish(self, written: Written) -> Result<Snapshot> {
+        self.name(written).await.map_err(failure_of_disk)
     }
 
     pub(super) async fn commit(mut self) -> Result<Snapshot, CaptureError> {
-        let store = self.slot.store;
-        let Written { file, name, header, bytes } = self.written().await?;
+        let written = self.written().await?;
+        self.name(written).await
+    }
+
+    async fn name(mut self, written: Written) -> Result<Snapshot, CaptureError> {
+        let (store, Written { file, name, header, bytes }) = (self.slot.store, written);
         let guard = self.guard.take();
         let commit = spawn(async move { (file.commit().await, guard).0 });
         if let Err(error) = commit.await.map_err(io::Error::from).flatten() {
@@ -304,6 +307,16 @@ impl Draft<'_> {
         }
         store.summary.add(&name.id);
         Ok(store.describe(&name, &header, bytes))
+    }
+}
+
+fn failure_of_disk(error: CaptureError) -> Problem {
+    match error {
+        // The file may yet get its name.
+        CaptureError::Disk(ref cause) if cause.kind() == io::ErrorKind::TimedOut => {
+            Problem::unreachable(error)
+        }
+        _ => Problem::new(Code::Failed, error),
     }
 }
 

@@ -24,6 +24,8 @@ use crate::copy::facts_of;
 pub const CHUNK_BYTES: usize = 256 << 10;
 const MAX_RECORD_BYTES: usize = 64 << 10;
 const LAST_READ: &str = "rescues.json";
+/// There while the folder is known to have no rescue, for a daemon that starts on a dead disk.
+const HAS_NONE: &str = "no-rescues.json";
 /// Within the time for which a controller waits, so that it learns the cause.
 const DISK_PATIENCE: Duration = Duration::from_millis(2500);
 const FIRST_LOOK: Duration = Duration::from_millis(250);
@@ -44,6 +46,10 @@ impl Record {
     fn claimed(&self) -> u64 {
         self.claim.as_ref().map_or(0, |claim| claim.generation)
     }
+}
+
+fn is_rescue(name: &str) -> bool {
+    name.ends_with(".rescue")
 }
 
 fn record_name(guest: GuestId) -> String {
@@ -83,14 +89,23 @@ impl SnapshotStore {
     }
 
     pub(super) fn mention(&self, name: String) {
-        self.mentions.lock().1.insert(name);
+        let (_, names) = &mut *self.mentions.lock();
+        if is_rescue(&name) {
+            self.runtime_files.remove(HAS_NONE);
+        }
+        names.insert(name);
     }
 
     /// They only grow, so a listing that ends late takes nothing away.
     pub(super) fn note_mentions<'a>(&self, folder: impl Iterator<Item = &'a String>) {
         let (was_read, names) = &mut *self.mentions.lock();
-        let is_ours = |name: &&String| name.ends_with(".rescue") || name.ends_with(".recoveries");
+        let is_ours = |name: &&String| is_rescue(name) || name.ends_with(".recoveries");
         names.extend(folder.filter(is_ours).cloned());
+        if names.iter().any(|name| is_rescue(name)) {
+            self.runtime_files.remove(HAS_NONE);
+        } else if !*was_read {
+            let _ = self.runtime_files.write(HAS_NONE, &true);
+        }
         *was_read = true;
     }
 
@@ -161,9 +176,15 @@ impl SnapshotStore {
         self.damage.lock().iter().map(|it| HostProblem::new("damaged_copy", it)).collect()
     }
 
-    /// As last read. None if that failed, or has not ended yet.
+    /// As last read. None if that failed or has not ended yet, and the folder may have one.
     pub fn rescues(&self) -> Option<Vec<RescueReport>> {
-        self.rescues.lock().clone()
+        let has_none = || {
+            let (was_read, names) = &*self.mentions.lock();
+            !names.iter().any(|name| is_rescue(name))
+                && (*was_read || self.runtime_files.recall(HAS_NONE) == Some(true))
+        };
+        let read = self.rescues.lock().clone();
+        read.or_else(|| has_none().then(Vec::new))
     }
 
     /// Like [`Host::rescue_of`], as last read.

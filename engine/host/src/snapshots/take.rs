@@ -165,13 +165,15 @@ impl Host {
             captured.map_err(overran)?.map_err(|error| error.into_problem(failure_of_capture))?;
             turn.release().await.map_err(failure_of_capture)?;
             self.snapshots.note_unclosed(&id, true);
-            draft.finish().await
+            draft.write().await
         };
-        let taken = tokio::select! {
+        let written = tokio::select! {
             biased;
             _ = called_off.changed() => Err(Problem::new(Code::TooLate, "the snapshot was called off")),
-            taken = take => taken,
+            written = take => written,
         };
+        // From here on it is too late to call it off: the file may get its name at any moment.
+        let taken = async move { draft.finish(written?).await }.await;
         if let Err(problem) = &taken {
             self.snapshots.note_unclosed(&id, false);
             self.try_disk();

@@ -25,6 +25,8 @@ pub struct Troubles {
     pub full: AtomicU32,
     /// Any call may fail, and a write may land although it does.
     pub failing: AtomicU32,
+    /// No file can be read.
+    pub unreadable: AtomicU32,
     /// It flips a bit in each rescue. No other file is promised to be read back.
     pub damaging: AtomicU32,
 }
@@ -94,6 +96,9 @@ impl Disk for Platter {
         self.troubles.delay(&self.stage).await;
         self.fail_by_chance()?;
         let file = self.files.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
+        if self.troubles.unreadable.load(Relaxed) > 0 {
+            return Err(io::Error::other("input/output error"));
+        }
         let rest = file.get(offset as usize..).unwrap_or_default();
         Ok(rest[..length.min(rest.len())].into())
     }

@@ -245,7 +245,7 @@ impl Fleet {
             Kind::HostDisk | Kind::LedgerDisk => {
                 let troubles =
                     if self.is_host(node) { &node.disk.troubles } else { &self.store.troubles };
-                let Troubles { slow, full, failing, damaging } = &**troubles;
+                let Troubles { slow, full, failing, damaging, .. } = &**troubles;
                 count_during(dice.pick(&[slow, full, failing, damaging]), time).await;
                 // As an operator would, after a failed sync.
                 if kind == Kind::LedgerDisk && self.store.has_unseen_write() && dice.percent(50) {

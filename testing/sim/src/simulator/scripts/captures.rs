@@ -104,3 +104,25 @@ fn a_snapshot_whose_call_is_lost_is_not_waited_for_as_a_slow_one() {
         assert!(began.elapsed() < ms(70_000));
     });
 }
+
+#[test]
+fn a_snapshot_that_is_called_off_in_its_last_flush_is_either_refused_or_kept() {
+    play(|scene| async move {
+        let disk = scene.node(A).disk.clone();
+        let guest = scene.process().shape.id.to_string();
+        let has_file = || disk.files.lock().keys().any(|name| name.contains(&guest));
+        scene.record(A, Harm::HostDisturbed, ms(30_000));
+        disk.troubles.slow.fetch_add(1, Relaxed);
+        let call_off = async {
+            while !has_file() {
+                sleep(ms(1)).await;
+            }
+            let end = Command::CancelPause { request_id: "snapshot".into() };
+            scene.call(A, GuestCall::Command(CommandCall::new("end", end))).await
+        };
+        let (taken, _) = tokio::join!(biased; scene.call(A, snapshot()), call_off);
+        disk.troubles.slow.fetch_sub(1, Relaxed);
+        sleep(ms(5000)).await;
+        assert_eq!(taken.is_ok(), has_file(), "{taken:?}");
+    });
+}

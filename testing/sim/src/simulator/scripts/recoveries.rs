@@ -27,6 +27,48 @@ impl Scene {
 }
 
 #[test]
+fn a_keeper_that_cannot_read_its_copy_is_not_safe_after_a_lost_ledger_nor_its_guest_denied() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        let troubles = scene.node(A).disk.troubles.clone();
+        scene.record(A, Harm::HostDisturbed, ms(50_000));
+        troubles.unreadable.fetch_add(1, Relaxed);
+        sleep(ms(31_000)).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(8000)).await;
+        let cordon = |api: Arc<dyn FleetService>| async move {
+            api.cordon(A, Default::default(), OWNER).await
+        };
+        scene.operator.ask("cordon", cordon).await.unwrap();
+        sleep(ms(5000)).await;
+        let (_, hosts) = scene.operator.watch().await.unwrap();
+        assert!(hosts[0].cordoned && !hosts[0].safe_to_reboot, "{hosts:?}");
+        let shown = scene.call(CONTROLLER, GuestCall::Show).await;
+        assert!(shown.err().is_none_or(|problem| problem.retryable));
+        troubles.unreadable.fetch_sub(1, Relaxed);
+    });
+}
+
+#[test]
+fn a_host_has_no_problem_once_its_copy_of_a_deleted_guest_has_ended() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        let troubles = scene.node(C).disk.troubles.clone();
+        scene.record(C, Harm::HostDisturbed, ms(30_000));
+        troubles.slow.fetch_add(1, Relaxed);
+        let delete = async {
+            sleep(ms(500)).await;
+            scene.delete_through(CONTROLLER).await
+        };
+        let _ = tokio::join!(biased; scene.recover_on(C), delete);
+        troubles.slow.fetch_sub(1, Relaxed);
+        sleep(ms(10_000)).await;
+        let (_, hosts) = scene.operator.watch().await.unwrap();
+        assert!(hosts.iter().all(|host| host.problems.is_empty()), "{hosts:?}");
+    });
+}
+
+#[test]
 fn a_recovery_whose_order_is_lost_frees_its_room() {
     play(|scene| async move {
         scene.lose_in_a_move().await;
