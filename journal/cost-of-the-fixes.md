@@ -7,8 +7,17 @@
 | 0.3.0 | 1.247, 1.051, 1.040 | 122.9, 74.0, 72.1 |
 | b00a066 | 1.055, 1.045, 1.081 | 77.4, 72.8, 74.4 |
 
-The medians differ by less than either build's range. The first run was the machine's first. `storm.toml`, `rollout.toml` and
-the swarm have not been timed. Each bug's file has what its fix costs in availability.
+The medians differ by less than either build's range. The first run was the machine's first.
+
+The same for 9b65939, with two more scenarios. Each cell has the drain's time over the floor, and then the engine's CPU seconds:
+
+| Scenario | 0.3.0 | 9b65939 |
+| --- | --- | --- |
+| `night.toml` | 1.220, 1.046, 1.038; 123.1, 71.2, 70.6 | 1.057, 1.060, 1.048; 77.8, 79.8, 70.0 |
+| `storm.toml` | 1.029, 1.027, 1.028; 33.2, 34.4, 34.8 | 1.037, 1.043, 1.060; 38.1, 39.5, 37.2 |
+| `rollout.toml` | 1.038, 1.037, 1.034; 94.8, 95.0, 91.5 | 1.036, 1.038, 1.039; 104.6, 105.9, 101.6 |
+
+The storm is 1.5% slower, and it and the rollout take about a tenth more CPU. The swarm has not been timed. Each bug's file has what its fix costs in availability.
 
 ## An idle host daemon
 
