@@ -254,6 +254,10 @@ impl Controller {
                             );
                             self.call_off(id, &(reason, None)).await
                         }
+                        Err(_) if self.is_due_by_its_date(id) => {
+                            let reason = "it did not finish within its deadline".to_owned();
+                            self.call_off(id, &(reason, None)).await
+                        }
                         Err(_) => {
                             alarm.sleep(RETRY_AFTER.min(left())).await;
                             continue;
@@ -270,6 +274,15 @@ impl Controller {
             }
         }
         self.bring_back(id).await;
+    }
+
+    /// Whether an inherited attempt cannot wait for one more check. Its source keeps the deadline, but
+    /// one that does not answer may never have been told. So the wall clock must do.
+    fn is_due_by_its_date(&self, id: AttemptId) -> bool {
+        let view = self.store.view();
+        let Some(record) = view.attempts.get(&id).filter(|it| it.inherited) else { return false };
+        let age = record.age(self.wall_ms(), record.since.elapsed()) + RETRY_AFTER + CHECK_BUDGET;
+        record.terms.as_ref().is_some_and(|terms| age + terms.margin() >= terms.deadline)
     }
 
     fn duty(&self, id: AttemptId, checked: &[(Side, u64)]) -> Option<Duty> {
