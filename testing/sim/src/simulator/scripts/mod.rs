@@ -15,6 +15,7 @@ mod recoveries;
 mod repeats;
 mod revocations;
 mod sickness;
+mod takeovers;
 mod withdrawals;
 
 use std::sync::Arc;
