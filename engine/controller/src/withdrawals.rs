@@ -28,7 +28,10 @@ impl Deliver for Controller {
         deadline: Instant,
     ) -> Result<Answer> {
         let call = |peer, budget| async move {
-            if request.delivery.is_group() && !self.checks_holds(&peer) {
+            // Such a host would also grant a try that has been withdrawn.
+            let is_try =
+                matches!(request.command, Command::Pause { .. }) && request.group().is_some();
+            if (is_try || request.delivery.is_group()) && !self.checks_holds(&peer) {
                 return Err(Problem::unsent(
                     "the guest's host may run 0.3.0, which cannot withdraw one try; leave out try_id",
                 ));

@@ -60,8 +60,8 @@ impl Controller {
         if !unproven.is_empty() {
             let hosts = unproven.join(",");
             return Err(Problem::unsent(format!(
-                "{name} may still run on the machine that fell silent as {hosts}, if that was only \
-                 cut off. Make sure that it is off, or has been since, and add `--powered-off {hosts}`"
+                "{name} may still run on a machine that fell silent as {hosts}, if that was only \
+                 cut off. Make sure that each is off, or has been since, and add `--powered-off {hosts}`"
             )));
         }
         for host in &suspects {
@@ -70,15 +70,16 @@ impl Controller {
                 host,
                 "taking the operator's word that the machine is off"
             );
-            self.note_powered_off(host).await?;
+            self.note_powered_off(host, guest).await?;
         }
         Ok(())
     }
 
-    async fn note_powered_off(&self, name: &str) -> Result<()> {
+    async fn note_powered_off(&self, name: &str, guest: &GuestRecord) -> Result<()> {
         let write = self.store.transact(|edit| {
             let host = self.host_named(edit.view, name)?;
             let is_news = host.mark.retirees.may_run_guests() || host.mark.has_unnoted_retiree();
+            let is_news = is_news && host.is_sole_retiree_meant(edit.view, guest);
             if is_news {
                 mark::amend(edit, host, self.wall_ms(), |mark| mark.retirees.note_powered_off());
             }

@@ -68,7 +68,7 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
             None if is_deleted(view, rescue) => return None,
             None => rescue.generation,
             Some(known) => {
-                let is_news = match known.rescued.as_deref() {
+                let is_news = match known.rescued.as_deref().filter(|it| is_kept(view, it)) {
                     Some(noted) if noted == rescue.snapshot => {
                         // 0.3.0 notes no other host.
                         let lacks_party = known.lost_with.is_none() && lost_with.is_some();
@@ -208,8 +208,9 @@ pub fn note(edit: &mut Edit, attempt: &Attempt, snapshot: &str) {
 
 /// What callers are told. A retired host's files are given up.
 pub fn rescued(view: &View, guest: &GuestRecord) -> Option<String> {
-    let is_kept = |snapshot: &String| {
-        snapshot_host(snapshot).is_some_and(|host| !view.host_is(host, |host| host.mark.retired))
-    };
-    guest.rescued.clone().filter(|snapshot| guest.life == Life::Lost && is_kept(snapshot))
+    guest.rescued.clone().filter(|snapshot| guest.life == Life::Lost && is_kept(view, snapshot))
+}
+
+fn is_kept(view: &View, snapshot: &str) -> bool {
+    snapshot_host(snapshot).is_some_and(|host| !view.host_is(host, |host| host.mark.retired))
 }

@@ -65,6 +65,12 @@ impl HostEntry {
                 && was_lost_with(view, guest, &self.name)
     }
 
+    /// Whether the word that this guest's machine is off can only be about the one retired machine
+    /// that is in doubt, and so holds for its other guests too.
+    pub fn is_sole_retiree_meant(&self, view: &View, guest: &GuestRecord) -> bool {
+        self.retiree_may_run(view, guest) && self.mark.retirees.unproven.len() <= 1
+    }
+
     /// Whether the ledger knows all that can be on its machine. One that was drained has nothing,
     /// whether or not it has answered this ledger.
     fn is_accounted_for(&self) -> bool {

@@ -111,3 +111,15 @@ fn a_saved_copy_blocks_its_host_before_the_ledger_knows_that_its_guest_is_lost()
         assert_eq!(obstacle(&fleet.view, fleet.host("a"), Some(&rescues)).is_some(), blocks);
     }
 }
+
+#[test]
+fn the_other_saved_copy_is_the_last_once_the_tracked_ones_host_is_retired() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let mut lost = GuestRecord::new(fleet.new_guest(1), "b".into(), 0, Life::Lost);
+    lost.rescued = Some("b.g1.2".into());
+    fleet.edit(|edit| edit.put(Key::Guest(lost.facts.id), &lost));
+    let (snapshot, guest) = ("a.g1.2".into(), lost.facts.clone());
+    let rescues = [RescueReport { snapshot, guest, generation: 0, epoch: 2, lost_with: None }];
+    fleet.change_mark("b", 0, |mark| mark.retired = true);
+    assert!(obstacle(&fleet.view, fleet.host("a"), Some(&rescues)).is_some());
+}

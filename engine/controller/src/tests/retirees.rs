@@ -103,3 +103,17 @@ fn a_lost_guest_goes_once_an_old_controller_has_recorded_its_successors_start() 
     }
     assert!(fleet.view.has_grave(lost) && fleet.view.guests[&facts.id].is_successor_of(lost));
 }
+
+#[test]
+fn the_word_on_a_later_machine_clears_no_earlier_one_of_its_name() {
+    let mut fleet = Fleet::gathered();
+    let is_meant = |fleet: &Fleet, guest| {
+        fleet.host("a").is_sole_retiree_meant(&fleet.view, &fleet.view.guests[&guest])
+    };
+    let first = fleet.add_guest("a", 1);
+    fleet.replace_a(7);
+    let later = fleet.add_guest("a", 1);
+    assert!(is_meant(&fleet, first) && !is_meant(&fleet, later));
+    fleet.replace_a(8);
+    assert!(fleet.a_may_run(first) && !is_meant(&fleet, later));
+}

@@ -126,3 +126,18 @@ fn a_snapshot_that_is_called_off_in_its_last_flush_is_either_refused_or_kept() {
         assert_eq!(taken.is_ok(), has_file(), "{taken:?}");
     });
 }
+
+// Known issue: restarted-cut-off-controller-serves-nothing.
+#[test]
+#[should_panic(expected = "it serves nothing")]
+fn a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_and_takes_its_snapshot() {
+    play_with_three_controllers(|scene| async move {
+        let cut = scene.cut(Some("c1"), Some(crate::simulator::ledger::LEDGER), ms(30_000)).await;
+        scene.fault(Kind::KillController, "c1", ms(10_000)).await.await.unwrap();
+        sleep(ms(10_000)).await;
+        for call in [GuestCall::Show, snapshot()] {
+            assert!(scene.call("c1", call).await.is_ok(), "it serves nothing");
+        }
+        cut.await.unwrap();
+    });
+}
