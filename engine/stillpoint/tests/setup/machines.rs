@@ -136,12 +136,20 @@ fn a_lost_ledger_gives_a_silent_hosts_name_to_no_other_machine() {
         fs::remove_dir_all(site.path("first/controller-data")).unwrap();
         site.start("controller --config first/controller.toml");
         let second = Machine::boot(&site, "second");
-        second.start(&site, "again", 12, "");
+        let is_refused = || second.log().contains("a is another machine");
         if is_carrier_late {
+            second.start(&site, "again", 12, "");
             site.wait_until_up_at("a", 12);
+            site.start("host --config b/host.toml");
+            until("the second machine is refused", is_refused);
+        } else {
+            site.start("host --config b/host.toml");
+            site.wait_until_up_at("b", 21);
+            second.start(&site, "again", 12, "");
+            let is_up = || site.host("a")["state"] == "up";
+            until("it is judged", || is_refused() || is_up());
+            assert!(!is_up(), "the second machine has the name");
         }
-        site.start("host --config b/host.toml");
-        until("the second machine is refused", || second.log().contains("a is another machine"));
         site.ok("host cordon a");
         let a = site.host("a");
         assert!(a["state"] == "silent" && a["awaited"] == true && a["safe_to_reboot"] == false);

@@ -4,13 +4,21 @@ use anyhow::ensure;
 
 use crate::afresh::afresh;
 use crate::harness::*;
-use crate::recovery::{lab_with_a_lost_guest, recover};
+use crate::recovery::{D, four_hosts, lose_in_a_move, recover};
 
 /// A lost `g` with a saved copy on A, and a living one on C that the request `made` has created.
 async fn namesakes() -> (Lab, Snapshot, Guest) {
-    let (lab, saved) = lab_with_a_lost_guest().await;
+    let lab = four_hosts().await;
+    lab.create(small("g")).await;
+    lab.until_noted(C, &format!("host/{A}")).await;
+    // Any host that hears of the loss would give it back.
+    let unaware = [lab.fault(FaultKind::Kill, C).await, lab.fault(FaultKind::Kill, D).await];
+    let saved = lose_in_a_move(&lab).await;
     let outage = lab.fault(FaultKind::PowerOff, A).await;
     lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    for daemon in unaware {
+        lab.undo(daemon).await.unwrap();
+    }
     let new = NewGuest { host: Some(C.into()), request_id: Some("made".into()), ..small("g") };
     let living = eventually("the name is taken again", async || {
         lab.api.excuse(A, None).await?;
