@@ -167,7 +167,9 @@ impl Word {
     }
 
     /// What is known of a host that said `earlier` and now this, in whichever order it spoke.
-    pub fn merged_with(self, earlier: Option<Self>) -> Self {
+    pub fn merged_with(mut self, earlier: Option<Self>) -> Self {
+        // Only a death ends a sealed source's part, though one of version 0.3 may not say so.
+        self.died |= self.finished && Self { died: true, ..self }.died_stopped();
         let Some(earlier) = earlier else { return self };
         // These stay true of a host that has forgotten them. Any other may have been overtaken.
         let lasts = |word: Self| word.mark.is_final() || word.mark == Mark::Renounced || word.died;

@@ -2,7 +2,7 @@
 
 use stillpoint_handoff::Side::{Destination, Source};
 use stillpoint_handoff::Verdict::{Aborted, Committed};
-use stillpoint_handoff::part::Part;
+use stillpoint_handoff::part::{Action, Condition, Part};
 use stillpoint_handoff::{Decision, Incarnation, Mark, Side, Word};
 
 const NOW: Incarnation = Incarnation(1);
@@ -72,6 +72,17 @@ fn only_a_pledged_copy_whose_other_never_ran_is_recovered_unasked() {
     ] {
         assert_eq!(heard(&words).saved_for_pledge(), side, "{words:?}");
     }
+}
+
+#[test]
+fn a_source_that_has_finished_sealed_has_died_though_it_does_not_say_so() {
+    let finished = Word { finished: true, ..Mark::Recalled.into() };
+    let mut destination = Part::new(Destination);
+    destination.hear(finished);
+    let next = destination.next(Condition::Verified, Mark::Renounced, Default::default());
+    assert_eq!(next, Action::Mark(Mark::Revived));
+    let saved = (Destination, Word::from(Mark::Saved).with_pledge(Destination));
+    assert_eq!(heard(&[(Source, finished), saved]).saved_for_pledge(), Some(Destination));
 }
 
 #[test]

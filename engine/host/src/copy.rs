@@ -23,20 +23,19 @@ pub struct GuestCopy {
     pub sealing: tokio::sync::Mutex<()>,
     /// Its guest is being deleted, so it begins no attempt.
     pub is_doomed: AtomicBool,
-    /// Its process is known to be of a later release than 0.3.
-    is_recent: AtomicBool,
+    /// As its last [`Status`] said.
+    saves_latest: AtomicBool,
     pub capturing: Captures,
     /// Set once this copy is known to have been replaced by one on another host.
     pub moved_to: Mutex<Option<String>>,
 }
 
 impl GuestCopy {
-    pub fn new(machine: Arc<dyn Machine>, state: Option<State>) -> Arc<Self> {
+    pub fn new(machine: Arc<dyn Machine>, status: Option<Status>) -> Arc<Self> {
         Arc::new(Self {
             machine,
-            // Only one that this daemon has launched comes with its state.
-            is_recent: state.is_some().into(),
-            state: Mutex::new(state),
+            saves_latest: status.as_ref().is_some_and(|it| it.saves_latest).into(),
+            state: Mutex::new(status.map(|it| it.state)),
             sealing: Default::default(),
             is_doomed: Default::default(),
             capturing: Default::default(),
@@ -69,9 +68,8 @@ impl GuestCopy {
         vm.iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only)
     }
 
-    /// A supervisor of release 0.3 saves no memory beside a writable disk.
     pub fn can_save_whole(&self) -> bool {
-        !self.writes_disks() || self.is_recent.load(Relaxed)
+        !self.writes_disks() || self.saves_latest.load(Relaxed)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -119,8 +117,8 @@ pub fn shape_of(facts: &GuestFacts) -> Shape {
 impl Host {
     /// Asks the process for its state. It waits for as long as the process is frozen.
     pub(crate) async fn refresh(&self, copy: &GuestCopy) -> Result<State> {
-        let Status { state, build, .. } = copy.machine.status().await?;
-        copy.is_recent.store(build.is_some_and(|it| !it.starts_with("0.3.")), Relaxed);
+        let Status { state, saves_latest, .. } = copy.machine.status().await?;
+        copy.saves_latest.store(saves_latest, Relaxed);
         self.update(|_| {
             // This answer may have crossed a later one.
             let known = &mut *copy.state.lock();

@@ -122,7 +122,7 @@ impl Host {
         let started = async {
             let machine = self.hypervisor.launch(&shape_of(&launch.guest), origin).await?;
             match machine.status().await {
-                Ok(status) => Ok(GuestCopy::new(machine, Some(status.state))),
+                Ok(status) => Ok(GuestCopy::new(machine, Some(status))),
                 Err(error) => {
                     machine.destroy().await;
                     Err(error)

@@ -133,6 +133,9 @@ pub struct Recovery {
     /// The keeper starts it, cordoned or not, since it saved the guest only for a pledge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub in_place: bool,
+    /// Nobody has asked for it, so it must not boot a VM afresh. Release 0.3.0 would.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_memory: bool,
 }
 
 /// Part of a file.

@@ -79,7 +79,13 @@ pub enum Origin {
     /// snapshot's vCPU count and memory size.
     Snapshot { path: String, start: Start, first_epoch: Epoch },
     /// The same guest, with its run state, from a [`snapshot`] file that has a rescue.
-    Rescue { path: String, generation: u64 },
+    Rescue {
+        path: String,
+        generation: u64,
+        /// It is refused if the guest would have to boot afresh.
+        #[serde(default)]
+        needs_memory: bool,
+    },
 }
 
 /// A new guest's first run state. It is stopped before its first step.
@@ -102,6 +108,9 @@ pub struct Status {
     /// How long its vCPUs have not run, although `state` lets them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stalled_for: Option<Duration>,
+    /// It has writable disks, and can [save its memory](Purpose::SaveLatest) without writing to them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub saves_latest: bool,
 }
 
 /// The part of a stopped guest that is not memory.

@@ -196,7 +196,7 @@ impl Opened {
             return Err(std::io::Error::other(NOT_THE_SOURCES));
         } else {
             self.writable_disks.push(self.files.len());
-            self.own.writable.add(&disk.path, &file)?;
+            self.own.writable.add(&disk.path, &file, disk.format)?;
         }
         let name = format!("disk{index}");
         let mut node = json!({

@@ -3,12 +3,13 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, Timespec, Timestamps, UTIME_NOW, statx};
 use serde::{Deserialize, Serialize};
+use stillpoint_api::DiskFormat;
 
 use crate::locks;
 
@@ -47,11 +48,20 @@ impl Edition {
 
 /// The writable disks of this copy.
 #[derive(Clone, Debug, Default)]
-pub struct Writable(Vec<(String, Arc<File>)>);
+pub struct Writable {
+    disks: Vec<(String, Arc<File>)>,
+    /// QEMU writes to such an image whenever it takes or releases it, and so in a save.
+    pub has_bitmaps: bool,
+}
 
 impl Writable {
-    pub fn add(&mut self, path: &str, disk: &File) -> io::Result<()> {
-        self.0.push((path.into(), disk.try_clone()?.into()));
+    pub fn add(&mut self, path: &str, disk: &File, format: DiskFormat) -> io::Result<()> {
+        const BITMAPS: u8 = 1;
+        let mut header = [0; 96];
+        if format == DiskFormat::Qcow2 && disk.read_at(&mut header, 0)? == header.len() {
+            self.has_bitmaps |= header[7] >= 3 && header[95] & BITMAPS != 0;
+        }
+        self.disks.push((path.into(), disk.try_clone()?.into()));
         Ok(())
     }
 
@@ -61,17 +71,21 @@ impl Writable {
             let facts = statx(file, "", UNCACHED | AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS)?;
             Ok(Edition::told_by(path, facts))
         };
-        self.0.iter().map(edition).collect()
+        self.disks.iter().map(edition).collect()
     }
 
-    /// Ends the `expected` editions before their guest runs. A host that loses power may have
-    /// written to a disk and not yet to its time.
-    pub fn use_up(&self, expected: &[Edition]) -> io::Result<()> {
+    pub fn require(&self, expected: &[Edition]) -> io::Result<()> {
         if self.editions()? != expected {
             return Err(io::Error::other("a disk has been written while the VM was loaded"));
         }
+        Ok(())
+    }
+
+    /// Ends their editions before their guest runs. A host that loses power may have written to a
+    /// disk and not yet to its time.
+    pub fn use_up(&self) -> io::Result<()> {
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-        self.0.iter().try_for_each(|(_, file)| {
+        self.disks.iter().try_for_each(|(_, file)| {
             rustix::fs::futimens(file, &Timestamps { last_access: now, last_modification: now })?;
             file.sync_all()
         })
@@ -154,3 +168,24 @@ impl Editions {
 
 pub const NOT_THE_SOURCES: &str = "the guest's source does not have this file open, so it has been \
     replaced, or the folder or its locks are not shared";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_qcow2_image_has_bitmaps() {
+        let disk = tempfile::tempfile().unwrap();
+        disk.write_all_at(b"QFI\xfb\0\0\0\x03", 0).unwrap();
+        for (features, format, has_bitmaps) in [
+            (0, DiskFormat::Qcow2, false),
+            (1, DiskFormat::Raw, false),
+            (1, DiskFormat::Qcow2, true),
+        ] {
+            disk.write_all_at(&u64::to_be_bytes(features), 88).unwrap();
+            let mut writable = Writable::default();
+            writable.add("disk", &disk, format).unwrap();
+            assert_eq!(writable.has_bitmaps, has_bitmaps);
+        }
+    }
+}

@@ -97,7 +97,7 @@ impl Guest {
                     Program::new(saved.recipe, shape.pages())?.into(),
                 )
             }
-            Origin::Rescue { path, generation } => {
+            Origin::Rescue { path, generation, .. } => {
                 let (saved, header) = snapshot::restore(&path, &shape, &memory)?;
                 steps = saved.steps;
                 let authority = snapshot::recover(header, &shape, generation)?;

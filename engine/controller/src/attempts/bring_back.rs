@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem, Recover, Result};
-use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_api::{Code, Problem, Recover, Result, Vm};
+use stillpoint_handoff::AttemptId;
+use stillpoint_protocol::GuestFacts;
 use stillpoint_runstate::moves_of;
 use tokio::time::sleep;
 use tracing::warn;
@@ -35,6 +36,10 @@ fn is_unrecovered_since(guest: &GuestRecord, record: &AttemptRecord) -> bool {
     recoveries(guest.generation) == recoveries(record.ticket().generation)
 }
 
+fn writes_disks(guest: &GuestFacts) -> bool {
+    Vm::shown(&guest.machine).iter().flat_map(|vm| &vm.disks).any(|disk| !disk.read_only)
+}
+
 impl View {
     fn saving_pledge(&self, guest: &GuestRecord) -> Option<&AttemptRecord> {
         let mut attempts =
@@ -59,13 +64,16 @@ impl View {
             && !host.mark.cordons.iter().any(|cordon| cordon.found_safe)
     }
 
-    /// Whether a drain that such a guest was leaving by avoids the host.
+    /// Whether a drain that such a guest was leaving by avoids the host, or the host runs release
+    /// 0.3 and would boot it afresh.
     pub fn must_not_come_back_on(&self, guest: &GuestRecord, host: &str) -> bool {
         self.saving_pledge(guest).zip(self.hosts.get(host)).is_some_and(|(record, host)| {
             let from = self.hosts.get(&record.ticket().from);
             let drains = from.into_iter().flat_map(|it| it.drains.keys().copied());
             let mut orders = drains.chain(record.drain()).filter_map(|id| self.drains.get(&id));
-            orders.any(|order| order.ended.is_none() && order.avoid.matches(host))
+            let is_old = host.record.as_ref().is_none_or(|it| !it.facts.checks_holds);
+            is_old && writes_disks(&guest.facts)
+                || orders.any(|order| order.ended.is_none() && order.avoid.matches(host))
         })
     }
 
@@ -97,7 +105,7 @@ impl Controller {
         };
         let mut pause = FIRST_PAUSE;
         while let Some((guest, keeper)) = due() {
-            let Err(problem) = self.recover_unasked(id, guest.id, &keeper).await else { return };
+            let Err(problem) = self.recover_unasked(id, &guest, &keeper).await else { return };
             warn!(guest = guest.name, %problem, "a guest that a move has saved is not back yet");
             if matches!(problem.code, Code::Lost | Code::TooLate | Code::Invalid) {
                 return;
@@ -107,10 +115,10 @@ impl Controller {
         }
     }
 
-    async fn recover_unasked(&self, id: AttemptId, guest: GuestId, keeper: &str) -> Result<()> {
+    async fn recover_unasked(&self, id: AttemptId, guest: &GuestFacts, keeper: &str) -> Result<()> {
         let peer = self.store.view().hosts.get(keeper).and_then(|host| host.peer());
         let peer = peer.ok_or_else(|| Problem::unsent(format!("{keeper} has not reported")))?;
-        let traces = self.host_client(&peer, QUESTION_BUDGET).traces(guest, None).await?;
+        let traces = self.host_client(&peer, QUESTION_BUDGET).traces(guest.id, None).await?;
         let mut order = Recover { request_id: Some(format!("after-{id}")), ..Recover::default() };
         {
             let view = self.store.view();
@@ -121,6 +129,6 @@ impl Controller {
                 order.excuse = silent.map(|host| host.name.clone()).collect();
             }
         }
-        self.recover(&guest.to_string(), order).await.map(drop)
+        self.recover_if(&guest.id.to_string(), order, writes_disks(guest)).await.map(drop)
     }
 }

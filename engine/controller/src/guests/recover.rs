@@ -109,7 +109,17 @@ fn check_no_namesake(view: &View, guest: &GuestRecord) -> Result<()> {
 }
 
 impl Controller {
-    pub(crate) async fn recover(&self, guest: &str, mut order: Recover) -> Result<Guest> {
+    pub(crate) async fn recover(&self, guest: &str, order: Recover) -> Result<Guest> {
+        self.recover_if(guest, order, false).await
+    }
+
+    /// With `needs_memory`, a VM is left lost rather than booted from its disks.
+    pub(crate) async fn recover_if(
+        &self,
+        guest: &str,
+        mut order: Recover,
+        needs_memory: bool,
+    ) -> Result<Guest> {
         self.caught_up().await?;
         for host in &order.powered_off {
             // Of a name that has passed on, the word may be about the retired machine alone.
@@ -140,8 +150,16 @@ impl Controller {
             let (to, in_place) =
                 self.transact_for_client(reserve).await.map_err(|it| last.unwrap_or(it))?;
             let request_id = request_id.clone();
-            let recovery =
-                Recovery { rescue, keeper: peer, to, claimed, generation, request_id, in_place };
+            let recovery = Recovery {
+                rescue,
+                keeper: peer,
+                to,
+                claimed,
+                generation,
+                request_id,
+                in_place,
+                needs_memory,
+            };
             let lent = self.host_client(&recovery.keeper, ASK_BUDGET).lend_rescue(recovery.clone());
             // Audits free the room of a recovery that has not reached its host in time.
             let in_time = |()| match began.elapsed() < RESERVATION_GRACE / 2 {

@@ -128,12 +128,12 @@ impl Host {
         };
         match went_on {
             Ok(()) => part.find(Condition::Free),
-            Err(MachineError::Gone) => part.find(Condition::Gone),
             Err(error @ (MachineError::Refused(_) | MachineError::Invalid(_))) => {
                 part.trace.explain(error);
                 part.find(Condition::Broken);
                 sleep(ORDER_AGAIN_AFTER).await;
             }
+            // A death is left to `watch_process`, or the part could finish before its word says so.
             Err(_) => sleep(ORDER_AGAIN_AFTER).await,
         }
     }

@@ -77,7 +77,8 @@ impl Host {
         };
         // The launch ends the reservation, and another recovery may then make its own.
         std::mem::forget(reservation);
-        let origin = Origin::Rescue { path, generation: recovery.generation };
+        let Recovery { generation, needs_memory, .. } = *recovery;
+        let origin = Origin::Rescue { path, generation, needs_memory };
         let launched = self.launch(&launch, origin, |_, _| ()).await;
 
         let used_up = match (launched, is_keeper) {

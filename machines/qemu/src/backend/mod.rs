@@ -36,6 +36,7 @@ pub struct Backend {
     inlet: Option<UnixStream>,
     fed: Fed,
     writes_disks: bool,
+    saves_latest: bool,
     /// The latest outlet had no memory.
     saves_nothing: bool,
 }
@@ -65,6 +66,10 @@ impl server::Backend for Backend {
 
     fn stalled_for(&self) -> Option<Duration> {
         self.shared.stalled_for()
+    }
+
+    fn saves_latest(&self) -> bool {
+        self.saves_latest
     }
 
     /// It follows the call that took a hold, so no deed is missing from a seal.

@@ -113,12 +113,16 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
             let vcpus = decode(&header.saved.bytes)?;
             (first_authority(shape, start, first_epoch)?, vcpus, Memory::File(snapshot.into()))
         }
-        Origin::Rescue { path, generation } => {
+        Origin::Rescue { path, generation, needs_memory } => {
             let snapshot = open(&path)?;
             let vcpus = decode(&snapshot.header().saved.bytes)?;
             let mut authority = snapshot.header().recover(shape, generation, decode)?;
             if !writes_disks || is_unwritten(preface.as_ref())? {
                 (authority, vcpus, Memory::File(snapshot.into()))
+            } else if needs_memory {
+                let cause = "the saved copy has no memory that goes with the VM's disks as they are \
+                    now; `guest recover` boots it from them";
+                return Err(MachineError::Invalid(cause.into()));
             } else {
                 snapshot.replay(None)?;
                 // Booting afresh counts as a reboot, which would also start a stopped guest.
@@ -192,6 +196,7 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
     let mut runner = Runner::new(&shared, qmp, disks, recorder);
     let log = qemu.opened.log().map_err(failed)?.map(|(file, name)| Log::watch(file, name));
     runner.log = log.transpose().map_err(cannot("watch the serial log"))?;
+    let is_from_file = matches!(memory, Memory::File(_));
     let inlet = match memory {
         Memory::Fresh => None,
         Memory::Incoming => Some(runner.listen().map_err(failed)?),
@@ -204,13 +209,26 @@ fn supervise(qemu: &mut Qemu, plan: Plan, launched: impl FnOnce(Backend)) -> Res
             if found != expected {
                 return Err(MachineError::Mismatch { expected, found });
             }
-            qemu.opened.own.writable.use_up(&writable).map_err(failed)?;
+            qemu.opened.own.writable.require(&writable).map_err(failed)?;
             None
         }
     };
     shared.board.lock().expendable = inlet.is_some().then_some(expendable);
     let fed = Default::default();
-    launched(Backend { shared: shared.clone(), inlet, fed, writes_disks, saves_nothing: false });
+    let saves_latest = writes_disks && !qemu.opened.own.writable.has_bitmaps;
+    launched(Backend {
+        shared: shared.clone(),
+        inlet,
+        fed,
+        writes_disks,
+        saves_latest,
+        saves_nothing: false,
+    });
+    if is_from_file {
+        // Not sooner, since a launch that fails must leave the memory for the next. The guest's own
+        // writes do the same if this fails.
+        let _ = qemu.opened.own.writable.use_up();
+    }
     while let Some(Restart { boot, inlet }) = runner.run().map_err(failed)? {
         qemu.restart(&badge.shape, boot).map_err(failed)?;
         let (expendable, qmp, ram, disks) = meet(qemu, &badge.shape).map_err(failed)?;

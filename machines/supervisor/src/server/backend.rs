@@ -46,6 +46,11 @@ pub trait Backend: Sized + Send {
         None
     }
 
+    /// See [`Status::saves_latest`](stillpoint_machine::Status::saves_latest).
+    fn saves_latest(&self) -> bool {
+        false
+    }
+
     /// Does what has fallen due, and returns how soon to call it again. It follows every call.
     fn upkeep(&mut self) -> Option<Duration>;
 

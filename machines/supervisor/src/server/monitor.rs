@@ -115,6 +115,7 @@ impl<B: Backend> Monitor<B> {
                     state: authority.state().clone(),
                     steps: backend.steps(),
                     stalled_for: backend.stalled_for(),
+                    saves_latest: backend.saves_latest(),
                     build: Some(crate::build().into()),
                 })
             })),

@@ -133,5 +133,8 @@ async fn a_vms_saved_memory_is_not_used_with_a_disk_that_has_been_written_since(
     .await;
     fs::File::options().write(true).open(&disk).unwrap().write_all_at(b"mended", 512).unwrap();
     lab.recover(no_controller).await;
+    // Only an operator gives its memory up.
+    sleep(unit::<Span>("5s").0).await;
+    recover(&lab, Recover::default()).await.expect("it was booted unasked");
     assert_eq!(lab.assert_runs("g").await.reboots, 1);
 }

@@ -231,6 +231,7 @@ impl Machine for Handle {
         self.ask(|copy| {
             Ok(Status {
                 stalled_for: None,
+                saves_latest: false,
                 state: copy.state().clone(),
                 steps: vec![copy.vcpus.steps, 0],
                 build: None,

@@ -70,7 +70,7 @@ impl Process {
         let (authority, vcpus) = match origin {
             Origin::Incoming(ticket) => (Authority::incoming(ticket), Vcpus::default()),
             Origin::Snapshot { .. } => return Err(invalid("simulated guests are not restored")),
-            Origin::Rescue { path, generation } => {
+            Origin::Rescue { path, generation, .. } => {
                 let file = disk.files.lock().get(&path).cloned();
                 let file = file.ok_or_else(|| invalid("there is no such file"))?;
                 let header = memory.restore(&file).map_err(invalid)?;
