@@ -38,6 +38,12 @@ impl Request {
             needs_hold: false,
         }
     }
+
+    /// Whether it only bars a snapshot's next try, and so asks about no pause.
+    pub fn closes_snapshot(&self) -> bool {
+        matches!(&self.command, Command::CancelPause { request_id }
+            if request_id.contains(", after epoch ") && self.id == format!("no {request_id}"))
+    }
 }
 
 /// What callers can ask.

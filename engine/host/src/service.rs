@@ -221,6 +221,11 @@ impl HostService for Host {
         self.remove_snapshot(&id).await
     }
 
+    async fn note_closed(&self, _: Context, id: String) -> Result<()> {
+        self.snapshots.note_unclosed(&id, false);
+        Ok(())
+    }
+
     async fn traces(&self, _: Context, guest: GuestId, named: Option<String>) -> Result<Traces> {
         self.traces_of(guest, named).await
     }

@@ -128,6 +128,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Waits for one that is still being written.
     fn snapshot(id: String) -> Snapshot;
     fn delete_snapshot(id: String) -> ();
+    /// The snapshot's guest has heard that it was taken, so a deletion need not tell it.
+    fn note_closed(id: String) -> ();
 
     /// Any process of a guest that is `named` so counts as this one's.
     fn traces(guest: GuestId, named: Option<String>) -> Traces;

@@ -41,11 +41,6 @@ impl SnapshotTry {
         Request::new(format!("no {request_id}"), Command::CancelPause { request_id })
     }
 
-    pub fn is_closing(request: &Request) -> bool {
-        matches!(&request.command, Command::CancelPause { request_id }
-            if request_id.contains(", after epoch ") && request.id == format!("no {request_id}"))
-    }
-
     /// What became of [`closing`](Self::closing). Without it, a repeat could take a second snapshot.
     pub fn check_closed<T>(snapshot: &str, outcome: Result<T, Problem>) -> Result<(), Problem> {
         match outcome {

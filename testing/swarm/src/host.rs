@@ -351,6 +351,10 @@ impl HostService for LightHost {
         not_simulated()
     }
 
+    async fn note_closed(&self, _: Context, _: String) -> Result<()> {
+        not_simulated()
+    }
+
     async fn forget_deleted(
         &self,
         _: Context,

@@ -58,6 +58,13 @@ impl Authority {
             self.receipts.get(Key::request(&request.id))
         {
             return Some(match outcome {
+                // A resume has barred the id, and could not know what would come under it.
+                Err(Refusal::Cancelled | Refusal::TooOld(_))
+                    if *first == fingerprint(&Command::Withdraw)
+                        && matches!(request.command, Command::Snapshot { .. }) =>
+                {
+                    Err(Refusal::Cancelled)
+                }
                 _ if *first != fingerprint(&request.command) => Err(Refusal::RequestIdReused),
                 Ok(Answer::Held { epoch, .. } | Answer::Accepted { epoch })
                     if self.has_lapsed(*epoch) =>
@@ -185,7 +192,7 @@ impl Authority {
             }
             return Ok(self.released());
         }
-        let outcome = self.require_unbroken(pause);
+        let outcome = if request.closes_snapshot() { Ok(()) } else { self.require_unbroken(pause) };
         let key = Key::request(pause);
         if self.receipts.get(key).is_none() && !self.receipts.has_faded(key) {
             self.remember(pause, &Command::Withdraw, outcome.clone().and(Err(Refusal::Cancelled)));
@@ -205,6 +212,8 @@ impl Authority {
             }
             Some(Receipt::Answered { outcome: Err(Refusal::TooOld(_)), .. }) => too_old,
             None if self.receipts.has_faded(Key::request(pause)) => too_old,
+            // The pause may have reached only a copy that was lost.
+            None if self.was_recovered() => too_old,
             None if is_automatic_id(pause) && !self.receipts.recognise_back_to(0) => too_old,
             _ => Ok(()),
         }

@@ -34,15 +34,13 @@ impl Authority {
         let bar = Key::withdrawn(group);
         let outcome = match self.receipts.get(bar) {
             Some(Receipt::Answered { outcome, .. }) => return outcome.clone().map(drop),
-            Some(_) => return Ok(()),
-            None if self.receipts.has_faded(bar) => return Err(Refusal::TooOld(self.state.epoch)),
-            None if self.state.hold_of_pause(pause).is_some() => Ok(()),
-            None => self.require_unbroken(pause),
+            // Release 0.3.0 sets the bar without looking at the hold.
+            _ if self.receipts.has_noted(bar) => return Err(Refusal::TooOld(self.state.epoch)),
+            _ if self.state.hold_of_pause(pause).is_some() => Ok(()),
+            _ => self.require_unbroken(pause),
         };
-        let receipt = match outcome.clone() {
-            Ok(()) => Receipt::Noted,
-            Err(refusal) => Receipt::Answered { fingerprint: 0, outcome: Err(refusal) },
-        };
+        let kept = outcome.clone().map(|()| Answer::Accepted { epoch: self.state.epoch });
+        let receipt = Receipt::Answered { fingerprint: 0, outcome: kept };
         self.file_as(self.receipts.has_room_for_lasting(), bar, receipt);
         outcome
     }
@@ -140,5 +138,19 @@ impl State {
         self.hold_of_pause(pause).is_some_and(|hold| {
             hold.deliveries.len() >= LISTED_DELIVERIES && hold.standing.is_none()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Command;
+
+    #[test]
+    fn a_withdrawal_that_release_0_3_0_has_served_is_never_called_a_success() {
+        let (mut authority, delivery) = (Authority::owner(), DeliveryId(1 << 64));
+        authority.file(Key::withdrawn(delivery), Receipt::Noted);
+        let repeat = Request { delivery, ..Request::new("p", Command::Withdraw) };
+        assert!(matches!(authority.submit(&repeat), Err(Refusal::TooOld(_))));
     }
 }

@@ -22,6 +22,10 @@ pub fn recovered_generation(saved: u64, highest: u64) -> u64 {
 }
 
 impl Authority {
+    pub(super) fn was_recovered(&self) -> bool {
+        self.state.generation >> MOVE_BITS > 0
+    }
+
     /// The owner that a sealed or arrived copy becomes.
     pub fn recovered(
         saved: State,

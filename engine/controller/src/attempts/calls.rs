@@ -5,7 +5,7 @@ use stillpoint_api::{Code, CommandCall, Problem, Result};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::{
     Attempt, COMMAND_BUDGET, Context, ControllerService, Deliver, Heartbeat, Identity, Pulse,
-    Report, Signed, SnapshotTry, Statement, spawn,
+    Report, Signed, Statement, spawn,
 };
 use stillpoint_runstate::{Answer, Command, DeliveryId, Request};
 use tokio::time::{Instant, timeout};
@@ -75,7 +75,7 @@ impl ControllerService for Controller {
 
     async fn withdraw(&self, context: Context, guest: GuestId, request: Request) -> Result<Answer> {
         self.caller(&context)?;
-        if request.command != Command::Withdraw && !SnapshotTry::is_closing(&request) {
+        if request.command != Command::Withdraw && !request.closes_snapshot() {
             return Err(forbidden(
                 "a host may pass on only withdrawals, and the ends of snapshots",
             ));

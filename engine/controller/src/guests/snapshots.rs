@@ -196,7 +196,15 @@ impl Controller {
             };
             let closing = current.closing(snapshot.epoch);
             let closed = self.deliver(id, &closing, Instant::now() + COMMAND_BUDGET).await;
-            return SnapshotTry::check_closed(&snapshot.id, closed).map(|()| snapshot);
+            SnapshotTry::check_closed(&snapshot.id, closed)?;
+            // A keeper that misses this only has to reach the guest before it deletes the file.
+            if let Ok(keeper) = self.peer_named(&snapshot.host) {
+                _ = self
+                    .host_client(&keeper, COMMAND_BUDGET)
+                    .note_closed(snapshot.id.clone())
+                    .await;
+            }
+            return Ok(snapshot);
         }
     }
 }

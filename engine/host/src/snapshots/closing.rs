@@ -18,7 +18,7 @@ pub(super) const UNCLOSED: &str = "unclosed-snapshots.json";
 const BRIEFLY: Duration = Duration::from_millis(300);
 
 impl SnapshotStore {
-    pub(super) fn note_unclosed(&self, id: &str, is_unclosed: bool) {
+    pub(crate) fn note_unclosed(&self, id: &str, is_unclosed: bool) {
         let all: &mut BTreeSet<String> = &mut self.unclosed.lock();
         if if is_unclosed { all.insert(id.into()) } else { all.remove(id) } {
             let _ = self.runtime_files.write(UNCLOSED, all);

@@ -355,6 +355,26 @@ async fn a_snapshot_that_was_answered_unreachable_and_deleted_is_not_taken_again
 }
 
 #[tokio::test]
+async fn a_snapshot_whose_guest_left_meanwhile_can_be_deleted_while_that_is_out_of_reach() {
+    let lab = lab_with_a_guest().await;
+    let (stalled, before) = (spoil(&lab, A, "stalled"), lab.show("g").await.epoch);
+    let leave = async {
+        eventually("the capture has begun", async || {
+            anyhow::ensure!(lab.show("g").await.epoch > before);
+            Ok(())
+        })
+        .await;
+        lab.move_to("g", B).await;
+        drop(stalled);
+    };
+    let (taken, ()) = tokio::join!(lab.api.take_snapshot("g", under("backup")), leave);
+    let away = lab.fault(FaultKind::Kill, B).await;
+    lab.api.delete_snapshot(&taken.unwrap().id).await.unwrap();
+    lab.recover(away).await;
+    refused(lab.api.take_snapshot("g", under("backup")).await, Code::TooLate);
+}
+
+#[tokio::test]
 async fn a_retirement_names_a_snapshot_of_the_hosts_last_moment() {
     let (lab, first) = lab_with_a_snapshot().await;
     let last = lab.api.take_snapshot("g", under("last")).await.unwrap();

@@ -141,3 +141,12 @@ fn a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_and_takes_
         cut.await.unwrap();
     });
 }
+
+#[test]
+fn a_snapshot_that_is_called_off_before_it_arrives_is_too_late() {
+    play(|scene| async move {
+        let end = Command::CancelPause { request_id: "snapshot".into() };
+        scene.call(A, GuestCall::Command(CommandCall::new("end", end))).await.unwrap();
+        assert_eq!(scene.call(A, snapshot()).await.unwrap_err().code, Code::TooLate);
+    });
+}

@@ -1,0 +1,47 @@
+//! A recovered guest knows nothing of the commands that its lost copy took.
+
+mod common;
+
+use common::*;
+use stillpoint_runstate::*;
+
+fn cancel(pause: &str) -> Command {
+    Command::CancelPause { request_id: pause.into() }
+}
+
+/// The pause "kept" was granted before the copy was saved.
+fn recovered() -> Guest {
+    let mut guest = Guest::new();
+    guest.submit(&Request::new("kept", pause(None))).unwrap();
+    let (attempt, _) = guest.begin();
+    guest.seal(attempt);
+    let (state, receipts) = (guest.state().clone(), guest.authority.receipts_since(0));
+    let generation = recovered_generation(state.generation, state.generation + 1);
+    guest.authority = Authority::recovered(state, receipts, Vec::new(), generation).unwrap();
+    guest
+}
+
+#[test]
+fn no_resume_succeeds_for_a_hold_that_may_have_gone_with_the_lost_copy() {
+    let mut guest = recovered();
+    for _ in 0..2 {
+        assert!(matches!(guest.send(cancel("lost")), Err(Refusal::TooOld(_))));
+        let withdrawal = delivered("tried", 1 << 64, Command::Withdraw);
+        assert!(matches!(guest.submit(&withdrawal), Err(Refusal::TooOld(_))));
+        guest.migrate();
+    }
+    guest.submit(&Request::new("lost", pause(None))).unwrap_err();
+    guest.submit(&Request::new("later", pause(None))).unwrap();
+    for known in ["kept", "later", "kept"] {
+        guest.send(cancel(known)).unwrap();
+    }
+    assert!(guest.runs());
+}
+
+#[test]
+fn a_recovered_guest_still_hears_that_a_snapshot_was_taken() {
+    let (mut guest, next_try) = (recovered(), "backup, after epoch 1");
+    guest.submit(&Request::new(format!("no {next_try}"), cancel(next_try))).unwrap();
+    let snapshot = Request::new(next_try, Command::Snapshot { host: "a".into() });
+    assert_eq!(guest.submit(&snapshot), Err(Refusal::Cancelled));
+}
