@@ -22,6 +22,8 @@ pub struct Terms {
     pub avoided: BTreeSet<usize>,
     /// Taken only if no other will do.
     pub shunned: BTreeSet<usize>,
+    /// Taken only if no shunned one will do either, or for a guest that is desperate.
+    pub last_resort: BTreeSet<usize>,
 }
 
 /// What decides between hosts that are otherwise as good.
@@ -38,6 +40,14 @@ pub(crate) enum Fit {
 impl Fleet {
     pub(crate) fn is_allowed(&self, host: usize, terms: &Terms) -> bool {
         self.hosts[host].standing != Standing::Closed && !terms.avoided.contains(&host)
+    }
+
+    /// Zero if nothing speaks against the host.
+    fn dislike(&self, guest: usize, host: usize, terms: &Terms) -> u8 {
+        let guest = &self.guests[guest];
+        let is_shunned = u8::from(terms.shunned.contains(&host) || guest.shuns.contains(&host));
+        let is_last = u8::from(terms.last_resort.contains(&host));
+        if guest.is_desperate { 2 * is_shunned + is_last } else { 2 * is_last + is_shunned }
     }
 
     /// `earlier` are the steps that its source has so far, and `rest` the bytes that it has left.
@@ -60,8 +70,7 @@ impl Fleet {
         let rank = |index: usize| {
             let host = &self.hosts[index];
             let own_bytes = own.iter().find(|(other, _)| *other == index).map(|(_, sum)| *sum);
-            let is_shunned =
-                terms.shunned.contains(&index) || self.guests[guest].shuns.contains(&index);
+            let dislike = self.dislike(guest, index, terms);
             let rate = self.path_bytes_s(index, index);
             let is_slow = rate < self.path_bytes_s(from, from) / SLOW_SHARE;
             let link_ms = || {
@@ -87,7 +96,7 @@ impl Fleet {
             // One that takes the whole rest is worth changing to only at the start.
             let is_short = fit == Fit::Idlest && own.is_empty() && host.free_bytes < rest;
             let is_apart = fit == Fit::Idlest && room > 0 && host.keeper != self.hosts[from].keeper;
-            (is_shunned, is_other, host.is_waiting(), leaves, busy, is_short, is_apart, room, index)
+            (dislike, is_other, host.is_waiting(), leaves, busy, is_short, is_apart, room, index)
         };
         let best_of = |hosts: &mut dyn Iterator<Item = usize>| {
             let mut best = None;
@@ -101,14 +110,14 @@ impl Fleet {
         };
         // No other host can beat a link of its own that has nothing against it.
         let kept = best_of(&mut own.iter().map(|(host, _)| *host)).filter(|_| fit == Fit::Idlest);
-        if let Some((false, is_other, false, false, 0, _, _, 0, host)) = kept
+        if let Some((0, is_other, false, false, 0, _, _, 0, host)) = kept
             && is_other == terms.preferred.is_empty()
         {
             return Some(host);
         }
         let sampled = own.iter().map(|(host, _)| *host).chain(self.sample(guest, terms, fit));
         match best_of(&mut { sampled }) {
-            Some((false, .., host)) => Some(host),
+            Some((0, .., host)) => Some(host),
             sampled => {
                 let wider = best_of(&mut self.all_with_room(guest));
                 wider.into_iter().chain(sampled).min().map(|(.., host)| host)

@@ -64,6 +64,8 @@ pub struct Guest {
     pub mobility: Mobility,
     /// Hosts that it goes to only if no other will do.
     pub shuns: Vec<usize>,
+    /// Its moves keep failing, so it takes a last resort before a host that is shunned.
+    pub is_desperate: bool,
 }
 
 /// Hosts are known by their places in the list that it was made from, and guests by what

@@ -46,7 +46,8 @@ impl Fleet {
         if apart.iter().all(Result::is_ok) {
             // The search knows nothing of wishes.
             let shuns = self.guests.iter().any(|guest| !guest.shuns.is_empty());
-            if shuns || !terms.preferred.is_empty() || !terms.shunned.is_empty() {
+            let wishes = [&terms.preferred, &terms.shunned, &terms.last_resort];
+            if shuns || wishes.iter().any(|hosts| !hosts.is_empty()) {
                 return None;
             }
             time = self.micros_at_worst(&Vec::from_iter(apart.iter().flatten()));

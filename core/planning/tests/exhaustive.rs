@@ -141,7 +141,7 @@ impl Small {
                 requires: gpu(guest.needs_gpu).into_iter().collect(),
                 spread: guest.group.map(|group| (group.to_string(), by(group))),
                 mobility: if guest.is_pinned { Mobility::Pinned } else { Mobility::Free },
-                shuns: Vec::new(),
+                ..Guest::default()
             });
         }
         fleet

@@ -123,7 +123,8 @@ impl Model {
         for host in loaded {
             for guest in entries[host].guests.iter().map(|(_, id)| &view.guests[id].record) {
                 let (id, spread) = (guest.facts.id, view.spread_of(guest.facts.id));
-                let tried = setbacks.of(view, id).into_iter().flat_map(|setback| &setback.tried);
+                let setback = setbacks.of(view, id);
+                let tried = setback.into_iter().flat_map(|setback| &setback.tried);
                 groups.extend(spread.map(|spread| spread.group));
                 let requires = view.rules.of(id).requires.clone();
                 let requires = fitness.narrow(&mut model.fleet, &guest.facts, requires);
@@ -136,6 +137,7 @@ impl Model {
                     spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
                     mobility: mobility(view, setbacks, guest, now),
                     shuns: tried.filter_map(|name| model.index(name)).collect(),
+                    is_desperate: setback.is_some_and(|it| it.blocker(now).is_some()),
                 });
             }
         }
@@ -205,7 +207,7 @@ impl Model {
             let hosts = view.hosts.values().enumerate().take_while(|_| !selector.is_empty());
             hosts.filter(|(_, host)| selector.matches(host)).map(|(at, _)| at).collect()
         });
-        Terms { preferred, avoided, shunned: &self.shunned | &last_resort }
+        Terms { preferred, avoided, shunned: self.shunned.clone(), last_resort }
     }
 
     /// The same for the same question.

@@ -176,6 +176,37 @@ async fn a_guest_that_fails_is_tried_elsewhere_later_and_in_the_end_blocks() {
     fleet.step("a", &setbacks).unwrap();
 }
 
+/// Where a guest is sent, if every try fails for the fault of `blame`, and the next is soon due.
+async fn tries_with_a_last_resort(hosts: &[(&str, u64)], blame: Option<Side>) -> Vec<String> {
+    let mut fleet = Fleet::new(hosts);
+    fleet.add_guest("a", 1);
+    let last_resort = Selector::new(&["avoided".into()]);
+    fleet.drain(&["a"], DrainRecord { last_resort, ..DrainRecord::default() });
+    let (mut setbacks, mut tried) = (Setbacks::default(), Vec::new());
+    for _ in 0..4 {
+        let attempt = fleet.step("a", &setbacks).unwrap();
+        fleet.edit(|edit| amend(edit, &attempt, 0, |it| it.blame = blame)).unwrap();
+        fleet.hear(&attempt, Side::Source, HostMark::Kept);
+        fleet.hear(&attempt, Side::Destination, HostMark::Dropped);
+        let record = &fleet.view.attempts[&attempt.ticket.attempt];
+        setbacks.note_abort(&fleet.view, record, Instant::now());
+        tried.push(attempt.ticket.to);
+        tokio::time::advance(Duration::from_millis(2500)).await;
+    }
+    tried
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_last_resort_takes_a_guest_only_once_its_moves_to_other_hosts_keep_failing() {
+    for blame in [None, Some(Side::Destination)] {
+        for room in [4, 64] {
+            let hosts = [("a", 8), ("avoided", room), ("x", 8)];
+            let tried = tries_with_a_last_resort(&hosts, blame).await;
+            assert_eq!(tried, ["x", "x", "x", "avoided"], "{blame:?} {room}");
+        }
+    }
+}
+
 /// Two guests that each fit the deadline alone would otherwise miss it together for ever.
 #[tokio::test(start_paused = true)]
 async fn guests_that_ran_out_of_time_together_are_tried_one_at_a_time() {

@@ -58,6 +58,24 @@ fn only_the_guests_that_have_no_other_place_go_to_an_avoided_host() {
 }
 
 #[test]
+fn one_aborted_move_sends_no_guest_to_an_avoided_host() {
+    let (site, machine) = site();
+    site.ok("guest create wide --host a --memory 32MiB --vcpus 8 --write-rate 0B/s");
+    site.ok("guest create narrow --host a --memory 16MiB --vcpus 2 --write-rate 0B/s");
+    site.ok("host set c --vcpus 2 --link 1Mbit");
+    site.ok("drain a --avoid b --detach");
+    begin_shutdown(&machine);
+    let moves = || {
+        let listed = site.json("migration list --guest narrow");
+        listed["migrations"].as_array().unwrap().clone()
+    };
+    until("it moves", || !moves().is_empty());
+    site.ok(&format!("migration cancel {}", moves()[0]["id"].as_str().unwrap()));
+    until("it is tried again", || moves().len() > 1);
+    assert!(moves().iter().all(|it| it["to"] == "c"), "{:?}", moves());
+}
+
+#[test]
 fn a_drain_that_is_ordered_during_a_shutdown_does_not_hold_it_up() {
     let (site, machine) = site();
     site.ok("guest create resident --host a --memory 1MiB");
