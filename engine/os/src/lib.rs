@@ -4,6 +4,7 @@ mod cgroup;
 mod descendants;
 mod threads;
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::{fs, io};
 
@@ -24,6 +25,18 @@ pub fn interrupted() -> impl Future<Output = ()> {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
+    }
+}
+
+/// Catches Ctrl-Z for the life of the process, and calls `instead` for each.
+pub fn refuse_suspension(instead: impl Fn()) -> impl Future<Output = Infallible> {
+    let kind = SignalKind::from_raw(rustix::process::Signal::TSTP.as_raw());
+    let mut presses = signal(kind).expect("this signal can be caught");
+    async move {
+        while presses.recv().await.is_some() {
+            instead();
+        }
+        std::future::pending().await
     }
 }
 

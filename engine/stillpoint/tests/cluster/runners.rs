@@ -179,6 +179,22 @@ async fn a_patch_is_ended_in_time_while_nobody_reads_the_runners_output() {
 }
 
 #[tokio::test]
+async fn a_patch_is_ended_in_time_after_ctrl_z() {
+    let (lab, dir) = (Lab::start().await, scratch());
+    let script = patch_script(dir.path(), "echo $$ > step; exec sleep 300");
+    let line = format!("rollout start {A} --patch-timeout 3s -- {}", script.display());
+    // As under a shell. The kernel stops no orphaned group.
+    let runner = lab.command(&line).process_group(0).kill_on_drop(true).spawn().unwrap();
+    let pid = word_in(&dir.path().join("step")).await;
+    kill_process(Pid::from_raw(runner.id().unwrap() as i32).unwrap(), Signal::TSTP).unwrap();
+    eventually("the patch has been ended", async || {
+        ensure!(!is_alive(&pid));
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn no_patch_begins_after_the_runner_is_stopped() {
     let lab = Lab::start().await;
     let id = lab.roll(rolling(&[A])).await;

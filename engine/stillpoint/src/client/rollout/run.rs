@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use stillpoint_api::{Limit, Problem, Rollout, RolloutHost, RolloutState, Span, TurnState};
 use stillpoint_http::Patcher;
-use stillpoint_os::interrupted;
+use stillpoint_os::{interrupted, refuse_suspension};
 
 use super::describe::{headline, outcome};
 use super::program::Program;
@@ -127,10 +127,19 @@ pub async fn run(
             Err(_) => std::future::pending().await,
         }
     };
+    let stay_awake = async {
+        if !runner.takes_hosts() {
+            return std::future::pending().await;
+        }
+        let line = "A runner cannot be suspended, since it keeps its commands' timeouts.";
+        refuse_suspension(|| runner.screen.line(terminal::note, line.into())).await
+    };
     // A wrong id or address is said at once, and not sat out.
     let cannot = || format!("cannot follow the rollout {id}");
     session.client.rollout(id).await.with_context(cannot)?;
     tokio::select! {
+        biased;
+        never = stay_awake => match never {},
         ran = session.client.run_rollout(id, &runner, OUTAGE, stop) => ran.with_context(cannot)?,
         () = insisted => return Err(anyhow!(
             "interrupted. For each host that is still patching: stillpoint rollout finish {id} HOST"
