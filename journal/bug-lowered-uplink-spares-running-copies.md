@@ -1,12 +1,15 @@
-# A lowered uplink spares the copies that are under way (open)
+# A lowered uplink spared the copies that were under way
 
 **Found by** the tester of patch nights, a model.
 
-**How it shows.** After `rack set --uplink`, a copy that has begun keeps its old rate. Later copies keep the new one.
+**How it showed.** After `rack set --uplink`, a copy that had begun kept its old rate. Later copies kept the new one.
 
-**Cause.** A path's rate reaches the source once, in the attempt's plan. Hosts know nothing of racks.
+**Cause.** A path's rate reached the source once, in the attempt's plan. Hosts know nothing of racks.
 
-**Why it is open.** It needs a new call to the source, and a pacer that can be added to a running copy. That was not tried, for lack of time.
-`migration cancel` ends such a copy.
+**Fix.** The controller that takes the change calls `slow_down` on the source of each copy that crosses the uplink, until
+that answers or the copy ends. The source lowers the copy's rate, and gives it a pacer if it had none.
 
-**Test.** `a_lowered_uplink_slows_a_copy_that_is_under_way` in the simulator is expected to fail.
+**Test.** `a_lowered_uplink_slows_a_copy_that_is_under_way` in the simulator.
+
+**Cost.** One new call, which a source of 0.3.0 refuses. `rack set` waits up to 1 s for the sources. A slowed copy keeps its
+deadline, and may abort. If that controller dies before it has reached a source, repeating the change tells it.

@@ -173,6 +173,7 @@ impl Controller {
             Ok(())
         };
         self.transact_for_client(write).await?;
+        self.slow_copies_across(name).await;
         self.entrust(Subject::Rack(name.into())).await?;
         Ok(describe_rack(&self.store.view(), name))
     }

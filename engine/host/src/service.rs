@@ -257,6 +257,11 @@ impl HostService for Host {
         self.start_sending(plan, mandate)
     }
 
+    async fn slow_down(&self, _: Context, attempt: AttemptId, bytes_s: u64) -> Result<()> {
+        let is_copying = self.config.link.slow_down(attempt.0, bytes_s);
+        is_copying.then_some(()).ok_or_else(|| Problem::new(Code::NotFound, "no such copy"))
+    }
+
     async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
         self.progress_of(attempt)
     }

@@ -148,6 +148,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// Starts the source's copy, and returns at once. Sent once, after `prepare` has succeeded; on
     /// any failure the attempt is aborted.
     fn send(plan: Plan, mandate: Mandate) -> ();
+    /// Lowers the rate of the source's copy. It is `not_found` before and after the copy.
+    fn slow_down(attempt: AttemptId, bytes_s: u64) -> ();
     /// The source's figures so far.
     fn progress(attempt: AttemptId) -> Progress;
     /// Passes on the other host's word, and asks for this one's. With `call_off` it ends the attempt

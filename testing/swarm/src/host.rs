@@ -185,6 +185,10 @@ impl HostService for LightHost {
         Ok(())
     }
 
+    async fn slow_down(&self, _: Context, _: AttemptId, _: u64) -> Result<()> {
+        Ok(())
+    }
+
     async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
         let known = self.state.lock().parts.contains_key(&attempt);
         let copying = Progress { phase: Phase::Copying, ..Progress::default() };

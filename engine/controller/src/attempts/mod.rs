@@ -9,6 +9,7 @@ mod oversee;
 mod question;
 mod repeats;
 mod rules;
+mod slow_down;
 mod unseen;
 mod words;
 

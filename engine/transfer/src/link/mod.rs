@@ -2,6 +2,7 @@
 
 mod alarm;
 mod pacer;
+mod route;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -11,6 +12,7 @@ pub(crate) use alarm::Alarm;
 pub use alarm::Timer;
 pub(crate) use pacer::Pacer;
 use parking_lot::Mutex;
+pub(crate) use route::Route;
 use stillpoint_precopy::{
     Claim, Crowding, Governor, HANDSHAKE_BYTES, Layout, Packets, Reading, Roster, Schedule, Urgency,
 };
@@ -30,6 +32,7 @@ pub struct Link {
     pub(crate) outgoing: Pacer,
     incoming: Pacer,
     paths: Mutex<BTreeMap<String, Weak<Pacer>>>,
+    routes: Mutex<BTreeMap<u128, Weak<Route>>>,
     pub(crate) roster: Mutex<Roster>,
     /// Wakes the streams that wait for an earlier copy, when one no longer insists.
     pub(crate) relented: Notify,
@@ -86,6 +89,7 @@ impl Link {
             outgoing: Pacer::new(Schedule::outgoing, origin),
             incoming: Pacer::new(Schedule::incoming, origin),
             paths: Mutex::default(),
+            routes: Mutex::default(),
             roster: Mutex::default(),
             relented: Notify::new(),
             copies: Mutex::default(),
@@ -121,7 +125,7 @@ impl Link {
     }
 
     /// One schedule for all copies to a host, if the path there allows less than this link.
-    pub(crate) fn path_to(&self, host: &str, bytes_s: Option<u64>) -> Option<Arc<Pacer>> {
+    fn path_to(&self, host: &str, bytes_s: Option<u64>) -> Option<Arc<Pacer>> {
         let rate = bytes_s.filter(|rate| self.bytes_s().is_none_or(|own| *rate < own))?;
         let mut paths = self.paths.lock();
         paths.retain(|_, path| path.strong_count() > 0);

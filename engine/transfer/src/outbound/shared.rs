@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::gauge::Carried;
 use super::outlet::Outlet;
 use crate::frame::Cargo;
-use crate::link::{Alarm, Copying, Pacer};
+use crate::link::{Alarm, Copying, Route};
 use crate::{Link, TransferError};
 
 pub(super) struct Shared {
@@ -28,10 +28,7 @@ pub(super) struct Shared {
     pub attempt: AttemptId,
     /// How many pages the engine chooses among.
     pub pages: u32,
-    /// The limit of the destination's link.
-    pub destination_bytes_s: Option<u64>,
-    /// What all copies to that destination share, if that is less than the link.
-    pub path: Option<Arc<Pacer>>,
+    pub route: Arc<Route>,
     /// The copy's place in the link's queue, unless it shares the link.
     pub place: Option<Duration>,
     pub progress: Arc<Mutex<Progress>>,
@@ -96,12 +93,12 @@ impl Shared {
 
     /// The rate that the copy can expect, if anything is known to limit it.
     pub fn bytes_s(&self) -> Option<u64> {
-        self.link.rate(Urgency::Bulk).into_iter().chain(self.destination_bytes_s).min()
+        self.link.rate(Urgency::Bulk).into_iter().chain(self.route.bytes_s()).min()
     }
 
     /// The lower of the two hosts' limits.
     pub fn limit(&self) -> Option<u64> {
-        self.link.bytes_s().into_iter().chain(self.destination_bytes_s).min()
+        self.link.bytes_s().into_iter().chain(self.route.bytes_s()).min()
     }
 
     /// How much a stream may have unconfirmed. A window that shrank with the governor's cap would
@@ -119,7 +116,7 @@ impl Shared {
 
     /// Returns when the path and the link both let the claim's bytes go.
     pub async fn admit(&self, claim: Claim, alarm: &Alarm) {
-        if let Some(path) = &self.path {
+        if let Some(path) = self.route.pacer() {
             path.admit(claim, alarm).await;
         }
         self.link.outgoing.admit(claim, alarm).await;
@@ -137,7 +134,7 @@ impl Shared {
         }
         // Also when it is unchanged, since a claim may have been made up just before the change.
         self.link.outgoing.rerank(self.attempt.0, urgency);
-        self.path.iter().for_each(|path| path.rerank(self.attempt.0, urgency));
+        self.route.pacer().iter().for_each(|path| path.rerank(self.attempt.0, urgency));
         if before == Urgency::Parked && urgency > before {
             // It may have been waiting for an earlier copy.
             self.work.notify_one();

@@ -78,7 +78,7 @@ impl<'a> Turns<'a> {
             _ => usual.zip(own).map_or(1.0, |(usual, own)| usual as f64 / own as f64),
         };
         let claim = Claim { is_paced, bytes: (claim.bytes as f64 * weight) as u64, ..claim };
-        let pace = own.into_iter().chain(shared.destination_bytes_s).min();
+        let pace = own.into_iter().chain(shared.route.bytes_s()).min();
         // On a fast link a turn fits the burst, and the kernel's timers would only cost time.
         let pace = pace.filter(|rate| layout.turn_bytes as u64 > burst_bytes(*rate));
         Turn { bytes, claim, since: Instant::now(), pace, full_bytes: layout.turn_bytes }

@@ -74,9 +74,7 @@ fn a_drain_tries_every_destination_however_many_it_cannot_reach() {
     }
 }
 
-// Known issue: lowered-uplink-spares-running-copies.
 #[test]
-#[should_panic(expected = "the copy has kept its rate")]
 fn a_lowered_uplink_slows_a_copy_that_is_under_way() {
     play(|scene| async move {
         let set_uplink = async |bytes_s| {
