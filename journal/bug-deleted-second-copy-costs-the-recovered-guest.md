@@ -14,6 +14,7 @@ in a later one, or that guest arrives. A note of 0.3.0 is dropped once the guest
 The first attempt left the id among those that a controller hides from its lists, so the lost guest was not listed. The tester's script showed that.
 
 **Test.** `a_deletion_says_nothing_of_the_guest_once_it_has_been_recovered` in the host, and
-`the_deletion_of_a_copy_from_before_a_recovery_does_not_end_the_guest` in the controller.
+`the_deletion_of_a_copy_from_before_a_recovery_does_not_end_the_guest` in the controller. The simulator's
+`a_host_says_of_which_recovery_its_deleted_copy_was_and_forgets_one_that_is_superseded` checks the calls between them.
 
 **Cost.** None.

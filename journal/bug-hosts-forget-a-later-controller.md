@@ -8,6 +8,7 @@
 
 **Fix.** It also tries those in its notes, last.
 
-**Test.** `a_controller_that_is_no_longer_named_as_live_is_still_tried_last`.
+**Test.** `a_controller_that_is_no_longer_named_as_live_is_still_tried_last`, and
+`a_host_returns_to_a_controller_that_is_not_in_its_settings_and_was_away` in the simulator.
 
 **Cost.** Up to four more tries when no controller answers.

@@ -14,12 +14,15 @@ name, and one with guests gets the forgotten machine as a rival, so the host is 
 Entries are ordered by a count, since by the clock the mistaken ledger would win. Two with the same count are merged. One from before a
 retirement ended is void, and a machine that is refused is asked for a later entry.
 
+That left the name to a second machine while every carrier was silent, as an independent check of the test showed. So each controller
+also keeps the entries of 1,024 names in `hosts.json`, and gives one back before a machine gets that name.
+
 **Weighed.** Putting the marks into the host's mark would make each reboot a write that can fork from a cordon. Holding back every blank
 machine until gathering has ended would not help against a late carrier, and a new cluster has no others.
 
-**Test.** `machines::a_lost_ledger_gives_a_silent_hosts_name_to_no_other_machine`, with a prompt and a late carrier, and the controller's
-`holders`.
+**Test.** `machines::a_lost_ledger_gives_a_silent_hosts_name_to_no_other_machine` with no carrier, the test after it with a prompt and a late
+one, and the controller's `holders`.
 
-**Cost.** One more entry for each host, rewritten at each reboot. After a lost ledger, a reinstalled machine whose host was not drained
+**Cost.** One more entry for each host, rewritten at each reboot, as is `hosts.json`. After a lost ledger, a reinstalled machine whose host was not drained
 needs a retirement, as after a restart. A controller of 0.3.0 skips the entry, and so compares records with its hosts at each heartbeat, at
 most 400 a second.

@@ -16,6 +16,6 @@ guest of that name. A guest that comes back this way is called lost only when ev
 **What stays.** A guest that dies within a heartbeat of its arrival, together with the ledger, is forgotten. A host that has been off for
 longer than deletions are remembered can give a lost ledger a guest that was deleted meanwhile, as an old ledger disk can.
 
-**Test.** Three in `afresh`, from `a_lost_guest_outlives_the_ledger` on, and the controller's `remembered`.
+**Test.** Four in `afresh`, from `a_lost_guest_outlives_the_ledger` on, and the controller's `remembered`.
 
 **Cost.** One entry for each lost guest, and a write of a host's notes when its guests change.

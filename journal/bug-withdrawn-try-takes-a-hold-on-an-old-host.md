@@ -10,5 +10,6 @@ tries confirmed each withdrawal, and kept the hold.
 **Fix.** The controller refuses a pause with a caller's `try_id` for such a host, unsent. A daemon refuses the withdrawal of a try from a list that 0.3.0 has filled, and says to resume without `try_id`.
 
 **Test.** `scripts::withdrawals::a_rerun_through_a_host_that_skips_needs_hold_succeeds_only_with_a_hold`, and `an_old_process_confirms_only_a_withdrawal_that_it_can_carry_out` in `machines/supervisor`.
+`a_host_that_cannot_withdraw_one_try_gets_no_pause_that_names_its_try` in the simulator has the controller.
 
 **Cost.** HTTP callers must leave out `try_id` until the guest's host is upgraded. The CLI and the Rust client are not affected.

@@ -13,12 +13,16 @@ use tokio::time::Instant;
 use crate::Controller;
 use crate::hosts::retirees;
 use crate::key::Key;
+use crate::record::Subject;
 use crate::records::Mark;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
 /// How soon it learns of what another controller has written.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Each reboot rewrites the file. In a larger fleet the other names rest on their six carriers.
+const MAX_HOLDERS: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -27,6 +31,9 @@ pub struct KnownHosts {
     pub has_had_any: bool,
     /// For each host that was ever retired, what [`worth_keeping`] gives.
     retirements: BTreeMap<String, Entry>,
+    /// Which machine has each name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    holders: BTreeMap<String, Entry>,
 }
 
 impl View {
@@ -68,6 +75,21 @@ impl KnownHosts {
                 is_news = true;
             }
         }
+        self.learn_holders(view) || is_news
+    }
+
+    fn learn_holders(&mut self, view: &View) -> bool {
+        let mut is_news = false;
+        for name in view.hosts.keys().take(MAX_HOLDERS) {
+            let Some(now) = view.record.get(&Subject::Holder(name.clone())) else { continue };
+            if self.holders.get(name).is_none_or(|known| known.version < now.entry.version) {
+                self.holders.insert(name.clone(), now.entry.clone());
+                is_news = true;
+            }
+        }
+        while self.holders.len() > MAX_HOLDERS {
+            self.holders.pop_last();
+        }
         is_news
     }
 
@@ -85,6 +107,16 @@ impl Controller {
         let mut known = self.known_hosts.lock();
         if known.learn(&view) {
             self.config.on_known_hosts.iter().for_each(|observer| observer(&known));
+        }
+    }
+
+    /// Comes before a machine gets a name that has no record, whose carriers may all be silent.
+    pub(crate) async fn recall_holder(&self, name: &str) -> Result<()> {
+        let has_record = self.store.view().host_is(name, |host| host.record.is_some());
+        let kept = self.known_hosts.lock().holders.get(name).cloned();
+        match kept.filter(|_| !has_record) {
+            Some(entry) => self.restore_retirements(&[entry]).await,
+            None => Ok(()),
         }
     }
 

@@ -65,7 +65,7 @@ impl Host {
     }
 
     pub(crate) async fn exchange_record(&self, offer: Offer) -> Result<Holdings> {
-        let (name, durably) = (&self.config.name, offer.durably);
+        let (name, durably, vouches) = (&self.config.name, offer.durably, offer.vouches);
         let additions = durably.then(|| offer.additions()).flatten();
         let (holdings, edition, is_stored, has_revoked) = self.update(|registry| {
             registry.has_names |= offer.names.is_some();
@@ -77,7 +77,7 @@ impl Host {
             notes.edition += u64::from(holdings.digests != before);
             let edition = notes.edition;
             registry.compare_revocations(name);
-            registry.note_touch_if_retired(name, theirs);
+            registry.note_vouched(name, theirs.filter(|_| vouches));
             if was_blank {
                 registry.doubt_first_list(name, theirs);
             }

@@ -57,10 +57,10 @@ impl Registry {
     }
 
     /// A retired machine gets no pulse, and its own API is the way to delete its guests. So a call
-    /// with the digest of its own revocations counts instead.
-    pub fn note_touch_if_retired(&mut self, host: &str, theirs: Option<u64>) {
-        let record = &self.notes.record;
-        if record.is_retired(host) && theirs == Some(record.digests(host).revocations) {
+    /// that vouches for the digest of its own revocations counts instead.
+    pub fn note_vouched(&mut self, host: &str, theirs: Option<u64>) {
+        if theirs == Some(self.notes.record.digests(host).revocations) {
+            self.hear_revocations(host, theirs);
             self.in_touch = Some(Instant::now());
         }
     }

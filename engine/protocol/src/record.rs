@@ -185,6 +185,9 @@ pub struct Offer {
     pub durably: bool,
     /// The digest of all the revocations that the sender knows.
     pub revocations: Option<u64>,
+    /// The sender's ledger is current, so a host with those `revocations` has missed none.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub vouches: bool,
 }
 
 /// What an offer brings.

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use stillpoint_api::{Problem, Recover, Result};
 
 use crate::Controller;
-use crate::hosts::mark;
+use crate::hosts::retirees;
 use crate::record::Subject;
 use crate::records::GuestRecord;
 use crate::view::{HostEntry, View};
@@ -78,12 +78,7 @@ impl Controller {
     async fn note_powered_off(&self, name: &str, guest: &GuestRecord) -> Result<()> {
         let write = self.store.transact(|edit| {
             let host = self.host_named(edit.view, name)?;
-            let is_news = host.mark.retirees.may_run_guests() || host.mark.has_unnoted_retiree();
-            let is_news = is_news && host.is_sole_retiree_meant(edit.view, guest);
-            if is_news {
-                mark::amend(edit, host, self.wall_ms(), |mark| mark.retirees.note_powered_off());
-            }
-            Ok(is_news)
+            Ok(retirees::take_word(edit, host, guest, self.wall_ms()))
         });
         // A ledger that forgets this only asks again.
         if write.await? {

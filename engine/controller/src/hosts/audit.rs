@@ -172,7 +172,8 @@ impl Controller {
             }
         });
         noted.await?;
-        self.recall_from(name, peer, inventory.record).await
+        self.recall_from(name, peer, inventory.record).await?;
+        self.recall_holder(name).await
     }
 
     /// Records the host as up. Last, so that nothing is placed on it before its guests are known.

@@ -11,7 +11,7 @@ use stillpoint_protocol::{HostFacts, MachineFacts};
 use super::machine::{MAX_RIVALS, is_drained, look_alike, may_be_a_clone, record_of};
 use super::rescues::kept_by;
 use crate::key::Key;
-use crate::records::{HostRecord, Rival};
+use crate::records::{HostRecord, Mark, Rival};
 use crate::store::Edit;
 use crate::view::View;
 
@@ -139,6 +139,24 @@ pub fn first_rivals(view: &View, name: &str, new: &HostFacts) -> Vec<Rival> {
     rivals
 }
 
+/// Leaves the name as a lost ledger has it: awaited, and with no machine on record.
+fn unseat(edit: &mut Edit, name: &str) {
+    edit.touch(Key::HostGuard(name.into()));
+    edit.delete(Key::Account(name.into()));
+    edit.delete(Key::Host(name.into()));
+}
+
+/// Goes with a `mark` that the ledger has missed. If that ends a retirement, a record from an old
+/// disk is of the retired machine, and would keep its successor out.
+pub fn follow_mark(edit: &mut Edit, name: &str, mark: &Mark) {
+    let Some(record) = record_of(edit.view, name) else { return };
+    let host = &edit.view.hosts[name];
+    let is_retirees = !host.audited || mark.retirees.lists_boot(record.facts.machine.boot);
+    if mark.lives > host.mark.lives && !mark.retired && is_retirees {
+        unseat(edit, name);
+    }
+}
+
 /// Takes in an entry that the ledger has missed, of a version no lower than its own.
 pub fn restore(edit: &mut Edit, name: &str, mut given: Holder) {
     let (view, key) = (edit.view, Key::Host(name.into()));
@@ -168,9 +186,7 @@ pub fn restore(edit: &mut Edit, name: &str, mut given: Holder) {
                 }
             } else {
                 tracing::warn!(host = name, "the ledger had forgotten which machine has this name");
-                edit.touch(Key::HostGuard(name.into()));
-                edit.delete(Key::Account(name.into()));
-                edit.delete(key);
+                unseat(edit, name);
             }
         }
     }

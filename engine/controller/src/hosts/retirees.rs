@@ -32,6 +32,9 @@ pub struct Retirees {
     guests: BTreeSet<u64>,
     /// The ledger did not know which they are, so it may be any that was made before this.
     any_before: Stamp,
+    /// The last one was retired by a ledger that had lost its record, and so its guests.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub had_no_record: bool,
     pub retired_by: Served,
     pub excused_by: Served,
 }
@@ -67,8 +70,14 @@ impl HostEntry {
 
     /// Whether the word that this guest's machine is off can only be about the one retired machine
     /// that is in doubt, and so holds for its other guests too.
-    pub fn is_sole_retiree_meant(&self, view: &View, guest: &GuestRecord) -> bool {
-        self.retiree_may_run(view, guest) && self.mark.retirees.unproven.len() <= 1
+    fn is_sole_retiree_meant(&self, view: &View, guest: &GuestRecord) -> bool {
+        let Mark { retired, lives, retirees, .. } = &self.mark;
+        let is_uncounted =
+            self.mark.has_unnoted_retiree() || retirees.unproven.contains(&UNKNOWN_BOOT);
+        let may_be_several =
+            retirees.unproven.len() > 1 || is_uncounted && lives + u64::from(*retired) > 1;
+        // The word may also be about a successor that is silent.
+        self.retiree_may_run(view, guest) && !may_be_several && (*retired || self.is_up())
     }
 
     /// Whether the ledger knows all that can be on its machine. One that was drained has nothing,
@@ -95,6 +104,7 @@ impl Mark {
             own.flat_map(|it| it.replaces.as_deref().copied().into_iter().chain([it.facts.id]));
         let guests = own.chain(host.recovering.iter().copied()).chain(moving).collect();
         self.retirees.add_boots(host);
+        self.retirees.had_no_record = host.record.is_none() && !host.is_accounted_for();
         self.suspect(boots_of(host).collect(), guests, host.is_accounted_for());
     }
 
@@ -111,7 +121,8 @@ impl Mark {
     fn suspect(&mut self, mut boots: Vec<u64>, guests: Vec<GuestId>, is_whole: bool) {
         let retirees = &mut self.retirees;
         retirees.is_noted = true;
-        if guests.is_empty() && is_whole {
+        // Beside an earlier one even an empty machine counts, or the word on it would clear both.
+        if guests.is_empty() && is_whole && !retirees.may_run_guests() {
             return;
         }
         if boots.is_empty() || retirees.unproven.len() >= MAX_BOOTS {
@@ -141,6 +152,16 @@ impl Mark {
             }
         }
     }
+}
+
+/// Takes the operator's word that the machine which may run `guest` is off. True if that is noted.
+pub fn take_word(edit: &mut Edit, host: &HostEntry, guest: &GuestRecord, wall_ms: u64) -> bool {
+    let is_news = host.mark.retirees.may_run_guests() || host.mark.has_unnoted_retiree();
+    let is_news = is_news && host.is_sole_retiree_meant(edit.view, guest);
+    if is_news {
+        mark::amend(edit, host, wall_ms, |mark| mark.retirees.note_powered_off());
+    }
+    is_news
 }
 
 /// For names that 0.3.0 has passed on, or whose marks it has written since.
@@ -184,6 +205,10 @@ impl Retirees {
     pub fn note_powered_off(&mut self) {
         self.unproven.clear();
         (self.guests, self.any_before, self.is_noted) = (BTreeSet::new(), 0, true);
+    }
+
+    pub fn lists_boot(&self, boot: u64) -> bool {
+        boot != UNKNOWN_BOOT && self.boots.contains(&boot)
     }
 
     pub fn has_boot(&self, boot: u64) -> bool {

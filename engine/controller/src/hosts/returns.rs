@@ -58,13 +58,18 @@ impl Controller {
             if has.own != this.store.view().record.own(&name).label.digest {
                 return this.recall_succession(&name, &peer).await;
             }
-            // It deletes guests only while it is shown that it has every revocation.
-            if this.store.is_current() {
-                this.offer(&peer, &[], Offer::default()).await?;
-            }
+            this.vouch_for_revocations(&peer).await;
             let had_strays = this.store.view().host_is(&name, |host| !host.disputed.is_empty());
             if has_guests || had_strays { this.stop_superseded(&name, &peer).await } else { Ok(()) }
         });
+    }
+
+    /// A machine that gets no pulse deletes guests only while it is shown to have every revocation.
+    /// If this fails, its next heartbeat tries again.
+    async fn vouch_for_revocations(&self, peer: &Peer) {
+        if self.store.is_current() && !self.store.view().is_gathering() {
+            let _ = self.offer(peer, &[], Offer { vouches: true, ..Offer::default() }).await;
+        }
     }
 
     /// Keeps out a retired machine that has been given a new key, until it has no guests.
@@ -84,7 +89,12 @@ impl Controller {
             let is_still = is_retiree(&this.store.view(), &host);
             match (is_still, has_guests) {
                 (false, _) => Ok(()),
-                (true, true) => this.stop_superseded(&host, &peer).await,
+                (true, true) => {
+                    let stopped = this.stop_superseded(&host, &peer).await;
+                    this.tell_own(&host, &peer, has).await?;
+                    this.vouch_for_revocations(&peer).await;
+                    stopped
+                }
                 (true, false) => this.let_in(&host, boot).await,
             }
         });

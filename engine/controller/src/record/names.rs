@@ -46,13 +46,16 @@ impl Controller {
             let offer = Offer { look_up_name: Some(hash), ..Offer::default() };
             timeout(PATIENCE, self.offer(&peer, &[], offer)).await.ok()?.ok()
         });
-        let answers: Vec<_> = join_all(asked).await.into_iter().flatten().collect();
+        let answers = join_all(asked).await;
+        let is_whole = answers.iter().all(Option::is_some);
+        let answers: Vec<_> = answers.into_iter().flatten().collect();
         let view = self.store.view();
         let is_forgotten =
             answers.iter().flat_map(|held| &held.named).any(|it| !view.record.has_name(it));
-        // Just after an upgrade no host has names yet.
-        let would_know =
-            answers.iter().any(|held| held.knows_name) || view.remembers_the_unanswered();
+        // Just after an upgrade no host has names yet. But a disk that was kept may be an old one,
+        // so it cannot speak for a carrier that has not answered.
+        let would_know = answers.iter().any(|held| held.knows_name)
+            || is_whole && view.remembers_the_unanswered();
         if is_forgotten || !would_know {
             view.all_answered(format_args!("a guest named {name:?} may exist"))?;
         }

@@ -71,6 +71,12 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
     let mut bytes = 0;
     for (subject, entry) in news {
         if let Subject::Host(name) = &subject
+            && !edit.is_full()
+            && let Some(mark) = parse(entry)
+        {
+            holder::follow_mark(edit, name, &mark);
+        }
+        if let Subject::Host(name) = &subject
             && is_fork(view, &subject, entry)
             && let Some(forgotten) = parse(entry)
         {

@@ -5,6 +5,8 @@ use stillpoint_protocol::record::Entry;
 
 use super::*;
 use crate::hosts::holder;
+use crate::hosts::machine::judge;
+use crate::hosts::mark::amend;
 use crate::recovery::{Stage, set_stage};
 
 fn machine(number: u64) -> HostFacts {
@@ -116,4 +118,19 @@ fn an_entry_from_before_a_reboot_or_a_retirement_unseats_nobody() {
     for fleet in [same, successor] {
         assert!(fleet.host("a").is_usable() && fleet.host("a").is_one_machine());
     }
+}
+
+#[test]
+fn an_old_ledger_lets_in_the_successor_of_a_machine_that_was_retired_since() {
+    let mut fleet = Fleet::held_by(&[machine(1)]);
+    fleet.edit(|edit| {
+        let (view, host) = (edit.view, &edit.view.hosts["a"]);
+        amend(edit, host, 0, |mark| mark.retire(view, host));
+    });
+    fleet.change_mark("a", 0, Mark::reinstate);
+    let mut old = Fleet::held_by(&[machine(1)]);
+    old.add_guest("a", 1);
+    old.restore(&fleet.share("b"));
+    assert!(old.edit(|edit| judge(edit, "a", &machine(2), false)).is_ok());
+    assert!(old.lets_in(&machine(2)) && old.view.awaits("a"));
 }

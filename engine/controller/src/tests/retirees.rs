@@ -4,7 +4,7 @@ use super::*;
 use crate::guests::finish_replacement;
 use crate::hosts::mark::amend;
 use crate::hosts::repair::{bury, set_life};
-use crate::hosts::retirees::note_earlier;
+use crate::hosts::retirees::{note_earlier, take_word};
 use crate::recovery::{Stage, set_stage};
 
 impl Fleet {
@@ -20,8 +20,8 @@ impl Fleet {
         id
     }
 
-    /// Retires the machine of host a, which has this boot, and gives its name to the next.
-    fn replace_a(&mut self, boot: u64) {
+    /// Retires the machine of host a, which has this boot.
+    fn retire_a(&mut self, boot: u64) {
         let mut record = self.host("a").record.as_ref().unwrap().record.clone();
         record.facts.machine.boot = boot;
         self.edit(|edit| edit.put(Key::Host("a".into()), &record));
@@ -30,7 +30,16 @@ impl Fleet {
             amend(edit, host, 0, |mark| mark.retire(view, host));
         });
         self.edit(|edit| bury(edit, "a"));
+    }
+
+    /// Also gives its name to the next.
+    fn replace_a(&mut self, boot: u64) {
+        self.retire_a(boot);
         self.change_mark("a", 0, Mark::reinstate);
+    }
+
+    fn say_a_is_off(&mut self, guest: GuestId) {
+        self.edit(|edit| take_word(edit, &edit.view.hosts["a"], &edit.view.guests[&guest], 0));
     }
 
     fn a_may_run(&self, guest: GuestId) -> bool {
@@ -107,13 +116,36 @@ fn a_lost_guest_goes_once_an_old_controller_has_recorded_its_successors_start() 
 #[test]
 fn the_word_on_a_later_machine_clears_no_earlier_one_of_its_name() {
     let mut fleet = Fleet::gathered();
-    let is_meant = |fleet: &Fleet, guest| {
-        fleet.host("a").is_sole_retiree_meant(&fleet.view, &fleet.view.guests[&guest])
-    };
     let first = fleet.add_guest("a", 1);
     fleet.replace_a(7);
     let later = fleet.add_guest("a", 1);
-    assert!(is_meant(&fleet, first) && !is_meant(&fleet, later));
+    fleet.say_a_is_off(later);
+    assert!(fleet.a_may_run(first));
     fleet.replace_a(8);
-    assert!(fleet.a_may_run(first) && !is_meant(&fleet, later));
+    fleet.say_a_is_off(later);
+    assert!(fleet.a_may_run(first));
+}
+
+#[test]
+fn the_word_on_the_only_machine_in_doubt_holds_for_all_its_guests() {
+    let mut fleet = Fleet::gathered();
+    let (first, second) = (fleet.add_guest("a", 1), fleet.add_guest("a", 1));
+    fleet.replace_a(7);
+    assert!(fleet.a_may_run(second));
+    fleet.say_a_is_off(first);
+    assert!(!fleet.a_may_run(second));
+}
+
+#[test]
+fn the_word_on_a_spare_that_had_only_a_dead_guest_clears_no_earlier_machine() {
+    for boots in [[7, 8], [0, 0]] {
+        let mut fleet = Fleet::gathered();
+        let first = fleet.add_guest("a", 1);
+        fleet.replace_a(boots[0]);
+        let dead = fleet.add_lost_guest("a");
+        fleet.retire_a(boots[1]);
+        fleet.say_a_is_off(dead);
+        fleet.change_mark("a", 0, Mark::reinstate);
+        assert!(fleet.a_may_run(first));
+    }
 }

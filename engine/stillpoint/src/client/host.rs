@@ -221,6 +221,12 @@ async fn recover_guests(session: &Session, host: String, word: Recover) -> Resul
         Problem::unreachable(doubt)
     );
     failures.extend(unknown);
+    if listed[0].guests_unknown {
+        failures.push(format!(
+            "what else {host} had is unknown, since the ledger was lost with it; \
+             create or restore the guests that are missing"
+        ));
+    }
     session.show(&serde_json::json!({ "guests": guests }), |_| match guests.as_slice() {
         [] if failures.is_empty() => format!("{} has no lost guest", Tame(&host)),
         _ => Vec::from_iter(guests.iter().map(recovered)).join("\n"),

@@ -282,6 +282,18 @@ async fn a_lost_guest_outlives_the_ledger() {
     assert!(!eventually("guests are listed", list).await.is_empty(), "the lost guest is forgotten");
 }
 
+#[tokio::test]
+async fn a_lost_guest_outlives_a_ledger_that_is_lost_at_once() {
+    let lab = Lab::start().await;
+    let old = lab.create(small("g")).await;
+    lab.until_noted(A, &old.id).await;
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.assert_lost("g").await;
+    lab.undo(lab.fault(FaultKind::Wipe, CONTROLLER).await).await.unwrap();
+    assert_listed(&lab, &[&old.id]).await;
+    lab.assert_lost("g").await;
+}
+
 async fn until_carried(lab: &Lab, lost: &Guest) {
     lab.until_noted(B, &format!("loss/{}", lost.id)).await;
 }

@@ -122,8 +122,35 @@ fn two_machines_with_guests_under_one_name_are_flagged_and_both_drained() {
     assert_eq!(site.host("a")["problems"], serde_json::json!([]));
 }
 
+fn until_the_controller_keeps_a(site: &Site) {
+    let file = site.path("first/controller/hosts.json");
+    until("a is kept", || fs::read_to_string(&file).is_ok_and(|it| it.contains("holder/a")));
+}
+
 #[test]
 fn a_lost_ledger_gives_a_silent_hosts_name_to_no_other_machine() {
+    let (mut site, first) = site();
+    let pid = site.json("guest show vm")["pid"].clone();
+    site.join("a", "again");
+    until_the_controller_keeps_a(&site);
+    first.stop_daemon();
+    site.stop(0);
+    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    site.start("controller --config first/controller.toml");
+    let second = Machine::boot(&site, "second");
+    second.start(&site, "again", 12, "");
+    let is_up =
+        || String::from_utf8_lossy(&site.output("host list --state up").stdout).contains("\na ");
+    until("it is judged", || second.log().contains("a is another machine") || is_up());
+    assert!(!is_up(), "the second machine has the name");
+    assert!(!site.output("drain a").status.success(), "the name is called safe");
+
+    first.start(&site, "a", 11, "");
+    assert_eq!(site.json("guest show vm")["pid"], pid);
+}
+
+#[test]
+fn a_carrier_tells_a_lost_ledger_which_machine_has_a_silent_hosts_name() {
     for is_carrier_late in [false, true] {
         let (mut site, first) = site();
         let pid = site.json("guest show vm")["pid"].clone();
@@ -131,9 +158,12 @@ fn a_lost_ledger_gives_a_silent_hosts_name_to_no_other_machine() {
         site.join("a", "again");
         let notes = site.path("b/host-data/notes.json");
         until("b carries a", || fs::read_to_string(&notes).is_ok_and(|it| it.contains("host/a")));
+        until_the_controller_keeps_a(&site);
         first.stop_daemon();
         site.stop_daemons();
         fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+        // So that only the carrier knows.
+        fs::remove_file(site.path("first/controller/hosts.json")).unwrap();
         site.start("controller --config first/controller.toml");
         let second = Machine::boot(&site, "second");
         let is_refused = || second.log().contains("a is another machine");

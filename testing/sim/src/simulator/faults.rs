@@ -100,6 +100,8 @@ pub struct Storm {
     pub unwritable: Mutex<Vec<(String, RangeInclusive<Nanos>)>>,
     /// The next attempt to reach this step sends a token, and waits until that is dropped.
     pub trap: Mutex<Option<(Step, oneshot::Sender<oneshot::Sender<()>>)>>,
+    /// Daemons that start from now on have only the first controller in their settings.
+    pub names_one_controller: AtomicBool,
     /// Every disk as it was at earlier times.
     backups: Mutex<Vec<(Backup, Vec<Files>)>>,
 }

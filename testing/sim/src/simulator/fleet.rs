@@ -212,6 +212,7 @@ impl Fleet {
     async fn run_host(self: Arc<Self>, node: Arc<Node>, life: Arc<Life>) {
         let Node { name, computer, disk, memory_bytes, .. } = &*node;
         let link_bytes_s = self.profile.link_bytes_s;
+        let named = if self.storm.names_one_controller.load(Relaxed) { 1 } else { usize::MAX };
         let config = || HostConfig {
             name: name.clone(),
             facts: HostFacts {
@@ -222,7 +223,12 @@ impl Fleet {
                 labels: if self.profile.has_rules { labels_of(name) } else { Default::default() },
                 ..HostFacts::default()
             },
-            controllers: self.controllers.iter().map(|node| node.name.clone()).collect(),
+            controllers: self
+                .controllers
+                .iter()
+                .take(named)
+                .map(|node| node.name.clone())
+                .collect(),
             link: Link::new(link_bytes_s, Timer::Runtime),
             steps: Some(Arc::new(StepFaults(Arc::downgrade(&self)))),
             platform: None,

@@ -153,3 +153,15 @@ async fn a_retired_machine_stops_a_guest_of_which_the_ledger_has_only_the_grave(
     })
     .await;
 }
+
+#[tokio::test]
+async fn recovering_a_host_that_died_with_the_ledger_fails_and_says_so() {
+    let lab = Lab::start().await;
+    lab.create(on(A, "g")).await;
+    lab.until_noted(B, &format!("host/{A}")).await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    lab.restart_controller(FaultKind::Wipe).await;
+    lab.retire_in_time(A).await;
+    let ran = lab.cli(&format!("host recover {A} --powered-off {A}")).await;
+    ran.assert_fails(1, "had is unknown");
+}

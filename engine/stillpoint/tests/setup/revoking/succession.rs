@@ -106,6 +106,50 @@ fn a_retired_machine_stays_out_with_its_guests_though_the_ledger_is_lost() {
 }
 
 #[test]
+fn a_retired_machine_with_a_new_key_deletes_its_guests_through_its_own_api() {
+    for keeps_its_folder in [true, false] {
+        let (site, retired) = site_with_a_retired();
+        let invitation = site.ok("invite a --address @11");
+        let (dir, flag) = if keeps_its_folder { ("a", " --replace") } else { ("new", "") };
+        site.ok(&format!("join {invitation} --dir {dir}{flag}"));
+        retired.start(&site, dir, 11, "");
+        retired.wait_for_log("still runs guests from before");
+
+        let controller = site.edit_client("api", [format!("https://{}.11:7402", site.network)]);
+        site.ok("guest delete vm");
+        site.edit_client("api", controller);
+        site.wait_until_up_at("a", 11);
+    }
+}
+
+#[test]
+fn a_ledger_from_before_a_retirement_lets_the_successor_in() {
+    let (mut site, first) = site();
+    site.stop(0);
+    let mut copy = std::process::Command::new("cp");
+    copy.arg("-a").arg(site.path("first/controller-data")).arg(site.path("old"));
+    assert!(copy.status().unwrap().success());
+    site.start("controller --config first/controller.toml");
+    // So the old disk has another boot than the one that is retired.
+    let rebooted = Machine::boot(&site, "first");
+    drop(first);
+    rebooted.start(&site, "a", 11, "");
+    site.run("guest list --state lost", |lost| lost.contains("vm"));
+    rebooted.stop_daemon();
+    site.ok("host retire a");
+    site.join("a", "new");
+
+    site.stop(2);
+    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    fs::rename(site.path("old"), site.path("first/controller-data")).unwrap();
+    site.start("controller --config first/controller.toml");
+    let successor = Machine::boot(&site, "successor");
+    successor.start(&site, "new", 12, "");
+    site.wait_until_up_at("a", 12);
+    site.run("guest list --state lost", |lost| lost.contains("vm"));
+}
+
+#[test]
 fn a_drained_host_keeps_its_name_through_a_reinstall_and_a_restart_of_the_ledger() {
     let (mut site, old) = site();
     site.ok("drain a");

@@ -1,6 +1,6 @@
 //! A deleted guest stays deleted, whoever forgets.
 
-use stillpoint_runstate::Tenure;
+use stillpoint_runstate::{Tenure, recovered_generation};
 
 use super::*;
 use crate::simulator::ledger::LEDGER;
@@ -114,5 +114,49 @@ fn a_deletion_outlives_a_ledger_from_the_middle_of_the_guests_last_move() {
         scene.fleet.wires.lose_all("question", ms(3000));
         scene.roll_back(disk).await;
         scene.assert_stays_deleted().await;
+    });
+}
+
+#[test]
+fn a_repeated_create_waits_for_the_carriers_of_its_name_after_an_old_ledger_disk() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let disk = scene.fleet.store.memory.backup();
+        let request_id = Some("create-h".into());
+        let order = NewGuest { name: "h".into(), host: None, request_id, ..the_guest() };
+        let first = scene.operator.create_as(order.clone()).await.unwrap().created.clone();
+        sleep(ms(2000)).await;
+        scene.fault(Kind::KillHost, &first.host, ms(20_000)).await;
+        scene.roll_back(disk).await;
+        sleep(ms(10_000)).await;
+
+        scene.record(CONTROLLER, Harm::HostDisturbed, ms(1000));
+        scene.fleet.wires.lose_all(r#"{"exchange""#, ms(1000));
+        let repeat =
+            scene.operator.ask("create", |api| async move { api.create_guest(order).await });
+        assert!(repeat.await.expect_err("a second guest is made").retryable);
+    });
+}
+
+#[test]
+fn a_host_says_of_which_recovery_its_deleted_copy_was_and_forgets_one_that_is_superseded() {
+    play(|scene| async move {
+        let outage = scene.fault(Kind::KillController, CONTROLLER, ms(5000)).await;
+        scene.delete_through(A).await.unwrap();
+        let id = scene.client.guest;
+        let asked = scene.as_controller(A, async |host| {
+            assert_eq!(host.inventory(true, Vec::new(), None).await?.deleted_at, [(id, 0)]);
+            assert_eq!(host.traces(id, None).await?.outdated_below, recovered_generation(0, 0));
+            Ok::<_, Problem>(())
+        });
+        asked.await.unwrap();
+        outage.await.unwrap();
+        scene.assert_stays_deleted().await;
+
+        let graves = scene.as_controller(A, async |host| {
+            host.forget_deleted(Vec::new(), Some(vec![id])).await?;
+            host.inventory(true, Vec::new(), None).await.map(|it| it.graves)
+        });
+        assert_eq!(graves.await.unwrap(), []);
     });
 }

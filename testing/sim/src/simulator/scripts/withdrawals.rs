@@ -190,3 +190,16 @@ fn a_rerun_through_a_host_that_skips_needs_hold_succeeds_only_with_a_hold() {
         assert_eq!(run(3).await.unwrap_err().code, Code::TooLate);
     });
 }
+
+#[test]
+fn a_host_that_cannot_withdraw_one_try_gets_no_pause_that_names_its_try() {
+    play(|scene| async move {
+        *scene.fleet.wires.unknown_fields.lock() = &["needs_hold", "checks_holds"];
+        sleep(ms(3000)).await;
+        let GuestCall::Command(call) = pause() else { unreachable!() };
+        let delivery = Some(stillpoint_runstate::DeliveryId(1 << 64));
+        let answer = scene.call(CONTROLLER, GuestCall::Command(CommandCall { delivery, ..call }));
+        assert!(answer.await.unwrap_err().detail.contains("may run 0.3.0"));
+        assert!(!scene.process().inspect(is_paused));
+    });
+}
