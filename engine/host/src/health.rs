@@ -35,7 +35,7 @@ pub trait Platform: Send + Sync {
     fn build(&self) -> &str;
 
     /// A private folder in memory, which outlives the daemon.
-    fn runtime_folder(&self) -> PathBuf;
+    fn runtime_folder(&self) -> Option<PathBuf>;
 }
 
 /// A problem that shows when something fails, and ends when that works again.

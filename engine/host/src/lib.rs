@@ -94,7 +94,8 @@ impl Host {
         entropy: Arc<Entropy>,
     ) -> Result<Arc<Self>> {
         stillpoint_api::check_name("host", &config.name)?;
-        let runtime_files = RuntimeFiles(config.platform.as_ref().map(|it| it.runtime_folder()));
+        let runtime_files =
+            RuntimeFiles(config.platform.as_ref().and_then(|it| it.runtime_folder()));
         let (mut notes, stored_notes) = notes::files::load(&*disk, &runtime_files).await?;
         let snapshots = SnapshotStore::new(disk.clone(), runtime_files.clone());
         let controllers = [&config.controllers[..], &notes.controllers].concat();

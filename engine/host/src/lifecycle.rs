@@ -129,13 +129,18 @@ impl Host {
                 }
             }
         };
-        let started = match started.await {
-            Ok(copy) => Ok(copy),
-            Err(error @ (MachineError::Invalid(_) | MachineError::NoRoom(_))) => {
-                Err(problem_of(error))
+        let started = async {
+            // A shutdown waits only for processes, and the reservation may be minutes old.
+            self.check_stays_up()?;
+            match started.await {
+                Ok(copy) => Ok(copy),
+                Err(error @ (MachineError::Invalid(_) | MachineError::NoRoom(_))) => {
+                    Err(problem_of(error))
+                }
+                Err(error) => Err(self.explain_failed_start(error).await),
             }
-            Err(error) => Err(self.explain_failed_start(error).await),
         };
+        let started = started.await;
         self.update(|registry| {
             registry
                 .launching

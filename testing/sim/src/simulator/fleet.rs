@@ -59,6 +59,8 @@ pub struct Node {
     /// The revocations that a controller keeps beside the ledger.
     pub revoked: Arc<Mutex<BTreeSet<String>>>,
     known_hosts: Arc<Mutex<KnownHosts>>,
+    /// For a host's next daemon. Only scripts give it one.
+    pub platform: Mutex<Option<Arc<dyn stillpoint_host::Platform>>>,
     daemon: Mutex<Daemon>,
 }
 
@@ -136,6 +138,7 @@ impl Fleet {
                 is_dead: false.into(),
                 revoked: Arc::default(),
                 known_hosts: Arc::default(),
+                platform: Mutex::default(),
                 daemon: Mutex::new(Daemon { outages: 1, ..Daemon::default() }),
             })
         };
@@ -231,7 +234,7 @@ impl Fleet {
                 .collect(),
             link: Link::new(link_bytes_s, Timer::Runtime),
             steps: Some(Arc::new(StepFaults(Arc::downgrade(&self)))),
-            platform: None,
+            platform: node.platform.lock().clone(),
         };
         let plug = self.wires.plug(name, Identity::Host(name.clone()), &life);
         let driver = Arc::new(Driver { computer: computer.clone(), life });

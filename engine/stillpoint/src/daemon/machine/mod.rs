@@ -71,8 +71,8 @@ impl Platform for RealMachine {
         stillpoint_supervisor::build()
     }
 
-    fn runtime_folder(&self) -> PathBuf {
-        self.runtime_folder.clone()
+    fn runtime_folder(&self) -> Option<PathBuf> {
+        Some(self.runtime_folder.clone())
     }
 }
 

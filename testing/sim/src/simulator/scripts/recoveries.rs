@@ -1,5 +1,7 @@
 //! `guest recover`, when it does not go smoothly.
 
+use std::sync::atomic::AtomicBool;
+
 use super::*;
 use crate::simulator::operator::OWNER;
 
@@ -65,6 +67,63 @@ fn a_host_has_no_problem_once_its_copy_of_a_deleted_guest_has_ended() {
         sleep(ms(10_000)).await;
         let (_, hosts) = scene.operator.watch().await.unwrap();
         assert!(hosts.iter().all(|host| host.problems.is_empty()), "{hosts:?}");
+    });
+}
+
+#[derive(Default)]
+struct Shutdown(AtomicBool);
+
+#[async_trait::async_trait]
+impl stillpoint_host::Platform for Shutdown {
+    fn problems(&self) -> Vec<HostProblem> {
+        let problem = || HostProblem::new("shutdown_due", "its machine is shutting down");
+        Vec::from_iter(self.0.load(Relaxed).then(problem))
+    }
+
+    fn shortage(&self, _: &[u16]) -> Option<String> {
+        None
+    }
+
+    async fn try_to_start(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn wants_drain(&self) -> bool {
+        false
+    }
+
+    fn build(&self) -> &str {
+        ""
+    }
+
+    fn runtime_folder(&self) -> Option<std::path::PathBuf> {
+        None
+    }
+}
+
+/// The shutdown has found no guest's process, so it waits for nothing.
+#[test]
+fn a_recovery_starts_no_guest_where_a_shutdown_has_begun_during_its_fetch() {
+    play(|scene| async move {
+        let (node, shutdown) = (scene.node(C), Arc::new(Shutdown::default()));
+        *node.platform.lock() = Some(shutdown.clone());
+        scene.fault(Kind::KillHost, C, ms(100)).await.await.unwrap();
+        scene.lose_in_a_move().await;
+        scene.record(C, Harm::HostDisturbed, ms(30_000));
+        node.disk.lags.lock().1 = ms(2000);
+        let is_claimed =
+            || scene.node(A).disk.files.lock().keys().any(|name| name.ends_with(".recoveries"));
+        let begin = async {
+            while !is_claimed() {
+                sleep(ms(1)).await;
+            }
+            shutdown.0.store(true, Relaxed);
+        };
+        let (recovered, ()) = tokio::join!(biased; scene.recover_on(C), begin);
+        assert_eq!(recovered.err().map(|it| it.code), Some(Code::NoCapacity), "it has started");
+        *node.disk.lags.lock() = Default::default();
+        shutdown.0.store(false, Relaxed);
+        scene.recover_on(A).await.unwrap();
     });
 }
 
