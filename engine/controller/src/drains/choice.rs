@@ -183,6 +183,7 @@ impl<'a> Chooser<'a> {
         };
         source.outbound >= self.depth(drain)
             || self.is_on_trial(source)
+            || source.outbound > 0 && self.setbacks.pace.dead_ends.is_searching(source)
             || self.view.attempts_of(source).any(|it| has_link(it))
     }
 

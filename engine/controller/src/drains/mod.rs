@@ -3,6 +3,7 @@
 
 pub(crate) mod api;
 pub(crate) mod choice;
+mod cut_paths;
 mod dead_ends;
 pub(crate) mod evacuation;
 mod fit;

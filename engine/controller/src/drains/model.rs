@@ -121,10 +121,13 @@ impl Model {
         let loaded: BTreeSet<usize> = named.chain(roomy.into_iter().take(MAKING_ROOM)).collect();
         let (mut groups, mut fitness) = (BTreeSet::new(), Fitness::new(&entries));
         for host in loaded {
+            let dead_ends = &setbacks.pace.dead_ends;
+            let is_dead_end = dead_ends.of(entries[host]).is_some();
             for guest in entries[host].guests.iter().map(|(_, id)| &view.guests[id].record) {
                 let (id, spread) = (guest.facts.id, view.spread_of(guest.facts.id));
                 let setback = setbacks.of(view, id);
                 let tried = setback.into_iter().flat_map(|setback| &setback.tried);
+                let tried = tried.chain(dead_ends.cuts.from(entries[host]));
                 groups.extend(spread.map(|spread| spread.group));
                 let requires = view.rules.of(id).requires.clone();
                 let requires = fitness.narrow(&mut model.fleet, &guest.facts, requires);
@@ -137,7 +140,8 @@ impl Model {
                     spread: spread.map(|spread| (spread.group.into(), spread.by.into())),
                     mobility: mobility(view, setbacks, guest, now),
                     shuns: tried.filter_map(|name| model.index(name)).collect(),
-                    is_desperate: setback.is_some_and(|it| it.blocker(now).is_some()),
+                    is_desperate: is_dead_end
+                        || setback.is_some_and(|it| it.blocker(now).is_some()),
                 });
             }
         }

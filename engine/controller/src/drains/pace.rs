@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::dead_ends::DeadEnds;
 use crate::records::AttemptRecord;
-use crate::view::{HostEntry, View};
+use crate::view::{HostEntry, Stored, View};
 
 /// A shorter copy says more of a moment than of its path.
 const SHORTEST: Duration = Duration::from_secs(1);
@@ -61,7 +61,12 @@ impl Rates {
 
 impl Pace {
     /// One copy cannot tell a slow host from a slow uplink, so it counts against both.
-    pub fn note_end(&mut self, view: &View, record: &AttemptRecord, now: Instant) -> Option<()> {
+    pub fn note_end(
+        &mut self,
+        view: &View,
+        record: &Stored<AttemptRecord>,
+        now: Instant,
+    ) -> Option<()> {
         self.dead_ends.note_end(view, record, now);
         let (ticket, progress) = (record.ticket(), record.progress.as_ref()?);
         let (from, to) = (view.hosts.get(&ticket.from)?, view.hosts.get(&ticket.to)?);

@@ -11,7 +11,7 @@ use super::evacuation::Step;
 use super::pace::Pace;
 use crate::key::hash_with;
 use crate::records::{AttemptRecord, DrainId, GuestRecord};
-use crate::view::{HostEntry, View};
+use crate::view::{HostEntry, Stored, View};
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -110,7 +110,7 @@ fn goes_on(view: &View, guest: GuestId, (drain, then): (DrainId, u64)) -> bool {
 
 impl Setbacks {
     /// The source's figures may come after the verdict, so this is for the settling too.
-    pub fn note_figures(&mut self, view: &View, record: &AttemptRecord, now: Instant) {
+    pub fn note_figures(&mut self, view: &View, record: &Stored<AttemptRecord>, now: Instant) {
         self.pace.note_end(view, record, now);
     }
 
@@ -193,10 +193,12 @@ impl Setbacks {
     /// Whether its guest or its destination has done badly since the step was planned.
     pub fn outdates(&self, view: &View, step: &Step, now: Instant) -> bool {
         let blamed = self.resting.get(&step.to).filter(|(until, _)| *until > now);
+        let cuts = &self.pace.dead_ends.cuts;
         let setbacks = [
             self.of(view, step.guest).map(|setback| setback.noted),
             blamed.map(|(_, revision)| *revision),
             self.pace.slow_since(view, &step.from, &step.to, now),
+            view.hosts.get(&step.from).and_then(|it| cuts.found_at(it, &step.to)),
         ];
         // A revision that is yet to come is of a ledger that has been lost.
         setbacks.into_iter().flatten().any(|noted| step.planned < noted && noted <= view.revision)

@@ -1,4 +1,4 @@
-//! Rollouts on a network in which only some paths are cut.
+//! Drains and rollouts on a network in which only some paths are cut.
 
 use super::*;
 
@@ -49,6 +49,87 @@ fn a_host_with_many_guests_that_reaches_no_other_gives_its_turn_back() {
         assert_eq!(rollout.in_flight, 0);
         cut.await.unwrap();
         scene.until_turn(&id, TurnState::Ready, ms(90_000)).await;
+    });
+}
+
+/// The last host has the guests. The script gets its name, and the others', roomiest first.
+fn play_in_a_wide_fleet<F: Future<Output = ()> + Send + 'static>(
+    hosts: usize,
+    guests: usize,
+    script: fn(Scene, String, Vec<String>) -> F,
+) {
+    let calm = |dice: &Dice| Profile {
+        hosts,
+        has_rules: false,
+        link_bytes_s: None,
+        storm: Duration::ZERO,
+        noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1, keeps_order: true },
+        ..Profile::draw(dice)
+    };
+    for seed in 0..SEEDS {
+        let records = crate::simulator::run(seed, false, calm, move |fleet| async move {
+            let operator = Operator::new(fleet.clone());
+            while !operator.sees_all_hosts().await {
+                sleep(ms(100)).await;
+            }
+            let source = fleet.hosts[hosts - 1].name.clone();
+            let mut client = None;
+            for name in (0..guests).map(|it| format!("g{it}")) {
+                let (request_id, host) = (Some(name.clone()), Some(source.clone()));
+                let guest = NewGuest { request_id, name, host, ..the_guest() };
+                client = Some(operator.create_as(guest).await.unwrap());
+            }
+            let (_, mut others) = operator.watch().await.unwrap();
+            others.retain(|host| host.name != source);
+            others.sort_by_key(|host| std::cmp::Reverse(host.memory_bytes));
+            let others = others.into_iter().map(|host| host.name).collect();
+            script(Scene { fleet, operator, client: client.unwrap() }, source, others).await;
+        });
+        assert!(records.failures.is_empty(), "seed {seed}: {}", records.failures.join("\n"));
+    }
+}
+
+#[test]
+fn one_cut_path_does_not_block_a_host_with_many_guests() {
+    play_in_a_wide_fleet(10, 15, |scene, source, others| async move {
+        scene.part(&source, &others[0], ms(200_000)).await;
+        let (hosts, prefer) = (vec![source], vec![others[0].clone()]);
+        let order = NewDrain { hosts, prefer, ..NewDrain::default() };
+        let start = |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+        let (id, began) = (scene.operator.ask("drain", start).await.unwrap().id, Instant::now());
+        loop {
+            let id = id.clone();
+            let drain = scene.operator.ask("look", |api| async move { api.drain(&id).await }).await;
+            match drain.unwrap() {
+                drain if drain.state == DrainState::Done => return,
+                drain => assert_eq!(drain.state, DrainState::Running, "{:?}", drain.blockers),
+            }
+            assert!(began.elapsed() < ms(30_000), "each guest tries the cut path");
+            sleep(ms(200)).await;
+        }
+    });
+}
+
+#[test]
+fn a_rollout_finds_the_one_host_of_nine_that_its_source_can_reach() {
+    play_in_a_wide_fleet(10, 2, |scene, source, others| async move {
+        for host in &others[..8] {
+            scene.part(&source, host, ms(200_000)).await;
+        }
+        let id = scene.roll(&[&source]).await;
+        scene.until_turn(&id, TurnState::Ready, ms(75_000)).await;
+    });
+}
+
+#[test]
+fn a_host_that_reaches_none_of_many_gives_its_turn_back() {
+    play_in_a_wide_fleet(20, 15, |scene, source, others| async move {
+        for host in &others {
+            scene.part(&source, host, ms(200_000)).await;
+        }
+        let id = scene.roll(&[&source]).await;
+        scene.until_turn(&id, TurnState::Emptying, ms(5000)).await;
+        scene.until_turn(&id, TurnState::Waiting, ms(90_000)).await;
     });
 }
 
