@@ -24,6 +24,9 @@ pub struct Request {
     /// A repeated pause whose hold has ended is refused, instead of getting the first answer.
     #[serde(default)]
     pub needs_hold: bool,
+    /// The daemon has called off the snapshot that this resume names, so only the answer is left to file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_called_off: bool,
 }
 
 impl Request {
@@ -36,6 +39,7 @@ impl Request {
             caller: None,
             command,
             needs_hold: false,
+            has_called_off: false,
         }
     }
 

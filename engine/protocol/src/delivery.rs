@@ -95,8 +95,13 @@ impl Courier {
             named => named.unwrap_or_else(|| DeliveryId(self.entropy.draw())),
         };
         let under_way = self.traffic.enter(guest);
-        let mut request =
-            Request { id, delivery, seen_epoch: Some(stamp), caller, command, needs_hold };
+        let mut request = Request {
+            delivery,
+            seen_epoch: Some(stamp),
+            caller,
+            needs_hold,
+            ..Request::new(id, command)
+        };
         let mut outcome = route.deliver(guest, &request, deadline).await;
         if let (None, Err(Problem { code: Code::TooOld, epoch: Some(epoch), .. })) =
             (seen_epoch, &outcome)

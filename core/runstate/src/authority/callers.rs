@@ -131,6 +131,7 @@ impl Authority {
                 Ok(answer)
             }
             Command::Renew { epoch, ttl } => self.renew(*epoch, *ttl),
+            Command::Resume { .. } if request.has_called_off => Ok(self.released()),
             Command::Resume { epoch } => {
                 self.end_hold_for(request)
                     .ok_or_else(|| self.unless_forgotten(self.no_such_hold(*epoch)))?;

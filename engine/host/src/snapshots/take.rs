@@ -211,6 +211,7 @@ impl Host {
         }
         call_off.send_replace(true);
         let closing = &current.closing(hold);
+        let served = &Request { has_called_off: true, seen_epoch: None, ..request.clone() };
         let release = |copy: Arc<GuestCopy>| async move {
             let budget = deadline.saturating_duration_since(Instant::now());
             match copy.machine.order(&Order::Release(hold), budget).await {
@@ -218,7 +219,15 @@ impl Host {
                 | Err(MachineError::Refused(Refusal::StaleEpoch(_) | Refusal::HoldLapsed(_))) => {}
                 Err(error) => return Err(error),
             }
-            copy.machine.submit(closing, budget).await
+            let closed = copy.machine.submit(closing, budget).await?;
+            // The guest keeps the answer for repeats, unless its process is of 0.3.0.
+            let budget = deadline.saturating_duration_since(Instant::now());
+            match copy.machine.submit(served, budget).await {
+                Err(MachineError::Refused(Refusal::StaleEpoch(_) | Refusal::HoldLapsed(_))) => {
+                    Ok(closed)
+                }
+                answer => answer,
+            }
         };
         Some(self.at_owner(guest, deadline, release).await)
     }

@@ -260,6 +260,24 @@ async fn a_slow_disk_holds_a_guest_no_longer_than_the_caller_allows() {
 }
 
 #[tokio::test]
+async fn the_repeat_of_a_resume_that_called_a_snapshot_off_succeeds_on_any_host() {
+    let lab = lab_with_a_guest().await;
+    create_large(&lab).await;
+    let stalled = spoil(&lab, A, "stalled");
+    let call_off = async {
+        let hold = snapshot_hold(&lab, "large").await;
+        let resume = Resume { request_id: Some("end".into()), ..Resume::at(hold) };
+        lab.api.resume("large", resume.clone()).await.unwrap();
+        resume
+    };
+    let (taken, resume) = tokio::join!(lab.api.take_snapshot("large", under("backup")), call_off);
+    refused(taken, Code::TooLate);
+    drop(stalled);
+    lab.move_to("large", B).await;
+    lab.api.resume("large", resume).await.unwrap();
+}
+
+#[tokio::test]
 async fn only_its_caller_or_an_administrator_calls_a_snapshot_off() {
     let lab = lab_with_a_guest().await;
     create_large(&lab).await;

@@ -226,6 +226,12 @@ impl Client {
             match self.command(&request, command.clone()).await {
                 Ok(stamp) => return stamp,
                 Err(problem) if is_the_guests_word(&problem) => return None,
+                // Only its lost copy could have said whether that pause took a hold.
+                Err(Problem { code: Code::TooOld, .. })
+                    if matches!(command, Command::CancelPause { .. }) && self.was_recovered() =>
+                {
+                    return None;
+                }
                 // An incoming copy counts, since the last of the guest may be on its way there.
                 Err(_) if self.fleet.copies_of(self.guest).next().is_none() => return None,
                 Err(_) => sleep(RETRY_AFTER).await,

@@ -217,7 +217,11 @@ impl Night {
     fn note_hand_out(&self, turn: &RolloutHost, asked: Nanos) {
         let (fleet, stage, seen) = (&self.operator.fleet, self.stage(), &mut *self.seen.lock());
         let stamp = format!("{:.0}", turn.patching_at.unwrap_or_default() * 1e3);
-        let (host, unaware) = (&*turn.name, fleet.unable_to_write_in(asked..=stage.now()));
+        let (host, mut unaware) = (&*turn.name, fleet.unable_to_write_in(asked..=stage.now()));
+        // Nobody is excused from a hand-out that no disk took.
+        if !fleet.hosts.iter().any(|host| host.notes_contain(&stamp)) {
+            unaware.clear();
+        }
         let earlier = seen.handed_out.insert(host.into(), HandOut { asked, stamp, unaware });
         if earlier.is_some_and(|it| !fleet.lost_all_records_since(it.asked, &it.unaware)) {
             stage.fail(format_args!("{host} was handed out twice"));

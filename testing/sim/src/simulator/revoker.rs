@@ -39,11 +39,9 @@ impl Operator {
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         };
-        if unheard.is_none() {
-            self.check_all_have_heard();
-        }
         // A host that is named may have got its list back just before the revocation.
         let (answered, unheard) = (stage.now(), unheard.unwrap_or_default());
+        self.check_all_have_heard_but(&unheard);
         let binds_from = |host: &str| if unheard.contains(host) { answered } else { 0 };
         self.has_revoked.store(true, Relaxed);
         let is_kept = fleet.hosts.iter().any(|host| host.notes_contain(TOKEN));
@@ -88,10 +86,11 @@ impl Operator {
     }
 
     /// A ledger that forgot may not know every host.
-    fn check_all_have_heard(&self) {
+    fn check_all_have_heard_but(&self, named: &str) {
         let fleet = &self.fleet;
         let is_due = |host: &&Arc<Node>| {
             !fleet.storm.ledger_forgot()
+                && !named.contains(&host.name)
                 && !host.is_written_off()
                 && !fleet.was_wiped(&host.name, |_| true)
         };
