@@ -8,7 +8,7 @@ mod runner;
 mod server;
 
 pub use bodies::*;
-pub use client::{Client, ClientConfig, Download, Owed, Unconfirmed, weightier};
+pub use client::{Client, ClientConfig, Download, Owed, Unconfirmed, proves_no_hold, weightier};
 pub use runner::Patcher;
 pub use server::{Api, ControllerSide, HostSide, Metrics, Reading, Registrar, openapi};
 pub use server::{confine_panics, is_panic_confined};

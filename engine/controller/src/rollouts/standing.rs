@@ -3,6 +3,7 @@
 use stillpoint_api::{Blocker, TurnState};
 
 use super::record::{Rollout, Stage, Stop, Turn};
+use super::turns::too_many;
 use crate::drains::stuck::last_copy;
 use crate::hosts::mark::Cordon;
 use crate::records::{DrainId, DrainRecord, Ending, Mark};
@@ -161,7 +162,9 @@ impl<'v> Standing<'v> {
 
     /// Why a waiting host can have no turn now, whatever its guests need.
     pub fn blocker(self, host: &HostEntry) -> Option<Blocker> {
-        let Some(reason) = self.obstacle(host) else { return last_copy(self.view, host) };
+        let Some(reason) = self.obstacle(host) else {
+            return last_copy(self.view, host).or_else(|| too_many(self.view, host));
+        };
         Some(Blocker { guest: String::new(), host: host.name.clone(), reason })
     }
 

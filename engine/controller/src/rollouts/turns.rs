@@ -1,5 +1,7 @@
 //! The writes that start and end hosts' turns.
 
+use stillpoint_api::Blocker;
+
 use super::record::{Rollout, Stage, Turn};
 use super::standing::Standing;
 use crate::drains::losses;
@@ -21,6 +23,29 @@ fn guard(edit: &mut Edit, id: DrainId) {
     edit.require(Key::Drain(id));
 }
 
+/// The most [telling](is_telling) turns of one host. They all are in its mark.
+const MAX_TELLING: usize = 256;
+
+/// Whether its rollout is still remembered, and would show the host otherwise without it.
+fn is_telling(view: &View, turn: &Turn) -> bool {
+    Standing::of(view, turn.rollout)
+        .is_some_and(|it| it.order.ended != Some(Ending::Done) || turn.stage != Stage::Done)
+}
+
+/// Why the host's mark has no room for another turn.
+pub fn too_many(view: &View, host: &HostEntry) -> Option<Blocker> {
+    let telling = host.mark.turns.iter().filter(|turn| is_telling(view, turn)).count();
+    (telling >= MAX_TELLING).then(|| Blocker {
+        guest: String::new(),
+        host: host.name.clone(),
+        reason: format!(
+            "{} has had turns in {MAX_TELLING} rollouts that it failed or that were not finished; \
+             it gets another once the oldest is forgotten",
+            host.name
+        ),
+    })
+}
+
 fn change(mark: &mut Mark, id: DrainId, change: impl FnOnce(&mut Turn)) {
     mark.turns.iter_mut().find(|turn| turn.rollout == id).map(change);
 }
@@ -30,7 +55,9 @@ pub fn start(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: u64)
     mark::amend(edit, host, wall_ms, |mark| {
         let spare = mark.turns.split_off(mark.turns.len().saturating_sub(SPARE_TURNS));
         let holds = |turn: &Turn| mark.cordons.iter().any(|it| it.drain == Some(turn.rollout));
-        mark.turns.retain(|turn| host.drains.contains_key(&turn.rollout) || holds(turn));
+        mark.turns.retain(|turn| {
+            host.drains.contains_key(&turn.rollout) || holds(turn) || is_telling(rollout.view, turn)
+        });
         mark.turns.extend(spare);
         mark.turns.push(Turn::new(rollout.id, wall_ms));
         let cordon = Cordon::of_drain(rollout.id, rollout.order);

@@ -31,8 +31,8 @@ use stillpoint_handoff::GuestId;
 use self::failover::Servers;
 pub use self::failover::weightier;
 use self::server::{Call, Pace};
-use self::withdrawal::Withdrawals;
-pub use self::withdrawal::{Owed, Unconfirmed};
+pub use self::withdrawal::{Owed, Unconfirmed, proves_no_hold};
+use self::withdrawal::{Withdrawal, Withdrawals};
 use crate::*;
 
 /// How a client finds its cluster. A lab's `lab.json` is such a file.
@@ -283,6 +283,12 @@ impl Client {
     /// Goes on with the withdrawals of another client of the same token.
     pub fn take_over(&self, owed: Owed) {
         self.withdrawals.take_over(owed);
+    }
+
+    /// Ends a hold in the background, as that of a failed pause is ended.
+    pub fn withdraw(&self, paused: &Paused) {
+        let withdrawal = Withdrawal { request_id: paused.request_id.clone(), try_id: None };
+        self.withdrawals.send(&paused.guest_id, withdrawal);
     }
 
     pub async fn renew(&self, guest: &str, mut renew: Renew) -> Result<Accepted> {

@@ -196,6 +196,6 @@ impl Drop for Attendant {
 }
 
 /// Any other refusal speaks only for its own try. A lost guest may be recovered with its holds.
-fn proves_no_hold(refusal: &Problem) -> bool {
+pub fn proves_no_hold(refusal: &Problem) -> bool {
     matches!(refusal.code, Code::HoldLapsed | Code::StaleEpoch | Code::TooOld | Code::NotFound)
 }

@@ -1,5 +1,7 @@
 //! `guest pause`, alone and around a command.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
 use tokio::io::AsyncReadExt;
 
@@ -54,6 +56,26 @@ async fn it_fails_if_the_hold_lapsed_or_was_broken() {
     run(&mut under_hold(&lab, "--ttl 300ms", frozen)).await.assert_fails(1, "lapsed");
     let broken = "$0 guest resume $STILLPOINT_GUEST_ID --epoch $STILLPOINT_EPOCH";
     run(&mut under_hold(&lab, "--ttl 1h", broken)).await.assert_fails(1, "may not have lasted");
+}
+
+#[tokio::test]
+async fn a_hold_ends_although_its_host_was_away_for_long_when_the_command_ended() {
+    let lab = with_guest().await;
+    let mut command = under_hold(&lab, "--ttl forever", "echo; read _");
+    let mut holding = command.stdin(std::process::Stdio::piped()).spawn().unwrap();
+    holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    let away = lab.fault(FaultKind::Kill, A).await;
+    drop(holding.stdin.take());
+    // It tries for 30 s.
+    tokio::time::sleep(Duration::from_secs(25)).await;
+    let ran = finish(holding).await;
+    lab.recover(away).await;
+    eventually("the hold has ended", async || {
+        anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());
+        Ok(())
+    })
+    .await;
+    assert!(ran.code == 1 && ran.stderr.contains("guest resume"), "{ran:?}");
 }
 
 #[tokio::test]

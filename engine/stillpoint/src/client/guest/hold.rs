@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use stillpoint_api::{Limit, Problem, Span};
-use stillpoint_http::{Client, Pause, Paused, Renew, Resume, new_request_id};
+use stillpoint_http::{Pause, Paused, Renew, Resume, new_request_id, proves_no_hold};
 use stillpoint_os::interrupted;
 use tokio::time::{Instant, sleep};
 
@@ -57,11 +57,7 @@ impl Command {
                 if let Some(left) = session.client.withdrawn_within(WITHDRAW_WITHIN).await.first() {
                     let even =
                         pause.request_id.as_ref().map_or("", |_| ", not even an earlier run's");
-                    let sequel = match withdrawer::start(session, ttl.0.map(|Span(ttl)| ttl)) {
-                        Ok(Some(pid)) => format!(", so process {pid} goes on with it"),
-                        Ok(None) => String::new(),
-                        Err(cause) => format!(", and no process can go on with it: {cause:#}"),
-                    };
+                    let sequel = hand_over(session, ttl);
                     note(Tame(format!(
                         "The withdrawal is not confirmed{sequel}. To make sure that no hold is left{even}: \
                          stillpoint guest resume {guest} --pause-request-id {}",
@@ -72,7 +68,7 @@ impl Command {
             }
         };
         let announcement = format!("paused at epoch {}", paused.epoch);
-        let hold = Hold { client: &session.client, paused, ttl };
+        let hold = Hold { session, paused, ttl };
         if command.is_empty() {
             session.show(&hold.paused, |_| &announcement);
             let Err(unwritten) = check_printed() else { return Ok(()) };
@@ -87,8 +83,17 @@ impl Command {
     }
 }
 
+/// Leaves a process with the withdrawals that are owed, and says so as the end of a sentence.
+fn hand_over(session: &Session, ttl: Limit<Span>) -> String {
+    match withdrawer::start(session, ttl.0.map(|Span(ttl)| ttl)) {
+        Ok(Some(pid)) => format!(", so process {pid} goes on with it"),
+        Ok(None) => String::new(),
+        Err(cause) => format!(", and no process can go on with it: {cause:#}"),
+    }
+}
+
 struct Hold<'a> {
-    client: &'a Client,
+    session: &'a Session,
     paused: Paused,
     ttl: Limit<Span>,
 }
@@ -136,7 +141,7 @@ impl Hold<'_> {
             let refusal = loop {
                 sleep(wait).await;
                 let renew = Renew::new(self.paused.epoch, self.ttl);
-                wait = match self.client.renew(&self.paused.guest_id, renew).await {
+                wait = match self.session.client.renew(&self.paused.guest_id, renew).await {
                     Ok(_) => ttl / 3,
                     Err(problem) if problem.retryable => RETRY_AFTER.min(ttl / 3),
                     Err(problem) => break problem,
@@ -151,9 +156,19 @@ impl Hold<'_> {
         let resume = Resume { request_id: Some(new_request_id()), ..Resume::of(&self.paused) };
         let deadline = Instant::now() + RESUME_WITHIN;
         loop {
-            match self.client.resume(&self.paused.guest_id, resume.clone()).await {
+            match self.session.client.resume(&self.paused.guest_id, resume.clone()).await {
                 Err(problem) if problem.retryable && Instant::now() < deadline => {
                     sleep(RETRY_AFTER).await;
+                }
+                Err(problem) if !proves_no_hold(&problem) => {
+                    self.session.client.withdraw(&self.paused);
+                    let (sequel, Paused { guest_id, epoch, .. }) =
+                        (hand_over(self.session, self.ttl), &self.paused);
+                    note(Tame(format!(
+                        "The resume is not confirmed{sequel}. To make sure that no hold is left: \
+                         stillpoint guest resume {guest_id} --epoch {epoch}"
+                    )));
+                    return Err(problem);
                 }
                 outcome => return outcome.map(drop),
             }

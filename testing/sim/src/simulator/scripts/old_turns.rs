@@ -50,3 +50,55 @@ fn a_turn_that_has_ended_is_not_shown_as_open_just_after_an_old_disk() {
     play(script);
     play_on_etcd(script);
 }
+
+impl Scene {
+    /// B's patch ends so, and it is left without a cordon.
+    async fn patch_b(&self, outcome: std::result::Result<(), String>) -> String {
+        let order =
+            NewRollout { hosts: vec![B.into()], max_failures: Some(1), ..NewRollout::default() };
+        let start =
+            |api: Arc<dyn FleetService>| async move { api.start_rollout(order, OWNER).await };
+        let id = self.operator.ask("roll", start).await.unwrap().id;
+        self.until_b_is(&id, TurnState::Ready).await;
+        let (own, has_failed) = (id.clone(), outcome.is_err());
+        let patch = |api: Arc<dyn FleetService>| async move {
+            api.begin_patch(&own, B, &own).await?;
+            api.finish_patch(&own, B, Finish::new(outcome)).await
+        };
+        self.operator.ask("patch", patch).await.unwrap();
+        self.until_b_is(&id, if has_failed { TurnState::Failed } else { TurnState::Done }).await;
+        sleep(ms(1000)).await;
+        if has_failed {
+            let uncordon = |api: Arc<dyn FleetService>| async move {
+                api.uncordon(B, Uncordon::default(), OWNER).await
+            };
+            self.operator.ask("uncordon", uncordon).await.unwrap();
+        }
+        id
+    }
+}
+
+#[test]
+fn a_failed_host_is_shown_as_failed_however_many_rollouts_follow() {
+    play(|scene| async move {
+        let first = scene.patch_b(Err("it broke".into())).await;
+        for _ in 0..12 {
+            scene.patch_b(Ok(())).await;
+        }
+        assert_eq!(scene.turn_of_b(&first).await.unwrap(), TurnState::Failed);
+    });
+}
+
+#[test]
+fn a_host_gets_no_turn_while_it_has_too_many_to_remember() {
+    play(|scene| async move {
+        for _ in 0..256 {
+            scene.patch_b(Err("it broke".into())).await;
+        }
+        let order = NewRollout { hosts: vec![B.into()], dry_run: true, ..NewRollout::default() };
+        let start =
+            |api: Arc<dyn FleetService>| async move { api.start_rollout(order, OWNER).await };
+        let blockers = scene.operator.ask("roll", start).await.unwrap().blockers;
+        assert!(blockers[0].reason.contains("256 rollouts"), "{blockers:?}");
+    });
+}
