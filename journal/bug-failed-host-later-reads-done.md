@@ -10,6 +10,6 @@
 
 **Weighed.** A list of the failed hosts in the rollout's record would go stale, since a host can be repaired after the end.
 
-**Test.** `a_failed_host_is_shown_as_failed_however_many_rollouts_follow` and `a_host_gets_no_turn_while_it_has_too_many_to_remember` in the simulator.
+**Test.** `a_failed_host_is_shown_as_failed_however_many_rollouts_follow` in the simulator, and `a_host_gets_no_turn_while_it_has_too_many_to_remember` in the controller.
 
 **Cost.** To bound the mark, a host with 256 such turns gets no further one until the oldest is forgotten.

@@ -12,7 +12,6 @@ use super::report::add_blockers;
 use super::stuck::last_copy;
 use crate::hosts::majority;
 use crate::records::{DrainId, DrainRecord};
-use crate::rollouts::turns;
 use crate::view::{HostEntry, View};
 
 /// Bounds the time that a dry run takes.
@@ -92,9 +91,6 @@ impl Rehearsal {
         let mut blockers =
             Vec::from_iter(up.iter().filter_map(|host| majority::blocker(view, host, members)));
         blockers.extend(up.iter().filter_map(|host| last_copy(view, host)));
-        if order.rollout.is_some() {
-            blockers.extend(up.iter().filter_map(|host| turns::too_many(view, host)));
-        }
         for host in down.iter().filter(|host| !host.mark.retired) {
             add_blockers(view, host, &mut blockers);
         }

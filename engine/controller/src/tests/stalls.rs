@@ -9,7 +9,7 @@ use super::*;
 use crate::drains::overlap::must_follow;
 use crate::drains::setbacks::Setbacks;
 use crate::placement::Selector;
-use crate::rollouts::record::Rollout;
+use crate::rollouts::record::{Rollout, Stage, Turn};
 use crate::rollouts::standing::Standing;
 use crate::rollouts::tend::Tender;
 use crate::rollouts::turns;
@@ -286,4 +286,19 @@ fn a_member_leaves_a_blocked_host_to_let_its_group_into_that_domain() {
     };
     assert_eq!(moves(&[&["r1", "s"]]), ["r1>t", "s>r2"]);
     assert_eq!(moves(&[&["r1"], &["s"]]), [""; 0], "it took a guest of another drain");
+}
+
+#[test]
+fn a_host_gets_no_turn_while_it_has_too_many_to_remember() {
+    let mut fleet = Fleet::new(&[("a", 8)]);
+    let next = fleet.roll(&["a"]);
+    let order = DrainRecord { ended: Some(Ending::Done), ..fleet.rollout(next).order.clone() };
+    for failures in 0..256 {
+        assert!(fleet.rollout(next).may_start(fleet.host("a")), "after {failures}");
+        let id = fleet.drain(&["a"], order.clone());
+        let failed = Turn { stage: Stage::Failed, ..Turn::new(id, 0) };
+        fleet.change_mark("a", 0, |mark| mark.turns.push(failed));
+    }
+    let blocker = fleet.rollout(next).blocker(fleet.host("a")).unwrap();
+    assert!(blocker.reason.contains("256 rollouts"), "{blocker:?}");
 }

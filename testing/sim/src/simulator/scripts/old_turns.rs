@@ -1,4 +1,4 @@
-//! A rollout on a ledger whose old disk has turns that have ended since.
+//! Turns that have ended: on a ledger's old disk, and after later rollouts.
 
 use super::*;
 use crate::simulator::operator::OWNER;
@@ -86,19 +86,5 @@ fn a_failed_host_is_shown_as_failed_however_many_rollouts_follow() {
             scene.patch_b(Ok(())).await;
         }
         assert_eq!(scene.turn_of_b(&first).await.unwrap(), TurnState::Failed);
-    });
-}
-
-#[test]
-fn a_host_gets_no_turn_while_it_has_too_many_to_remember() {
-    play(|scene| async move {
-        for _ in 0..256 {
-            scene.patch_b(Err("it broke".into())).await;
-        }
-        let order = NewRollout { hosts: vec![B.into()], dry_run: true, ..NewRollout::default() };
-        let start =
-            |api: Arc<dyn FleetService>| async move { api.start_rollout(order, OWNER).await };
-        let blockers = scene.operator.ask("roll", start).await.unwrap().blockers;
-        assert!(blockers[0].reason.contains("256 rollouts"), "{blockers:?}");
     });
 }
