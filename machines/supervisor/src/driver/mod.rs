@@ -11,6 +11,7 @@ mod pipe;
 mod process;
 mod room;
 mod socket;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod version;
@@ -39,6 +40,7 @@ use crate::scan::{Found, inspect, own_guests};
 use crate::{Badge, MarkFile, SUBCOMMAND};
 
 const LOOK_AT_FOLDER_EVERY: Duration = Duration::from_secs(2);
+const ENDS_WITHIN: Duration = Duration::from_secs(10);
 
 /// Runs one host's guests as processes that outlive it.
 pub struct ProcessHypervisor {
@@ -152,12 +154,17 @@ impl Hypervisor for ProcessHypervisor {
         let launch = Call::Launch { origin, witness_dir: self.witness_dir.clone(), settings };
         let launched = async {
             let reservation = off_thread(move || room.admit(pid, bytes)).await?;
-            machine.perform(launch).await?;
+            tokio::select! {
+                biased;
+                performed = machine.perform(launch) => performed?,
+                stall = stall::until_stalled(pid) => return Err(stall),
+            }
             *machine.reservation.lock() = fills_later.then_some(reservation);
             Ok(())
         };
         if let Err(error) = launched.await {
-            machine.destroy().await;
+            // A process cannot end within some reads, but once killed it runs no guest.
+            let _ = tokio::time::timeout(ENDS_WITHIN, machine.destroy()).await;
             return Err(error);
         }
         unfinished.0 = None;

@@ -1,8 +1,13 @@
 //! New guests from snapshot files.
 
+use std::io::Write;
+use std::time::Duration;
+
+use rustix::fs::{CWD, Mode, mkfifoat};
 use serde_json::json;
 use stillpoint_machine::snapshot::{Encoder, Header, encode_page};
-use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Start};
+use stillpoint_machine::{MachineError, Origin, PAGE_BYTES, Saved, Start};
+use tokio::time::{sleep, timeout};
 
 use crate::rig::*;
 
@@ -55,5 +60,42 @@ async fn a_snapshot_is_restored_whole_or_refused() {
             Err(MachineError::Invalid(text)) => assert!(text.contains(cause), "{text}"),
             other => panic!("{other:?}"),
         }
+    }
+}
+
+#[tokio::test]
+async fn a_launch_is_given_up_if_its_file_hangs_and_not_if_it_is_slow() {
+    let (rig, folder) = (Rig::new(), tempfile::tempdir().unwrap());
+    let launch_from = async |name: &str| {
+        let path = folder.path().join(name);
+        mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+        let path = path.display().to_string();
+        let origin = Origin::Rescue { path, generation: 1, needs_memory: false };
+        let shape = shape(1, 1);
+        let launched = timeout(Duration::from_secs(150), rig.launch(&shape, origin)).await;
+        launched.expect("it waits for ever").map(drop).unwrap_err().to_string()
+    };
+    let (slow, hung) = (launch_from("slow"), launch_from("hung"));
+    let saved = Saved { checksum: 0, bytes: vec![0; 4096] };
+    let header = Header { shape: shape(1, 1), epoch: 0, saved, request_id: None, rescue: None };
+    let trickle = async {
+        // A pipe that is open both ways never waits for its other end.
+        let path = folder.path().join("slow");
+        let mut file = std::fs::File::options().read(true).write(true).open(path).unwrap();
+        for byte in Encoder::new(&header).1 {
+            file.write_all(&[byte]).unwrap();
+            sleep(Duration::from_millis(500)).await;
+        }
+    };
+    let outlasted = async {
+        let refusal = hung.await;
+        sleep(Duration::from_secs(6)).await;
+        refusal
+    };
+    tokio::select! {
+        biased;
+        refusal = slow => panic!("a slow file is given up: {refusal}"),
+        () = trickle => unreachable!("the header is longer than that"),
+        refusal = outlasted => assert!(refusal.contains("no progress"), "{refusal}"),
     }
 }
