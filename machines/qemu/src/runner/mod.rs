@@ -50,8 +50,8 @@ pub struct Runner<'a> {
     odometer: Odometer,
     pass: Option<Pass<'a>>,
     sending: Option<Sending>,
-    /// This QEMU has begun a stream before.
-    has_sent: bool,
+    /// The dirty log of an earlier stream may still be on.
+    may_be_logging: bool,
     is_loading: bool,
     /// What the guest has done under this pass.
     deeds: Vec<Deed>,
@@ -75,7 +75,7 @@ impl<'a> Runner<'a> {
             odometer: Odometer::new(shared.steps.clone(), recorder),
             pass: None,
             sending: None,
-            has_sent: false,
+            may_be_logging: false,
             is_loading: false,
             deeds: Vec::new(),
             has_strayed: false,
@@ -117,6 +117,7 @@ impl<'a> Runner<'a> {
             if let (Some(log), Some(_)) = (&mut self.log, &self.pass) {
                 log.tend(&mut self.qmp)?;
             }
+            self.note_end_of_log()?;
             self.wait(timers.into_iter().flatten().min())?;
         }
         Ok(None)

@@ -210,7 +210,7 @@ impl Runner<'_> {
             self.hear()?;
             let is_stopped = self.pass.is_none() || self.has_strayed;
             let mut course = outgoing.course.lock();
-            course.doubts.may_inherit_log |= self.has_sent && is_stopped;
+            course.doubts.may_inherit_log |= self.may_be_logging && is_stopped;
             course.doubts.has_run |= self.pass.is_some();
             drop(course);
             match self.qmp.ask("migrate", json!({"uri": uri}))? {
@@ -225,7 +225,7 @@ impl Runner<'_> {
                 }
             }
         }
-        self.has_sent = true;
+        self.may_be_logging = self.shared.ram.read().is_emulated;
         self.sending = Some(Sending {
             outgoing,
             status: String::new(),
@@ -267,6 +267,18 @@ impl Runner<'_> {
             self.shared.signals.gauges.note_stall(nanos(since.elapsed()));
         }
         Ok(true)
+    }
+
+    /// QEMU ends a stream's log once it has cleared that stream away, and the guest runs.
+    pub(super) fn note_end_of_log(&mut self) -> io::Result<()> {
+        if self.may_be_logging && self.sending.is_none() && self.pass.is_some() {
+            let links = self.qmp.ask("query-yank", json!({}))?.unwrap_or_default();
+            let is_cleared_away =
+                links.as_array().is_some_and(|all| all.iter().all(|it| it["type"] != "migration"));
+            let is_running = self.status()? == "running";
+            self.may_be_logging = !(is_cleared_away && is_running);
+        }
+        Ok(())
     }
 
     pub(super) fn note_resumption(&mut self) -> io::Result<()> {

@@ -45,3 +45,37 @@ async fn a_vm_that_is_resumed_in_its_second_move_arrives_with_every_write() {
         lab.assert_commits(&second).await;
     }
 }
+
+#[tokio::test]
+async fn a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_pause() {
+    let slow = |config: &mut LabConfig| config.link = unit("10MB/s");
+    let Some(lab) = lab_for("a final pause's reads", slow).await else { return };
+    let (kernel, log) = (publish(&lab, "kernel", COUNTER), path(&lab, "log"));
+    lab.create(vm("g", "256MiB", serde_json::json!({"kernel": kernel, "serial_log": log}))).await;
+    eventually("it counts", async || {
+        ensure!(std::fs::read(&log)? == b"B");
+        Ok(())
+    })
+    .await;
+    lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    sleep(unit::<Span>("3s").0).await;
+    let hold = lab.pause("g").await;
+    let counters = format!("/proc/{}/io", lab.show("g").await.pid.unwrap());
+    let bytes_read = || -> u64 {
+        let counters = std::fs::read_to_string(&counters).unwrap();
+        counters.split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    let (before, trap) = (bytes_read(), lab.trap(Step::Given, |_| true).unwrap());
+    let id = lab.api.migrate(unhurried("g", B)).await.unwrap().id;
+    eventually("it is under way", async || {
+        ensure!(lab.api.migration(&id).await?.progress.sent_bytes > 2 << 20);
+        Ok(())
+    })
+    .await;
+    // It is refused if this test has been held up until the seal.
+    let _ = lab.api.resume("g", Resume::at(hold.epoch)).await;
+    let reached = patiently("the move", trap.sprung()).await;
+    let read = bytes_read() - before;
+    drop(reached);
+    assert!(read < 128 << 20, "its supervisor has read {read} bytes");
+}
