@@ -14,6 +14,7 @@ In any other case an unasked recovery now refuses to boot the VM. It stays lost 
 
 **Weighed.** Naming the disks' times after the stream, for the bitmaps. QEMU takes its disks back once more when the save is over.
 
-**Test.** `a_vms_saved_memory_is_not_used_with_a_disk_that_has_been_written_since` and `only_a_qcow2_image_has_bitmaps`. The old host and the crash were shown only by the tester's scripts.
+**Test.** `a_vms_saved_memory_is_not_used_with_a_disk_that_has_been_written_since`,
+`a_vm_that_was_saved_for_a_pledge_does_not_come_back_on_a_host_that_would_boot_it` and `a_vm_whose_save_would_rewrite_its_bitmaps_gives_no_pledge_and_keeps_its_memory`. The crash was shown only by the tester's scripts.
 
 **Cost.** A VM with such bitmaps misses its deadline if one host falls silent in the switch-over.

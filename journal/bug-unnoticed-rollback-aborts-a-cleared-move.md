@@ -7,15 +7,18 @@ off, and aborts it as never cleared. When the hosts answer, `landed` is right, a
 
 **Cause.** Such a ledger cannot be told from one whose move was really never cleared.
 
-**Fix.** A controller can tell, in one direction: a ledger that goes back ends every watch. So only one that has watched a record from its start aborts it alone.
-One that has loaded it calls it off, and takes the outcome from either host.
+**Fix.** A controller aborts alone only in [the term of etcd in which the move was recorded](bug-lagging-controller-aborts-a-committed-move.md). In any other it takes the outcome from either host.
+
+**Failed.** Trusting a controller that had watched the record from its start. A watch that lags outlasts a rollback.
 
 **Weighed.** Never aborting without a host's word, which would delay every cancel.
 
-**Still open.** Such a ledger can lose a pledge. If the pledger is then silent, the other host pledges the opposite, and the move reads `aborted` after `committed`. Taking no pledge for a
-loaded record would end that, but a restarted controller and one silent host would then miss the deadline on etcd too. The model also found a lost abort that no host had heard of, after which the move goes on and commits.
+**A lost pledge.** Such a ledger could also lose a pledge. With the pledger silent, the other host pledged the opposite, and the move read `aborted` after `committed`.
+A later term now takes a pledge only from a destination at `open`, or if the controller met that term before any pledge was due. A restarted controller judges that by the wall clock.
 
-**Test.** `a_ledger_that_goes_back_unnoticed_does_not_abort_a_move_that_has_committed`. The model excuses only those two, and two hosts without marks.
-`a_ledger_that_goes_back_unnoticed_takes_no_pledge_against_one_that_it_has_lost` is expected to fail.
+**Still open.** The model found a lost abort that no host had heard of, after which the move goes on and commits. Refusing a clearance in a later term would end that, but every election would then abort every copy.
 
-**Cost.** If both hosts fall silent in a copy, and every controller has restarted or read the ledger anew since it began, the outcome waits for one of them.
+**Test.** `a_ledger_that_goes_back_unnoticed_does_not_abort_a_move_that_has_committed`, `a_ledger_that_goes_back_unnoticed_takes_no_pledge_against_one_that_it_has_lost` and
+`an_election_before_the_deadline_does_not_delay_a_pledge`. The model excuses only the lost abort, and two hosts without marks.
+
+**Cost.** The outcome waits for a host if etcd has had an election and both are silent in the copy, or one is silent in the switch-over and the election lasts past the deadline.

@@ -177,6 +177,15 @@ impl Decision {
             && (self.never_ran_there() || self.has_finished(Side::Destination))
     }
 
+    /// Whether the source must be asked once more before that. It may have heard of a revival since
+    /// its last word, and the destination that could tell has no trace.
+    pub fn awaits_witness(&self) -> bool {
+        self.verdict.is_none()
+            && !self.revived
+            && self.has_finished(Side::Destination)
+            && self.source.is_some_and(|it| it.died_stopped() && it.mark != Mark::Given)
+    }
+
     /// Ends a stranded attempt. `is_lost` says that no host has the guest, and that it made no
     /// later move.
     pub fn close(&mut self, is_lost: bool, current: Incarnation) {

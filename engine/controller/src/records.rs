@@ -246,6 +246,10 @@ pub struct Terms {
     /// See [`occasion`](crate::drains::setbacks::occasion).
     #[serde(default)]
     pub occasion: u64,
+    /// The [term](stillpoint_store::Ledger::term) of the ledger. While it lasts, the record has lost
+    /// no write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger_term: Option<u64>,
 }
 
 impl AttemptRecord {

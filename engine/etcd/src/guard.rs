@@ -18,6 +18,8 @@ pub(crate) struct Guard {
     pub incarnation: Incarnation,
     /// The highest revision of any reply or change.
     pub newest: AtomicU64,
+    /// The highest Raft term of any reply. Only a new leader can lack a write that was acknowledged.
+    pub term: AtomicU64,
     /// Keeps the session connected.
     pub _background: Arc<AbortOnDropHandle<()>>,
 }
@@ -47,6 +49,7 @@ impl Guard {
             return Err(self.end_incarnation(seat).await);
         }
         self.newest.fetch_max(reply.header.revision, Ordering::AcqRel);
+        self.term.fetch_max(reply.header.raft_term, Ordering::AcqRel);
         Ok(reply)
     }
 

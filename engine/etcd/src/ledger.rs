@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -93,6 +94,7 @@ impl LedgerSource for Etcd {
             session: self.session.clone(),
             incarnation,
             newest: Default::default(),
+            term: Default::default(),
             _background: self.background.clone(),
         });
         let batcher = Batcher::start(guard.clone());
@@ -110,6 +112,10 @@ struct EtcdLedger {
 impl Ledger for EtcdLedger {
     fn incarnation(&self) -> Incarnation {
         self.guard.incarnation
+    }
+
+    fn term(&self) -> Option<u64> {
+        Some(self.guard.term.load(Ordering::Acquire))
     }
 
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {

@@ -116,8 +116,8 @@ impl PeerService for Host {
         self.snapshots.use_up(calling_host(&context)?, &recovery).await
     }
 
-    async fn greet(&self, _: Context) -> Result<()> {
-        Ok(())
+    async fn greet(&self, context: Context, borrowed: Option<GuestId>) -> Result<()> {
+        borrowed.map_or(Ok(()), |it| self.snapshots.check_lent(calling_host(&context)?, it))
     }
 
     async fn exchange(

@@ -203,8 +203,9 @@ service!(PeerService, PeerClient, PeerCall, serve_peer {
     fn read_rescue(guest: GuestId, offset: u64) -> Chunk;
     /// The recovery has started the guest.
     fn use_up_rescue(recovery: Recovery) -> ();
-    /// Does nothing but open a connection.
-    fn greet() -> ();
+    /// Does nothing but open a connection. It fails unless this run of the daemon has lent the
+    /// caller the saved copy of `borrowed`.
+    fn greet(borrowed: Option<GuestId>) -> ();
     /// The two hosts of an attempt swap their words.
     fn exchange(attempt: Attempt, statement: Statement) -> Report;
 });

@@ -113,6 +113,12 @@ pub trait Ledger: Send + Sync {
     /// New whenever the store may have lost a write: at every start of the embedded ledger.
     fn incarnation(&self) -> Incarnation;
 
+    /// The latest term that a reply has shown. A store that can lose writes within an incarnation
+    /// does so only between two terms. None for a store that cannot.
+    fn term(&self) -> Option<u64> {
+        None
+    }
+
     /// Every entry under `prefix` in key order, as of the revision that is returned. A watch
     /// from an earlier revision reaches that one.
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)>;

@@ -31,6 +31,10 @@ fn keeper<'r>(view: &View, record: &'r AttemptRecord) -> Option<&'r str> {
     (is_unrecovered_since(guest, record) && !is_given_up).then(|| record.host(side))
 }
 
+pub(super) fn has_saved_guest(view: &View, id: AttemptId) -> bool {
+    view.attempts.get(&id).is_some_and(|record| keeper(view, record).is_some())
+}
+
 fn is_unrecovered_since(guest: &GuestRecord, record: &AttemptRecord) -> bool {
     let recoveries = |generation| generation - moves_of(generation);
     recoveries(guest.generation) == recoveries(record.ticket().generation)
@@ -82,7 +86,8 @@ impl View {
         let patience = BACK_WITHIN + 2 * time_to_fill(guest.facts.memory_bytes);
         let last = self.losses.attempts(guest.facts.id).next_back().map(|id| &self.attempts[&id]);
         last.is_some_and(|record| {
-            record.decision.saves_for_pledge().is_some()
+            let is_given_up = |side| self.host_is(record.host(side), |host| host.mark.retired);
+            record.decision.saves_for_pledge().is_some_and(|side| !is_given_up(side))
                 && is_unrecovered_since(guest, record)
                 && record.written.elapsed() < patience
         })
@@ -91,7 +96,7 @@ impl View {
 
 impl Controller {
     pub(crate) fn attend_saved_guest(&self, view: &View, id: AttemptId) {
-        if view.attempts.get(&id).is_some_and(|record| keeper(view, record).is_some()) {
+        if has_saved_guest(view, id) {
             self.wake(Chore::Oversee(id));
         }
     }

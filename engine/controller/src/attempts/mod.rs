@@ -8,6 +8,7 @@ mod launch;
 mod oversee;
 mod question;
 mod repeats;
+mod rollbacks;
 mod rules;
 mod slow_down;
 mod unseen;

@@ -7,8 +7,10 @@ use stillpoint_api::{Code, HostState, Result, Span};
 use stillpoint_handoff::{AttemptId, GuestId, Mark, Side};
 use stillpoint_protocol::Peer;
 use stillpoint_runstate::moves_of;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::bring_back::has_saved_guest;
 use super::question::QUESTION_BUDGET;
 use super::rules::amend;
 use crate::Controller;
@@ -134,17 +136,19 @@ fn was_deleted_on_source(view: &View, record: &AttemptRecord) -> bool {
         })
 }
 
-/// A ledger that goes back ends every watch. So a record that was loaded may have lost its
-/// clearance unnoticed, and one that was watched from its start cannot have.
-fn end_early(view: &View, record: &mut AttemptRecord) {
-    match view.attempts.get(&record.ticket().attempt).is_some_and(|it| it.inherited) {
-        true => record.decision.ask_hosts_to_end(),
-        false => record.decision.call_off(view.incarnation),
+fn close(view: &View, record: &mut AttemptRecord) {
+    if let Some(is_lost) = is_lost(view, record) {
+        if !is_lost && was_deleted_on_source(view, record) {
+            record.decision.close_on_source();
+        }
+        record.decision.close(is_lost, view.incarnation);
     }
 }
 
 enum Duty {
     CallOff(Grounds),
+    AbortUncleared,
+    AskWitnessAndClose,
     /// Ask this run of the host's daemon whether it has its part. The daemon has restarted, perhaps
     /// before the attempt began; or the starter is gone, and may not have told it.
     Check {
@@ -170,15 +174,19 @@ impl Controller {
     pub(super) async fn call_off(&self, id: AttemptId, (reason, blame): &Grounds) -> Result<()> {
         let call_off = |view: &View, record: &mut AttemptRecord| {
             if !record.decision.is_over() {
-                end_early(view, record);
+                match self.store.term() {
+                    None => record.decision.call_off(view.incarnation),
+                    Some(_) => record.decision.ask_hosts_to_end(),
+                }
                 record.explain(Some(reason));
                 record.blame = *blame;
             }
         };
-        self.amend_known(id, call_off).await
+        self.amend_known(id, call_off).await?;
+        self.abort_uncleared(id).await
     }
 
-    async fn amend_known(
+    pub(super) async fn amend_known(
         &self,
         id: AttemptId,
         change: impl Fn(&View, &mut AttemptRecord),
@@ -196,14 +204,18 @@ impl Controller {
     async fn expire(&self, id: AttemptId, patience: Duration) -> Result<()> {
         let asked_in = self.store.view().incarnation;
         let ask = |side| self.refresh_word(id, side, patience);
-        let (source, destination) = tokio::join!(biased; ask(Side::Source), ask(Side::Destination));
+        let (source, destination, term) =
+            tokio::join!(biased; ask(Side::Source), ask(Side::Destination), self.learn_term());
+        term?;
         // An abort comes first, since it takes nothing from a source that is well.
         let answers = [(Side::Destination, destination?), (Side::Source, source?)];
         let expire = |view: &View, record: &mut AttemptRecord| {
             if view.incarnation == asked_in {
                 record.decision.expire();
                 for (side, _) in answers.into_iter().filter(|(_, has_answered)| *has_answered) {
-                    record.decision.appoint(side, asked_in);
+                    if self.may_appoint(view, record, side) {
+                        record.decision.appoint(side, asked_in);
+                    }
                 }
             }
         };
@@ -218,6 +230,21 @@ impl Controller {
     }
 
     pub(crate) async fn oversee(&self, id: AttemptId, alarm: &Alarm) {
+        let (not_yet, may_come_back) = oneshot::channel();
+        let bring_back = async {
+            let _ = may_come_back.await;
+            self.bring_back(id).await;
+        };
+        tokio::join!(biased; self.do_duties(id, alarm, Some(not_yet)), bring_back);
+    }
+
+    /// A saved guest is brought back once `not_yet` is dropped.
+    async fn do_duties(
+        &self,
+        id: AttemptId,
+        alarm: &Alarm,
+        mut not_yet: Option<oneshot::Sender<()>>,
+    ) {
         let mut checked = Vec::new();
         while let Some(duty) = self.duty(id, &checked) {
             let done = match duty {
@@ -226,6 +253,14 @@ impl Controller {
                     continue;
                 }
                 Duty::CallOff(grounds) => self.call_off(id, &grounds).await,
+                Duty::AbortUncleared => self.abort_uncleared(id).await,
+                Duty::AskWitnessAndClose => {
+                    if self.ask_witness(id).await.is_err() {
+                        alarm.sleep(AUDIT_AGAIN_AFTER).await;
+                        continue;
+                    }
+                    self.amend_known(id, close).await
+                }
                 Duty::Amend(change) => self.amend_known(id, change).await,
                 Duty::Expire(patience) => {
                     let expired = self.expire(id, patience).await;
@@ -241,7 +276,10 @@ impl Controller {
                         view.attempts.get(&id).is_none_or(|record| is_lost(view, record).is_some())
                     };
                     let until = Instant::now() + AUDIT_AGAIN_AFTER;
-                    self.store.wait_for(Key::Guest(guest), until, is_found_out).await;
+                    if !self.store.wait_for(Key::Guest(guest), until, is_found_out).await {
+                        // The attempt may wait for a bystander, which its saved guest need not.
+                        not_yet.take_if(|_| has_saved_guest(&self.store.view(), id));
+                    }
                     continue;
                 }
                 Duty::Check { side, peer, boot, abort_at } => {
@@ -273,7 +311,6 @@ impl Controller {
                 alarm.sleep(RETRY_AFTER).await;
             }
         }
-        self.bring_back(id).await;
     }
 
     /// Whether an inherited attempt cannot wait for one more check. Its source keeps the deadline, but
@@ -303,12 +340,10 @@ impl Controller {
                 return Some(Duty::Amend(|_, record| record.decision.expire()));
             }
             return Some(match is_lost(&view, record) {
+                Some(_) if record.decision.awaits_witness() => Duty::AskWitnessAndClose,
                 Some(_) => Duty::Amend(|view, record| {
-                    if let Some(is_lost) = is_lost(view, record) {
-                        if !is_lost && was_deleted_on_source(view, record) {
-                            record.decision.close_on_source();
-                        }
-                        record.decision.close(is_lost, view.incarnation);
+                    if !record.decision.awaits_witness() {
+                        close(view, record);
                     }
                 }),
                 None => Duty::Audit(record.ticket().from.clone(), record.attempt.guest.id),
@@ -318,11 +353,8 @@ impl Controller {
             return None;
         }
         if record.decision.is_over() {
-            let decision = &record.decision;
-            // Another controller has left to the hosts what this one knows.
-            if !record.inherited && !decision.is_cleared() && !decision.is_orphan(view.incarnation)
-            {
-                return Some(Duty::Amend(end_early));
+            if self.seems_uncleared(&view, record) {
+                return Some(Duty::AbortUncleared);
             }
             return self.duty_once_called_off(&view, record);
         }
@@ -354,7 +386,7 @@ impl Controller {
         }
         let mut expired = record.decision.clone();
         expired.expire();
-        let may_appoint = |side| record.decision.may_appoint(side, view.incarnation);
+        let may_appoint = |side| self.may_appoint(view, record, side);
         (expired.verdict().is_some() || Side::BOTH.into_iter().any(may_appoint))
             .then_some(Duty::Expire(patience))
     }

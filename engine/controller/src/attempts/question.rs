@@ -36,6 +36,18 @@ struct Question {
 }
 
 impl Question {
+    fn new(view: &View, record: &AttemptRecord, side: Side) -> Option<Self> {
+        let host = view.hosts.get(record.host(side))?;
+        Some(Self {
+            attempt: record.attempt.clone(),
+            heard: word_to_pass_on(view, record, side.other()).map(Statement::from),
+            wants_pledge: record.decision.awaits_pledge(side),
+            has_moved: record.decision.landed() == Some(Landing::Destination),
+            state: host.state(),
+            peer: host.peer(),
+        })
+    }
+
     async fn ask(&self, controller: &Controller, side: Side, budget: Duration) -> Result<Report> {
         match (self.state, &self.peer) {
             (HostState::Retired, _) => Ok(Report::finished(Mark::NoTrace)),
@@ -108,15 +120,18 @@ impl Controller {
     fn next_question(&self, id: AttemptId, side: Side) -> Option<Question> {
         let view = self.store.view();
         let record = view.attempts.get(&id).filter(|it| self.must_question(&view, it, side))?;
-        let host = view.hosts.get(record.host(side))?;
-        Some(Question {
-            attempt: record.attempt.clone(),
-            heard: word_to_pass_on(&view, record, side.other()).map(Statement::from),
-            wants_pledge: record.decision.awaits_pledge(side),
-            has_moved: record.decision.landed() == Some(Landing::Destination),
-            state: host.state(),
-            peer: host.peer(),
-        })
+        Question::new(&view, record, side)
+    }
+
+    /// Learns whether the source has witnessed a revival. From then on it witnesses none.
+    pub(super) async fn ask_witness(&self, id: AttemptId) -> Result<()> {
+        let question = {
+            let view = self.store.view();
+            view.attempts.get(&id).and_then(|record| Question::new(&view, record, Side::Source))
+        };
+        let Some(question) = question else { return Ok(()) };
+        let report = question.ask(self, Side::Source, QUESTION_BUDGET).await?;
+        self.hear(&question.attempt, Side::Source, &report).await
     }
 
     /// Records a host's word.

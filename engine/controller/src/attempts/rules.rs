@@ -97,6 +97,7 @@ pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) -> Attemp
         source_boot: edit.view.hosts[from].boot().unwrap_or(0),
         destination_boot: step.boot.or(step.to.boot()).unwrap_or(0),
         occasion: crate::drains::setbacks::occasion(edit.view, step.guest),
+        ledger_term: edit.term,
     };
     let record = AttemptRecord {
         decision: Decision::pending(edit.view.incarnation),

@@ -140,7 +140,9 @@ impl Controller {
             let record = view.attempts.get(&attempt.ticket.attempt);
             record.filter(|record| record.attempt == attempt).and_then(|it| read(&view, it, side))
         };
-        if let Some(word) = recorded(word_to_pass_on).filter(|word| word.finished) {
+        // Such a word needs the source itself as its witness.
+        let is_revival = statement.word.mark == Mark::Revived;
+        if let Some(word) = recorded(word_to_pass_on).filter(|word| word.finished && !is_revival) {
             return Ok(Report::of(word));
         }
         let other = side.host(&attempt.ticket);
@@ -161,6 +163,8 @@ impl Controller {
                 let earlier = recorded(|_, record, side| record.decision.word(side));
                 Ok(Report::of(answer.statement.word.merged_with(earlier)))
             }
+            // A source of version 0.3 does not say so itself.
+            Ok(answer) if is_revival => Ok(Report { has_heard_revival: true, ..answer }),
             answer => answer.or_else(|it| recorded(word_to_pass_on).map(Report::of).ok_or(it)),
         }
     }

@@ -88,9 +88,8 @@ fn corrections(view: &View, host: &str, rescues: &[RescueReport]) -> Vec<GuestRe
             ..lost.with_workload_from(view)
         })
     });
-    let lost_here = view.hosts.get(host).into_iter().flat_map(|host| &host.lost);
-    let gone = lost_here.map(|id| &view.guests[id]).filter(|guest| {
-        let is_gone = |id: &String| is_ours(id) && rescues.iter().all(|it| it.snapshot != *id);
+    let gone = view.losses.saved_on(host).map(|id| &view.guests[&id]).filter(|guest| {
+        let is_gone = |id: &String| rescues.iter().all(|it| it.snapshot != *id);
         guest.rescued.as_ref().is_some_and(is_gone)
     });
     found.chain(gone.map(|guest| GuestRecord { rescued: None, ..guest.record.clone() })).collect()
@@ -107,9 +106,8 @@ fn other_party(view: &View, guest: GuestId, keeper: &str) -> Option<Box<str>> {
 
 /// The lost guests whose last copies the host keeps.
 pub fn kept_by<'a>(view: &'a View, host: &'a HostEntry) -> impl Iterator<Item = LastCopy> {
-    host.lost.iter().map(|id| &view.guests[id]).filter_map(move |guest| {
-        let snapshot = rescued(view, guest).filter(|it| snapshot_host(it) == Some(&host.name))?;
-        Some(LastCopy { guest: guest.facts.name.clone(), snapshot })
+    view.losses.saved_on(&host.name).map(|id| &view.guests[&id]).filter_map(move |guest| {
+        Some(LastCopy { guest: guest.facts.name.clone(), snapshot: rescued(view, guest)? })
     })
 }
 

@@ -22,6 +22,8 @@ pub fn encode(record: &impl Serialize) -> Bytes {
 /// Every key that it writes or requires must still be as `view` has it.
 pub struct Edit<'a> {
     pub view: &'a View,
+    /// The ledger's. The edit is written in this one or a later one.
+    pub term: Option<u64>,
     claims: &'a BTreeMap<Key, Waiters>,
     pub(super) conditions: BTreeMap<Key, Revision>,
     pub(super) writes: BTreeMap<Key, Option<Bytes>>,
@@ -32,7 +34,7 @@ pub struct Edit<'a> {
 impl<'a> Edit<'a> {
     pub fn new(view: &'a View, claims: &'a BTreeMap<Key, Waiters>) -> Self {
         let (conditions, writes) = Default::default();
-        Self { view, claims, conditions, writes, sequel: None, closed: false }
+        Self { view, term: None, claims, conditions, writes, sequel: None, closed: false }
     }
 
     pub fn require(&mut self, key: Key) {

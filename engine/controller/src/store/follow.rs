@@ -107,6 +107,7 @@ impl Store {
                 host.handed_out = was.handed_out;
             }
         }
+        self.note_term(&*ledger);
         (state.ledger, state.trouble) = (Some(ledger), None);
         self.note_revoked(&state.view.tokens.revoked);
         self.is_loaded.store(true, Ordering::Release);

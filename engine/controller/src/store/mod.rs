@@ -53,6 +53,8 @@ pub struct Store {
     waits: Mutex<Waits>,
     /// Apart from the rest, so that it can be read under the view.
     freshness: Mutex<freshness::Freshness>,
+    /// The ledger's term, and when this controller first met it. It too can be read under the view.
+    term: Mutex<Option<(u64, Instant)>>,
     /// Every call asks for these two, and need not queue for the view to do so.
     is_loaded: AtomicBool,
     /// Those of the last view that was loaded.
@@ -143,6 +145,23 @@ impl Store {
         self.authorship.lock().is_own(id)
     }
 
+    /// See [`Ledger::term`]. It is as recent as the last [`sync`](Self::sync).
+    pub fn term(&self) -> Option<u64> {
+        self.term.lock().map(|(term, _)| term)
+    }
+
+    /// The term has lasted at least so long.
+    pub fn age_of_term(&self) -> Duration {
+        self.term.lock().map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    }
+
+    fn note_term(&self, ledger: &dyn Ledger) {
+        let (mut known, term) = (self.term.lock(), ledger.term());
+        if known.map(|(term, _)| term) != term {
+            *known = term.map(|term| (term, Instant::now()));
+        }
+    }
+
     pub fn condition(&self) -> Condition {
         let ledger = self.state.read().ledger.clone();
         ledger.map(|ledger| ledger.condition()).unwrap_or_default()
@@ -164,6 +183,7 @@ impl Store {
         let outcome = self.bounded(async {
             self.reach(&*ledger, ledger.revision().await.map_err(problem)?).await;
             self.freshness.lock().confirm(asked);
+            self.note_term(&*ledger);
             Ok(())
         });
         outcome.await.map_err(Problem::unsent)
@@ -219,6 +239,7 @@ impl Store {
         let state = self.state.read();
         let (ledger, mut waits) = (state.ledger()?, self.waits.lock());
         let mut edit = Edit::new(&state.view, &waits.claims);
+        edit.term = ledger.term();
         let result = build(&mut edit)?;
         if edit.writes.is_empty() {
             return Ok((result, Begun::Nothing));

@@ -281,7 +281,7 @@ impl View {
             return self.count_finished(Key::Guest(id), guest, false, add, events);
         }
         if guest.life == Life::Lost {
-            self.losses.count_guest(id, add);
+            self.losses.count_guest(guest, add);
             for name in &guest.recovering_on {
                 self.change_host(name, |host| {
                     toggle(&mut host.recovering, id, add);

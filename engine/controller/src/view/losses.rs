@@ -2,14 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use stillpoint_api::snapshot_host;
 use stillpoint_handoff::{AttemptId, GuestId};
 
 use super::apply::toggle;
-use crate::records::AttemptRecord;
+use crate::records::{AttemptRecord, GuestRecord};
 
 #[derive(Default)]
 pub struct Losses {
     guests: BTreeSet<GuestId>,
+    /// Those with a saved copy, by its host. The record may still name the other host of the move.
+    saved: BTreeSet<(String, GuestId)>,
     /// Every attempt, by guest, generation and time.
     attempts: BTreeSet<(GuestId, u64, u64, AttemptId)>,
 }
@@ -19,14 +22,22 @@ impl Losses {
         self.guests.iter().copied()
     }
 
+    pub fn saved_on(&self, host: &str) -> impl Iterator<Item = GuestId> + use<'_> {
+        let all = (host.to_owned(), GuestId(0))..=(host.to_owned(), GuestId(u128::MAX));
+        self.saved.range(all).map(|(_, id)| *id)
+    }
+
     /// Oldest first.
     pub fn attempts(&self, guest: GuestId) -> impl DoubleEndedIterator<Item = AttemptId> {
         let all = (guest, 0, 0, AttemptId(0))..=(guest, u64::MAX, u64::MAX, AttemptId(u128::MAX));
         self.attempts.range(all).map(|(.., id)| *id)
     }
 
-    pub(super) fn count_guest(&mut self, guest: GuestId, add: bool) {
-        toggle(&mut self.guests, guest, add);
+    pub(super) fn count_guest(&mut self, guest: &GuestRecord, add: bool) {
+        toggle(&mut self.guests, guest.facts.id, add);
+        if let Some(host) = guest.rescued.as_deref().and_then(snapshot_host) {
+            toggle(&mut self.saved, (host.to_owned(), guest.facts.id), add);
+        }
     }
 
     pub(super) fn count_attempt(&mut self, record: &AttemptRecord, add: bool) {

@@ -78,6 +78,19 @@ async fn writes_and_watches_outlast_a_frozen_and_a_killed_leader() {
 }
 
 #[tokio::test]
+async fn a_new_leader_shows_as_a_new_term() {
+    let mut cluster = Cluster::start().await;
+    let ledger = cluster.open().await;
+    commit(&*ledger, put("key", "value")).await;
+    let before = ledger.term();
+    assert!(before > Some(0));
+    let leader = cluster.leader().await;
+    cluster.kill(leader);
+    eventually(async || ledger.revision().await.ok()).await;
+    assert!(ledger.term() > before);
+}
+
+#[tokio::test]
 async fn a_member_with_an_old_or_empty_disk_catches_up() {
     let mut cluster = Cluster::start().await;
     let ledger = cluster.open().await;

@@ -150,7 +150,7 @@ impl Host {
             let time_a_greeting = async || {
                 let began = Instant::now();
                 let to = PeerClient { network: &*self.network, peer, budget: GREET_EVERY };
-                to.greet().await.ok().map(|()| began.elapsed())
+                to.greet(None).await.ok().map(|()| began.elapsed())
             };
             // The first may have included a handshake.
             if time_a_greeting().await > Some(FAR)

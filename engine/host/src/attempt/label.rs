@@ -34,6 +34,9 @@ pub struct Label {
     /// This source is the witness that its destination revives the guest.
     #[serde(default, skip_serializing_if = "is_unset")]
     pub has_heard_revival: AtomicBool,
+    /// A controller has given its destination up, and may abort on this source's last answer.
+    #[serde(default, skip_serializing_if = "is_unset")]
+    pub bears_no_witness: AtomicBool,
 }
 
 fn is_unset(flag: &AtomicBool) -> bool {
@@ -59,6 +62,7 @@ impl Label {
             has_gone_on: false.into(),
             may_have_overrun: false.into(),
             has_heard_revival: false.into(),
+            bears_no_witness: false.into(),
         }
     }
 

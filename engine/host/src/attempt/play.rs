@@ -163,7 +163,7 @@ impl Host {
             self.reached(Step::Committed, part).await;
         }
         if part.needs_witness() {
-            self.find_witness(part).await;
+            self.find_witness(part).await.map_err(|it| MachineError::Invalid(it.detail))?;
         }
         remind_of_mark(part).await?;
         part.copy.machine.order(&Order::Activate(part.id()), COMMAND_BUDGET).await?;

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use stillpoint_api::{Code, Problem, Progress, Result};
 use stillpoint_handoff::part::{self as rules, Condition};
-use stillpoint_handoff::{AttemptId, Mark, Side};
+use stillpoint_handoff::{AttemptId, Mark, Side, Word};
 use stillpoint_protocol::{Attempt, Peer, PeerClient, Report, Statement, spawn};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -40,11 +41,17 @@ pub enum Demand {
     Pledge,
 }
 
-/// Calls `ask` for ever, less and less often.
 async fn keep_asking<F: Future<Output = ()>>(ask: impl Fn() -> F) {
+    keep_asking_until(|| ask().map(|()| None)).await
+}
+
+/// Calls `ask` less and less often, until it gives something.
+async fn keep_asking_until<T, F: Future<Output = Option<T>>>(ask: impl Fn() -> F) -> T {
     let mut pause = ASK_AFTER / 2;
     loop {
-        ask().await;
+        if let Some(answer) = ask().await {
+            return answer;
+        }
         sleep(pause).await;
         pause = LONGEST_PAUSE.min(pause * 2);
     }
@@ -116,23 +123,45 @@ impl Host {
         }
     }
 
-    /// Returns once the source has heard this host's word, or a controller has recorded it.
-    pub(super) async fn find_witness(&self, part: &Part) {
-        let tell_source = keep_asking(|| async {
-            let Some(peer) = &part.trace.label.peer else { return };
+    /// Returns once the source has heard this host's word, or a controller has recorded it. It fails
+    /// if this host has been given up, since the attempt may then have aborted.
+    pub(super) async fn find_witness(&self, part: &Part) -> Result<()> {
+        let take_as_witness = |report: Report| {
+            part.has_witness.store(true, SeqCst);
+            part.hear(report.statement.word, None);
+        };
+        let tell_source = keep_asking_until(|| async {
+            let peer = part.trace.label.peer.as_ref()?;
             let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
-            let answer = to.exchange(part.attempt().clone(), self.statement(&part.trace)).await;
-            if let Some(it) = answer.ok().filter(|it| it.statement.word.mark != Mark::NoTrace) {
-                part.has_witness.store(true, SeqCst);
-                part.hear(it.statement.word, None);
+            match to.exchange(part.attempt().clone(), self.statement(&part.trace)).await {
+                Ok(it) if it.statement.word.mark != Mark::NoTrace => take_as_witness(it),
+                Err(refusal) if refusal.code == Code::TooLate => return Some(refusal),
+                _ => {}
             }
+            None
         });
+        let through_a_controller = keep_asking(|| async {
+            let relay = self
+                .uplink
+                .call(|to| Box::pin(to.relay(part.attempt().clone(), self.statement(&part.trace))));
+            // Any other answer may be a word that the ledger recorded earlier.
+            relay.await.into_iter().filter(|it| it.has_heard_revival).for_each(take_as_witness);
+        });
+        // No other host has a signed attempt forbidden.
+        let is_given_up = |refusal: &Problem| {
+            refusal.code == Code::Forbidden && part.trace.label.signed.is_some()
+        };
         tokio::select! {
             biased;
             () = part.until(|part| (!part.needs_witness()).then_some(())) => {}
-            () = tell_source => {}
-            _ = self.report_until_recorded(&part.trace) => part.has_witness.store(true, SeqCst),
+            refusal = tell_source => return Err(refusal),
+            () = through_a_controller => {}
+            (_, recorded) = self.report_until_recorded(&part.trace) => match recorded {
+                Err(refusal) if is_given_up(&refusal) => return Err(refusal),
+                _ => part.has_witness.store(true, SeqCst),
+            },
         }
+        Ok(())
     }
 
     /// The destination may run on this, and then be lost with its marks.
@@ -152,7 +181,7 @@ impl Host {
             let is_news = |mark: Mark| mark != told && (mark.is_in_doubt() || mark.is_final());
             part.until_marked(is_news).await;
             sleep(REPORT_AFTER).await;
-            told = self.report_until_recorded(&part.trace).await;
+            (told, _) = self.report_until_recorded(&part.trace).await;
         }
         pending().await
     }
@@ -177,7 +206,7 @@ impl Host {
     }
 
     /// Ends when a controller has recorded this host's word, or refuses it for good.
-    async fn report_until_recorded(&self, trace: &Trace) -> Mark {
+    async fn report_until_recorded(&self, trace: &Trace) -> (Mark, Result<()>) {
         let label = &trace.label;
         loop {
             let report = self.report_of(trace);
@@ -186,7 +215,7 @@ impl Host {
             });
             match recorded.await {
                 Err(problem) if problem.retryable => sleep(LONGEST_PAUSE).await,
-                _ => return report.statement.word.mark,
+                recorded => return (report.statement.word.mark, recorded),
             }
         }
     }
@@ -225,8 +254,21 @@ impl Host {
         if trace.label.attempt.ticket != attempt.ticket {
             return Err(Problem::new(Code::Forbidden, "this host knows that attempt otherwise"));
         }
-        if side == Side::Source && heard.is_some_and(|it| it.word.mark == Mark::Revived) {
-            self.witness_revival(&trace);
+        match heard.filter(|_| side == Side::Source).map(|it| it.word) {
+            Some(word) if word.mark == Mark::Revived => {
+                self.witness_revival(&trace);
+                // Only now, since a question that has missed the revival has set this.
+                if !call_off && trace.label.bears_no_witness.load(SeqCst) {
+                    return Err(Problem::new(Code::TooLate, "the destination has been given up"));
+                }
+            }
+            Some(Word { finished: true, .. })
+                if call_off && !trace.label.bears_no_witness.swap(true, SeqCst) =>
+            {
+                // If that fails, only the next daemon does not know.
+                let _ = trace.store_label();
+            }
+            _ => {}
         }
         let part = self.registry.lock().attempts.parts.get(&attempt.ticket.attempt).cloned();
         if let Some(part) = part {

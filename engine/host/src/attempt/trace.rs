@@ -201,11 +201,16 @@ impl Host {
         traces.into_iter().map(describe).collect()
     }
 
-    /// The highest generation from which this host has seen the guest move, or try to.
+    /// The highest generation from which the guest may have moved, as far as this host has seen.
     pub fn newest_move_of(&self, guest: GuestId) -> u64 {
         let traces = &self.registry.lock().attempts.traces;
-        let attempts = traces.values().map(|trace| &trace.label.attempt);
-        attempts.filter(|it| it.guest.id == guest).map(|it| it.ticket.generation).max().unwrap_or(0)
+        let moved_from = |trace: &Arc<Trace>| {
+            // Such an attempt proves only the move that came before it.
+            let has_stayed = matches!(trace.cell.get(), Mark::Open | Mark::Kept | Mark::Dropped);
+            trace.label.attempt.ticket.generation.saturating_sub(has_stayed.into())
+        };
+        let its = traces.values().filter(|trace| trace.label.attempt.guest.id == guest);
+        its.map(moved_from).max().unwrap_or(0)
     }
 
     /// Stores a new mark. The caller has found that the attempt has none.

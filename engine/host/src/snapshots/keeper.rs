@@ -243,6 +243,10 @@ impl SnapshotStore {
         Ok(())
     }
 
+    pub fn check_lent(&self, host: &str, guest: GuestId) -> Result<()> {
+        self.lent_to(host, guest).map(drop)
+    }
+
     fn lent_to(&self, host: &str, guest: GuestId) -> Result<(Recovery, FileName)> {
         let lent = self.lent.lock().get(&(guest, host.into())).cloned();
         lent.ok_or_else(|| Problem::unsent(format!("the saved copy has not been lent to {host}")))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Problem, Result};
+use stillpoint_handoff::GuestId;
 use stillpoint_machine::Origin;
 use stillpoint_machine::snapshot::Verifier;
 use stillpoint_protocol::{Chunk, CopyReport, Identity, PeerClient, Recovery, Role};
@@ -21,12 +22,12 @@ const DISK_BUDGET: Duration = Duration::from_secs(120);
 const GREET_EVERY: Duration = Duration::from_secs(2);
 const CHUNKS_AT_ONCE: usize = 8;
 
-/// One greeting may be lost, or wait behind the file.
-async fn until_silent(keeper: PeerClient<'_>) -> Problem {
+/// One greeting may be lost, or wait behind the file. A keeper that has restarted refuses them all.
+async fn until_silent(keeper: PeerClient<'_>, guest: GuestId) -> Problem {
     let mut has_missed = false;
     loop {
         sleep(GREET_EVERY).await;
-        match keeper.greet().await {
+        match keeper.greet(Some(guest)).await {
             Err(problem) if has_missed => return problem,
             answer => has_missed = answer.is_err(),
         }
@@ -71,7 +72,7 @@ impl Host {
             tokio::select! {
                 biased;
                 fetched = fetch => fetched?,
-                silence = until_silent(keeper) => return Err(silence),
+                silence = until_silent(keeper, id) => return Err(silence),
             }
             self.disk.path(&fetched)
         };

@@ -3,12 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures_util::StreamExt;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use stillpoint_handoff::{Decision, Incarnation};
@@ -30,10 +30,14 @@ pub struct Store {
     pub flaky: AtomicU32,
     /// How much later these controllers' requests arrive.
     pub delays: Mutex<BTreeMap<String, Duration>>,
+    /// These controllers have seen nothing that a rollback lost, so their watches outlast it.
+    pub unwitting: Mutex<BTreeSet<String>>,
     /// The keys of the guests whose deletion it has ever recorded.
     pub deletions: Mutex<BTreeSet<String>>,
     /// What the controllers are told. It stays through a rollback that nobody notices.
     incarnation: Mutex<Incarnation>,
+    /// Rises whenever it goes back, noticed or not.
+    pub term: AtomicU64,
     /// The disk, while it has a write that was reported to have failed and that nobody has seen.
     unseen: Mutex<Option<Backup>>,
 }
@@ -41,8 +45,19 @@ pub struct Store {
 impl Store {
     pub fn new(truth: Arc<Truth>) -> Self {
         let (memory, troubles, flaky, delays, deletions, unseen) = Default::default();
-        let incarnation = Incarnation(1).into();
-        Self { truth, memory, troubles, flaky, delays, deletions, incarnation, unseen }
+        let (incarnation, term, unwitting) = (Incarnation(1).into(), 1.into(), Mutex::default());
+        Self {
+            truth,
+            memory,
+            troubles,
+            flaky,
+            delays,
+            unwitting,
+            deletions,
+            incarnation,
+            term,
+            unseen,
+        }
     }
 
     /// With an `old` disk, it comes back on that one.
@@ -64,6 +79,7 @@ impl Store {
 
     pub fn roll_back(&self, old: Backup) {
         self.truth.ledger_forgets();
+        self.term.fetch_add(1, Relaxed);
         self.memory.restore(old);
     }
 
@@ -137,7 +153,7 @@ impl LedgerSource for Access {
     async fn open(&self) -> Result<Arc<dyn Ledger>> {
         let open = async { Ok((self.store.memory.open().await?, *self.store.incarnation.lock())) };
         let (inner, incarnation) = self.round_trip(open).await?;
-        Ok(Arc::new(Handle { access: self.clone(), inner, incarnation }))
+        Ok(Arc::new(Handle { access: self.clone(), inner, incarnation, term: Arc::default() }))
     }
 }
 
@@ -146,9 +162,20 @@ struct Handle {
     access: Access,
     inner: Arc<dyn Ledger>,
     incarnation: Incarnation,
+    /// As of its last reading.
+    term: Arc<AtomicU64>,
 }
 
 impl Handle {
+    async fn inner(&self) -> Result<Arc<dyn Ledger>> {
+        let Access { store, remote, .. } = &self.access;
+        let is_unwitting = remote.as_ref().is_some_and(|it| store.unwitting.lock().contains(&it.1));
+        match is_unwitting && self.incarnation == *store.incarnation.lock() {
+            true => store.memory.open().await,
+            false => Ok(self.inner.clone()),
+        }
+    }
+
     /// A write that was sent goes on after its caller has given up or died.
     async fn send(&self, transaction: Transaction) -> Result<Option<Revision>> {
         let this = self.clone();
@@ -169,7 +196,7 @@ impl Handle {
             return store.keep_unseen(transaction).await.and(Err(unsynced));
         }
         let writes = transaction.writes.clone();
-        let outcome = self.inner.commit(transaction).await;
+        let outcome = self.inner().await?.commit(transaction).await;
         match outcome {
             Ok(Some(revision)) => {
                 *store.unseen.lock() = None;
@@ -192,8 +219,17 @@ impl Ledger for Handle {
         self.incarnation
     }
 
+    fn term(&self) -> Option<u64> {
+        self.access.remote.as_ref().map(|_| self.term.load(Relaxed))
+    }
+
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
-        self.access.round_trip(self.inner.range(prefix)).await
+        let read = async {
+            Ok((self.inner().await?.range(prefix).await?, self.access.store.term.load(Relaxed)))
+        };
+        let (found, term) = self.access.round_trip(read).await?;
+        self.term.fetch_max(term, Relaxed);
+        Ok(found)
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<Option<Revision>> {
@@ -201,13 +237,18 @@ impl Ledger for Handle {
     }
 
     fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>> {
-        let access = self.access.clone();
-        let delayed = self.inner.watch(revision).then(move |change| {
-            let access = access.clone();
-            async move {
+        let start = (self.clone(), self.inner.watch(revision), revision);
+        let delayed = stream::unfold(start, |(mut this, mut changes, seen)| async move {
+            loop {
+                let change = changes.next().await?;
                 // A watch rides out broken connections.
-                drop(access.trip(true).await);
-                change
+                drop(this.access.trip(true).await);
+                let inner = this.inner().await.ok()?;
+                if inner.incarnation() == this.inner.incarnation() {
+                    let seen = change.as_ref().map_or(seen, |it| it.revision);
+                    return Some((change, (this, changes, seen)));
+                }
+                (changes, this.inner) = (inner.watch(seen), inner);
             }
         });
         delayed.boxed()

@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
+use std::process::Command;
 
 use anyhow::Context;
+use serde_json::json;
 use stillpoint_lab::Fault;
 
 use super::status_once;
@@ -11,7 +13,7 @@ use crate::afresh::afresh;
 use crate::harness::*;
 use crate::recovery::{lose_in_a_move, recover};
 use crate::vm_copies::{lab_for, linux};
-use crate::vm_files::{idle_image, on_disk};
+use crate::vm_files::{idle_image, on_disk, path, vm};
 
 #[tokio::test]
 async fn what_a_vm_has_written_to_a_raw_disk_does_not_block_its_recovery() {
@@ -137,4 +139,27 @@ async fn a_vms_saved_memory_is_not_used_with_a_disk_that_has_been_written_since(
     sleep(unit::<Span>("5s").0).await;
     recover(&lab, Recover::default()).await.expect("it was booted unasked");
     assert_eq!(lab.assert_runs("g").await.reboots, 1);
+}
+
+#[tokio::test]
+async fn a_vm_whose_save_would_rewrite_its_bitmaps_gives_no_pledge_and_keeps_its_memory() {
+    let Some(lab) = lab_for("a VM's handoff", |_| {}).await else { return };
+    let disk = path(&lab, "disk.qcow2");
+    let qemu_img = |arguments: &[&str]| Command::new("qemu-img").args(arguments).status();
+    if qemu_img(&["convert", "-O", "qcow2", &idle_image(&lab, "raw"), &disk]).is_err() {
+        return eprintln!("skipped: there is no qemu-img");
+    }
+    assert!(qemu_img(&["bitmap", "--add", &disk, "backup"]).unwrap().success());
+    lab.create(vm("g", "16MiB", json!({"disks": [{"path": disk, "format": "qcow2"}]}))).await;
+    let order = NewMigration { deadline: Some(unit("25s")), ..unhurried("g", B) };
+    let (id, reached) = lab.hold_at(Step::Given, order).await;
+    let outage = lab.fault(FaultKind::Kill, B).await;
+    lab.fault(FaultKind::KillGuest, B).await;
+    drop(reached);
+    while lab.api.migration(&id).await.unwrap().elapsed_s < 26.0 {
+        assert_eq!(lab.api.migration(&id).await.unwrap().outcome, None, "it has pledged");
+        sleep(unit::<Span>("100ms").0).await;
+    }
+    lab.recover(outage).await;
+    assert_eq!(lab.assert_runs("g").await.reboots, 0);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stillpoint_handoff::copy::assumed_mark;
 use stillpoint_handoff::part::{Action, Condition, Part};
-use stillpoint_handoff::{Decision, Mark, Side, Word};
+use stillpoint_handoff::{Mark, Side, Word};
 use stillpoint_runstate::{Authority, Order, Tenure};
 
 use super::world::{Attempt, Errand, Playing, Process, Role, Seat, World};
@@ -116,9 +116,9 @@ impl World {
             Action::Resume => self.send(seat, Errand::Resume, Some(Order::Unseal(seat.id()))),
             Action::Run(_) => {
                 let role = self.role(seat);
-                // The source passes it on to the ledger, unless it is lost too.
-                if role.part.as_ref()?.rules.needs_witness(role.mark?) {
-                    self.attempts[seat.0].decision.iter_mut().for_each(Decision::hear_of_revival);
+                if role.part.as_ref()?.rules.needs_witness(role.mark?) && !self.find_witness(seat) {
+                    self.role_mut(seat).part.as_mut()?.condition = Condition::Broken;
+                    return Some(());
                 }
                 self.send(seat, Errand::Run, Some(Order::Activate(seat.id())))
             }
@@ -145,6 +145,24 @@ impl World {
             }
             _ => self.move_pages(seat),
         }
+    }
+
+    /// The source is asked first, since the ledger hears of that at any later time, or never.
+    fn find_witness(&mut self, seat: Seat) -> bool {
+        let is_retired = self.hosts[self.host_of(seat)].is_retired;
+        let Attempt { decision: Some(decision), roles: [source, _], .. } =
+            &mut self.attempts[seat.0]
+        else {
+            return true;
+        };
+        if source.mark.is_some() {
+            source.has_heard_revival = true;
+            return !source.bears_no_witness;
+        }
+        if !is_retired {
+            decision.hear_of_revival();
+        }
+        !is_retired
     }
 
     fn send(&mut self, seat: Seat, errand: Errand, needs: Option<Order>) -> Option<()> {

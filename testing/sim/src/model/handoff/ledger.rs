@@ -57,7 +57,7 @@ impl World {
     pub fn call_off(&mut self, attempt: usize) -> Option<()> {
         let current = self.current();
         let decision = self.attempts[attempt].decision.as_mut()?;
-        // Every controller has then read the ledger anew.
+        // Its term is then not the record's.
         match self.lost_writes_unnoticed {
             true => decision.ask_hosts_to_end(),
             false => decision.call_off(current),
@@ -76,6 +76,12 @@ impl World {
         decision.as_mut().filter(|_| *was_never_cleared).map(Decision::never_cleared)
     }
 
+    pub fn hear_of_revival(&mut self, attempt: usize) -> Option<()> {
+        let Attempt { decision, roles: [source, _], .. } = &mut self.attempts[attempt];
+        let is_told = source.mark.is_some() && source.has_heard_revival;
+        decision.as_mut().filter(|_| is_told).map(Decision::hear_of_revival)
+    }
+
     pub fn is_over(&self, attempt: usize) -> bool {
         self.attempts[attempt].decision.as_ref().is_none_or(Decision::is_over)
     }
@@ -88,11 +94,15 @@ impl World {
     pub fn appoint(&mut self, seat: Seat) -> Option<()> {
         let current = self.current();
         let word = self.word(seat);
+        // A term that began before any pledge was due has lost none.
+        let may_have_lost_one =
+            self.lost_writes_unnoticed && self.attempts[seat.0].may_pledge[seat.1.other() as usize];
         let decision = self.attempts[seat.0].decision.as_mut()?;
-        if decision.is_orphan(current) {
-            // Only here does it matter that the host has answered this incarnation.
+        if decision.is_orphan(current) || may_have_lost_one {
+            // Only here does it matter that the host has answered this incarnation and term.
             decision.hear(seat.1, word?);
         }
+        (!may_have_lost_one || decision.mark(seat.1) == Some(Mark::Open)).then_some(())?;
         decision.may_appoint(seat.1, current).then(|| decision.appoint(seat.1, current))?;
         self.attempts[seat.0].may_pledge[seat.1 as usize] = true;
         Some(())
@@ -112,6 +122,11 @@ impl World {
         (place != Some((source, generation)) || self.hosts[source].is_retired).then_some(())?;
         let is_lost = place.is_none() && self.deleted_on.is_none();
         let current = self.current();
+        let decision = self.attempts[attempt].decision.as_ref()?;
+        if decision.is_stranded() && decision.awaits_witness() && !self.hosts[source].is_retired {
+            self.role_mut(Seat(attempt, Side::Source)).bears_no_witness = true;
+            self.hear_of_revival(attempt);
+        }
         let Attempt { decision, facts, .. } = &mut self.attempts[attempt];
         let decision = decision.as_mut()?;
         if facts.was_deleted_on_source && !decision.is_orphan(current) {

@@ -55,6 +55,7 @@ pub enum Action {
     LedgerHears(Seat, Word),
     LedgerHearsNeverBegan(usize),
     LedgerHearsNeverCleared(usize),
+    LedgerHearsOfRevival(usize),
     CallOff(usize),
     Expire(usize),
     Appoint(Seat),
@@ -103,6 +104,7 @@ impl World {
             }
             Action::LedgerHearsNeverBegan(attempt) => self.hear_never_began(attempt)?,
             Action::LedgerHearsNeverCleared(attempt) => self.hear_never_cleared(attempt)?,
+            Action::LedgerHearsOfRevival(attempt) => self.hear_of_revival(attempt)?,
             Action::MissSource(attempt) => self.miss_source(attempt)?,
             Action::CallOff(attempt) => self.call_off(attempt)?,
             Action::Expire(attempt) => self.expire(attempt)?,
@@ -234,7 +236,7 @@ impl Model for Bounds {
                 actions.push(Appoint(seat));
             }
             if self.ledger && seat.1 == Side::Source {
-                let news = [LedgerHearsNeverBegan, LedgerHearsNeverCleared];
+                let news = [LedgerHearsNeverBegan, LedgerHearsNeverCleared, LedgerHearsOfRevival];
                 actions
                     .extend(news.into_iter().chain([CallOff, Expire, Close]).map(|it| it(seat.0)));
             }

@@ -198,3 +198,36 @@ fn such_a_guest_comes_back_though_a_bystander_was_retired_unheard() {
         scene.assert_goes_on_without(B, Outcome::Committed).await;
     });
 }
+
+#[test]
+fn such_a_guest_comes_back_though_the_ledger_restarts_beside_a_silent_bystander() {
+    play(|scene| async move {
+        scene.cut_off("h2", ms(100_000)).await;
+        let (id, reached) = scene.hold_at(Step::Given, within(3000)).await;
+        scene.fault(Kind::KillHost, B, ms(12_000)).await;
+        scene.fault(Kind::KillGuest, B, ms(0)).await;
+        drop(reached);
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        assert!(scene.until_copy(A, runs).await < ms(20_000));
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Saved));
+    });
+}
+
+#[test]
+fn such_a_guest_is_lost_once_the_host_that_saved_it_is_retired() {
+    play(|scene| async move {
+        scene.fleet.wires.lose_all(r#"{"traces":"#, ms(30_000));
+        let (id, reached) = scene.hold_at(Step::Given, within(3000)).await;
+        scene.fault(Kind::KillHost, B, ms(8000)).await;
+        scene.fault(Kind::KillGuest, B, ms(0)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+        scene.fleet.lose_for_good(&scene.node(A));
+        while scene.operator.retire_the_dead().await.is_err() {
+            sleep(ms(500)).await;
+        }
+        let refusal = scene.call(CONTROLLER, GuestCall::Checksum).await.unwrap_err();
+        assert_eq!(refusal.code, Code::Lost, "{refusal}");
+    });
+}

@@ -135,3 +135,58 @@ fn a_destinations_saved_copy_is_not_recovered_once_its_guest_has_made_another_mo
         assert!(recovered.is_err_and(|it| !it.retryable), "it goes on from before its move");
     });
 }
+
+#[test]
+fn a_sources_saved_copy_is_recovered_though_a_later_move_has_aborted() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Committed, move_to(B)).await;
+        scene.cut_off(A, ms(8000)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+        let (later, reached) = scene.hold_at(Step::Copying, move_to("h2")).await;
+        scene.call_off(&later).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&later).await.1, Landed::Source);
+        scene.fault(Kind::KillGuest, B, ms(0)).await;
+        sleep(ms(15_000)).await;
+        scene.assert_ends_saved(A).await;
+        scene.operator.recover(&scene.client).await.expect("its last copy is refused");
+    });
+}
+
+#[test]
+fn a_recovery_does_not_wait_for_a_call_that_its_keeper_has_lost_in_a_reboot() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        scene.fault(Kind::PowerOff, B, ms(100)).await;
+        drop(reached);
+        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+        sleep(ms(3000)).await;
+        scene.fleet.wires.lose_next("claim_rescue");
+        let order = Recover { host: Some("h2".into()), ..Recover::default() };
+        let recover =
+            |api: Arc<dyn FleetService>| async move { api.recover_guest("g", order).await };
+        let (began, reboot) = (Instant::now(), async {
+            sleep(ms(500)).await;
+            scene.fault(Kind::PowerOff, A, ms(500)).await;
+        });
+        let (refused, ()) = tokio::join!(biased; scene.operator.ask("recover", recover), reboot);
+        assert!(refused.is_err() && began.elapsed() < ms(20_000), "it waits for a lost call");
+    });
+}
+
+#[test]
+fn a_keeper_that_falls_silent_as_soon_as_it_has_saved_is_listed_with_its_copy() {
+    play(|scene| async move {
+        let (_, reached) = scene.hold_at(Step::Given, move_to(B)).await;
+        scene.fault(Kind::PowerOff, A, ms(1000)).await;
+        drop(reached);
+        scene.record(B, Harm::HostDisturbed, ms(20_000));
+        scene.fleet.wires.lose_all(r#"h1 {"inventory""#, ms(20_000));
+        while !scene.client.show().await.is_ok_and(|it| it.rescued.is_some()) {
+            sleep(ms(100)).await;
+        }
+        let (_, hosts) = scene.operator.watch().await.unwrap();
+        assert_eq!(hosts[1].last_copies.len(), 1, "its last copy is not listed");
+    });
+}

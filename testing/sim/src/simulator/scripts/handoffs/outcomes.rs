@@ -1,6 +1,7 @@
 //! An outcome that is given while one host is silent stays true.
 
 use super::*;
+use crate::simulator::ledger::LEDGER;
 
 fn hurried() -> NewMigration {
     NewMigration { deadline: Some(Span(ms(3000))), ..move_to(B) }
@@ -149,6 +150,62 @@ fn a_dead_sources_daemon_bears_witness_to_a_run_while_no_controller_hears_the_de
 }
 
 #[test]
+fn a_controller_without_a_ledger_finds_a_witness_for_hosts_that_are_cut_from_each_other() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        for (one, other) in [(A, B), (CONTROLLER, LEDGER)] {
+            scene.cut(Some(one), Some(other), ms(30_000)).await;
+            scene.cut(Some(other), Some(one), ms(30_000)).await;
+        }
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        scene.fault(Kind::KillHost, A, ms(100)).await;
+        drop(reached);
+        assert!(scene.until_copy(B, runs).await < ms(5000), "it waits for the ledger");
+        scene.assert_true_without_the_destination(&id).await;
+    });
+}
+
+#[test]
+fn a_destination_that_was_retired_alive_does_not_run_the_guest_after_an_abort() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        let copy = scene.node(B).computer.processes().remove(0);
+        scene.cut_off(B, ms(20_000)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        drop(reached);
+        scene.node(B).written_off.store(true, Relaxed);
+        scene.fleet.truth.write_off(B);
+        while scene.operator.retire_the_dead().await.is_err() {
+            sleep(ms(500)).await;
+        }
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+        while !copy.gone.is_cancelled() {
+            assert_ne!(scene.node(B).computer.mark_values(), [Mark::Ran], "it ran after an abort");
+            sleep(ms(100)).await;
+        }
+        assert_eq!(scene.node(B).computer.mark_values(), [Mark::Saved]);
+        scene.fleet.lose_for_good(&scene.node(B));
+    });
+}
+
+#[test]
+fn no_abort_hides_a_run_whose_witness_has_yet_to_report_it() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        scene.cut_off(B, ms(4000)).await;
+        scene.cut(Some(B), Some(CONTROLLER), ms(8000)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        scene.fault(Kind::KillHost, A, ms(100)).await;
+        drop(reached);
+        sleep(ms(3000)).await;
+        scene.fleet.wires.lose_all(r#"{"report":"#, ms(30_000));
+        scene.until_copy(B, runs).await;
+        scene.assert_true_without_the_destination(&id).await;
+    });
+}
+
+#[test]
 fn a_stop_whose_source_lost_power_counts_as_an_overrun() {
     play(|scene| async move {
         let (id, _reached) = scene.hold_at(Step::Given, move_to(B)).await;
@@ -220,9 +277,61 @@ fn a_ledger_that_goes_back_unnoticed_does_not_abort_a_move_that_has_committed() 
     });
 }
 
-// Known issue: unnoticed-rollback-forgets-a-pledge.
 #[test]
-#[should_panic(expected = "a move that committed reads `aborted`")]
+fn a_controller_that_saw_neither_a_commit_nor_its_loss_does_not_abort_the_move() {
+    play_with_three_controllers(|scene| async move {
+        sleep(ms(3000)).await;
+        let order = NewMigration { deadline: Some(Span(ms(20_000))), ..move_to(B) };
+        let (id, reached) = scene.hold_at(Step::Copying, order).await;
+        sleep(ms(500)).await;
+        let old = scene.fleet.store.memory.backup();
+        scene.cut(Some(LEDGER), Some("c2"), ms(15_000)).await;
+        scene.cut(Some("c2"), Some(LEDGER), ms(15_000)).await;
+        sleep(ms(3000)).await;
+        drop(reached);
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        for host in [A, B] {
+            scene.cut_off(host, ms(50_000)).await;
+        }
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.store.unwitting.lock().insert("c2".into());
+        scene.fleet.deceive(old);
+        sleep(ms(40_000)).await;
+        let outcome = scene.until_migration(&id, |_| true).await.outcome;
+        assert_ne!(outcome, Some(Outcome::Aborted), "a move that committed reads `aborted`");
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
+    });
+}
+
+#[test]
+fn a_controller_that_has_restarted_aborts_an_uncleared_move_though_both_hosts_are_silent() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let order = NewMigration { deadline: Some(Span(ms(20_000))), ..move_to(B) };
+        let (id, _reached) = scene.hold_at(Step::Copying, order).await;
+        for host in [A, B] {
+            scene.cut_off(host, ms(30_000)).await;
+        }
+        scene.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
+        assert!(decided.elapsed_s < 20.0, "its outcome has waited for a host");
+        assert_eq!(decided.outcome, Some(Outcome::Aborted));
+    });
+}
+
+#[test]
+fn an_election_before_the_deadline_does_not_delay_a_pledge() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
+        scene.cut_off(B, ms(8000)).await;
+        scene.fleet.store.term.fetch_add(1, Relaxed);
+        drop(reached);
+        scene.assert_decided_in_time(&id, Outcome::Committed).await;
+    });
+}
+
+#[test]
 fn a_ledger_that_goes_back_unnoticed_takes_no_pledge_against_one_that_it_has_lost() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;

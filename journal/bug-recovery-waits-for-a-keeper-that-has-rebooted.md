@@ -1,0 +1,11 @@
+# A recovery waited for a keeper that had rebooted
+
+**Found by** the simulator, at seed 30016402.
+
+**How it showed.** The host with the saved copy lost power during the claim, and was soon back. The recovery waited two minutes for the lost answer.
+
+**Cause.** A call that waits for a disk is given up only when the keeper stops answering greetings, and its next daemon answers them.
+
+**Fix.** The greeting names the borrowed copy, and a daemon that has not lent it refuses. One of 0.3.0 ignores the name.
+
+**Test.** `a_recovery_does_not_wait_for_a_call_that_its_keeper_has_lost_in_a_reboot`.
