@@ -11,6 +11,7 @@ use stillpoint_protocol::record::{Entry, Version};
 use tokio::time::Instant;
 
 use crate::Controller;
+use crate::guests::graves;
 use crate::hosts::retirees;
 use crate::key::Key;
 use crate::record::Subject;
@@ -122,7 +123,7 @@ impl Controller {
 
     /// Keeps every retirement that this controller has seen, and gives a ledger those that it lacks.
     pub(crate) async fn remember_hosts(self: Arc<Self>) {
-        let mut seen = None;
+        let (mut seen, mut has_dug) = (None, false);
         loop {
             let is_another = |view: &View| Some(view.incarnation) != seen;
             self.store.wait_for(Key::Stage, Instant::now() + LOOK_EVERY, is_another).await;
@@ -140,6 +141,10 @@ impl Controller {
                 let _ = self.restore_retirements(&forgotten).await;
             }
             let _ = self.make_up_for_old_controllers().await;
+            // Once is enough, since the last controller of 0.3.0 ends by starting as this release.
+            if !has_dug && !self.store.view().is_gathering() {
+                has_dug = self.store.transact_in_batches(graves::add_missing).await.is_ok();
+            }
         }
     }
 

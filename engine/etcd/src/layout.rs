@@ -19,6 +19,17 @@ pub(crate) const DOUBT: &[u8] = b"stillpoint-doubt";
 /// Each doubt also leaves a key here, which ends in a random number and is never deleted.
 const MARKS: &str = "stillpoint-doubt/";
 
+/// Each member that was replaced, for whichever members come after its successor.
+const REPLACED: &str = "stillpoint-replaced/";
+
+pub(crate) fn replaced_key(member: u64) -> Vec<u8> {
+    format!("{REPLACED}{member:x}").into_bytes()
+}
+
+pub(crate) fn replaced() -> Range {
+    starting_with(REPLACED.into())
+}
+
 pub(crate) fn new_mark() -> Vec<u8> {
     format!("{MARKS}{:x}", rand::random::<u64>()).into_bytes()
 }

@@ -3,10 +3,12 @@
 //! A guest's host remembers it until the ledger has recorded the loss, and the signed record from
 //! then on. Either may be out of date, so all else that is known of the guest comes first.
 
+use stillpoint_api::snapshot_host;
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::Version;
 use stillpoint_protocol::{GuestFacts, Inventory};
 
+use crate::attempts::is_in_transit;
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
@@ -34,6 +36,28 @@ impl View {
             && self.guests.get(&id).is_none_or(|it| is_given_back(it) && entry_of(it).0 < version)
     }
 
+    /// Whether its own record may be from before the guest's last copy was saved, by a host that
+    /// cannot say so itself.
+    pub fn may_lack_saved_copy(&self, id: GuestId, version: Version) -> bool {
+        let is_older = |known: &GuestRecord| {
+            let is_doubtful = match known.life {
+                Life::Lost => known.recovering_on.is_empty() && known.successor.is_none(),
+                // An audit takes a guest for missing only once gathering has ended.
+                Life::Live => self.is_gathering() || !self.host_is(&known.host, |it| it.audited),
+                _ => false,
+            };
+            is_doubtful
+                && known.rescued.is_none()
+                && known.dispute.is_none()
+                && known.generation <= version.rank
+        };
+        !self.has_all_answers()
+            && self.guests.get(&id).is_some_and(|it| is_older(it))
+            && !is_in_transit(self, id)
+            && !self.has_grave(id)
+            && !self.was_deleted(id, version.rank)
+    }
+
     /// Whether the ledger may have trimmed the guest's deletion, or has given its name to another.
     fn has_gone_on_from(&self, guest: &GuestFacts) -> bool {
         let has_trimmed = |(bucket, _)| self.revision_of(&Key::UsedNames(bucket)) > 0;
@@ -47,10 +71,11 @@ impl View {
 pub fn restore(edit: &mut Edit, guest: GuestRecord) {
     let (view, id) = (edit.view, guest.facts.id);
     let keys = [Key::Guest(id), Key::Grave(id), Key::Deletion(id)];
-    if view.may_lack_loss(id, entry_of(&guest).0)
-        && !view.has_gone_on_from(&guest.facts)
-        && !keys.iter().any(|key| edit.has_written(key))
-    {
+    let (version, keeper) = (entry_of(&guest).0, guest.rescued.as_deref().and_then(snapshot_host));
+    let is_unheard = |keeper| !view.host_is(keeper, |it| it.audited || it.mark.retired);
+    let is_news = view.may_lack_loss(id, version) && !view.has_gone_on_from(&guest.facts)
+        || keeper.is_some_and(is_unheard) && view.may_lack_saved_copy(id, version);
+    if is_news && !keys.iter().any(|key| edit.has_written(key)) {
         keys.into_iter().for_each(|key| edit.require(key));
         let inferred_in = Some(view.incarnation);
         edit.put(Key::Guest(id), &GuestRecord { life: Life::Lost, inferred_in, ..guest });

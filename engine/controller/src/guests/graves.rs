@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::Version;
+use stillpoint_protocol::{Identity, Peer};
 use tokio::time::Instant;
 
 use crate::Controller;
@@ -65,7 +66,7 @@ impl View {
         self.record.graves.all.contains_key(&guest)
     }
 
-    pub(super) fn graves_kept(&self) -> usize {
+    pub fn graves_kept(&self) -> usize {
         KEPT + KEPT_PER_HOST * self.tally.hosts
     }
 
@@ -84,9 +85,24 @@ pub fn delete_lost(edit: &mut Edit, guest: &Stored<GuestRecord>) {
     let was_lost = view.is_lost(guest);
     set_life(edit, &GuestRecord { was_lost, ..guest.record.clone() }, Life::Deleted);
     edit.forget_rules(id);
+    dig(edit, guest);
+}
+
+fn dig(edit: &mut Edit, guest: &GuestRecord) {
+    let (view, id) = (edit.view, guest.facts.id);
     let number = view.record.graves.by_number.last().map_or(0, |(latest, _)| *latest) + 1;
     if !view.has_grave(id) {
         edit.put(Key::Grave(id), &Grave { number, has_copy: guest.rescued.is_some() });
+    }
+}
+
+/// For the lost guests that 0.3.0 has deleted, as far as their records are still kept.
+pub fn add_missing(edit: &mut Edit) {
+    for guest in edit.view.guests.values().filter(|it| it.life == Life::Deleted && it.was_lost) {
+        if !edit.view.has_grave(guest.facts.id) && !edit.is_full() {
+            edit.require(Key::Guest(guest.facts.id));
+            dig(edit, guest);
+        }
     }
 }
 
@@ -155,10 +171,13 @@ impl Controller {
             let deleted = view.guests.get(&id).filter(|it| it.life == Life::Deleted);
             deleted.filter(|_| view.has_grave(id)).and_then(|it| it.dispute.clone())
         };
-        let Some(Dispute { host, is_deleted: false, .. }) = dispute.as_deref() else {
+        let Some(Dispute { host, is_deleted: false, address, .. }) = dispute.as_deref() else {
             return Ok(false);
         };
-        match self.host_client(&self.peer_named(host)?, END_BUDGET).delete(id).await {
+        let heard =
+            address.clone().map(|address| Peer { identity: Identity::Host(host.clone()), address });
+        let peer = self.peer_named(host).or_else(|unknown| heard.ok_or(unknown))?;
+        match self.host_client(&peer, END_BUDGET).delete(id).await {
             Err(gone) if gone.code == Code::NotHere => Ok(false),
             outcome => outcome.map(|()| true),
         }

@@ -27,6 +27,16 @@ pub struct Dispute {
     pub is_deleted: bool,
     /// The recorded host has since said that it runs the guest too.
     pub is_contested: bool,
+    /// Of a retired host, whose record a lost ledger never gets back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+}
+
+impl Dispute {
+    fn new(known: &GuestRecord, host: &str, generation: u64, is_deleted: bool) -> Self {
+        let is_contested = !is_placed(known);
+        Self { host: host.into(), generation, is_deleted, is_contested, address: None }
+    }
 }
 
 /// Takes in that the audited host has this copy.
@@ -145,8 +155,12 @@ pub fn drop_disputes_of(edit: &mut Edit, host: &str, copies: &[CopyReport], revi
 }
 
 /// Takes in that a retired host runs a guest which has been deleted or recovered since.
-pub fn note_stray(edit: &mut Edit, host: &str, copy: &CopyReport) {
-    let Some(known) = edit.view.guests.get(&copy.guest.id) else { return };
+pub fn note_stray(edit: &mut Edit, host: &str, address: &str, copy: &CopyReport) {
+    let (view, id) = (edit.view, copy.guest.id);
+    let deleted = GuestRecord::new(copy.guest.clone(), host.into(), copy.generation, Life::Deleted);
+    // A grave outlasts the guest's record.
+    let buried = view.has_grave(id).then_some(GuestRecord { was_lost: true, ..deleted });
+    let Some(known) = view.guests.get(&id).map(|it| &it.record).or(buried.as_ref()) else { return };
     let is_superseded = match known.life {
         Life::Deleted => true,
         Life::Live => known.generation > copy.generation,
@@ -158,7 +172,9 @@ pub fn note_stray(edit: &mut Edit, host: &str, copy: &CopyReport) {
         && !edit.is_full()
     {
         tracing::error!(guest = copy.guest.name, host, "a retired host runs a second copy");
-        dispute(edit, known, host, copy.generation, false);
+        let stray = Dispute::new(known, host, copy.generation, false);
+        let dispute = Some(Dispute { address: Some(address.into()), ..stray }.into());
+        edit.put(Key::Guest(id), &GuestRecord { dispute, ..known.clone() });
     }
 }
 
@@ -177,9 +193,7 @@ fn put(edit: &mut Edit, guest: GuestRecord) {
 /// The first stands, so that two hosts cannot keep the ledger busy.
 fn dispute(edit: &mut Edit, known: &GuestRecord, host: &str, generation: u64, is_deleted: bool) {
     if known.dispute.as_ref().is_none_or(|old| old.host == host && is_deleted && !old.is_deleted) {
-        let is_contested = !is_placed(known);
-        let dispute =
-            Some(Dispute { host: host.into(), generation, is_deleted, is_contested }.into());
+        let dispute = Some(Dispute::new(known, host, generation, is_deleted).into());
         edit.put(Key::Guest(known.facts.id), &GuestRecord { dispute, ..known.clone() });
     }
 }

@@ -151,7 +151,9 @@ impl Controller {
             // Once it has a successor, the name's disputes are that one's.
             if edit.view.host_is(name, |host| host.mark.retired) {
                 ownership::drop_disputes_of(edit, name, &all, revision);
-                copies.iter().for_each(|copy| ownership::note_stray(edit, name, copy));
+                copies
+                    .iter()
+                    .for_each(|copy| ownership::note_stray(edit, name, &peer.address, copy));
             }
             Ok(())
         });

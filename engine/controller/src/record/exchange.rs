@@ -37,7 +37,10 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String
         Some(Subject::Rules(guest)) if view.has_outlived(guest, host) => false,
         Some(Subject::Grave(_)) if view.has_trimmed_grave(label.version) => false,
         Some(Subject::Deletion(_)) if view.has_trimmed_deletion(label.version) => false,
-        Some(Subject::Loss(guest)) => view.may_lack_loss(guest, label.version),
+        Some(Subject::Loss(guest)) => {
+            view.may_lack_loss(guest, label.version)
+                || view.may_lack_saved_copy(guest, label.version)
+        }
         Some(it) => view.record.get(&it).is_none_or(|known| {
             let is_own = matches!(&it, Subject::Host(name) if name == host);
             label.version > known.label.version

@@ -46,6 +46,7 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
         known.is_none_or(|known| entry.version > known.label.version)
             || known.is_some_and(|known| is_twin(subject, known.label, entry.label()))
             || is_fork(view, subject, entry)
+            || matches!(subject, Subject::Loss(id) if view.may_lack_saved_copy(*id, entry.version))
     };
     let subjects = entries.iter().filter_map(|it| Some((Subject::parse(&it.subject)?, it)));
     let mut news: Vec<_> = subjects.filter(is_news).collect();

@@ -108,3 +108,31 @@ fn the_deletion_of_a_copy_from_before_a_recovery_does_not_end_the_guest() {
         assert_eq!(surely_deleted(&fleet.view, "a", &inventory), []);
     }
 }
+
+#[test]
+fn an_old_record_takes_in_a_saved_copy_unless_its_keeper_has_answered() {
+    for (life, is_heard) in [(Life::Live, false), (Life::Lost, false), (Life::Lost, true)] {
+        let (mut new, id, _) = Fleet::with_a_lost_guest();
+        let keeper = if is_heard { "b" } else { "c" };
+        let rescued = Some(format!("{keeper}.g.2"));
+        let saved =
+            GuestRecord { host: keeper.into(), rescued, ..new.view.guests[&id].record.clone() };
+        new.edit(|edit| edit.put(Key::Guest(id), &saved));
+        let (mut old, ..) = Fleet::with_a_lost_guest();
+        old.edit(|edit| set_life(edit, &edit.view.guests[&id], life));
+        old.restore(&new.share("b"));
+        assert_eq!(old.view.guests[&id].rescued.is_none(), is_heard);
+    }
+}
+
+#[test]
+fn a_lost_guest_that_was_deleted_without_a_grave_gets_one() {
+    let (mut fleet, id, stale) = Fleet::with_a_lost_guest();
+    let lost = fleet.view.guests[&id].record.clone();
+    let deleted = GuestRecord { life: Life::Deleted, was_lost: true, ..lost };
+    fleet.edit(|edit| edit.put(Key::Guest(id), &deleted));
+    fleet.edit(crate::guests::graves::add_missing);
+    let mut old = Fleet::new(&[]);
+    [stale, fleet.share("b")].iter().for_each(|entries| old.restore(entries));
+    assert!(!old.lists(id));
+}

@@ -8,6 +8,7 @@
 //! | `set-aside-TIME` | an earlier `etcd`, of a voter that had to rejoin |
 //! | `empty` | for a moment, an etcd that is run without the member's disk |
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -36,6 +37,24 @@ pub(super) struct Predecessor {
     /// Of the ledger, when it was replaced.
     pub term: u64,
     pub point: Point,
+}
+
+impl Predecessor {
+    pub fn parse(line: &str) -> Option<Self> {
+        let words = Vec::from_iter(line.split_whitespace());
+        let ([id, term, revision, marks], urls) = words.split_first_chunk()?;
+        Some(Self {
+            id: id.parse().ok()?,
+            peer_urls: urls.iter().map(|url| url.to_string()).collect(),
+            term: term.parse().ok()?,
+            point: Point { revision: revision.parse().ok()?, marks: marks.parse().ok()? },
+        })
+    }
+
+    pub fn line(&self) -> String {
+        let Self { id, peer_urls, term, point: Point { revision, marks } } = self;
+        format!("{id} {term} {revision} {marks} {}\n", peer_urls.join(" "))
+    }
 }
 
 impl Disk<'_> {
@@ -72,26 +91,19 @@ impl Disk<'_> {
         Ok(write_private(self.0, NOTE_FILE, format!("{id} {term} {revision} {marks}\n"))?)
     }
 
-    pub fn predecessor(&self) -> Option<Predecessor> {
-        let text = fs::read_to_string(self.0.join(PREDECESSOR_FILE)).ok()?;
-        let words = Vec::from_iter(text.split_whitespace());
-        let ([id, term, revision, marks], urls) = words.split_first_chunk()?;
-        Some(Predecessor {
-            id: id.parse().ok()?,
-            peer_urls: urls.iter().map(|url| url.to_string()).collect(),
-            term: term.parse().ok()?,
-            point: Point { revision: revision.parse().ok()?, marks: marks.parse().ok()? },
-        })
+    /// The member that this one replaced, and those that were replaced before.
+    pub fn predecessors(&self) -> Vec<Predecessor> {
+        let text = fs::read_to_string(self.0.join(PREDECESSOR_FILE)).unwrap_or_default();
+        text.lines().filter_map(Predecessor::parse).collect()
     }
 
-    pub fn note_predecessor(&self, predecessor: &Predecessor) -> Result<()> {
-        let Predecessor { id, peer_urls, term, point: Point { revision, marks } } = predecessor;
-        let urls = peer_urls.join(" ");
-        let text = format!("{id} {term} {revision} {marks} {urls}\n");
-        Ok(write_private(self.0, PREDECESSOR_FILE, text)?)
+    pub fn add_predecessors(&self, new: impl Iterator<Item = Predecessor>) -> Result<()> {
+        let all = self.predecessors().into_iter().chain(new);
+        let by_id = BTreeMap::from_iter(all.map(|it| (it.id, it.line())));
+        Ok(write_private(self.0, PREDECESSOR_FILE, String::from_iter(by_id.into_values()))?)
     }
 
-    pub fn forget_predecessor(&self) -> Result<()> {
+    pub fn forget_predecessors(&self) -> Result<()> {
         Ok(unless_missing(fs::remove_file(self.0.join(PREDECESSOR_FILE)))?)
     }
 

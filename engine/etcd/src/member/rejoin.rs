@@ -11,6 +11,7 @@ use super::lineage::Lineage;
 use super::others::{Majority, Others};
 use super::version::Version;
 use super::{History, Plan, Reporter, porch};
+use crate::layout::{replaced, replaced_key};
 use crate::proto::*;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -156,17 +157,32 @@ fn rival<'m>(plan: &Plan<'_>, others: &'m Majority) -> Option<&'m Member> {
     namesake.or(strangers.next().filter(|_| is_full)).filter(|_| others.seat_of(plan).is_none())
 }
 
-/// Whether the rival is the one that this member replaced, in copies from before it came. Being
+/// Whether the rival is one that had the seat before this member, in copies from before it came. Being
 /// ahead is not enough: a replaced member is ahead of a ledger that was begun anew.
 async fn lists_predecessor(plan: &Plan<'_>, others: &Majority) -> Result<bool> {
-    let Some((rival, old)) = rival(plan, others).zip(plan.disk.predecessor()) else {
-        return Ok(false);
-    };
-    // A machine gets a new id each time it rejoins.
-    let is_the_same = old.id == rival.id
-        || old.peer_urls == rival.peer_urls
-            && (old.term > others.term() || others.disown(old.point).await?);
-    Ok(is_the_same && is_ahead(plan, others).await?)
+    let Some(rival) = rival(plan, others) else { return Ok(false) };
+    for old in plan.disk.predecessors() {
+        // A machine gets a new id each time it rejoins.
+        let is_the_same = old.id == rival.id
+            || old.peer_urls == rival.peer_urls
+                && (old.term > others.term() || others.disown(old.point).await?);
+        if is_the_same {
+            return is_ahead(plan, others).await;
+        }
+    }
+    Ok(false)
+}
+
+/// In the ledger too, since the others may be restored from before an earlier replacement.
+async fn note_predecessor(plan: &Plan<'_>, others: &Majority, old: &Member) -> Result<()> {
+    let point = Lineage::read(&others.voters[0].connection).await?.tip();
+    let old =
+        Predecessor { id: old.id, peer_urls: old.peer_urls.clone(), term: others.term(), point };
+    let put = Operation::put(replaced_key(old.id), old.line().into_bytes());
+    let reply = others.change(Txn::of(vec![put, Operation::range(replaced())])).await?;
+    let stored = reply.responses.into_iter().flat_map(|response| response.range.kvs);
+    let parse = |it: KeyValue| Predecessor::parse(str::from_utf8(&it.value).ok()?);
+    plan.disk.add_predecessors(stored.filter_map(parse))
 }
 
 /// No waiting mends these.
@@ -181,7 +197,7 @@ fn check_may_join(
     match rival(plan, others) {
         Some(successor) if !was_restored && plan.history()? == History::Served => {
             // A ledger that is begun anew gives an address the same id again.
-            plan.disk.forget_predecessor()?;
+            plan.disk.forget_predecessors()?;
             bail!(
                 "this member has been replaced by the one at {}; if that one is gone for good, \
                  delete {} to take its seat",
@@ -203,13 +219,7 @@ async fn become_learner(plan: &Plan<'_>, others: &Majority) -> Result<Vec<String
             "stop the member at {at}, which this one replaces"
         );
         tracing::warn!("replacing the member at {at}");
-        let ledger = Lineage::read(&others.voters[0].connection).await?;
-        plan.disk.note_predecessor(&Predecessor {
-            id: predecessor.id,
-            peer_urls: predecessor.peer_urls.clone(),
-            term: others.term(),
-            point: ledger.tip(),
-        })?;
+        note_predecessor(plan, others, predecessor).await?;
     }
     // etcd has room for one learner. Wait for it, unless its machine has gone.
     let is_another = |member: &&Member| ![seat, predecessor].contains(&Some(member));

@@ -60,3 +60,25 @@ async fn a_new_member_rejoins_others_that_know_its_predecessor_by_an_earlier_id(
     cluster.run(2).await;
     assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
 }
+
+#[tokio::test]
+async fn a_new_member_rejoins_others_that_are_restored_from_before_two_replacements() {
+    let (mut cluster, mut source) = ledger_with_a_key::<3>().await;
+    let restore = copy_two(&mut cluster).await;
+    for _ in 0..2 {
+        for _ in 0..20 {
+            write(&cluster, "later", "").await;
+        }
+        source = replace_last_machine(&mut cluster);
+        cluster.run(2).await;
+        voters_once_serving(&source, &NAMES).await;
+        let note = cluster.members[2].data_dir.join("served-as");
+        eventually(async || note.exists().then_some(())).await;
+    }
+    cluster.kill_all();
+    restore();
+    (0..2).for_each(|member| cluster.supervise(member));
+    voters_once_serving(&source, &["m0", "m1"]).await;
+    cluster.run(2).await;
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+}

@@ -296,9 +296,9 @@ pub fn replace_last_machine(cluster: &mut Cluster) -> Etcd {
 
 fn replace_machine(cluster: &mut Cluster, member: usize) -> Etcd {
     cluster.kill(member);
-    let (old, data_dir) =
-        (cluster.members[member].clone(), cluster.scratch(&format!("new-data-{member}")));
-    let identity = cluster.scratch(&format!("new-identity-{member}"));
+    let old = cluster.members[member].clone();
+    let [data_dir, identity] = ["data", "identity"]
+        .map(|it| cluster.scratch(&format!("{it}-{member}-{}", old.listen.port())));
     copy_folder(&old.identity, &identity);
     fs::remove_file(identity.join(FORMED_FILE)).unwrap();
     let ports = free_ports(old.listen.ip(), 2);

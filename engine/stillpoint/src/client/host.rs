@@ -204,9 +204,16 @@ async fn recover_guests(session: &Session, host: String, word: Recover) -> Resul
         {
             continue;
         }
+        let recover = |afresh| client.recover(&guest.id, Recover { afresh, ..word.clone() });
         let afresh = guest.rescued.is_none();
-        let order = Recover { afresh, ..word.clone() };
-        match client.recover(&guest.id, order).await {
+        let outcome = match recover(afresh).await {
+            // It may have been saved since it was listed.
+            Err(first) if afresh && first.code == Code::AlreadyExists => {
+                recover(false).await.map_err(|it| if it.code == Code::Lost { first } else { it })
+            }
+            outcome => outcome,
+        };
+        match outcome {
             Ok(guest) => guests.push(guest),
             Err(problem) if guest.lost => {
                 failures.push(format!("{} is still lost: {problem}", guest.name))

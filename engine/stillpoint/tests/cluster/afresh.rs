@@ -383,3 +383,23 @@ async fn a_guest_is_not_deleted_while_its_recovery_fetches_it() {
     lab.api.delete_guest("g").await.unwrap();
     assert!(lab.guest_processes(None).is_empty());
 }
+
+#[tokio::test]
+async fn recovering_a_host_takes_a_copy_that_is_saved_after_the_guest_was_listed() {
+    let lab = Lab::start().await;
+    let old = lab.create(small("g")).await;
+    let (_, reached) = lab.hold_at(Step::Given, unhurried("g", B)).await;
+    let power = lab.fault(FaultKind::PowerOff, A).await;
+    drop(reached);
+    lab.undo(lab.fault(FaultKind::Kill, CONTROLLER).await).await.unwrap();
+    lab.undo(power).await.unwrap();
+    eventually("it runs again", async || {
+        let ran = lab.cli(&format!("host recover {A}")).await;
+        assert!(!ran.stderr.contains("has a saved copy"), "{ran:?}");
+        let now = lab.api.guest("g").await?;
+        ensure!(now.state == GuestState::Running, "{ran:?}");
+        Ok(())
+    })
+    .await;
+    assert_eq!(lab.assert_runs("g").await.id, old.id);
+}

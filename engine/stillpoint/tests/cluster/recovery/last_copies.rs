@@ -145,3 +145,20 @@ async fn recovering_the_dead_host_starts_the_copy_that_the_other_has_saved() {
     assert!(recovered.done().contains("saved copy"), "{recovered:?}");
     assert_eq!(lab.assert_runs("g").await.id, saved.guest_id);
 }
+
+#[tokio::test]
+async fn an_old_ledger_learns_of_a_saved_copy_while_its_keeper_is_off() {
+    let lab = Lab::with(|config| config.hosts = 4).await;
+    lab.create(small("g")).await;
+    let disk = lab.copy_disk(CONTROLLER).await.unwrap();
+    let saved = crate::recovery::lose_in_a_move(&lab).await;
+    lab.until_noted(C, &saved.id).await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    lab.undo(lab.roll_back(&disk).await.unwrap()).await.unwrap();
+    let retirement = eventually("the retirement is answered", async || {
+        let ran = lab.cli(&format!("host retire {A}")).await;
+        ensure!(ran.code != 3, "{ran:?}");
+        Ok(ran)
+    });
+    retirement.await.assert_fails(2, &saved.id);
+}
