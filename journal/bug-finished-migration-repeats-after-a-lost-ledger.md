@@ -11,7 +11,7 @@ One that the same request made is recorded again, and is the answer. Hosts of 0.
 
 **Weighed.** Recording every arrival when the ledger is rebuilt would pass its limit of 250,000 records in a large fleet, and refuse all moves.
 
-**What stays.** Only a guest's latest move is found. The repeat of an earlier or an aborted one acts again after a lost ledger.
+**What stays.** Only a guest's latest move is found. The repeat of an earlier or an aborted one [is refused](bug-lost-ledger-repeats-an-earlier-migration.md).
 
 **Test.** `a_finished_migration_is_not_repeated_after_a_lost_ledger`.
 

@@ -38,6 +38,8 @@ pub enum Key {
     Deletion(GuestId),
     Rack(String),
     Attempt(AttemptId),
+    /// When a request began a migration, for hosts to carry.
+    Order(u64),
     Drain(DrainId),
     Turns(DrainId),
     /// Why a rollout's waiting hosts get no turn.
@@ -109,6 +111,7 @@ impl Key {
             "grave" => Self::Grave(rest.parse().ok()?),
             "deletion" => Self::Deletion(rest.parse().ok()?),
             "rack" => Self::Rack(rest.into()),
+            "order" => Self::Order(rest.parse().ok()?),
             "attempt" => Self::Attempt(rest.parse().ok()?),
             "drain" => Self::Drain(rest.parse().ok()?),
             "evacuation" => Self::Evacuation(rest.into()),
@@ -155,6 +158,7 @@ impl fmt::Display for Key {
             Self::Grave(id) => write!(f, "grave/{id}"),
             Self::Deletion(id) => write!(f, "deletion/{id}"),
             Self::Rack(name) => write!(f, "rack/{name}"),
+            Self::Order(request) => write!(f, "order/{request}"),
             Self::Attempt(id) => write!(f, "attempt/{id}"),
             Self::Drain(id) => write!(f, "drain/{id}"),
             Self::Evacuation(name) => write!(f, "evacuation/{name}"),

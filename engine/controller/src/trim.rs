@@ -6,6 +6,7 @@ use stillpoint_api::{Code, Problem, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::Controller;
+use crate::attempts::orders;
 use crate::chores::Alarm;
 use crate::guests::{deletions, graves};
 use crate::key::Key;
@@ -72,6 +73,7 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         |seen: Instant, is_surplus: bool| seen + if is_surplus { KEEP_AT_LEAST } else { keep };
     let mut next = graves::trim(edit, keep, now);
     deletions::trim(edit);
+    orders::trim(edit);
 
     let mut trimmed = 0;
     for (id, drain) in view.ended_drains() {

@@ -9,15 +9,17 @@ use stillpoint_api::{
     word,
 };
 use stillpoint_handoff::{AttemptId, GuestId, Landing, Mark, Side, Verdict};
+use stillpoint_protocol::spawn;
 use stillpoint_runstate::moves_of;
 use tokio::time::{Instant, sleep};
 
 use super::rules::{Move, check_times, is_movable};
 use crate::Controller;
 use crate::guests::being_recovered;
-use crate::key::{Key, Pool};
+use crate::key::{Key, Pool, hash};
 use crate::paging::{split_cursor, wanted_state};
 use crate::placement::{Demand, Place, Wish, check_takes};
+use crate::record::Subject;
 use crate::records::{AttemptRecord, Life};
 use crate::request::{FreshId, reused};
 use crate::store::Edit;
@@ -172,6 +174,11 @@ impl Controller {
                 None => break id,
             }
         };
+        if let Some(request) = order.request_id.as_deref().map(hash) {
+            // Its carriers would otherwise get it only with their next heartbeats.
+            let this = self.shared();
+            spawn(async move { this.publish([Subject::Order(request)]).await });
+        }
         self.find(&id.to_string(), describe)
     }
 
@@ -248,6 +255,10 @@ impl Controller {
                 edit.put(Key::Attempt(*id), &answer);
             }
             return Ok(Recorded::As(*id));
+        }
+        let request = order.request_id.as_deref().map(hash);
+        if let Some(request) = request.filter(|_| latest.is_none()) {
+            view.check_not_ordered(request, self.wall_ms(), self.config.keep_finished)?;
         }
         let guest = self.guest_named(view, &order.guest)?;
         let (name, bytes, from) =
@@ -335,6 +346,7 @@ impl Controller {
             seats: vec![seat.ok_or_else(|| at_limit("the fleet"))?],
         };
         fresh.guard(edit);
+        request.into_iter().for_each(|request| edit.put(Key::Order(request), &self.wall_ms()));
         self.record_move(edit, step);
         Ok(Recorded::As(AttemptId(fresh.value)))
     }

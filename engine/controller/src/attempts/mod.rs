@@ -5,6 +5,7 @@ mod api;
 mod bring_back;
 mod calls;
 mod launch;
+pub mod orders;
 mod oversee;
 mod question;
 mod repeats;

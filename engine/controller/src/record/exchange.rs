@@ -37,6 +37,7 @@ fn news(view: &View, host: &str, labels: &BTreeMap<String, Label>) -> Vec<String
         Some(Subject::Rules(guest)) if view.has_outlived(guest, host) => false,
         Some(Subject::Grave(_)) if view.has_trimmed_grave(label.version) => false,
         Some(Subject::Deletion(_)) if view.has_trimmed_deletion(label.version) => false,
+        Some(Subject::Order(_)) if view.has_trimmed_order(label.version) => false,
         Some(Subject::Loss(guest)) => {
             view.may_lack_loss(guest, label.version)
                 || view.may_lack_saved_copy(guest, label.version)

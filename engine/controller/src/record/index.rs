@@ -9,6 +9,7 @@ use stillpoint_protocol::record::{
 use stillpoint_protocol::{GuestFacts, Signed, SigningKey};
 
 use super::{Floor, Subject};
+use crate::attempts::orders::Orders;
 use crate::guests::deletions::{Deletion, Deletions};
 use crate::guests::forgotten;
 use crate::guests::graves::{Grave, Graves};
@@ -93,6 +94,7 @@ pub struct Index {
     pub floor: Floor,
     pub graves: Graves,
     pub deletions: Deletions,
+    pub orders: Orders,
 }
 
 impl Index {
@@ -294,6 +296,10 @@ impl View {
             Key::Deletion(id) => {
                 let version = record.deletions.get(*id).map(Deletion::version).unwrap_or_default();
                 record.set(Subject::Deletion(*id), version, value, false);
+            }
+            Key::Order(request) => {
+                let version = record.orders.version(*request);
+                record.set(Subject::Order(*request), version, value, false);
             }
             Key::Rack(name) => {
                 let version = stamped(self.uplinks.get(name).map_or(0, |rack| rack.stamp));

@@ -48,6 +48,8 @@ pub enum Subject {
     Deletion(GuestId),
     /// A lost guest's record.
     Loss(GuestId),
+    /// A request that has begun a migration.
+    Order(u64),
     Rack(String),
     Token(String),
     Revoked(String),
@@ -66,6 +68,7 @@ impl Subject {
             "grave" => Self::Grave(rest.parse().ok()?),
             "deletion" => Self::Deletion(rest.parse().ok()?),
             "loss" => Self::Loss(rest.parse().ok()?),
+            "order" => Self::Order(rest.parse().ok()?),
             "rack" => Self::Rack(rest.into()),
             "token" => Self::Token(rest.into()),
             "revoked" => Self::Revoked(rest.into()),
@@ -85,6 +88,7 @@ impl fmt::Display for Subject {
             Self::Grave(id) => write!(f, "grave/{id}"),
             Self::Deletion(id) => write!(f, "deletion/{id}"),
             Self::Loss(id) => write!(f, "loss/{id}"),
+            Self::Order(request) => write!(f, "order/{request}"),
             Self::Rack(name) => write!(f, "rack/{name}"),
             Self::Token(id) => write!(f, "token/{id}"),
             Self::Revoked(id) => write!(f, "{REVOKED}{id}"),

@@ -111,6 +111,7 @@ pub fn restore(edit: &mut Edit, entries: &[Entry]) {
                 parse(entry).into_iter().for_each(|guest| forgotten::restore(edit, guest));
                 continue;
             }
+            Subject::Order(request) if parse::<u64>(entry).is_some() => Key::Order(request),
             Subject::Rack(name) if parse::<RackRecord>(entry).is_some() => Key::Rack(name),
             Subject::Drain(id) => {
                 let Some(drain) = parse::<DrainRecord>(entry) else { continue };

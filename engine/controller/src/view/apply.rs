@@ -121,6 +121,10 @@ impl View {
                 self.record.deletions.set(*id, write.decode()?);
                 events.push(Event::Finished);
             }
+            Key::Order(request) => {
+                self.record.orders.set(*request, write.decode()?);
+                events.push(Event::Finished);
+            }
             Key::Rack(name) => match write.decode::<RackRecord>()? {
                 Some(record) => {
                     self.latest_stamp = self.latest_stamp.max(record.stamp);

@@ -34,9 +34,21 @@ async fn a_change_of_rules_or_settings_is_recognised_after_many_others_and_a_res
     }
 }
 
-// Known issue: lost-ledger-repeats-an-earlier-migration.
+// Known issue: lost-ledger-repeats-a-ninth-last-change.
 #[tokio::test]
-#[should_panic(expected = "the repeat has begun another move")]
+#[should_panic(expected = "the repeat has undone later changes")]
+async fn a_change_before_the_last_eight_is_not_repeated_after_a_lost_ledger() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    for number in 1..9 {
+        change(&lab, number).await;
+    }
+    let last = change(&lab, 9).await;
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    assert!(change(&lab, 1).await == last, "the repeat has undone later changes");
+}
+
+#[tokio::test]
 async fn a_migration_before_a_guests_latest_is_not_repeated_after_a_lost_ledger() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
@@ -52,4 +64,26 @@ async fn a_migration_before_a_guests_latest_is_not_repeated_after_a_lost_ledger(
             outcome => Ok(outcome),
         });
     assert!(!repeat.await.is_ok_and(|it| it.id != first), "the repeat has begun another move");
+}
+
+#[tokio::test]
+async fn a_migration_that_aborted_is_not_repeated_after_a_lost_ledger() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let (request_id, deadline) = (Some("once".into()), Some(unit("1ms")));
+    let order = NewMigration { request_id, deadline, ..moving("g", B) };
+    let first = lab.api.migrate(order.clone()).await.unwrap().id;
+    assert_eq!(lab.outcome_of(&first).await.outcome, Some(Outcome::Aborted));
+    lab.until_noted(C, "order/").await;
+    lab.assert_tidy().await;
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    let repeat =
+        eventually("the repeat is answered", async || match lab.api.migrate(order.clone()).await {
+            Err(problem) if problem.retryable => Err(problem.into()),
+            outcome => Ok(outcome),
+        });
+    match repeat.await {
+        Ok(again) => assert_eq!(again.id, first),
+        Err(problem) => assert_eq!(problem.code, Code::TooOld),
+    }
 }
