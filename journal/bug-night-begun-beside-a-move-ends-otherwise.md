@@ -8,11 +8,18 @@ started after the moves had landed, all 6,000 agreed.
 **Cause.** The dry run plans for the fleet at rest. The real run plans at once, and gives away room that an arriving
 guest needs.
 
-**Fix.** None yet. The real run says that it is blocked, and why.
+**Fix, in part.** While moves from before a rollout are under way, `rollouts/foresight.rs` rehearses up to 64 later turns twice: with the
+turns that it is about to give, and with those planned once the moves have landed. It waits only if that gives more hosts a turn. It never waits for a
+later move, for one that is stuck, or for one whose deadline lies beyond half of what is left of its window. A dry run also frees the room of copies that
+ended moves have yet to clear.
 
-**Test.** `cluster::nights::a_rollout_that_starts_before_another_move_has_landed_ends_as_its_dry_run_said` is expected to
-fail.
+**What is left.** Of 6,000 rollouts begun at once, one was blocked although its dry run was done (`FLEETS=0..6000`). So was one of 6,000 begun
+at rest, as before. Neither was traced. A drain still plans at once, and either kind of run can do better than its dry run said.
 
-**Tried first.** Two designs were weighed, and neither was built. Waiting for earlier moves is exact, but one large
-guest would hold up a whole night. Waiting only if a rehearsal of the first choice ends blocked needs the times at which
-the moves land, which nobody knows.
+**Tests.** `cluster::nights::a_rollout_that_starts_before_another_move_has_landed_ends_as_its_dry_run_said`, and the simulator's
+`a_rollout_that_begins_beside_other_moves_is_done_if_its_dry_run_was`. Its `a_rollout_in_a_nearly_full_fleet_is_done_if_its_dry_run_was` is expected to fail.
+
+**Cost.** A rollout that would otherwise be blocked waits until the earlier moves end, at most for their deadlines.
+
+**Tried first.** Always waiting for earlier moves is exact, but one large guest would hold up a whole night. Rehearsing with the chosen
+hosts first, and not in the dry run's order, repeated the bad choice, and left four of 6,000.

@@ -194,6 +194,13 @@ impl Fleet {
         self.shift(guest, to);
     }
 
+    /// A move has ended, and the copy that it left on `host` is gone.
+    pub fn clear_copy(&mut self, guest: usize, host: usize) {
+        let Guest { id, host: home, bytes, vcpus, .. } = self.guests[guest];
+        self.change(host, |host| host.give_back(bytes, vcpus));
+        self.set_member(guest, (id, host), host == home);
+    }
+
     /// Nothing is on its way any more, and all guests that were moving are free, but those that `stay`.
     pub fn come_to_rest(&mut self, stay: impl Fn(&Guest) -> bool) {
         for guest in self.guests.iter_mut().filter(|it| it.mobility == Mobility::Moving) {
@@ -262,8 +269,8 @@ impl Fleet {
         check(&needs, &offer, peers.map(|host| (host.name.as_str(), &host.labels)))
     }
 
-    /// Puts a guest on another host, which must have the room.
-    pub(crate) fn shift(&mut self, guest: usize, to: usize) {
+    /// Puts a guest on another host, whatever that has room for.
+    pub fn shift(&mut self, guest: usize, to: usize) {
         let Guest { id, host: from, bytes, vcpus, .. } = self.guests[guest];
         self.change(from, |host| host.give_back(bytes, vcpus));
         self.change(to, |host| host.take(bytes, vcpus));

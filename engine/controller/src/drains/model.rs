@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use stillpoint_api::{Blocker, Size};
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::{GuestId, Side};
 use stillpoint_planning::{
     AtOnce, Breach, Fleet, Guest, Host, Mobility, Refusal, Standing, Terms, Why,
 };
@@ -70,7 +70,8 @@ impl Controller {
 
     /// The same for a dry run, once the moves that are under way or planned have landed.
     pub(crate) fn model_at_rest(&self, view: &View, names: &[String]) -> Model {
-        let moves = view.open.iter().map(|(_, id)| &view.attempts[id].ticket().from);
+        let moves = view.open.iter().map(|(_, id)| view.attempts[id].attempt.guest.id);
+        let moves = moves.filter_map(|id| Some(&view.guests.get(&id)?.host));
         let steps = view.evacuations.plans.values().flat_map(|plan| &plan.steps);
         let senders = moves.chain(steps.map(|step| &step.from));
         let mut model = self.model(view, names.iter().chain(senders));
@@ -166,10 +167,19 @@ impl Model {
         };
         for guest in 0..self.fleet.guests().len() {
             let id = self.id(guest);
-            let moves =
-                view.open_attempts(id).filter(|it| it.is_undecided() && !it.decision.is_over());
+            let (moves, ended): (Vec<_>, Vec<_>) =
+                view.open_attempts(id).partition(|it| it.is_undecided() && !it.decision.is_over());
+            for record in ended.into_iter().filter(|it| stuck::of_move(view, it, now).is_none()) {
+                let spare = if record.has_moved() { Side::Source } else { Side::Destination };
+                if let Some(host) = self.index(record.host(spare))
+                    && (record.is_undecided() || !record.decision.has_finished(spare))
+                {
+                    self.fleet.clear_copy(guest, host);
+                }
+            }
             let steps = view.steps_of(id).filter(|(_, step)| !step.is_under_way(view));
-            let stops = moves.map(|it| &it.ticket().to).chain(steps.map(|(_, step)| &step.to));
+            let stops =
+                moves.into_iter().map(|it| &it.ticket().to).chain(steps.map(|(_, step)| &step.to));
             for name in stops.filter(|_| !is_stuck(id)) {
                 self.index(name).into_iter().for_each(|to| self.fleet.land(guest, to));
             }

@@ -8,6 +8,7 @@ use stillpoint_planning::Turn;
 use stillpoint_store::Member;
 use tokio::time::Instant;
 
+use super::foresight::earlier_moves;
 use super::report::describe;
 use super::standing::{Count, Standing};
 use crate::Controller;
@@ -96,7 +97,7 @@ impl Controller {
         memo: &mut Memo,
     ) -> Choice {
         let mut choice = Choice::default();
-        let (mut model, terms, unplanned) = {
+        let (mut model, terms, unplanned, moves) = {
             let view = self.store.view();
             let rollout = Standing::of(&view, id).filter(|_| !names.is_empty());
             let Some(rollout) = rollout else { return choice };
@@ -109,15 +110,16 @@ impl Controller {
             model.pace_as(&view, id, rollout.order);
             let terms = model.terms(&view, rollout.order);
             let unplanned: Vec<_> = unplanned.iter().filter_map(|name| model.index(name)).collect();
-            (model, terms, unplanned)
+            (model, terms, unplanned, earlier_moves(rollout, question.within))
         };
-        let fingerprint = model.fingerprint((names, &terms, &unplanned));
+        let fingerprint = model.fingerprint((names, &terms, &unplanned, &moves));
         if let Some(same) = memo.recall(fingerprint, question.within) {
             return same;
         }
         // Hosts that have a turn already come first for the room.
         let first = Vec::from_iter(unplanned.into_iter().map(|host| (host, &terms)));
-        model.fleet.evacuate(&first).iter().flatten().for_each(|plan| model.fleet.queue(plan));
+        let mut plans = Vec::from_iter(model.fleet.evacuate(&first).into_iter().flatten());
+        plans.iter().for_each(|plan| model.fleet.queue(plan));
         let mut waiting: Vec<usize> = names.iter().filter_map(|name| model.index(name)).collect();
         let (mut refused, mut too_slow) = (Vec::new(), Vec::new());
         while choice.chosen.len() < question.vacancies {
@@ -130,6 +132,16 @@ impl Controller {
             let Some(plan) = next.plan else { break };
             waiting.retain(|host| *host != plan.host && !passed.contains(host));
             choice.chosen.push(model.name(plan.host).clone());
+            plans.push(plan);
+        }
+        if !moves.is_empty() && !choice.chosen.is_empty() {
+            let foresight = Standing::of(&self.store.view(), id)
+                .map(|rollout| self.foresee(rollout, &question.waiting, &choice.chosen));
+            let steps = plans.iter().flat_map(|plan| &plan.steps);
+            let steps = Vec::from_iter(steps.map(|it| (model.id(it.guest), model.name(it.to))));
+            if foresight.is_some_and(|it| it.advises_waiting(&steps)) {
+                choice.refused.extend(choice.chosen.drain(..).map(|name| (name, Vec::new())));
+            }
         }
         choice.too_slow = too_slow.len();
         for (host, _) in too_slow {

@@ -5,6 +5,7 @@
 
 mod api;
 mod choice;
+mod foresight;
 mod patching;
 pub(crate) mod record;
 pub(crate) mod report;

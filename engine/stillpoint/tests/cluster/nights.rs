@@ -173,9 +173,7 @@ async fn a_controller_that_cannot_ask_an_empty_host_says_so() {
     .await;
 }
 
-// Known issue: night-begun-beside-a-move-ends-otherwise.
 #[tokio::test]
-#[should_panic(expected = "its dry run was done")]
 async fn a_rollout_that_starts_before_another_move_has_landed_ends_as_its_dry_run_said() {
     let lab = Lab::with(|config| config.hosts = 4).await;
     for (name, host) in [("stays", A), ("leaves", A), ("other", B)] {
