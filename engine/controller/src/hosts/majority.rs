@@ -16,7 +16,7 @@ use crate::key::{Key, hash};
 use crate::view::{HostEntry, View};
 
 /// How old a list may be that only shows a host to carry no member. Members are seldom added.
-const LIST_LIFETIME: Duration = Duration::from_secs(2);
+pub const LIST_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Rewritten whenever the set of members that may be rebooted changes.
 pub fn guard() -> Key {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use stillpoint_api::{Blocker, Result, Span, TurnState};
 use stillpoint_protocol::spawn;
+use stillpoint_store::Member;
 use tokio::time::{Instant, sleep};
 
 use super::choice::{Choice, Memo, Question};
@@ -18,6 +19,7 @@ use crate::Controller;
 use crate::chores::{Alarm, Chore};
 use crate::drains::report::add_blockers;
 use crate::drains::stuck;
+use crate::hosts::majority::{self, LIST_LIFETIME};
 use crate::key::Key;
 use crate::record::Subject;
 use crate::records::{DrainId, Stamp};
@@ -183,6 +185,15 @@ impl Tender {
         Some(Question { count, waiting, vacancies, within })
     }
 
+    /// A host that has given its turn back is not emptied again while the ledger cannot spare it.
+    fn hold_back(&mut self, view: &View, question: &mut Question, members: &[Member]) {
+        question.waiting.retain(|name| {
+            let host = view.hosts.get(name).filter(|_| self.setbacks.contains_key(name));
+            let blocker = host.and_then(|host| majority::blocker(view, host, members));
+            blocker.map(|it| self.refused.insert(name.clone(), vec![it])).is_none()
+        });
+    }
+
     pub fn obstacles(&self, rollout: Standing) -> Obstacles {
         let (view, now, stalled) = (rollout.view, Instant::now(), OnceCell::new());
         let blockers_of = |host: &HostEntry| {
@@ -322,7 +333,11 @@ impl Controller {
             let rollout = Standing::of(&view, id).filter(|_| !view.is_gathering());
             (rollout.and_then(|it| tender.question(it, self.wall_ms())), view.hosts.len() as u32)
         };
-        let Some(question) = question else { return Ok(()) };
+        let Some(mut question) = question else { return Ok(()) };
+        if question.waiting.iter().any(|name| tender.setbacks.contains_key(name)) {
+            let members = self.store.members(|listed| listed.elapsed() < LIST_LIFETIME).await;
+            tender.hold_back(&self.store.view(), &mut question, &members.unwrap_or_default());
+        }
         let Choice { chosen, refused, too_slow } = self.choose(id, &question, &mut tender.memo);
         let rest = CHOICE_REST + CHOICE_REST_PER_HOST * fleet;
         tender.fruitless = chosen.is_empty().then(|| (question.count, Instant::now() + rest));

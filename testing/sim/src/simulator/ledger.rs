@@ -28,6 +28,8 @@ pub struct Store {
     pub troubles: Arc<Troubles>,
     /// How many faults that break its connections are in force.
     pub flaky: AtomicU32,
+    /// Only scripts give it any.
+    pub members: Mutex<Vec<Member>>,
     /// How much later these controllers' requests arrive.
     pub delays: Mutex<BTreeMap<String, Duration>>,
     /// These controllers have seen nothing that a rollback lost, so their watches outlast it.
@@ -48,6 +50,7 @@ impl Store {
         let (incarnation, term, unwitting) = (Incarnation(1).into(), 1.into(), Mutex::default());
         Self {
             truth,
+            members: Mutex::default(),
             memory,
             troubles,
             flaky,
@@ -221,6 +224,10 @@ impl Ledger for Handle {
 
     fn term(&self) -> Option<u64> {
         self.access.remote.as_ref().map(|_| self.term.load(Relaxed))
+    }
+
+    async fn members(&self) -> Result<Vec<Member>> {
+        Ok(self.access.store.members.lock().clone())
     }
 
     async fn range(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {

@@ -1,6 +1,7 @@
 //! Drains and cordons, while controllers and the ledger fail.
 
 mod cut_paths;
+mod majority;
 
 use super::*;
 use crate::simulator::operator::OWNER;
