@@ -30,6 +30,9 @@ pub struct Retirees {
     unproven: BTreeSet<u64>,
     /// Halves of the ids of the guests that those may run.
     guests: BTreeSet<u64>,
+    /// Some of `guests` may be of a machine that is no longer in doubt.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_mixed: bool,
     /// The ledger did not know which they are, so it may be any that was made before this.
     any_before: Stamp,
     /// The last one was retired by a ledger that had lost its record, and so its guests.
@@ -74,8 +77,9 @@ impl HostEntry {
         let Mark { retired, lives, retirees, .. } = &self.mark;
         let is_uncounted =
             self.mark.has_unnoted_retiree() || retirees.unproven.contains(&UNKNOWN_BOOT);
-        let may_be_several =
-            retirees.unproven.len() > 1 || is_uncounted && lives + u64::from(*retired) > 1;
+        let may_be_several = retirees.unproven.len() > 1
+            || retirees.is_mixed
+            || is_uncounted && lives + u64::from(*retired) > 1;
         // The word may also be about a successor that is silent.
         self.retiree_may_run(view, guest) && !may_be_several && (*retired || self.is_up())
     }
@@ -148,6 +152,7 @@ impl Mark {
                 own.boots.retain(|boot| fork.boots.contains(boot));
                 own.unproven.extend(&fork.unproven);
                 own.guests.extend(&fork.guests);
+                own.is_mixed |= fork.is_mixed;
                 own.any_before = own.any_before.max(fork.any_before);
             }
         }
@@ -204,6 +209,7 @@ impl Retirees {
     /// No guest outlives its machine's power, so an operator need say that only once.
     pub fn note_powered_off(&mut self) {
         self.unproven.clear();
+        self.is_mixed = false;
         (self.guests, self.any_before, self.is_noted) = (BTreeSet::new(), 0, true);
     }
 
@@ -218,8 +224,11 @@ impl Retirees {
     /// The machine has been seen without guests, or has rebooted.
     pub fn forget_boot(&mut self, boot: u64) {
         self.boots.retain(|known| ![boot, UNKNOWN_BOOT].contains(known));
-        if boot != UNKNOWN_BOOT && self.unproven.remove(&boot) && self.unproven.is_empty() {
-            self.note_powered_off();
+        if boot != UNKNOWN_BOOT && self.unproven.remove(&boot) {
+            match self.unproven.is_empty() {
+                true => self.note_powered_off(),
+                false => self.is_mixed = true,
+            }
         }
     }
 }

@@ -149,3 +149,17 @@ fn the_word_on_a_spare_that_had_only_a_dead_guest_clears_no_earlier_machine() {
         assert!(fleet.a_may_run(first));
     }
 }
+
+#[test]
+fn the_word_on_a_spare_that_has_come_back_clears_no_earlier_machine() {
+    let mut fleet = Fleet::gathered();
+    let first = fleet.add_guest("a", 1);
+    fleet.replace_a(7);
+    let later = fleet.add_guest("a", 1);
+    fleet.replace_a(8);
+    fleet.change_mark("a", 0, |mark| mark.retirees.forget_boot(8));
+    fleet.say_a_is_off(later);
+    assert!(fleet.a_may_run(first));
+    fleet.change_mark("a", 0, |mark| mark.retirees.forget_boot(7));
+    assert!(!fleet.a_may_run(first));
+}

@@ -149,6 +149,30 @@ fn a_ledger_from_before_a_retirement_lets_the_successor_in() {
     site.run("guest list --state lost", |lost| lost.contains("vm"));
 }
 
+// Known issue: host-recover-says-nothing-lost-after-the-reinstall.
+#[test]
+#[should_panic(expected = "it finds nothing lost")]
+fn recovering_a_host_that_died_with_the_ledger_fails_after_its_reinstall_too() {
+    let (mut site, first) = site();
+    let notes = site.path("b/host-data/notes.json");
+    until("b carries a", || fs::read_to_string(&notes).is_ok_and(|it| it.contains("host/a")));
+    site.stop(0);
+    drop(first);
+    fs::remove_dir_all(site.path("first/controller-data")).unwrap();
+    site.start("controller --config first/controller.toml");
+    site.ok("host retire a");
+    site.join("a", "new");
+    let successor = Machine::boot(&site, "successor");
+    successor.start(&site, "new", 12, "");
+    site.wait_until_up_at("a", 12);
+    let mut code = None;
+    until("it is answered", || {
+        code = site.output("host recover a").status.code();
+        code != Some(3)
+    });
+    assert_eq!(code, Some(1), "it finds nothing lost");
+}
+
 #[test]
 fn a_drained_host_keeps_its_name_through_a_reinstall_and_a_restart_of_the_ledger() {
     let (mut site, old) = site();
