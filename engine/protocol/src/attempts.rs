@@ -52,7 +52,7 @@ pub struct Report {
     /// The snapshot in which this host has saved its copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rescued: Option<String>,
-    /// The destination has told this source that it revives the guest.
+    /// The destination has told this source that it revives the guest, or may do so untold.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_heard_revival: bool,
     /// How long ago this host began its part, if this daemon did.

@@ -34,6 +34,9 @@ pub struct Label {
     /// This source is the witness that its destination revives the guest.
     #[serde(default, skip_serializing_if = "is_unset")]
     pub has_heard_revival: AtomicBool,
+    /// This source said go before it was recalled.
+    #[serde(default, skip_serializing_if = "is_unset")]
+    pub has_given: AtomicBool,
     /// A controller has given its destination up, and may abort on this source's last answer.
     #[serde(default, skip_serializing_if = "is_unset")]
     pub bears_no_witness: AtomicBool,
@@ -62,6 +65,7 @@ impl Label {
             has_gone_on: false.into(),
             may_have_overrun: false.into(),
             has_heard_revival: false.into(),
+            has_given: false.into(),
             bears_no_witness: false.into(),
         }
     }

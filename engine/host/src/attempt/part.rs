@@ -223,7 +223,15 @@ impl Part {
         let (rules, condition) = &mut *self.known.lock();
         loop {
             let mark = self.mark();
-            match rules.next(*condition, mark, self.born.elapsed()) {
+            let action = rules.next(*condition, mark, self.born.elapsed());
+            if (mark, action) == (Mark::Given, Action::Mark(Mark::Recalled))
+                && self.trace.is_genuine()
+            {
+                self.trace.label.has_given.store(true, SeqCst);
+                // If that fails, only the next daemon does not know.
+                let _ = self.trace.store_label();
+            }
+            match action {
                 Action::Mark(new) if self.trace.cell.replace(mark, new) => {
                     self.explain(mark, new, rules.is_late(self.born.elapsed()));
                     self.changed.notify_waiters();

@@ -424,6 +424,8 @@ impl Host {
         if is_last && trace.label.may_have_overrun.load(SeqCst) {
             progress.get_or_insert_default().overran = true;
         }
+        // An order that followed its go may lie unread until the revival, and needs no witness.
+        let implies_revival = trace.label.has_given.load(SeqCst) && statement.word.died_stopped();
         Report {
             rescued: self.snapshots.rescue_from(&trace.label.attempt),
             statement,
@@ -431,7 +433,7 @@ impl Host {
             progress,
             never_began_in: None,
             was_never_cleared: false,
-            has_heard_revival: trace.label.has_heard_revival.load(SeqCst),
+            has_heard_revival: implies_revival || trace.label.has_heard_revival.load(SeqCst),
             began_ago: trace.is_own.then(|| trace.made.elapsed()),
         }
     }

@@ -34,6 +34,20 @@ async fn until_silent(keeper: PeerClient<'_>, guest: GuestId) -> Problem {
     }
 }
 
+/// A call that waits long for a disk may as well have been lost, so it is sent again meanwhile.
+async fn hedged<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+    let again = async |budgets| {
+        sleep(CALL_BUDGET * budgets).await;
+        call().await
+    };
+    tokio::select! {
+        biased;
+        answer = call() => answer,
+        answer = again(1) => answer,
+        answer = again(3) => answer,
+    }
+}
+
 impl Host {
     pub(crate) async fn recover_guest(&self, recovery: &Recovery) -> Result<()> {
         let (store, name, rescue) = (&self.snapshots, &self.config.name, &recovery.rescue);
@@ -66,7 +80,7 @@ impl Host {
         } else {
             let fetch = async {
                 let keeper = PeerClient { budget: DISK_BUDGET, ..keeper };
-                keeper.claim_rescue(recovery.clone()).await?;
+                hedged(|| keeper.claim_rescue(recovery.clone())).await?;
                 self.fetch_rescue(keeper, recovery, &fetched).await
             };
             tokio::select! {
@@ -124,7 +138,9 @@ impl Host {
         };
         let mut file = self.disk.create(name).await.map_err(unwritten)?;
         let (guest, mut verifier) = (recovery.rescue.guest.id, Verifier::default());
-        let reads = (0..).step_by(CHUNK_BYTES).map(|offset| keeper.read_rescue(guest, offset));
+        let reads = (0..)
+            .step_by(CHUNK_BYTES)
+            .map(|offset| hedged(move || keeper.read_rescue(guest, offset)));
         let mut chunks = stream::iter(reads).buffered(CHUNKS_AT_ONCE);
         while let Some(Chunk(bytes)) = chunks.next().await.transpose()? {
             if bytes.is_empty() {

@@ -61,11 +61,17 @@ impl World {
     pub fn advance(&mut self, seat: Seat, now: Duration) -> Option<Action> {
         // Pages and a state on its way are a whole copy too, unless their hosts were given up.
         let is_needed = self.is_state_due(seat.0) && !self.has_retired(&self.attempts[seat.0]);
+        // An assumed mark proves no go, and only a ledger asks.
+        let Attempt { decision, facts, .. } = &self.attempts[seat.0];
+        let notes_go = decision.is_some() && !facts.is_released;
         let role = self.role_mut(seat);
         let (part, mark) = (role.part.as_mut()?, role.mark.as_mut()?);
         loop {
             match part.rules.next(part.condition, *mark, now) {
-                Action::Mark(new) => *mark = new,
+                Action::Mark(new) => {
+                    role.has_given |= notes_go && (*mark, new) == (Mark::Given, Mark::Recalled);
+                    *mark = new;
+                }
                 action => {
                     let is_given_up = *mark == Mark::Dropped && part.condition == Condition::Filled;
                     self.ended_last_copy |= is_needed && is_given_up;

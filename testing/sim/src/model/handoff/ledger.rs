@@ -77,8 +77,9 @@ impl World {
     }
 
     pub fn hear_of_revival(&mut self, attempt: usize) -> Option<()> {
+        let word = self.word(Seat(attempt, Side::Source))?;
         let Attempt { decision, roles: [source, _], .. } = &mut self.attempts[attempt];
-        let is_told = source.mark.is_some() && source.has_heard_revival;
+        let is_told = source.has_heard_revival || source.has_given && word.died_stopped();
         decision.as_mut().filter(|_| is_told).map(Decision::hear_of_revival)
     }
 

@@ -104,7 +104,8 @@ pub struct Role {
     pub part: Option<Playing>,
     pub is_barred: bool,
     pub is_pledged: bool,
-    /// Both are kept beside a source's mark.
+    /// These three are kept beside a source's mark.
+    pub has_given: bool,
     pub has_heard_revival: bool,
     pub bears_no_witness: bool,
     /// That takes 1,024 later attempts on its host, which no prepare or send outlasts.

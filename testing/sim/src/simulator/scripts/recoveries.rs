@@ -9,7 +9,7 @@ const C: &str = "h2";
 
 impl Scene {
     /// B loses power when it may run the guest, and A saves its copy.
-    async fn lose_in_a_move(&self) {
+    pub(super) async fn lose_in_a_move(&self) {
         let (id, reached) = self.hold_at(Step::Given, move_to(B)).await;
         self.fault(Kind::PowerOff, B, ms(100)).await;
         drop(reached);
@@ -17,7 +17,7 @@ impl Scene {
         sleep(ms(3000)).await;
     }
 
-    async fn recover_on(&self, host: &str) -> Result<Guest> {
+    pub(super) async fn recover_on(&self, host: &str) -> Result<Guest> {
         let order = Recover { host: Some(host.into()), ..Recover::default() };
         self.operator.ask("recover", |api| async move { api.recover_guest("g", order).await }).await
     }

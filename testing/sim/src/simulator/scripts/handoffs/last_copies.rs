@@ -157,22 +157,30 @@ fn a_sources_saved_copy_is_recovered_though_a_later_move_has_aborted() {
 #[test]
 fn a_recovery_does_not_wait_for_a_call_that_its_keeper_has_lost_in_a_reboot() {
     play(|scene| async move {
-        let (id, reached) = scene.hold_at(Step::Given, move_to(B)).await;
-        scene.fault(Kind::PowerOff, B, ms(100)).await;
-        drop(reached);
-        assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
-        sleep(ms(3000)).await;
+        scene.lose_in_a_move().await;
         scene.fleet.wires.lose_next("claim_rescue");
-        let order = Recover { host: Some("h2".into()), ..Recover::default() };
-        let recover =
-            |api: Arc<dyn FleetService>| async move { api.recover_guest("g", order).await };
         let (began, reboot) = (Instant::now(), async {
             sleep(ms(500)).await;
             scene.fault(Kind::PowerOff, A, ms(500)).await;
         });
-        let (refused, ()) = tokio::join!(biased; scene.operator.ask("recover", recover), reboot);
-        assert!(refused.is_err() && began.elapsed() < ms(20_000), "it waits for a lost call");
+        let (refused, ()) = tokio::join!(biased; scene.recover_on("h2"), reboot);
+        assert!(refused.is_err() && began.elapsed() < ms(8000), "it waits for a lost call");
     });
+}
+
+#[test]
+fn nor_for_one_that_was_lost_on_its_way() {
+    async fn losing(scene: Scene, call: &'static str) {
+        scene.lose_in_a_move().await;
+        scene.record(A, Harm::HostDisturbed, ms(15_000));
+        scene.fleet.wires.lose_next(call);
+        let began = Instant::now();
+        scene.recover_on("h2").await.unwrap();
+        scene.fleet.truth.acknowledge_recovery(scene.client.guest);
+        assert!(began.elapsed() < ms(15_000), "it waits for a lost call");
+    }
+    play(|scene| losing(scene, "claim_rescue"));
+    play(|scene| losing(scene, "read_rescue"));
 }
 
 #[test]

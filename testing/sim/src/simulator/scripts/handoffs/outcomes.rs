@@ -205,6 +205,41 @@ fn no_abort_hides_a_run_whose_witness_has_yet_to_report_it() {
     });
 }
 
+/// An order to run may have lain unread in the destination's process until it was revived.
+#[test]
+fn a_source_that_died_taking_back_what_it_had_given_proves_no_abort() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, unhurried(B)).await;
+        for host in [A, B] {
+            scene.fault(Kind::FreezeGuest, host, ms(5000)).await;
+        }
+        drop(reached);
+        sleep(ms(900)).await;
+        assert_eq!(scene.node(A).computer.mark_values(), [Mark::Recalled]);
+        scene.fault(Kind::PowerOff, B, ms(500)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Lost));
+    });
+}
+
+#[test]
+fn a_source_tells_of_a_death_that_an_order_has_met_first() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Given, unhurried(B)).await;
+        *scene.node(A).computer.lingering.lock() = Some(ms(3000));
+        scene.fault(Kind::FreezeGuest, A, ms(5000)).await;
+        scene.fault(Kind::FreezeGuest, B, ms(1500)).await;
+        scene.cut(Some(A), Some(B), ms(30_000)).await;
+        scene.cut(Some(B), Some(A), ms(30_000)).await;
+        drop(reached);
+        sleep(ms(2000)).await;
+        assert_eq!(scene.node(A).computer.mark_values(), [Mark::Recalled]);
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        assert!(scene.until_copy(B, runs).await < ms(10_000), "it waits for a dead source");
+        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
+    });
+}
+
 #[test]
 fn a_stop_whose_source_lost_power_counts_as_an_overrun() {
     play(|scene| async move {
@@ -316,6 +351,26 @@ fn a_controller_that_has_restarted_aborts_an_uncleared_move_though_both_hosts_ar
         let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
         assert!(decided.elapsed_s < 20.0, "its outcome has waited for a host");
         assert_eq!(decided.outcome, Some(Outcome::Aborted));
+    });
+}
+
+// Known issue: unnoticed-rollback-forgets-an-abort.
+#[test]
+#[should_panic(expected = "a move that aborted has committed")]
+fn a_ledger_that_goes_back_unnoticed_clears_no_move_whose_abort_it_has_lost() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (id, reached) = scene.hold_at(Step::Copying, move_to(B)).await;
+        let old = scene.fleet.store.memory.backup();
+        scene.fleet.wires.lose_all("question", ms(20_000));
+        scene.call_off(&id).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Aborted);
+        scene.record(CONTROLLER, Harm::LedgerForgot, ms(100));
+        scene.fleet.deceive(old);
+        sleep(ms(500)).await;
+        drop(reached);
+        let outcome = scene.outcome_of(&id).await;
+        assert_eq!(outcome, Outcome::Aborted, "a move that aborted has committed");
     });
 }
 
