@@ -30,7 +30,7 @@ fn no_resume_succeeds_for_a_hold_that_may_have_gone_with_the_lost_copy() {
         assert!(matches!(guest.submit(&withdrawal), Err(Refusal::TooOld(_))));
         guest.migrate();
     }
-    guest.submit(&Request::new("lost", pause(None))).unwrap_err();
+    assert_eq!(guest.submit(&Request::new("lost", pause(None))), Err(Refusal::Cancelled));
     guest.submit(&Request::new("later", pause(None))).unwrap();
     for known in ["kept", "later", "kept"] {
         guest.send(cancel(known)).unwrap();

@@ -58,10 +58,11 @@ impl Authority {
             self.receipts.get(Key::request(&request.id))
         {
             return Some(match outcome {
-                // A resume has barred the id, and could not know what would come under it.
+                // A resume has barred the id, whatever its own answer was and whatever it took the id for.
                 Err(Refusal::Cancelled | Refusal::TooOld(_))
                     if *first == fingerprint(&Command::Withdraw)
-                        && matches!(request.command, Command::Snapshot { .. }) =>
+                        && (matches!(request.command, Command::Snapshot { .. })
+                            || is_pause && self.was_recovered()) =>
                 {
                     Err(Refusal::Cancelled)
                 }
