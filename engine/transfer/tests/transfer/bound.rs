@@ -42,7 +42,10 @@ proptest! {
             let began = Instant::now();
             // This compares the two memories whenever it succeeds.
             let outcome = rig.migrate().await;
-            assert!(began.elapsed() <= deadline);
+            // Only the sealed state, which may be the last, is sent beyond the deadline.
+            let (sealed, handed_over) = rig.handing_over.lock().unwrap_or((began, began));
+            assert!(sealed <= began + deadline);
+            assert!(Instant::now() <= handed_over.max(began + deadline));
             match outcome {
                 Ok(_) => {}
                 Err(TransferError::Deadline { .. } | TransferError::Late(_)) if forever => {}

@@ -102,7 +102,16 @@ impl Setup {
         };
         let inbound = Inbound::new(self.destination_link.clone(), destination.clone(), &plan);
         let network = MemoryNetwork::new(inbound.clone());
-        Rig { setup: self, source, destination, inbound, network, plan, progress: Arc::default() }
+        Rig {
+            setup: self,
+            source,
+            destination,
+            inbound,
+            network,
+            plan,
+            progress: Arc::default(),
+            handing_over: Mutex::default(),
+        }
     }
 }
 
@@ -114,6 +123,8 @@ pub struct Rig {
     pub network: Arc<MemoryNetwork>,
     pub plan: Plan,
     pub progress: Arc<Mutex<Progress>>,
+    /// When the sealed state set out, and when it had been verified.
+    pub handing_over: Mutex<Option<(Instant, Instant)>>,
 }
 
 #[derive(Debug)]
@@ -164,7 +175,9 @@ impl Rig {
         outbound.send_last_pages().await?;
         let attempt = self.plan.attempt.ticket.attempt;
         let saved = self.source.seal(attempt, Epoch::default(), outbound.cursor()).await?;
+        let sealed = Instant::now();
         outbound.hand_over(&saved, |cause| panic!("{cause}")).await?;
+        *self.handing_over.lock() = Some((sealed, Instant::now()));
         assert_eq!(outbound.go(Mark::Given.into()).await?, Mark::Ran.into());
         assert_eq!(self.destination.checksum(), self.source.checksum());
         assert_eq!(self.destination.log(), self.source.log());
