@@ -84,6 +84,8 @@ impl Prospects {
         if limit.is_some_and(|limit| is_beyond(limit, BEYOND_THE_LIMIT))
             || state.carried.time() >= measured_for && is_beyond(path_bytes_s, margin)
         {
+            // The limit may have been lowered since the path was measured.
+            let path_bytes_s = path_bytes_s.min(limit.unwrap_or(u64::MAX));
             let (rate, (idle, busy)) = (path_bytes_s.max(1) as f64, DEADLINE_MARGIN);
             let spoiled = dirty_bytes_s as f64 * page_bytes / PAGE_BYTES as f64 / rate;
             let rounds = idle + (busy - idle) * (spoiled / BUSY_SHARE).min(1.0);

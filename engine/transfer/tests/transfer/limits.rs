@@ -21,6 +21,24 @@ async fn the_advised_deadline_does_for_a_guest_that_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_advised_deadline_does_for_a_rate_that_was_lowered_meanwhile() {
+    let setup = |bytes_s, deadline| Setup {
+        records_writes: true,
+        deadline,
+        ..Setup::new(16384, Some(bytes_s))
+    };
+    let rig = setup(10 * SLOW, ms(6000)).rig();
+    let lower = async {
+        tokio::time::sleep(ms(500)).await;
+        assert!(rig.setup.source_link.slow_down(rig.plan.attempt.ticket.attempt.0, SLOW));
+    };
+    let cause = tokio::join!(rig.migrate(), lower).0.unwrap_err();
+    let TransferError::TooSlow { path_bytes_s, needed, .. } = cause else { panic!("{cause}") };
+    assert!(path_bytes_s <= SLOW, "{cause}");
+    setup(SLOW, needed).rig().migrate().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_to_one_host_keep_to_its_link_together() {
     let setup = Setup { destination_link: link(Some(SLOW)), ..Setup::new(128, None) };
     let mut copies = JoinSet::new();
