@@ -7,7 +7,7 @@
 
 **Cause.** A machine that was retired with no living guest was not counted, so [the earlier one seemed to be the only one](bug-powered-off-clears-an-earlier-machine.md).
 
-**Fix.** While another is in doubt, an empty one counts too. Where boots are unknown, retirements are counted instead. Nor is the word
+**Fix.** While another is in doubt, an empty one counts too. So do two whose boots are unknown. Nor is the word
 noted while a successor is silent, since it may be about that one.
 
 **Test.** `the_word_on_a_spare_that_had_only_a_dead_guest_clears_no_earlier_machine`, in the controller.

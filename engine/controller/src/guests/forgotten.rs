@@ -87,8 +87,26 @@ pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
     let view = edit.view;
     let is_first = !view.host_is(host, |host| host.audited);
     for (facts, generation) in inventory.dead.iter().filter(|_| is_first) {
-        if !edit.is_full() && !view.guests.contains_key(&facts.id) {
-            restore(edit, GuestRecord::new(facts.clone(), host.into(), *generation, Life::Lost));
+        let (host, generation, key) = (host.to_owned(), *generation, Key::Guest(facts.id));
+        // An old disk has it where it was before it moved here.
+        let is_outdated = |known: &GuestRecord| {
+            known.life == Life::Lost
+                && known.generation < generation
+                && known.rescued.is_none()
+                && known.recovering_on.is_empty()
+                && !is_in_transit(view, facts.id)
+        };
+        match view.guests.get(&facts.id) {
+            _ if edit.is_full() => return,
+            None => restore(edit, GuestRecord::new(facts.clone(), host, generation, Life::Lost)),
+            Some(known) if is_outdated(known) && !edit.has_written(&key) => {
+                let inferred_in = Some(view.incarnation);
+                edit.put(
+                    key,
+                    &GuestRecord { host, generation, inferred_in, ..known.record.clone() },
+                );
+            }
+            Some(_) => {}
         }
     }
 }

@@ -30,7 +30,7 @@ pub struct Retirees {
     unproven: BTreeSet<u64>,
     /// Halves of the ids of the guests that those may run.
     guests: BTreeSet<u64>,
-    /// Some of `guests` may be of a machine that is no longer in doubt.
+    /// Some of `guests` may be of a machine that `unproven` does not tell apart, or no longer has.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_mixed: bool,
     /// The ledger did not know which they are, so it may be any that was made before this.
@@ -74,12 +74,9 @@ impl HostEntry {
     /// Whether the word that this guest's machine is off can only be about the one retired machine
     /// that is in doubt, and so holds for its other guests too.
     fn is_sole_retiree_meant(&self, view: &View, guest: &GuestRecord) -> bool {
-        let Mark { retired, lives, retirees, .. } = &self.mark;
-        let is_uncounted =
-            self.mark.has_unnoted_retiree() || retirees.unproven.contains(&UNKNOWN_BOOT);
-        let may_be_several = retirees.unproven.len() > 1
-            || retirees.is_mixed
-            || is_uncounted && lives + u64::from(*retired) > 1;
+        let Mark { retired, retirees, .. } = &self.mark;
+        let may_be_several =
+            retirees.unproven.len() > 1 || retirees.is_mixed || self.mark.has_unnoted_retirees();
         // The word may also be about a successor that is silent.
         self.retiree_may_run(view, guest) && !may_be_several && (*retired || self.is_up())
     }
@@ -95,6 +92,11 @@ impl HostEntry {
 impl Mark {
     pub fn has_unnoted_retiree(&self) -> bool {
         !self.retirees.is_noted && (self.retired || self.lives > 0)
+    }
+
+    /// Whether there may be more than one.
+    fn has_unnoted_retirees(&self) -> bool {
+        self.has_unnoted_retiree() && self.lives + u64::from(self.retired) > 1
     }
 
     /// Notes the machine that has the name now, and what may be on it.
@@ -118,7 +120,9 @@ impl Mark {
             let is_its = |id: &GuestId| was_lost_with(view, &view.guests[id], &host.name);
             let boots = boots_of(host).filter(|_| self.lives == 0).collect();
             let is_whole = !self.retired || view.has_all_answers();
+            let are_several = self.has_unnoted_retirees();
             self.suspect(boots, view.losses.guests().filter(is_its).collect(), is_whole);
+            self.retirees.is_mixed |= are_several && self.retirees.may_run_guests();
         }
     }
 
@@ -132,6 +136,8 @@ impl Mark {
         if boots.is_empty() || retirees.unproven.len() >= MAX_BOOTS {
             boots = vec![UNKNOWN_BOOT];
         }
+        retirees.is_mixed |=
+            boots.contains(&UNKNOWN_BOOT) && retirees.unproven.contains(&UNKNOWN_BOOT);
         retirees.unproven.extend(boots);
         retirees.guests.extend(guests.into_iter().map(short));
         if !is_whole || retirees.guests.len() > MAX_GUESTS {

@@ -149,3 +149,13 @@ fn a_lost_guest_that_was_deleted_without_a_grave_gets_one() {
     [stale, fleet.share("b")].iter().for_each(|entries| old.restore(entries));
     assert!(!old.lists(id));
 }
+
+#[test]
+fn a_guest_that_an_old_ledger_calls_lost_is_listed_under_the_later_host_on_which_it_died() {
+    for (generation, host) in [(0, "a"), (1, "c")] {
+        let (mut fleet, id, _) = Fleet::with_a_lost_guest();
+        let dead = vec![(fleet.view.guests[&id].facts.clone(), generation)];
+        fleet.audit("c", &Inventory { dead, ..holding(vec![]) });
+        assert_eq!(fleet.view.guests[&id].host, host);
+    }
+}

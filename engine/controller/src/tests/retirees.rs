@@ -163,3 +163,14 @@ fn the_word_on_a_spare_that_has_come_back_clears_no_earlier_machine() {
     fleet.change_mark("a", 0, |mark| mark.retirees.forget_boot(7));
     assert!(!fleet.a_may_run(first));
 }
+
+#[test]
+fn a_machine_that_is_out_of_doubt_does_not_keep_the_word_on_a_later_one_from_holding() {
+    let mut fleet = Fleet::gathered();
+    fleet.replace_a(7);
+    let (first, second) = (fleet.add_guest("a", 1), fleet.add_guest("a", 1));
+    fleet.retire_a(0);
+    fleet.say_a_is_off(first);
+    fleet.change_mark("a", 0, Mark::reinstate);
+    assert!(!fleet.a_may_run(second));
+}
