@@ -100,3 +100,56 @@ fn a_lowered_uplink_slows_a_copy_that_is_under_way() {
         assert!(under_way > later / 2.0, "the copy has kept its rate");
     });
 }
+
+#[test]
+fn the_copies_under_way_share_a_lowered_uplink() {
+    const SOURCES: usize = 4;
+    const LOWERED: u64 = 128 << 10;
+    let calm = |dice: &Dice| Profile {
+        hosts: SOURCES + 1,
+        controllers: 1,
+        embedded: true,
+        has_rules: false,
+        link_bytes_s: None,
+        storm: Duration::ZERO,
+        noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1, keeps_order: true },
+        ..Profile::draw(dice)
+    };
+    let records = crate::simulator::run(0, false, calm, |fleet| async move {
+        let operator = Operator::new(fleet.clone());
+        while !operator.sees_all_hosts().await {
+            sleep(ms(100)).await;
+        }
+        let set_uplink = async |bytes_s| {
+            let change = RackChange { uplink: Some(Limit(Some(Rate(bytes_s)))), request_id: None };
+            let set =
+                |api: Arc<dyn FleetService>| async move { api.change_rack("r", change).await };
+            operator.ask("rack", set).await.unwrap();
+        };
+        let (to, mut client, mut moves) = (format!("h{SOURCES}"), None, Vec::new());
+        let (host, change) =
+            (to.clone(), serde_json::from_str(r#"{"labels": {"rack": "r"}}"#).unwrap());
+        let label =
+            |api: Arc<dyn FleetService>| async move { api.change_host(&host, change).await };
+        operator.ask("label", label).await.unwrap();
+        set_uplink(4 * LOWERED).await;
+        for number in 0..SOURCES {
+            let (name, host) = (format!("g{number}"), Some(format!("h{number}")));
+            let mut guest = NewGuest { request_id: Some(name.clone()), name, host, ..the_guest() };
+            (guest.workload.fill, guest.workload.write_rate) = (1.0, Limit(Some(Rate(4 << 10))));
+            client = Some(operator.create_as(guest).await.unwrap());
+        }
+        let scene = Scene { fleet, operator: operator.clone(), client: client.unwrap() };
+        for guest in (0..SOURCES).map(|number| format!("g{number}")) {
+            moves.push(scene.start(NewMigration { guest, ..unhurried(&to) }).await);
+        }
+        set_uplink(LOWERED).await;
+        for id in moves {
+            let ended = scene.until_migration(&id, |it| it.landed.is_some()).await;
+            assert_eq!(ended.landed, Some(Landed::Destination));
+            let in_all = (SOURCES as u64 * ended.progress.sent_bytes) as f64 / ended.elapsed_s;
+            assert!(in_all < 2.5 * LOWERED as f64, "they send {in_all} bytes a second");
+        }
+    });
+    assert!(records.failures.is_empty(), "{}", records.failures.join("\n"));
+}
