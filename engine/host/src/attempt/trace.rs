@@ -66,10 +66,10 @@ impl Trace {
         self.label.signed.is_some() && !self.label.is_restored.load(SeqCst)
     }
 
-    /// Whether the guest has been stopped in this process for good.
+    /// Whether the guest has gone from this process to another, or to a file. A death in the
+    /// switch-over proves neither.
     fn is_departure(&self) -> bool {
-        self.label.side == Side::Source
-            && !matches!(self.cell.get(), Mark::Open | Mark::Kept | Mark::NoTrace)
+        self.label.side == Side::Source && matches!(self.cell.get(), Mark::Left | Mark::Saved)
     }
 
     /// Keeps the first reason: later ones only echo it.

@@ -239,7 +239,7 @@ impl World {
         let is_later = |other: Seat| {
             let it = self.role(other);
             (other.1, it.process) == (Side::Source, role.process)
-                && it.mark.is_some_and(|mark| !matches!(mark, Mark::Open | Mark::Kept))
+                && matches!(it.mark, Some(Mark::Left | Mark::Saved))
         };
         let has_gone_on =
             || self.deleted_on == Some(self.host_of(seat)) || self.seats().any(is_later);

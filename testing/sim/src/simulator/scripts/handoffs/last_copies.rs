@@ -198,3 +198,37 @@ fn a_keeper_that_falls_silent_as_soon_as_it_has_saved_is_listed_with_its_copy() 
         assert_eq!(hosts[1].last_copies.len(), 1, "its last copy is not listed");
     });
 }
+
+impl Scene {
+    /// A keeps its stopped copy, and both copies of the next move die at `step`.
+    async fn assert_saved_after_a_death_at(&self, step: Step) {
+        let (id, reached) = self.hold_at(Step::Committed, move_to(B)).await;
+        self.cut_off(A, ms(8000)).await;
+        drop(reached);
+        assert_eq!(self.end_of(&id).await.1, Landed::Destination);
+        let (later, reached) = self.hold_at(step, unhurried("h2")).await;
+        for host in [B, "h2"] {
+            self.fault(Kind::KillGuest, host, ms(0)).await;
+        }
+        drop(reached);
+        assert_eq!(self.end_of(&later).await.1, Landed::Lost);
+        sleep(ms(15_000)).await;
+        self.assert_ends_saved(A).await;
+    }
+}
+
+#[test]
+fn a_source_saves_a_guest_that_has_died_in_the_switch_over_of_a_later_move() {
+    play(|scene| async move { scene.assert_saved_after_a_death_at(Step::Sealed).await });
+    play(|scene| async move { scene.assert_saved_after_a_death_at(Step::Given).await });
+}
+
+// Known issue: death-in-a-later-move-bars-the-recovery.
+#[test]
+#[should_panic(expected = "its last copy is refused")]
+fn such_a_copy_is_recovered() {
+    play(|scene| async move {
+        scene.assert_saved_after_a_death_at(Step::Sealed).await;
+        scene.operator.recover(&scene.client).await.expect("its last copy is refused");
+    });
+}

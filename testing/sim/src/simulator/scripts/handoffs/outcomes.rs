@@ -374,6 +374,24 @@ fn a_ledger_that_goes_back_unnoticed_clears_no_move_whose_abort_it_has_lost() {
     });
 }
 
+// Known issue: election-leaves-an-uncleared-move-without-outcome.
+#[test]
+#[should_panic(expected = "its outcome has waited for a host")]
+fn an_uncleared_move_aborts_in_time_though_both_hosts_fall_silent_after_an_election() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let order = NewMigration { deadline: Some(Span(ms(20_000))), ..move_to(B) };
+        let (id, _reached) = scene.hold_at(Step::Copying, order).await;
+        scene.fleet.store.term.fetch_add(1, Relaxed);
+        sleep(ms(3000)).await;
+        for host in [A, B] {
+            scene.cut_off(host, ms(30_000)).await;
+        }
+        let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
+        assert!(decided.elapsed_s < 20.0, "its outcome has waited for a host");
+    });
+}
+
 #[test]
 fn an_election_before_the_deadline_does_not_delay_a_pledge() {
     play_on_etcd(|scene| async move {
