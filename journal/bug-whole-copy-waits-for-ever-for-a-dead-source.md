@@ -11,4 +11,5 @@ The ledger asks no finished host again, and passed that word on for ever.
 **Fix.** Only the watch on the process tells a part of its death. Whoever hears that a source has finished sealed also takes it for dead, which
 mends the words of 0.3.0 and those that are recorded already.
 
-**Test.** `a_source_that_has_finished_sealed_has_died_though_it_does_not_say_so`, and `a_source_tells_of_a_death_that_an_order_has_met_first` for the race.
+**Test.** `a_source_that_has_finished_sealed_has_died_though_it_does_not_say_so`. The race itself was shown only by the tester's scripts.
+Two tries to stage it in the simulator, with a process that is slow to end, passed without the fix too.

@@ -31,8 +31,6 @@ pub struct Computer {
     processes: Mutex<Vec<Arc<Process>>>,
     marks: Mutex<Vec<Arc<SharedMark>>>,
     pub has_lost_power: AtomicBool,
-    /// How long a process that has stopped answering takes to end, if a script says so.
-    pub lingering: Mutex<Option<Duration>>,
 }
 
 impl Computer {
@@ -43,9 +41,9 @@ impl Computer {
     }
 
     pub fn new(host: &str, truth: &Arc<Truth>, disk: &Platter) -> Arc<Self> {
-        let (processes, marks, has_lost_power, lingering) = Default::default();
+        let (processes, marks, has_lost_power) = Default::default();
         let (host, truth, disk) = (host.into(), truth.clone(), disk.clone());
-        Arc::new(Self { host, truth, disk, processes, marks, has_lost_power, lingering })
+        Arc::new(Self { host, truth, disk, processes, marks, has_lost_power })
     }
 
     pub fn processes(&self) -> Vec<Arc<Process>> {
@@ -297,10 +295,6 @@ impl Machine for Handle {
 
     async fn gone(&self) {
         self.process.gone.cancelled().await;
-        let lingering = *self.driver.computer.lingering.lock();
-        if let Some(time) = lingering {
-            pass(time).await;
-        }
     }
 }
 

@@ -223,24 +223,6 @@ fn a_source_that_died_taking_back_what_it_had_given_proves_no_abort() {
 }
 
 #[test]
-fn a_source_tells_of_a_death_that_an_order_has_met_first() {
-    play(|scene| async move {
-        let (id, reached) = scene.hold_at(Step::Given, unhurried(B)).await;
-        *scene.node(A).computer.lingering.lock() = Some(ms(3000));
-        scene.fault(Kind::FreezeGuest, A, ms(5000)).await;
-        scene.fault(Kind::FreezeGuest, B, ms(1500)).await;
-        scene.cut(Some(A), Some(B), ms(30_000)).await;
-        scene.cut(Some(B), Some(A), ms(30_000)).await;
-        drop(reached);
-        sleep(ms(2000)).await;
-        assert_eq!(scene.node(A).computer.mark_values(), [Mark::Recalled]);
-        scene.fault(Kind::KillGuest, A, ms(0)).await;
-        assert!(scene.until_copy(B, runs).await < ms(10_000), "it waits for a dead source");
-        assert_eq!(scene.end_of(&id).await, (Some(Outcome::Committed), Landed::Destination));
-    });
-}
-
-#[test]
 fn a_stop_whose_source_lost_power_counts_as_an_overrun() {
     play(|scene| async move {
         let (id, _reached) = scene.hold_at(Step::Given, move_to(B)).await;
