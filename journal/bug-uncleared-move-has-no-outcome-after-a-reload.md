@@ -9,3 +9,5 @@
 **Fix.** [The record's term](bug-lagging-controller-aborts-a-committed-move.md) tells any controller that.
 
 **Test.** `a_controller_that_has_restarted_aborts_an_uncleared_move_though_both_hosts_are_silent`.
+
+**What stays.** If every controller restarts at once, real etcd takes a new incarnation, and the outcome still waits for a host.
