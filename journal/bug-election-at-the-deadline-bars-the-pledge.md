@@ -8,4 +8,4 @@
 
 No fix was tried. The rule stays, since it prevents `aborted` after `committed`.
 
-**Test.** None yet. The tester's script showed it three times of three.
+**Test.** `an_election_at_the_deadline_does_not_bar_a_pledge`, which is expected to fail.

@@ -11,3 +11,4 @@
 **What stays.** A VM that has not run between two streams does inherit the log. If it is resumed in the second and then idles, the final pause still reads all its RAM.
 
 **Test.** `cluster::vms::memory::a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_pause`.
+Beside it, `a_vm_that_has_stayed_paused_since_its_last_stream_is_not_read_whole_in_the_final_pause` is expected to fail.

@@ -17,7 +17,17 @@ The same for 9b65939, with two more scenarios. Each cell has the drain's time ov
 | `storm.toml` | 1.029, 1.027, 1.028; 33.2, 34.4, 34.8 | 1.037, 1.043, 1.060; 38.1, 39.5, 37.2 |
 | `rollout.toml` | 1.038, 1.037, 1.034; 94.8, 95.0, 91.5 | 1.036, 1.038, 1.039; 104.6, 105.9, 101.6 |
 
-The storm is 1.5% slower, and it and the rollout take about a tenth more CPU. The swarm has not been timed. Each bug's file has what its fix costs in availability.
+The storm is 1.5% slower, and it and the rollout take about a tenth more CPU.
+
+And for ed24e37:
+
+| Scenario | 0.3.0 | ed24e37 |
+| --- | --- | --- |
+| `night.toml` | 1.217, 1.052, 1.048; 122.1, 78.2, 75.6 | 1.054, 1.052, 1.044; 79.2, 76.4, 74.8 |
+| `storm.toml` | 1.031, 1.076, 1.037; 34.3, 37.1, 36.5 | 1.048, 1.047, 1.049; 36.9, 39.8, 38.9 |
+| `rollout.toml` | 1.036, 1.037, 1.036; 92.4, 93.7, 93.9 | 1.075, 1.071, 1.072; 108.0, 110.0, 103.4 |
+
+The rollout is now 3.5% slower, with 15% more CPU. Which fix costs that was not traced. The swarm has not been timed, nor has etcd. Each bug's file has what its fix costs in availability.
 
 ## An idle host daemon
 

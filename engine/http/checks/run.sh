@@ -111,6 +111,7 @@ openapi() {
     DOOMED_SNAPSHOT=$(id_from guest snapshot doomed)
     TOKEN=$(id_from token create doomed --scope read)
     export MIGRATION DRAIN SNAPSHOT DOOMED_SNAPSHOT TOKEN
+    export SCHEMATHESIS_HOOKS=hooks PYTHONPATH=$here
     # Revoking comes last: a call that needs a revoked host gets 503, as for any unreachable one.
     for selection in --exclude-operation-id --include-operation-id; do
         venv/bin/schemathesis --config-file "$here/schemathesis.toml" run "$url/v1/openapi.json" \

@@ -48,7 +48,7 @@ def limits(drill: Drill) -> None:
 
 
 def host_is_revoked(drill: Drill) -> None:
-    guest = drill.create("host-2")
+    guest, doomed = drill.create("host-2"), drill.create("host-2")
     generation = drill.must("certificate", "host-2")["generation"]
     for _ in range(2):
         now = drill.must("revoke_host", "host-2", generation=generation)["generation"]
@@ -56,6 +56,7 @@ def host_is_revoked(drill: Drill) -> None:
     drill.until("hosts", "", lambda seen: host_in(seen, "host-2")["state"] == "silent")
     drill.refused("unreachable", drill.call("pause", guest, ttl="1s"))
     drill.is_running(guest, "host-2")
+    drill.must("delete", doomed, "host-2")
     drill.lose_ledger()
     drill.until("certificate", "host-2", lambda seen: seen["generation"] == generation + 1)
     with drill.faults.during("kill", "host-2"):
@@ -66,7 +67,9 @@ def host_is_revoked(drill: Drill) -> None:
     for via in drill.lab.names("controller"):
         look = drill.call("look", guest, via)
         drill.expect("no controller speaks to it", not look.ok, look)
-    drill.must("delete", guest, "host-2")
+    # Its new daemon can never have heard whether the token is revoked.
+    drill.refused("unreachable", drill.call("delete", guest, "host-2"))
+    drill.is_running(guest, "host-2")
 
 
 def controller_is_cut_off(drill: Drill) -> None:

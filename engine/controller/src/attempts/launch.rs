@@ -5,6 +5,7 @@ use std::time::Duration;
 use stillpoint_api::{Code, Result};
 use stillpoint_handoff::Side;
 use stillpoint_protocol::{Mandate, Peer, Plan, spawn};
+use stillpoint_runstate::Ticket;
 use tokio::time::Instant;
 
 use super::TICKETS;
@@ -13,7 +14,7 @@ use crate::Controller;
 use crate::chores::Chore;
 use crate::key::Key;
 use crate::records::AttemptRecord;
-use crate::view::{Stored, View};
+use crate::view::{HostEntry, Stored, View};
 
 /// A call that fails sooner met a dead connection or a closed port, not a silent host.
 const AT_ONCE: Duration = Duration::from_millis(500);
@@ -36,6 +37,11 @@ where
     }
 }
 
+/// The ledger may have been replaced since it acknowledged the attempt.
+pub(crate) fn hosts_of<'v>(view: &'v View, ticket: &Ticket) -> Option<[&'v HostEntry; 2]> {
+    Some([view.hosts.get(&ticket.from)?, view.hosts.get(&ticket.to)?])
+}
+
 impl Controller {
     /// The run of a host's daemon, which the ledger hears of only some time after it serves.
     pub(super) async fn ask_boot(&self, host: &str) -> Option<u64> {
@@ -48,8 +54,7 @@ impl Controller {
     /// Tells both hosts, once: at the ledger's reply or when the watch shows the recording, whichever
     /// is first. The reply may be lost.
     pub(crate) fn launch(&self, view: &View, record: &Stored<AttemptRecord>) {
-        let (source, destination) =
-            (&view.hosts[&record.ticket().from], &view.hosts[&record.ticket().to]);
+        let Some([source, destination]) = hosts_of(view, record.ticket()) else { return };
         let (Some(terms), Some(from), Some(to)) =
             (&record.terms, source.peer(), destination.peer())
         else {

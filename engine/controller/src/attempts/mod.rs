@@ -4,7 +4,7 @@ mod age;
 mod api;
 mod bring_back;
 mod calls;
-mod launch;
+pub(crate) mod launch;
 pub mod orders;
 mod oversee;
 mod question;

@@ -6,6 +6,7 @@ use stillpoint_api::{Rules, Spread, TurnState};
 use tokio::time::advance;
 
 use super::*;
+use crate::attempts::launch::hosts_of;
 use crate::drains::overlap::must_follow;
 use crate::drains::setbacks::Setbacks;
 use crate::placement::Selector;
@@ -301,4 +302,13 @@ fn a_host_gets_no_turn_while_it_has_too_many_to_remember() {
     }
     let blocker = fleet.rollout(next).blocker(fleet.host("a")).unwrap();
     assert!(blocker.reason.contains("256 rollouts"), "{blocker:?}");
+}
+
+#[test]
+fn a_move_is_not_launched_on_a_ledger_that_has_since_lost_its_hosts() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let guest = fleet.add_guest("a", 1);
+    let ticket = fleet.start(guest, "b").ticket;
+    assert!(hosts_of(&fleet.view, &ticket).is_some());
+    assert!(hosts_of(&Fleet::new(&[]).view, &ticket).is_none());
 }

@@ -46,6 +46,7 @@ proptest! {
             let (sealed, handed_over) = rig.handing_over.lock().unwrap_or((began, began));
             assert!(sealed <= began + deadline);
             assert!(Instant::now() <= handed_over.max(began + deadline));
+            assert!(began.elapsed() <= ms(60_000));
             match outcome {
                 Ok(_) => {}
                 Err(TransferError::Deadline { .. } | TransferError::Late(_)) if forever => {}

@@ -219,6 +219,17 @@ impl Client {
         !self.fleet.copies_of(self.guest).any(|process| process.peek(is_whole))
     }
 
+    /// Whether it cancels a pause of which a recovered guest has no hold.
+    fn may_have_lost(&self, command: &Command) -> bool {
+        let Command::CancelPause { request_id } = command else { return false };
+        let has_it = |copy: &Copy| {
+            let mut holds = copy.state().holds.iter();
+            copy.state().tenure.has_right()
+                && holds.any(|hold| hold.request_id.as_ref() == Some(request_id))
+        };
+        self.was_recovered() && !self.fleet.copies_of(self.guest).any(|it| it.peek(has_it))
+    }
+
     /// Repeats a command until the guest itself has answered. The run's own deadline ends it.
     async fn insist(&self, command: Command) -> Option<Epoch> {
         let request = self.request_id();
@@ -227,9 +238,7 @@ impl Client {
                 Ok(stamp) => return stamp,
                 Err(problem) if is_the_guests_word(&problem) => return None,
                 // Only its lost copy could have said whether that pause took a hold.
-                Err(Problem { code: Code::TooOld, .. })
-                    if matches!(command, Command::CancelPause { .. }) && self.was_recovered() =>
-                {
+                Err(Problem { code: Code::TooOld, .. }) if self.may_have_lost(&command) => {
                     return None;
                 }
                 // An incoming copy counts, since the last of the guest may be on its way there.

@@ -46,10 +46,10 @@ async fn a_vm_that_is_resumed_in_its_second_move_arrives_with_every_write() {
     }
 }
 
-#[tokio::test]
-async fn a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_pause() {
+/// What its supervisor reads in a move in which it is resumed. None if that could not be staged.
+async fn bytes_read_after_a_snapshot(runs_in_between: bool) -> Option<u64> {
     let slow = |config: &mut LabConfig| config.link = unit("10MB/s");
-    let Some(lab) = lab_for("a final pause's reads", slow).await else { return };
+    let lab = lab_for("a final pause's reads", slow).await?;
     let (kernel, log) = (publish(&lab, "kernel", COUNTER), path(&lab, "log"));
     lab.create(vm("g", "256MiB", serde_json::json!({"kernel": kernel, "serial_log": log}))).await;
     eventually("it counts", async || {
@@ -57,9 +57,10 @@ async fn a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_
         Ok(())
     })
     .await;
+    let early = if runs_in_between { None } else { Some(lab.pause("g").await) };
     lab.api.take_snapshot("g", Once::default()).await.unwrap();
     sleep(unit::<Span>("3s").0).await;
-    let hold = lab.pause("g").await;
+    let hold = if let Some(hold) = early { hold } else { lab.pause("g").await };
     let counters = format!("/proc/{}/io", lab.show("g").await.pid.unwrap());
     let bytes_read = || -> u64 {
         let counters = std::fs::read_to_string(&counters).unwrap();
@@ -73,9 +74,23 @@ async fn a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_
     })
     .await;
     // It is refused if this test has been held up until the seal.
-    let _ = lab.api.resume("g", Resume::at(hold.epoch)).await;
+    let resumed = lab.api.resume("g", Resume::at(hold.epoch)).await;
     let reached = patiently("the move", trap.sprung()).await;
     let read = bytes_read() - before;
     drop(reached);
-    assert!(read < 128 << 20, "its supervisor has read {read} bytes");
+    resumed.ok().map(|_| read)
+}
+
+#[tokio::test]
+async fn a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_pause() {
+    let read = bytes_read_after_a_snapshot(true).await;
+    assert!(read.is_none_or(|read| read < 128 << 20), "its supervisor has read {read:?} bytes");
+}
+
+// Known issue: resume-in-a-vms-move-puts-all-ram-in-the-final-pause.
+#[tokio::test]
+#[should_panic(expected = "its supervisor has read")]
+async fn a_vm_that_has_stayed_paused_since_its_last_stream_is_not_read_whole_in_the_final_pause() {
+    let read = bytes_read_after_a_snapshot(false).await;
+    assert!(read.is_some_and(|read| read < 128 << 20), "its supervisor has read {read:?} bytes");
 }

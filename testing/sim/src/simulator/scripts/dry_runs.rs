@@ -200,9 +200,14 @@ fn a_rollout_that_begins_beside_other_moves_is_done_if_its_dry_run_was() {
 
 // Known issue: night-begun-beside-a-move-ends-otherwise.
 #[test]
-#[should_panic(expected = "would stick")]
+#[should_panic(expected = "seed 1524: {} would stick")]
 fn a_rollout_in_a_nearly_full_fleet_is_done_if_its_dry_run_was() {
-    let with = |seed| Vec::from_iter((0..30).chain([seed]));
-    compare(roll_at_once, with(1524));
-    compare(|operator, order| roll(operator, order, LANDING), with(2053));
+    compare(roll_at_once, vec![1524]);
+}
+
+// Known issue: night-begun-beside-a-move-ends-otherwise.
+#[test]
+#[should_panic(expected = "seed 2053: {} would stick")]
+fn a_rollout_in_a_nearly_full_fleet_at_rest_is_done_if_its_dry_run_was() {
+    compare(|operator, order| roll(operator, order, LANDING), vec![2053]);
 }

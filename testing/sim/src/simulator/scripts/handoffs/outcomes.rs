@@ -463,3 +463,19 @@ fn a_move_that_never_began_lands_on_its_source_though_its_guest_is_deleted_there
         assert_eq!(ended.landed, Some(Landed::Source), "it never says where its guest landed");
     });
 }
+
+// Known issue: election-at-the-deadline-bars-the-pledge.
+#[test]
+#[should_panic(expected = "its outcome has waited for a host")]
+fn an_election_at_the_deadline_does_not_bar_a_pledge() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
+        scene.cut_off(B, ms(20_000)).await;
+        scene.cut(Some(CONTROLLER), Some(LEDGER), ms(3000)).await;
+        scene.fleet.store.term.fetch_add(1, Relaxed);
+        drop(reached);
+        let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
+        assert!(decided.elapsed_s < 15.0, "its outcome has waited for a host");
+    });
+}
