@@ -68,7 +68,7 @@ def host_is_revoked(drill: Drill) -> None:
         look = drill.call("look", guest, via)
         drill.expect("no controller speaks to it", not look.ok, look)
     # Its new daemon can never have heard whether the token is revoked.
-    drill.refused("unreachable", drill.call("delete", guest, "host-2"))
+    drill.refused("unreachable", drill.call("delete", guest, "host-2"), naming="deletes no guest")
     drill.is_running(guest, "host-2")
 
 

@@ -1,5 +1,6 @@
 //! Clients of one guest. They record what they send and get back.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub struct Client {
     requests: AtomicU64,
     /// Pauses that failed, with the daemon that must withdraw each. None if it never answered.
     failed_pauses: Mutex<Vec<(String, Option<Arc<Life>>)>>,
+    /// How often the guest had been recovered when each pause that took a hold was first sent.
+    granted_pauses: Mutex<BTreeMap<String, usize>>,
 }
 
 impl Client {
@@ -73,6 +76,7 @@ impl Client {
             snapshots,
             requests,
             failed_pauses,
+            granted_pauses: Mutex::default(),
         })
     }
 
@@ -219,7 +223,7 @@ impl Client {
         !self.fleet.copies_of(self.guest).any(|process| process.peek(is_whole))
     }
 
-    /// Whether it cancels a pause of which a recovered guest has no hold.
+    /// Whether it cancels a pause that a recovery may have lost, and of which the guest has no hold.
     fn may_have_lost(&self, command: &Command) -> bool {
         let Command::CancelPause { request_id } = command else { return false };
         let has_it = |copy: &Copy| {
@@ -227,7 +231,9 @@ impl Client {
             copy.state().tenure.has_right()
                 && holds.any(|hold| hold.request_id.as_ref() == Some(request_id))
         };
-        self.was_recovered() && !self.fleet.copies_of(self.guest).any(|it| it.peek(has_it))
+        let before = self.granted_pauses.lock().get(request_id.as_str()).copied().unwrap_or(0);
+        self.fleet.truth.times_recovered(self.guest) > before
+            && !self.fleet.copies_of(self.guest).any(|it| it.peek(has_it))
     }
 
     /// Repeats a command until the guest itself has answered. The run's own deadline ends it.
@@ -250,6 +256,7 @@ impl Client {
 
     async fn pause(&self, ttl: Option<Duration>) {
         let (dice, request) = (&self.fleet.stage.dice, self.request_id());
+        let recoveries = self.fleet.truth.times_recovered(self.guest);
         let epoch = loop {
             match self.command(&request, Command::Pause { ttl, holder: "client".into() }).await {
                 Ok(stamp) => break stamp.expect("a pause is answered with its hold"),
@@ -259,6 +266,7 @@ impl Client {
                 Err(_) => return,
             }
         };
+        self.granted_pauses.lock().insert(request.clone(), recoveries);
         sleep(dice.millis(1500)).await;
         if ttl.is_some() && dice.percent(50) {
             self.insist(Command::Renew { epoch, ttl: Some(self.lease()) }).await;

@@ -440,6 +440,10 @@ impl Truth {
         facts.moves.get(&id)?.saved.as_ref().map(|(_, host)| (id, host.clone()))
     }
 
+    pub fn times_recovered(&self, guest: GuestId) -> usize {
+        self.facts.lock().guests.get(&guest).map_or(0, |it| it.recoveries.len())
+    }
+
     /// When each guest was first recovered.
     pub fn recoveries(&self) -> BTreeMap<String, Nanos> {
         let first =

@@ -46,8 +46,8 @@ async fn a_vm_that_is_resumed_in_its_second_move_arrives_with_every_write() {
     }
 }
 
-/// What its supervisor reads in a move in which it is resumed. None if that could not be staged.
-async fn bytes_read_after_a_snapshot(runs_in_between: bool) -> Option<u64> {
+/// What its supervisor reads in a move, and whether it was resumed in that move. None without QEMU.
+async fn bytes_read_after_a_snapshot(runs_in_between: bool) -> Option<(u64, bool)> {
     let slow = |config: &mut LabConfig| config.link = unit("10MB/s");
     let lab = lab_for("a final pause's reads", slow).await?;
     let (kernel, log) = (publish(&lab, "kernel", COUNTER), path(&lab, "log"));
@@ -78,19 +78,27 @@ async fn bytes_read_after_a_snapshot(runs_in_between: bool) -> Option<u64> {
     let reached = patiently("the move", trap.sprung()).await;
     let read = bytes_read() - before;
     drop(reached);
-    resumed.ok().map(|_| read)
+    Some((read, resumed.is_ok()))
 }
 
 #[tokio::test]
 async fn a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_pause() {
-    let read = bytes_read_after_a_snapshot(true).await;
-    assert!(read.is_none_or(|read| read < 128 << 20), "its supervisor has read {read:?} bytes");
+    let Some((read, _)) = bytes_read_after_a_snapshot(true).await else { return };
+    assert!(read < 128 << 20, "its supervisor has read {read} bytes");
 }
 
 // Known issue: resume-in-a-vms-move-puts-all-ram-in-the-final-pause.
 #[tokio::test]
 #[should_panic(expected = "its supervisor has read")]
 async fn a_vm_that_has_stayed_paused_since_its_last_stream_is_not_read_whole_in_the_final_pause() {
-    let read = bytes_read_after_a_snapshot(false).await;
-    assert!(read.is_some_and(|read| read < 128 << 20), "its supervisor has read {read:?} bytes");
+    // Only a move in which the resume came in time shows it.
+    for _ in 0..5 {
+        let measured = bytes_read_after_a_snapshot(false).await;
+        // A test that is left out must end as this one does.
+        let (read, resumed) = measured.expect("its supervisor has read nothing: there is no QEMU");
+        assert!(read < 128 << 20, "its supervisor has read {read} bytes");
+        if resumed {
+            return;
+        }
+    }
 }
