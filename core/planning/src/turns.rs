@@ -42,6 +42,8 @@ pub struct Rehearsal {
     pub time: Duration,
     pub moves: usize,
     pub refused: Vec<(usize, Vec<Refusal>)>,
+    /// The hosts whose members the quorum could not spare in the end.
+    pub needed: Vec<usize>,
 }
 
 /// The ledger's members on each host, and how many of all may be down at once.
@@ -98,7 +100,8 @@ impl Fleet {
     }
 
     /// Gives `hosts` their turns, `max_down` at a time. Each returns empty after `patch_time`, and
-    /// takes guests again unless it was closed to begin with.
+    /// takes guests again unless it was closed to begin with. Such a host stays safe to reboot, so
+    /// the quorum cannot count on its members again.
     pub fn rehearse(
         mut self,
         hosts: &[usize],
@@ -144,7 +147,13 @@ impl Fleet {
                 emptying += 1;
                 events.insert((start + plan.time, host), Some(plan));
             }
-            let Some(((time, host), plan)) = events.pop_first() else { return rehearsal };
+            let Some(((time, host), plan)) = events.pop_first() else {
+                let is_needed = |host: &usize| self.quorum.on(*host) > self.quorum.spare;
+                return Rehearsal {
+                    needed: waiting.into_iter().filter(is_needed).collect(),
+                    ..rehearsal
+                };
+            };
             (rehearsal.time, self.backlog.now) = (time, time);
             match plan {
                 Some(plan) => {
@@ -152,7 +161,7 @@ impl Fleet {
                     emptying -= 1;
                     events.insert((time.saturating_add(patch_time), host), None);
                 }
-                None if closed.contains(&host) => {}
+                None if closed.contains(&host) => self.quorum.spare -= self.quorum.on(host),
                 None => self.set_standing(host, Standing::Open),
             }
         }

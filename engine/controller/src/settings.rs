@@ -157,6 +157,9 @@ impl Controller {
         self.caught_up().await?;
         let request = self.request_hash(change.request_id.as_deref());
         let uplink_bytes_s = change.uplink.and_then(|limit| limit.0).map(|rate| rate.0);
+        // A repeat tells the sources again, since the first try may have ended before it did.
+        let is_raised =
+            self.store.view().uplink(name).is_some_and(|old| uplink_bytes_s > Some(old));
         let write = |edit: &mut Edit| {
             let (view, old) = (edit.view, edit.view.uplinks.get(name));
             let served = old.map(|old| old.served.clone()).unwrap_or_default();
@@ -173,7 +176,9 @@ impl Controller {
             Ok(())
         };
         self.transact_for_client(write).await?;
-        self.slow_copies_across(name).await;
+        if !is_raised {
+            self.slow_copies_across(name).await;
+        }
         self.entrust(Subject::Rack(name.into())).await?;
         Ok(describe_rack(&self.store.view(), name))
     }

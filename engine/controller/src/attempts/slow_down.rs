@@ -17,6 +17,19 @@ const BUDGET: Duration = Duration::from_secs(1);
 /// As far as a drain lets its sources share an uplink.
 const OVERBOOKING: u64 = 2;
 
+/// The most that each may have, if those that want less leave the rest to the others.
+fn fair_share(mut budget: u64, mut demands: Vec<u64>) -> u64 {
+    demands.sort_unstable();
+    for (served, demand) in demands.iter().enumerate() {
+        let share = budget / (demands.len() - served) as u64;
+        if *demand > share {
+            return share.max(1);
+        }
+        budget -= demand;
+    }
+    u64::MAX
+}
+
 impl Controller {
     /// Returns once the sources know, or a while has passed. The others are told until they do.
     pub(crate) async fn slow_copies_across(&self, rack: &str) {
@@ -24,9 +37,13 @@ impl Controller {
             let view = self.store.view();
             let Some(uplink) = view.uplink(rack) else { return };
             let with_shares = |side| {
-                let sources = view.crossing(rack, side).map(|id| &view.attempts[&id].ticket().from);
-                let sources = BTreeSet::from_iter(sources).len().max(1) as u64;
-                let share = (uplink.saturating_mul(OVERBOOKING) / sources).max(1);
+                // A source paces all its copies to one destination together.
+                let tickets = view.crossing(rack, side).map(|id| view.attempts[&id].ticket());
+                let paths = BTreeSet::from_iter(tickets.map(|it| (&it.from, &it.to)));
+                let rate =
+                    |(from, to)| view.path_bytes_s(view.hosts.get(from)?, view.hosts.get(to)?);
+                let demands = paths.into_iter().map(|path| rate(path).unwrap_or(uplink));
+                let share = fair_share(uplink.saturating_mul(OVERBOOKING), demands.collect());
                 view.crossing(rack, side).map(move |id| (id, share))
             };
             Vec::from_iter(Side::BOTH.into_iter().flat_map(with_shares))

@@ -118,13 +118,24 @@ pub fn blocker(view: &View, host: &HostEntry, members: &[Member]) -> Option<Bloc
     Some(Blocker { guest: String::new(), host: host.name.clone(), reason })
 }
 
+/// For a dry run: a host whose members the ledger needs once others have had their turns.
+pub fn needed(host: &str) -> Blocker {
+    let reason = "the ledger would have no majority without this machine, since another member's \
+        host keeps a cordon after its turn, and so stays safe to reboot";
+    Blocker { guest: String::new(), host: host.into(), reason: reason.into() }
+}
+
 /// For a dry run of these hosts, each with its number in the planner.
 pub fn quorum<'a>(
     view: &View,
     hosts: impl Iterator<Item = (usize, &'a HostEntry)>,
     members: &[Member],
 ) -> Quorum {
-    let serving = Vec::from_iter(members.iter().filter(|member| member.is_serving).cloned());
+    let is_sure = |member: &&Member| {
+        let mut hosts = view.hosts.values().filter(|it| !it.mark.retired);
+        member.is_serving && hosts.all(|host| threat(view, member, host).is_none())
+    };
+    let serving = Vec::from_iter(members.iter().filter(is_sure).cloned());
     Quorum {
         members: hosts.map(|(at, host)| (at, carried(view, host, &serving).len())).collect(),
         spare: serving.len().saturating_sub(members.len() / 2 + 1),

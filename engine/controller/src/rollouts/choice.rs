@@ -197,6 +197,7 @@ impl Controller {
         for (_, refusals) in &night.refused {
             reply.blockers.extend(model.blockers(&self.store.view(), refusals, order));
         }
+        reply.blockers.extend(night.needed.iter().map(|host| majority::needed(model.name(*host))));
         let window =
             terms.until_ms.map(|end| Duration::from_millis(end.saturating_sub(order.began_ms())));
         let in_time = night.turns.iter().filter(|it| window.is_none_or(|end| it.emptied <= end));

@@ -258,3 +258,21 @@ async fn a_dry_run_keeps_the_ledgers_majority() {
         assert_eq!(Vec::from_iter(blocked.map(|it| &it.host)), [A, B], "{blockers:?}");
     }
 }
+
+#[tokio::test]
+async fn a_dry_run_does_not_count_on_a_member_whose_host_stays_cordoned() {
+    let lab = Lab::with(|config| (config.ledger, config.hosts) = (LedgerKind::Etcd, 4)).await;
+    let _daemons = [move_beside(&lab, A, "ledger-0").await, move_beside(&lab, B, "ledger-1").await];
+    for host in [A, B] {
+        lab.create(NewGuest { host: Some(host.into()), ..full(host, "1MiB") }).await;
+        lab.cli(&format!("host cordon {host}")).await.done();
+    }
+    let new = NewRollout { dry_run: true, ..crate::rollouts::rolling(&[A, B]) };
+    let night = lab.api.start_rollout(new).await.unwrap();
+    assert_eq!(night.waves.concat().len(), 1, "{night:?}");
+    let [blocker] = &night.blockers[..] else { panic!("{night:?}") };
+    assert!(
+        blocker.host != night.waves[0][0] && blocker.reason.contains("no majority"),
+        "{night:?}"
+    );
+}

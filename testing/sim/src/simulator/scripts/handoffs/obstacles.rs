@@ -1,5 +1,7 @@
 //! Slow disks and cut paths between a guest and its next host.
 
+use stillpoint_api::HostChange;
+
 use super::*;
 use crate::simulator::operator::OWNER;
 
@@ -101,12 +103,57 @@ fn a_lowered_uplink_slows_a_copy_that_is_under_way() {
     });
 }
 
+const COPIES: usize = 4;
+const LOWERED: u64 = 128 << 10;
+
 #[test]
 fn the_copies_under_way_share_a_lowered_uplink() {
-    const SOURCES: usize = 4;
-    const LOWERED: u64 = 128 << 10;
+    change_the_uplink((4 * LOWERED, LOWERED), Paths::FanIn(None), assert_shared);
+}
+
+#[test]
+fn the_copies_from_one_source_to_several_hosts_share_a_lowered_uplink() {
+    change_the_uplink((4 * LOWERED, LOWERED), Paths::FanOut, assert_shared);
+}
+
+fn assert_shared(rates: &[f64]) {
+    for rate in rates {
+        let in_all = COPIES as f64 * rate;
+        assert!(in_all < 2.5 * LOWERED as f64, "they send {in_all} bytes a second");
+    }
+}
+
+#[test]
+fn a_raised_uplink_slows_no_copy() {
+    change_the_uplink((LOWERED, LOWERED + 1), Paths::FanIn(None), |rates| {
+        assert!(rates[0] > 0.75 * LOWERED as f64, "it has been slowed: {rates:?}");
+    });
+}
+
+#[test]
+fn a_copy_gets_the_share_of_a_lowered_uplink_that_slow_hosts_leave() {
+    change_the_uplink((4 * LOWERED + 1, 4 * LOWERED), Paths::FanIn(Some(LOWERED / 2)), |rates| {
+        assert!(rates[0] > 3.0 * LOWERED as f64, "it has been slowed: {rates:?}");
+    });
+}
+
+/// Between a rack's only host and the others.
+#[derive(Clone, Copy)]
+enum Paths {
+    /// With the link of all sources but the first.
+    FanIn(Option<u64>),
+    FanOut,
+}
+
+/// Judges the rates of copies across an uplink that changes while they are under way.
+fn change_the_uplink((before, after): (u64, u64), paths: Paths, judge: fn(&[f64])) {
+    let slow_link = if let Paths::FanIn(link) = paths { link } else { None };
+    let ends = move |number: usize| match paths {
+        Paths::FanIn(_) => (format!("h{number}"), format!("h{COPIES}")),
+        Paths::FanOut => (format!("h{COPIES}"), format!("h{number}")),
+    };
     let calm = |dice: &Dice| Profile {
-        hosts: SOURCES + 1,
+        hosts: COPIES + 1,
         controllers: 1,
         embedded: true,
         has_rules: false,
@@ -115,7 +162,7 @@ fn the_copies_under_way_share_a_lowered_uplink() {
         noise: Noise { loss: 0, delay: 0, repeat: 0, reset: 0, latency: 1, keeps_order: true },
         ..Profile::draw(dice)
     };
-    let records = crate::simulator::run(0, false, calm, |fleet| async move {
+    let records = crate::simulator::run(0, false, calm, move |fleet| async move {
         let operator = Operator::new(fleet.clone());
         while !operator.sees_all_hosts().await {
             sleep(ms(100)).await;
@@ -126,30 +173,40 @@ fn the_copies_under_way_share_a_lowered_uplink() {
                 |api: Arc<dyn FleetService>| async move { api.change_rack("r", change).await };
             operator.ask("rack", set).await.unwrap();
         };
-        let (to, mut client, mut moves) = (format!("h{SOURCES}"), None, Vec::new());
-        let (host, change) =
-            (to.clone(), serde_json::from_str(r#"{"labels": {"rack": "r"}}"#).unwrap());
+        let (host, mut client, mut moves) = (format!("h{COPIES}"), None, Vec::new());
+        let change = serde_json::from_str(r#"{"labels": {"rack": "r"}}"#).unwrap();
         let label =
             |api: Arc<dyn FleetService>| async move { api.change_host(&host, change).await };
         operator.ask("label", label).await.unwrap();
-        set_uplink(4 * LOWERED).await;
-        for number in 0..SOURCES {
-            let (name, host) = (format!("g{number}"), Some(format!("h{number}")));
+        set_uplink(before).await;
+        for host in (1..COPIES).filter(|_| slow_link.is_some()).map(|number| format!("h{number}")) {
+            let change = HostChange {
+                link: Some(Some(Limit(slow_link.map(Rate)))),
+                ..HostChange::default()
+            };
+            let set =
+                |api: Arc<dyn FleetService>| async move { api.change_host(&host, change).await };
+            operator.ask("link", set).await.unwrap();
+        }
+        for number in 0..COPIES {
+            let (name, host) = (format!("g{number}"), Some(ends(number).0));
             let mut guest = NewGuest { request_id: Some(name.clone()), name, host, ..the_guest() };
             (guest.workload.fill, guest.workload.write_rate) = (1.0, Limit(Some(Rate(4 << 10))));
             client = Some(operator.create_as(guest).await.unwrap());
         }
         let scene = Scene { fleet, operator: operator.clone(), client: client.unwrap() };
-        for guest in (0..SOURCES).map(|number| format!("g{number}")) {
+        for number in 0..COPIES {
+            let (guest, to) = (format!("g{number}"), ends(number).1);
             moves.push(scene.start(NewMigration { guest, ..unhurried(&to) }).await);
         }
-        set_uplink(LOWERED).await;
+        set_uplink(after).await;
+        let mut rates = Vec::new();
         for id in moves {
             let ended = scene.until_migration(&id, |it| it.landed.is_some()).await;
             assert_eq!(ended.landed, Some(Landed::Destination));
-            let in_all = (SOURCES as u64 * ended.progress.sent_bytes) as f64 / ended.elapsed_s;
-            assert!(in_all < 2.5 * LOWERED as f64, "they send {in_all} bytes a second");
+            rates.push(ended.progress.sent_bytes as f64 / ended.elapsed_s);
         }
+        judge(&rates);
     });
     assert!(records.failures.is_empty(), "{}", records.failures.join("\n"));
 }
