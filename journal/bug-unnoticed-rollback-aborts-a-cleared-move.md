@@ -16,10 +16,10 @@ off, and aborts it as never cleared. When the hosts answer, `landed` is right, a
 **A lost pledge.** Such a ledger could also lose a pledge. With the pledger silent, the other host pledged the opposite, and the move read `aborted` after `committed`.
 A later term now takes a pledge only from a destination at `open`, or if the controller met that term before any pledge was due. A restarted controller judges that by the wall clock.
 
-**Still open.** The model found a lost abort that no host had heard of, after which the move goes on and commits. Refusing a clearance in a later term would end that, but every election would then abort every copy.
-`a_ledger_that_goes_back_unnoticed_clears_no_move_whose_abort_it_has_lost` is expected to fail.
+The model also found [a lost abort](bug-unnoticed-rollback-forgets-an-abort.md).
 
 **Test.** `a_ledger_that_goes_back_unnoticed_does_not_abort_a_move_that_has_committed`, `a_ledger_that_goes_back_unnoticed_takes_no_pledge_against_one_that_it_has_lost` and
-`an_election_before_the_deadline_does_not_delay_a_pledge`. The model excuses only the lost abort, and two hosts without marks.
+`an_election_before_the_deadline_does_not_delay_a_pledge`. The model excuses only two hosts without marks.
 
 **Cost.** The outcome waits for a host if etcd has had an election and both are silent in the copy, or one is silent in the switch-over and the election lasts past the deadline.
+Later fixes narrowed [the first](bug-election-leaves-an-uncleared-move-without-outcome.md) and [the second](bug-election-at-the-deadline-bars-the-pledge.md).

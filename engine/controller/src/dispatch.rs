@@ -111,6 +111,15 @@ impl Controller {
         }
     }
 
+    /// An election changes no key, but it changes what an open attempt's record proves.
+    pub(crate) async fn follow_elections(&self) {
+        loop {
+            self.store.elected.wait().await;
+            let view = self.store.view();
+            view.open.iter().for_each(|(_, id)| self.wake(Chore::Oversee(*id)));
+        }
+    }
+
     /// The only walk over the fleet, made when a controller comes or goes.
     fn reshare(&self, view: &View) {
         self.unseen.forget_the_missed(view);

@@ -80,6 +80,7 @@ pub struct Controller {
     /// The attempts whose `prepare` or `send` is under way.
     launching: Mutex<BTreeSet<AttemptId>>,
     unseen: attempts::Unseen,
+    ruled_out: attempts::RuledOut,
     presence: Mutex<BTreeMap<String, hosts::Presence>>,
     ranks: Mutex<record::Ranks>,
     exchanges: Mutex<record::Allowance>,
@@ -118,6 +119,7 @@ impl Controller {
             setbacks: Mutex::default(),
             launching: Mutex::default(),
             unseen: attempts::Unseen::default(),
+            ruled_out: attempts::RuledOut::default(),
             presence: Mutex::default(),
             ranks: Mutex::default(),
             exchanges: Mutex::default(),
@@ -144,7 +146,8 @@ impl Controller {
     }
 
     async fn follow_ledger(self: Arc<Self>, ledger: Arc<dyn LedgerSource>) {
-        self.store.follow(ledger, |view, events| self.dispatch(view, events)).await;
+        let changes = self.store.follow(ledger, |view, events| self.dispatch(view, events));
+        tokio::join!(biased; changes, self.follow_elections());
     }
 
     fn shared(&self) -> Arc<Self> {

@@ -12,7 +12,7 @@ use stillpoint_api::Result;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Controller;
-use crate::attempts::{Move, record};
+use crate::attempts::{Move, Panel, record};
 use crate::key::Key;
 use crate::records::{FORMAT, Format, Member};
 use crate::store::Edit;
@@ -201,7 +201,12 @@ impl Controller {
         if self.listing(edit.view).is_none() {
             self.sign_in(edit);
         }
-        let (controller, record) = (self.shared(), record(edit, step, self.boot, self.wall_ms()));
+        let panel = edit.term.map(|_| {
+            let listed = edit.view.members.iter().map(|(address, it)| (address.clone(), it.boot));
+            Panel::new(listed.chain([(self.config.address.clone(), self.boot)]).collect())
+        });
+        let record = record(edit, step, self.boot, panel, self.wall_ms());
+        let controller = self.shared();
         edit.once_durable(move |revision| controller.launch_unless_seen(record, revision));
     }
 

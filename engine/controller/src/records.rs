@@ -9,6 +9,7 @@ use stillpoint_api::{Progress, Rules, Workload};
 use stillpoint_handoff::{Decision, GuestId, Incarnation, Landing, Side, Ticket};
 use stillpoint_protocol::{Attempt, GuestFacts, HostFacts};
 
+use crate::attempts::Panel;
 pub use crate::drains::record::{DrainRecord, Ending, Turns};
 pub use crate::hosts::mark::Mark;
 use crate::hosts::ownership::Dispute;
@@ -231,6 +232,9 @@ pub struct AttemptRecord {
     /// A repeat of its request has been answered with it, so no other host is tried in its place.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_answer: bool,
+    /// It was called off before any clearance, and aborts by its deadline in whichever term.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_barred: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -250,6 +254,12 @@ pub struct Terms {
     /// no write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ledger_term: Option<u64>,
+    /// A later term, before which the source had not asked for clearance. It may have lost an arbiter.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub carried_to: Option<u64>,
+    /// Only a ledger with terms has one, and only until the outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub panel: Option<Box<Panel>>,
 }
 
 impl AttemptRecord {

@@ -262,6 +262,10 @@ impl HostService for Host {
         is_copying.then_some(()).ok_or_else(|| Problem::new(Code::NotFound, "no such copy"))
     }
 
+    async fn may_be_cleared(&self, _: Context, attempt: AttemptId) -> Result<bool> {
+        self.may_have_asked_for_clearance(attempt)
+    }
+
     async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
         self.progress_of(attempt)
     }

@@ -150,6 +150,8 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn send(plan: Plan, mandate: Mandate) -> ();
     /// Lowers the rate of the source's copy. It is `not_found` before and after the copy.
     fn slow_down(attempt: AttemptId, bytes_s: u64) -> ();
+    /// False if the source has yet to ask for clearance. It is `not_found` before and after its part.
+    fn may_be_cleared(attempt: AttemptId) -> bool;
     /// The source's figures so far.
     fn progress(attempt: AttemptId) -> Progress;
     /// Passes on the other host's word, and asks for this one's. With `call_off` it ends the attempt

@@ -189,6 +189,10 @@ impl HostService for LightHost {
         Ok(())
     }
 
+    async fn may_be_cleared(&self, _: Context, _: AttemptId) -> Result<bool> {
+        Ok(true)
+    }
+
     async fn progress(&self, _: Context, attempt: AttemptId) -> Result<Progress> {
         let known = self.state.lock().parts.contains_key(&attempt);
         let copying = Progress { phase: Phase::Copying, ..Progress::default() };

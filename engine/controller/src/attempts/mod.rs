@@ -16,6 +16,7 @@ mod unseen;
 mod words;
 
 pub use api::describe;
+pub use rollbacks::{Panel, RuledOut};
 pub use rules::{Move, check_times, is_in_transit, is_movable, rebuild, record};
 pub use unseen::Unseen;
 #[cfg(test)]

@@ -148,6 +148,12 @@ fn close(view: &View, record: &mut AttemptRecord) {
 enum Duty {
     CallOff(Grounds),
     AbortUncleared,
+    /// Ask the source whether an election can have lost its clearance.
+    Carry {
+        source: Peer,
+        abort_at: Instant,
+    },
+    Vouch,
     AskWitnessAndClose,
     /// Ask this run of the host's daemon whether it has its part. The daemon has restarted, perhaps
     /// before the attempt began; or the starter is gone, and may not have told it.
@@ -162,6 +168,14 @@ enum Duty {
     Expire(Duration),
     Audit(String, GuestId),
     WaitUntil(Instant),
+}
+
+/// What an attempt's hosts need not be asked again.
+#[derive(Default)]
+struct Asked {
+    /// These runs of their daemons have their parts.
+    checked: Vec<(Side, u64)>,
+    may_be_cleared: bool,
 }
 
 impl Controller {
@@ -204,16 +218,26 @@ impl Controller {
     async fn expire(&self, id: AttemptId, patience: Duration) -> Result<()> {
         let asked_in = self.store.view().incarnation;
         let ask = |side| self.refresh_word(id, side, patience);
+        // The others must not wait for a vouch while this one waits for a silent host.
+        let learn_term = async {
+            self.learn_term().await?;
+            self.vouch(id).await
+        };
         let (source, destination, term) =
-            tokio::join!(biased; ask(Side::Source), ask(Side::Destination), self.learn_term());
+            tokio::join!(biased; ask(Side::Source), ask(Side::Destination), learn_term);
         term?;
         // An abort comes first, since it takes nothing from a source that is well.
         let answers = [(Side::Destination, destination?), (Side::Source, source?)];
         let expire = |view: &View, record: &mut AttemptRecord| {
             if view.incarnation == asked_in {
+                let was_undecided = record.is_undecided();
                 record.decision.expire();
+                if was_undecided && !record.is_undecided() {
+                    self.ruled_out.note(id, Side::Destination);
+                }
                 for (side, _) in answers.into_iter().filter(|(_, has_answered)| *has_answered) {
                     if self.may_appoint(view, record, side) {
+                        self.ruled_out.note(id, side.other());
                         record.decision.appoint(side, asked_in);
                     }
                 }
@@ -245,8 +269,8 @@ impl Controller {
         alarm: &Alarm,
         mut not_yet: Option<oneshot::Sender<()>>,
     ) {
-        let mut checked = Vec::new();
-        while let Some(duty) = self.duty(id, &checked) {
+        let mut asked = Asked::default();
+        while let Some(duty) = self.duty(id, &asked) {
             let done = match duty {
                 Duty::WaitUntil(until) => {
                     alarm.sleep_until(until).await;
@@ -254,6 +278,19 @@ impl Controller {
                 }
                 Duty::CallOff(grounds) => self.call_off(id, &grounds).await,
                 Duty::AbortUncleared => self.abort_uncleared(id).await,
+                Duty::Carry { source, abort_at } => {
+                    let left = || abort_at.saturating_duration_since(Instant::now());
+                    match self.carry(id, &source, CHECK_BUDGET.min(left())).await {
+                        Ok(is_carried) => asked.may_be_cleared = !is_carried,
+                        // A host of 0.3.0 has no such call.
+                        Err(problem) if problem.code == Code::Invalid => {
+                            asked.may_be_cleared = true
+                        }
+                        Err(_) => alarm.sleep(RETRY_AFTER.min(left())).await,
+                    }
+                    continue;
+                }
+                Duty::Vouch => self.vouch(id).await,
                 Duty::AskWitnessAndClose => {
                     if self.ask_witness(id).await.is_err() {
                         alarm.sleep(AUDIT_AGAIN_AFTER).await;
@@ -265,7 +302,7 @@ impl Controller {
                 Duty::Expire(patience) => {
                     let expired = self.expire(id, patience).await;
                     // The only host that could decide may be down, and refuse at once.
-                    if expired.is_ok() && matches!(self.duty(id, &checked), Some(Duty::Expire(_))) {
+                    if expired.is_ok() && matches!(self.duty(id, &asked), Some(Duty::Expire(_))) {
                         alarm.sleep(patience).await;
                     }
                     expired
@@ -301,7 +338,7 @@ impl Controller {
                             continue;
                         }
                         Ok(_) => {
-                            checked.push((side, boot));
+                            asked.checked.push((side, boot));
                             continue;
                         }
                     }
@@ -322,7 +359,7 @@ impl Controller {
         record.terms.as_ref().is_some_and(|terms| age + terms.margin() >= terms.deadline)
     }
 
-    fn duty(&self, id: AttemptId, checked: &[(Side, u64)]) -> Option<Duty> {
+    fn duty(&self, id: AttemptId, asked: &Asked) -> Option<Duty> {
         let view = self.store.view();
         let record = view.attempts.get(&id)?;
         if !self.attends(&view, record) {
@@ -331,6 +368,9 @@ impl Controller {
                 return Some(Duty::WaitUntil(Instant::now() + AUDIT_AGAIN_AFTER));
             }
             return record.is_undecided().then(|| Duty::WaitUntil(overdue_at(record)));
+        }
+        if self.is_abort_due(&view, record) {
+            return Some(Duty::AbortUncleared);
         }
         if record.decision.is_stranded() {
             // Neither host has more to say, so what they have said must do.
@@ -353,31 +393,35 @@ impl Controller {
             return None;
         }
         if record.decision.is_over() {
-            if self.seems_uncleared(&view, record) {
-                return Some(Duty::AbortUncleared);
-            }
             return self.duty_once_called_off(&view, record);
         }
         match grounds_to_call_off(&view, record) {
             Some(grounds) => Some(Duty::CallOff(grounds)),
-            None => Some(self.duty_in_flight(&view, record, record.terms.as_ref()?, checked)),
+            None => Some(self.duty_in_flight(&view, record, record.terms.as_ref()?, asked)),
         }
     }
 
+    /// The wall clock counts only for an attempt that this controller did not see begin.
+    pub(super) fn age_of(&self, record: &Stored<AttemptRecord>) -> Duration {
+        let seen = record.since.elapsed();
+        if record.inherited { record.age(self.wall_ms(), seen) } else { seen }
+    }
+
+    /// When its outcome is due. If the wall clock is wrong, one host's word counts early.
+    pub(super) fn expires_at(&self, record: &Stored<AttemptRecord>) -> Instant {
+        let Some(terms) = &record.terms else { return record.since + REBUILT_DEADLINE };
+        let unseen = self.age_of(record).saturating_sub(record.since.elapsed());
+        record.since + terms.deadline.saturating_sub(terms.margin() + unseen)
+    }
+
     fn duty_once_called_off(&self, view: &View, record: &Stored<AttemptRecord>) -> Option<Duty> {
-        let (mut expires_at, mut patience) = (record.since + REBUILT_DEADLINE, CHECK_BUDGET);
-        if let Some(terms) = &record.terms {
-            expires_at = terms.abort_at(record.since);
-            let mut age = record.since.elapsed();
-            if record.inherited {
-                // If the wall clock is wrong, one host's word counts early.
-                age = record.age(self.wall_ms(), age);
-                let left = terms.deadline.saturating_sub(terms.margin() + age);
-                expires_at = expires_at.min(Instant::now() + left);
-            }
+        let expires_at = self.expires_at(record);
+        let patience = match &record.terms {
+            None => CHECK_BUDGET,
+            Some(terms) if self.age_of(record) < terms.deadline => terms.margin() / 4,
             // Once the deadline has been missed, haste gains nothing.
-            patience = if age < terms.deadline { terms.margin() / 4 } else { QUESTION_BUDGET };
-        }
+            Some(_) => QUESTION_BUDGET,
+        };
         if Instant::now() < expires_at {
             return Some(Duty::WaitUntil(expires_at));
         }
@@ -387,8 +431,13 @@ impl Controller {
         let mut expired = record.decision.clone();
         expired.expire();
         let may_appoint = |side| self.may_appoint(view, record, side);
-        (expired.verdict().is_some() || Side::BOTH.into_iter().any(may_appoint))
-            .then_some(Duty::Expire(patience))
+        if !self.vouches_due(record, self.store.term()).is_empty() && !record.is_barred {
+            Some(Duty::Vouch)
+        } else if expired.verdict().is_some() || Side::BOTH.into_iter().any(may_appoint) {
+            Some(Duty::Expire(patience))
+        } else {
+            self.wait_as_outsider(record).map(|left| Duty::WaitUntil(Instant::now() + left))
+        }
     }
 
     fn duty_in_flight(
@@ -396,7 +445,7 @@ impl Controller {
         view: &View,
         record: &Stored<AttemptRecord>,
         terms: &Terms,
-        checked: &[(Side, u64)],
+        asked: &Asked,
     ) -> Duty {
         let abort_at = terms.abort_at(record.since);
         let is_launching = self.launching.lock().contains(&record.ticket().attempt);
@@ -413,10 +462,14 @@ impl Controller {
             let host = &view.hosts[record.host(side)];
             let boot = host
                 .boot()
-                .filter(|boot| Some(*boot) != told && !checked.contains(&(side, *boot)))?;
+                .filter(|boot| Some(*boot) != told && !asked.checked.contains(&(side, *boot)))?;
             Some(Duty::Check { side, peer: host.peer()?, boot, abort_at })
         });
         let until = if awaits_prepare { abort_at.min(prepared_by) } else { abort_at };
-        check.unwrap_or(Duty::WaitUntil(until))
+        let carry = || {
+            (!asked.may_be_cleared && self.may_carry(record)).then_some(())?;
+            Some(Duty::Carry { source: view.hosts[record.host(Side::Source)].peer()?, abort_at })
+        };
+        check.or_else(carry).unwrap_or(Duty::WaitUntil(until))
     }
 }

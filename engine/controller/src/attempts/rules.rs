@@ -7,6 +7,7 @@ use stillpoint_api::{Code, DEFAULT_MAX_BLACKOUT, Problem, Progress, Result};
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Landing, Mark, Side, Ticket, Verdict};
 use stillpoint_protocol::{Attempt, Report};
 
+use super::Panel;
 use super::age::offset;
 use crate::hosts::ownership::Dispute;
 use crate::key::{Key, Pool, Seat};
@@ -65,7 +66,13 @@ impl Edit<'_> {
 
 /// Records a new attempt with its reservation. The source's guard is what keeps a guest to one
 /// undecided attempt.
-pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) -> AttemptRecord {
+pub fn record(
+    edit: &mut Edit,
+    step: Move,
+    starter: u64,
+    panel: Option<Panel>,
+    wall_ms: u64,
+) -> AttemptRecord {
     let (facts, from, to) = (&step.guest.facts, &step.guest.host, &step.to.name);
     edit.require(Key::Guest(facts.id));
     let rules = edit.view.rules.of(facts.id);
@@ -98,6 +105,8 @@ pub fn record(edit: &mut Edit, step: Move, starter: u64, wall_ms: u64) -> Attemp
         destination_boot: step.boot.or(step.to.boot()).unwrap_or(0),
         occasion: crate::drains::setbacks::occasion(edit.view, step.guest),
         ledger_term: edit.term,
+        carried_to: None,
+        panel: panel.map(Box::new),
     };
     let record = AttemptRecord {
         decision: Decision::pending(edit.view.incarnation),
@@ -123,6 +132,7 @@ fn rebuilt(view: &View, attempt: &Attempt, wall_ms: u64) -> AttemptRecord {
         blame: None,
         progress: None,
         is_answer: false,
+        is_barred: false,
     }
 }
 
@@ -163,6 +173,7 @@ pub fn amend(
     }
     if !new.is_undecided() {
         new.seats.clear();
+        new.terms.iter_mut().for_each(|terms| terms.panel = None);
     } else if !new.decision.is_in_flight() || new.decision.is_over() {
         // One that waits for a silent host must not hold up the whole fleet's moves. Its guest may
         // be stopped, though, so it still counts against its own drain's limit.

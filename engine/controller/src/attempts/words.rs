@@ -65,6 +65,12 @@ impl Controller {
             if record.is_none_or(|record| record.decision.is_orphan(incarnation)) {
                 return Err(Problem::new(Code::TooLate, "the ledger restarted during it"));
             }
+            // An earlier term may have aborted it then, and the source's timer may be a little behind.
+            if record.is_some_and(|it| {
+                !self.is_of_this_term(it) && self.expires_at(it) <= Instant::now()
+            }) {
+                return Err(Problem::new(Code::TooLate, "it did not finish within its deadline"));
+            }
             let clear =
                 |record: &mut AttemptRecord| is_cleared = record.decision.clear(incarnation);
             amend(edit, attempt, self.wall_ms(), clear)?;

@@ -65,6 +65,8 @@ pub struct Store {
     roster: members::Roster,
     /// Rings whenever claims are released, for the planner, which never waits for one.
     pub released: Alarm,
+    /// Rings whenever the [term](Self::term) changes.
+    pub elected: Alarm,
 }
 
 #[derive(Default)]
@@ -158,6 +160,9 @@ impl Store {
     fn note_term(&self, ledger: &dyn Ledger) {
         let (mut known, term) = (self.term.lock(), ledger.term());
         if known.map(|(term, _)| term) != term {
+            if known.is_some() {
+                self.elected.ring();
+            }
             *known = term.map(|term| (term, Instant::now()));
         }
     }

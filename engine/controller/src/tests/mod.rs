@@ -131,7 +131,7 @@ impl Fleet {
                 shares_link: false,
                 seats: vec![edit.free_seat(Pool::Fleet, 100, 0).unwrap()],
             };
-            record(edit, step, 1, 0);
+            record(edit, step, 1, None, 0);
         });
         self.view.attempts[&id].attempt.clone()
     }

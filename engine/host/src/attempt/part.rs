@@ -30,6 +30,7 @@ pub struct Part {
     pub blackout: Mutex<Option<Blackout>>,
     pub may_have_saved: AtomicBool,
     pub has_witness: AtomicBool,
+    pub may_be_cleared: AtomicBool,
     known: Mutex<(rules::Part, Condition)>,
     /// The rules' times count from here.
     born: Instant,
@@ -47,6 +48,7 @@ impl Part {
             known: Mutex::new((rules, Condition::Engaged)),
             may_have_saved: (!trace.is_own).into(),
             has_witness: false.into(),
+            may_be_cleared: (!trace.is_own).into(),
             trace,
             copy: copy.clone(),
             inbound,

@@ -2,7 +2,10 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -46,7 +49,6 @@ struct FinalPause {
 /// How the ledger's clearance stands.
 #[derive(Default)]
 struct Clearance {
-    is_wanted: AtomicBool,
     is_given: AtomicBool,
     /// While it is awaited: what holds it up.
     hindrance: Mutex<Option<String>>,
@@ -90,6 +92,13 @@ impl Host {
         Ok(())
     }
 
+    pub(crate) fn may_have_asked_for_clearance(&self, id: AttemptId) -> Result<bool> {
+        let part = self.registry.lock().attempts.parts.get(&id).cloned();
+        let part = part.filter(|part| part.side() == Side::Source);
+        let none = || Problem::new(Code::NotFound, "no such copy");
+        part.map(|part| part.may_be_cleared.load(SeqCst)).ok_or_else(none)
+    }
+
     async fn send_pages(&self, part: &Part, plan: &Plan, to: Peer) {
         // A process that is recalled may hang, and die before it has the guest back.
         tokio::select! {
@@ -121,7 +130,7 @@ impl Host {
             pause = self.copy_until_paused(part, plan, &mut outbound, &clearance) => pause,
             () = machine.gone() => Err(MachineError::Gone.into()),
             () = sleep_until(deadline) => Err(Failure::Deadline),
-            never = self.note_a_long_copy(part, &clearance) => never,
+            never = self.note_a_long_copy(part) => never,
         };
         let pause =
             pause.map_err(|failure| match (failure, clearance.hindrance.lock().take()) {
@@ -231,9 +240,9 @@ impl Host {
 
     /// Lets the move have an outcome after a power cut, when neither marks nor the ledger can show
     /// that it was never cleared.
-    async fn note_a_long_copy<T>(&self, part: &Part, clearance: &Clearance) -> T {
+    async fn note_a_long_copy<T>(&self, part: &Part) -> T {
         sleep(LONG_COPY).await;
-        if !clearance.is_wanted.load(Relaxed) && self.disk_lag() < DISK_PATIENCE {
+        if !part.may_be_cleared.load(SeqCst) && self.disk_lag() < DISK_PATIENCE {
             self.note(|notes| notes.is_uncleared.insert(part.id(), true));
         }
         std::future::pending().await
@@ -255,7 +264,7 @@ impl Host {
         part: &Part,
         clearance: &Clearance,
     ) -> Result<OwnedMutexGuard<()>> {
-        clearance.is_wanted.store(true, Relaxed);
+        part.may_be_cleared.store(true, SeqCst);
         self.take_back_the_note(part.id()).await;
         while !clearance.is_given.load(Relaxed) {
             clearance

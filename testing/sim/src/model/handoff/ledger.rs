@@ -32,6 +32,9 @@ impl World {
             is_prepared: false,
             has_said_never_began: false,
             was_never_cleared: false,
+            is_of_an_old_term: false,
+            has_asked: false,
+            is_overdue: false,
             may_pledge: [false; 2],
             stream: None,
             parcel: None,
@@ -44,7 +47,11 @@ impl World {
 
     pub fn ask_for_clearance(&mut self, seat: Seat) -> Option<()> {
         let current = self.current();
-        let is_cleared = self.attempts[seat.0].decision.as_mut().is_none_or(|it| it.clear(current));
+        let may_go_back = self.ledger_faults_left > 0;
+        let Attempt { decision, is_of_an_old_term, has_asked, is_overdue, .. } =
+            &mut self.attempts[seat.0];
+        *has_asked |= may_go_back || *is_of_an_old_term;
+        let is_cleared = !*is_overdue && decision.as_mut().is_none_or(|it| it.clear(current));
         let part = self.role_mut(seat).part.as_mut()?;
         part.is_cleared = is_cleared;
         if !is_cleared {
@@ -56,13 +63,29 @@ impl World {
     /// A cancel, a deadline, a silent host or a restart.
     pub fn call_off(&mut self, attempt: usize) -> Option<()> {
         let current = self.current();
-        let decision = self.attempts[attempt].decision.as_mut()?;
-        // Its term is then not the record's.
-        match self.lost_writes_unnoticed {
+        let Attempt { hosts, decision, is_of_an_old_term, is_overdue, .. } =
+            &mut self.attempts[attempt];
+        let decision = decision.as_mut()?;
+        let had_outcome = decision.verdict().is_some();
+        match is_of_an_old_term {
             true => decision.ask_hosts_to_end(),
             false => decision.call_off(current),
         }
+        // Unless a host knows of it, a ledger that may go back aborts only at the deadline.
+        let has_finished = |side| decision.has_finished(side);
+        let knows = |side| has_finished(side) && !self.hosts[hosts[side as usize]].is_retired;
+        let is_known =
+            Side::BOTH.into_iter().any(knows) || Side::BOTH.into_iter().all(has_finished);
+        let has_aborted = !had_outcome && decision.verdict().is_some();
+        *is_overdue |= has_aborted && !is_known && self.ledger_faults_left > 0;
         Some(())
+    }
+
+    /// The source's daemon says that it has yet to ask for clearance.
+    pub fn carry(&mut self, attempt: usize) -> Option<()> {
+        let Attempt { roles: [source, _], is_of_an_old_term, has_asked, .. } =
+            &mut self.attempts[attempt];
+        (source.part.as_ref()?.is_own && !*has_asked).then(|| *is_of_an_old_term = false)
     }
 
     pub fn hear_never_began(&mut self, attempt: usize) -> Option<()> {
@@ -95,7 +118,7 @@ impl World {
     pub fn appoint(&mut self, seat: Seat) -> Option<()> {
         let current = self.current();
         let word = self.word(seat);
-        // A term that began before any pledge was due has lost none.
+        // The time of the election, or the panel, can show that the other was never appointed.
         let may_have_lost_one =
             self.lost_writes_unnoticed && self.attempts[seat.0].may_pledge[seat.1.other() as usize];
         let decision = self.attempts[seat.0].decision.as_mut()?;
@@ -153,10 +176,10 @@ impl World {
         let recorder = self.current();
         self.incarnation += u8::from(is_noticed);
         self.lost_writes_unnoticed |= !is_noticed;
-        for Attempt { decision, facts, .. } in &mut self.attempts {
+        for Attempt { decision, facts, is_of_an_old_term, .. } in &mut self.attempts {
             let decision = decision.as_mut().filter(|_| !facts.is_released)?;
             let was_cleared = decision.is_cleared();
-            facts.has_lost_abort |= !is_noticed && facts.was_aborted && !was_cleared;
+            *is_of_an_old_term |= !is_noticed;
             *decision = match disk {
                 Disk::Whole => continue,
                 Disk::Empty => Decision::rebuilt(),

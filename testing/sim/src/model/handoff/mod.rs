@@ -56,6 +56,7 @@ pub enum Action {
     LedgerHearsNeverBegan(usize),
     LedgerHearsNeverCleared(usize),
     LedgerHearsOfRevival(usize),
+    Carry(usize),
     CallOff(usize),
     Expire(usize),
     Appoint(Seat),
@@ -106,6 +107,7 @@ impl World {
             Action::LedgerHearsNeverCleared(attempt) => self.hear_never_cleared(attempt)?,
             Action::LedgerHearsOfRevival(attempt) => self.hear_of_revival(attempt)?,
             Action::MissSource(attempt) => self.miss_source(attempt)?,
+            Action::Carry(attempt) => self.carry(attempt)?,
             Action::CallOff(attempt) => self.call_off(attempt)?,
             Action::Expire(attempt) => self.expire(attempt)?,
             Action::Appoint(seat) => self.appoint(seat)?,
@@ -237,8 +239,9 @@ impl Model for Bounds {
             }
             if self.ledger && seat.1 == Side::Source {
                 let news = [LedgerHearsNeverBegan, LedgerHearsNeverCleared, LedgerHearsOfRevival];
-                actions
-                    .extend(news.into_iter().chain([CallOff, Expire, Close]).map(|it| it(seat.0)));
+                actions.extend(
+                    news.into_iter().chain([Carry, CallOff, Expire, Close]).map(|it| it(seat.0)),
+                );
             }
             if seat.1 == Side::Destination {
                 actions.push(MissSource(seat.0));

@@ -142,7 +142,7 @@ impl World {
     }
 
     /// Nobody can tell that the guest went on at a host that has since lost it, and its marks, if
-    /// the witness has forgotten too. A ledger that goes back unnoticed can lose an abort.
+    /// the witness has forgotten too.
     fn has_true_outcome(&self, attempt: &Attempt) -> bool {
         let ([source, destination], facts) = (&attempt.roles, attempt.facts);
         let [has_no_source, has_no_destination] = [0, 1].map(|side| {
@@ -154,8 +154,7 @@ impl World {
         let is_false = facts.was_committed && source.went_on && !has_only_a_file
             || facts.was_aborted && destination.went_on && !(is_forgotten && facts.was_revived);
         let has_no_trace = has_no_source && has_no_destination;
-        let is_excused = facts.has_lost_abort || has_no_trace;
-        !is_false || self.lost_writes_unnoticed && is_excused
+        !is_false || self.lost_writes_unnoticed && has_no_trace
     }
 
     /// A host that the ledger counts as finished has no stopped or empty copy of the attempt.

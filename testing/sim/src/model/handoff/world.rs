@@ -151,6 +151,12 @@ pub struct Attempt {
     pub has_said_never_began: bool,
     /// The source lost power before it had its clearance, and its disk shows that.
     pub was_never_cleared: bool,
+    /// The ledger has lost writes unnoticed since the record was made, or carried into a new term.
+    pub is_of_an_old_term: bool,
+    /// The source has asked for clearance. It is kept only while a record may have to be carried.
+    pub has_asked: bool,
+    /// A controller has waited for the deadline to abort it, and no clearance comes after that.
+    pub is_overdue: bool,
     /// A question that asks this side for its pledge may be on its way.
     pub may_pledge: [bool; 2],
     /// The process that has the source's pages.
@@ -174,8 +180,6 @@ pub struct Facts {
     /// The outcomes that any incarnation of the ledger has shown.
     pub was_committed: bool,
     pub was_aborted: bool,
-    /// The ledger has lost an abort unnoticed, which no host may have heard of.
-    pub has_lost_abort: bool,
     /// It began under the released build.
     pub is_released: bool,
 }

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod dead_daemons;
+mod elections;
 mod last_copies;
 mod marks;
 mod obstacles;

@@ -336,9 +336,7 @@ fn a_controller_that_has_restarted_aborts_an_uncleared_move_though_both_hosts_ar
     });
 }
 
-// Known issue: unnoticed-rollback-forgets-an-abort.
 #[test]
-#[should_panic(expected = "a move that aborted has committed")]
 fn a_ledger_that_goes_back_unnoticed_clears_no_move_whose_abort_it_has_lost() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
@@ -356,9 +354,7 @@ fn a_ledger_that_goes_back_unnoticed_clears_no_move_whose_abort_it_has_lost() {
     });
 }
 
-// Known issue: election-leaves-an-uncleared-move-without-outcome.
 #[test]
-#[should_panic(expected = "its outcome has waited for a host")]
 fn an_uncleared_move_aborts_in_time_though_both_hosts_fall_silent_after_an_election() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
@@ -464,18 +460,36 @@ fn a_move_that_never_began_lands_on_its_source_though_its_guest_is_deleted_there
     });
 }
 
-// Known issue: election-at-the-deadline-bars-the-pledge.
 #[test]
-#[should_panic(expected = "its outcome has waited for a host")]
 fn an_election_at_the_deadline_does_not_bar_a_pledge() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
         let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
         scene.cut_off(B, ms(20_000)).await;
         scene.cut(Some(CONTROLLER), Some(LEDGER), ms(3000)).await;
+        scene.record(LEDGER, Harm::ControlDisturbed, ms(3000));
         scene.fleet.store.term.fetch_add(1, Relaxed);
         drop(reached);
         let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
-        assert!(decided.elapsed_s < 15.0, "its outcome has waited for a host");
+        assert!(decided.elapsed_s < 6.0, "its outcome has waited for a host");
+    });
+}
+
+#[test]
+fn the_outcome_waits_for_a_dead_sources_daemon_that_may_have_witnessed_a_run() {
+    play(|scene| async move {
+        let (id, reached) = scene.hold_at(Step::Verified, unhurried(B)).await;
+        scene.cut_off(B, ms(4000)).await;
+        scene.cut(Some(B), Some(CONTROLLER), ms(8000)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        scene.fault(Kind::KillHost, A, ms(100)).await;
+        drop(reached);
+        sleep(ms(3000)).await;
+        scene.cut(Some(A), Some(CONTROLLER), ms(60_000)).await;
+        scene.until_copy(B, runs).await;
+        scene.fault(Kind::PowerOff, B, ms(5000)).await;
+        sleep(ms(40_000)).await;
+        assert_eq!(scene.until_migration(&id, |_| true).await.outcome, None);
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
     });
 }
