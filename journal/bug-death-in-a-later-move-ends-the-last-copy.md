@@ -8,9 +8,12 @@
 
 **Fix.** Only `left` or `saved` proves that, so the copy is saved.
 
-**Still open.** `guest recover` refuses that file as `too_late`, and only `snapshot restore` starts it. Counting a sealed mark as no move let the recovery through on real processes.
-But the simulator's judge forbids a recovery from before any later seal, and that mark cannot rule out a newer copy on an excused host, so the change was taken back.
+**The recovery.** `guest recover` then refused that file as `too_late`, since the later source's sealed mark counted as a move. A controller now names the moves that aborted and left no copy,
+and a source does not count its mark of those. The ledger keeps their records while the guest has a saved copy. If that move's outcome is not known to be an abort, or its source runs 0.3.0, the refusal stays.
 
-**Test.** `a_source_saves_a_guest_that_has_died_in_the_switch_over_of_a_later_move`. `such_a_copy_is_recovered` is expected to fail.
+**Failed.** Counting no sealed mark as a move, which cannot rule out a newer copy on an excused host.
+
+**Test.** `a_source_saves_a_guest_that_has_died_in_the_switch_over_of_a_later_move`, `such_a_copy_is_recovered` and `so_it_is_after_the_other_records_have_been_trimmed`.
+The simulator's judge took every later seal for a move. It now leaves out one whose two copies died unsaved before either went on.
 
 **Cost.** If the later destination has revived the guest, the first source may save a needless file, which the ledger then outdates.

@@ -305,6 +305,13 @@ impl Decision {
             && !Side::BOTH.iter().all(|side| self.has_finished(*side))
     }
 
+    /// Whether it neither moved the guest nor left a copy of it, so that an older copy is still the last.
+    pub fn is_fruitless(&self) -> bool {
+        let is_dropped = self.mark(Side::Destination) == Some(Mark::Dropped);
+        self.verdict == Some(Verdict::Aborted)
+            && self.landed().map_or(is_dropped, |landed| landed == Landing::Lost)
+    }
+
     fn never_ran_there(&self) -> bool {
         matches!(self.mark(Side::Destination), Some(Mark::Dropped | Mark::Saved))
             || self.source.is_some_and(|word| word.died && word.mark == Mark::Open)

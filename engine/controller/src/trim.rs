@@ -9,6 +9,7 @@ use crate::Controller;
 use crate::attempts::orders;
 use crate::chores::Alarm;
 use crate::guests::{deletions, graves};
+use crate::hosts::rescues;
 use crate::key::Key;
 use crate::record::raise_floor;
 use crate::rollouts::record::Turn;
@@ -66,6 +67,14 @@ impl Controller {
     }
 }
 
+/// Without this attempt, its source's mark would make an older saved copy look outdated.
+fn backs_a_last_copy(view: &View, key: &Key) -> bool {
+    let Key::Attempt(id) = key else { return false };
+    let record = &view.attempts[id];
+    let guest = view.guests.get(&record.attempt.guest.id);
+    record.decision.is_fruitless() && guest.is_some_and(|it| rescues::rescued(view, it).is_some())
+}
+
 /// Returns when the next record is due, if any is left.
 pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
     let view = edit.view;
@@ -110,6 +119,10 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
             next = Some(next.map_or(due, |next| due.min(next)));
             break;
         }
+        if backs_a_last_copy(view, key) {
+            next = Some(now + REST);
+            continue;
+        }
         edit.delete(key.clone());
     }
 
@@ -117,6 +130,10 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
         let due = *seen + keep;
         if due > now || edit.is_full() {
             return Some(next.map_or(due, |next| due.min(next)));
+        }
+        if backs_a_last_copy(view, key) {
+            next = Some(now + REST);
+            continue;
         }
         if let Key::Guest(id) = key
             && let Some((bucket, names)) = view.used_names.bucket_of(&view.guests[id].facts.name)

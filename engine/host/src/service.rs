@@ -226,8 +226,14 @@ impl HostService for Host {
         Ok(())
     }
 
-    async fn traces(&self, _: Context, guest: GuestId, named: Option<String>) -> Result<Traces> {
-        self.traces_of(guest, named).await
+    async fn traces(
+        &self,
+        _: Context,
+        guest: GuestId,
+        named: Option<String>,
+        fruitless: Option<Vec<AttemptId>>,
+    ) -> Result<Traces> {
+        self.traces_of(guest, named, &fruitless.unwrap_or_default()).await
     }
 
     async fn lend_rescue(&self, _: Context, recovery: Recovery) -> Result<()> {

@@ -131,8 +131,9 @@ service!(HostService, HostClient, HostCall, serve_host {
     /// The snapshot's guest has heard that it was taken, so a deletion need not tell it.
     fn note_closed(id: String) -> ();
 
-    /// Any process of a guest that is `named` so counts as this one's.
-    fn traces(guest: GuestId, named: Option<String>) -> Traces;
+    /// Any process of a guest that is `named` so counts as this one's. The `fruitless` attempts
+    /// neither moved the guest nor left a copy of it.
+    fn traces(guest: GuestId, named: Option<String>, fruitless: Option<Vec<AttemptId>>) -> Traces;
     /// Tells the keeper of a saved copy which host may claim and read it.
     fn lend_rescue(recovery: Recovery) -> ();
     /// Returns once the guest runs here, and its saved copy is used up.

@@ -339,7 +339,13 @@ impl HostService for LightHost {
         not_simulated()
     }
 
-    async fn traces(&self, _: Context, _: GuestId, _: Option<String>) -> Result<Traces> {
+    async fn traces(
+        &self,
+        _: Context,
+        _: GuestId,
+        _: Option<String>,
+        _: Option<Vec<AttemptId>>,
+    ) -> Result<Traces> {
         not_simulated()
     }
 

@@ -123,7 +123,7 @@ impl Controller {
     async fn recover_unasked(&self, id: AttemptId, guest: &GuestFacts, keeper: &str) -> Result<()> {
         let peer = self.store.view().hosts.get(keeper).and_then(|host| host.peer());
         let peer = peer.ok_or_else(|| Problem::unsent(format!("{keeper} has not reported")))?;
-        let traces = self.host_client(&peer, QUESTION_BUDGET).traces(guest.id, None).await?;
+        let traces = self.host_client(&peer, QUESTION_BUDGET).traces(guest.id, None, None).await?;
         let mut order = Recover { request_id: Some(format!("after-{id}")), ..Recover::default() };
         {
             let view = self.store.view();

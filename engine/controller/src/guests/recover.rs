@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Guest, GuestState, Problem, Recover, Result, snapshot_host};
-use stillpoint_handoff::GuestId;
+use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::{COMMAND_BUDGET, Recovery, RescueReport, Traces};
 use stillpoint_runstate::{moves_of, recovered_generation};
 use tokio::time::Instant;
@@ -101,6 +101,11 @@ impl Survey {
         let generation = recovered_generation(rescue.generation, highest);
         Ok(Choice { keeper: keeper.clone(), rescue: rescue.clone(), claimed, generation })
     }
+}
+
+/// A source that died sealed cannot tell whether the guest has moved. Its destination can.
+fn fruitless_moves(view: &View, guest: GuestId) -> Vec<AttemptId> {
+    view.losses.attempts(guest).filter(|id| view.attempts[id].decision.is_fruitless()).collect()
 }
 
 fn check_no_namesake(view: &View, guest: &GuestRecord) -> Result<()> {
@@ -275,10 +280,13 @@ impl Controller {
     ) -> Result<Survey> {
         self.caught_up().await?;
         let hosts = self.named_hosts("", |host| !is_skipped(host));
+        let fruitless = &fruitless_moves(&self.store.view(), id);
         let ask = |(name, peer, _)| async move {
             let traces = match peer {
                 Some(peer) => {
-                    self.host_client(&peer, ASK_BUDGET).traces(id, Some(named.into())).await
+                    self.host_client(&peer, ASK_BUDGET)
+                        .traces(id, Some(named.into()), Some(fruitless.clone()))
+                        .await
                 }
                 None => Err(Problem::unsent("it has not reported to this ledger")),
             };

@@ -46,7 +46,7 @@ impl Controller {
             suspects(&view, guest, &unanswered).into_iter().map(describe).unzip()
         };
         let ask = async |peer: &Option<_>| {
-            self.host_client(peer.as_ref()?, ASK_BUDGET).traces(id, None).await.ok()
+            self.host_client(peer.as_ref()?, ASK_BUDGET).traces(id, None, None).await.ok()
         };
         let (answers, mut unproven) = (join_all(retired.iter().map(ask)).await, Vec::new());
         for (host, answer) in suspects.iter().zip(answers) {

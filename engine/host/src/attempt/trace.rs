@@ -202,12 +202,17 @@ impl Host {
     }
 
     /// The highest generation from which the guest may have moved, as far as this host has seen.
-    pub fn newest_move_of(&self, guest: GuestId) -> u64 {
+    pub fn newest_move_of(&self, guest: GuestId, fruitless: &[AttemptId]) -> u64 {
         let traces = &self.registry.lock().attempts.traces;
         let moved_from = |trace: &Arc<Trace>| {
+            let ticket = &trace.label.attempt.ticket;
             // Such an attempt proves only the move that came before it.
-            let has_stayed = matches!(trace.cell.get(), Mark::Open | Mark::Kept | Mark::Dropped);
-            trace.label.attempt.ticket.generation.saturating_sub(has_stayed.into())
+            let has_stayed = match trace.cell.get() {
+                Mark::Open | Mark::Kept | Mark::Dropped => true,
+                Mark::Frozen | Mark::Given | Mark::Recalled => fruitless.contains(&ticket.attempt),
+                _ => false,
+            };
+            ticket.generation.saturating_sub(has_stayed.into())
         };
         let its = traces.values().filter(|trace| trace.label.attempt.guest.id == guest);
         its.map(moved_from).max().unwrap_or(0)

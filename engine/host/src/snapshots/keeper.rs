@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, HostProblem, Problem, Result, snapshot_host};
-use stillpoint_handoff::{GuestId, Ticket};
+use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_protocol::{Attempt, Chunk, Recovery, RescueReport, Traces};
 use tokio::time::{sleep, timeout};
 
@@ -299,7 +299,12 @@ impl Host {
 
     /// Reads in the order in which a copy goes on, from a process to a file or a record, so that it
     /// cannot slip between two reads.
-    pub(crate) async fn traces_of(&self, guest: GuestId, named: Option<String>) -> Result<Traces> {
+    pub(crate) async fn traces_of(
+        &self,
+        guest: GuestId,
+        named: Option<String>,
+        fruitless: &[AttemptId],
+    ) -> Result<Traces> {
         let (has_process, deleted_below) = {
             let registry = self.registry.lock();
             let has_process = registry
@@ -307,7 +312,7 @@ impl Host {
                 .any(|copy| copy.guest.id == guest || Some(&copy.guest.name) == named.as_ref());
             (has_process, registry.notes.deleted_below(guest))
         };
-        let moved_from = self.newest_move_of(guest).max(deleted_below.unwrap_or(0));
+        let moved_from = self.newest_move_of(guest, fruitless).max(deleted_below.unwrap_or(0));
         let mut reading = pin!(self.snapshots.read_rescues_of(guest));
         let (rescues, record) = match timeout(LIST_PATIENCE, &mut reading).await {
             // Every recovery asks every host, so a sick disk must hold up only its own guests.

@@ -64,6 +64,13 @@ impl Move {
         self.copies.iter().any(|copy| copy.was_salvaged)
     }
 
+    /// Both copies have died before either went on, and neither is in a file.
+    pub fn has_left_no_copy(&self) -> bool {
+        self.went_on.is_none()
+            && !self.was_salvaged()
+            && self.copies.iter().all(|copy| !copy.is_whole)
+    }
+
     pub fn note_record(&mut self, decision: &Decision) {
         for side in Side::BOTH {
             self.pledger[side as usize] |= decision.awaits_pledge(side);

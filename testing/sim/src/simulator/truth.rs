@@ -251,6 +251,8 @@ impl Truth {
     /// `copy` is about to start from the file of this attempt, which began at that generation.
     pub fn recover(&self, copy: &Copy, attempt: AttemptId, generation: u64) {
         let facts = &mut *self.facts.lock();
+        let departure = facts.lineage(copy.shape.id).departure;
+        let died_in_place = departure.is_some_and(|id| facts.moves[&id].has_left_no_copy());
         let lineage = facts.lineage(copy.shape.id);
         lineage.recoveries.push(self.stage.now());
         lineage.back_since = Some(Nanos::MAX);
@@ -258,7 +260,7 @@ impl Truth {
             return self.stage.mark("recovery: it loses no write");
         }
         self.stage.mark("recovery: it loses later writes");
-        if lineage.legacy.take().is_some() && lineage.deletion.is_none()
+        if lineage.legacy.take().is_some() && lineage.deletion.is_none() && !died_in_place
             || lineage.generation > generation + 1
         {
             let what = format!("P5: {copy} is recovered from before a later move or recovery");

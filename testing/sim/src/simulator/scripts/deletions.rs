@@ -146,7 +146,10 @@ fn a_host_says_of_which_recovery_its_deleted_copy_was_and_forgets_one_that_is_su
         let id = scene.client.guest;
         let asked = scene.as_controller(A, async |host| {
             assert_eq!(host.inventory(true, Vec::new(), None).await?.deleted_at, [(id, 0)]);
-            assert_eq!(host.traces(id, None).await?.outdated_below, recovered_generation(0, 0));
+            assert_eq!(
+                host.traces(id, None, None).await?.outdated_below,
+                recovered_generation(0, 0)
+            );
             Ok::<_, Problem>(())
         });
         asked.await.unwrap();

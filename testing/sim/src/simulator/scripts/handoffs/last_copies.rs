@@ -223,12 +223,21 @@ fn a_source_saves_a_guest_that_has_died_in_the_switch_over_of_a_later_move() {
     play(|scene| async move { scene.assert_saved_after_a_death_at(Step::Given).await });
 }
 
-// Known issue: death-in-a-later-move-bars-the-recovery.
 #[test]
-#[should_panic(expected = "its last copy is refused")]
 fn such_a_copy_is_recovered() {
+    async fn after_a_death_at(scene: Scene, step: Step) {
+        scene.assert_saved_after_a_death_at(step).await;
+        scene.operator.recover(&scene.client).await.expect("its last copy is refused");
+    }
+    play(|scene| after_a_death_at(scene, Step::Sealed));
+    play(|scene| after_a_death_at(scene, Step::Given));
+}
+
+#[test]
+fn so_it_is_after_the_other_records_have_been_trimmed() {
     play(|scene| async move {
         scene.assert_saved_after_a_death_at(Step::Sealed).await;
+        sleep(ms(200_000)).await;
         scene.operator.recover(&scene.client).await.expect("its last copy is refused");
     });
 }
