@@ -161,11 +161,13 @@ impl Scene {
         let old = self.fleet.store.memory.backup();
         for controller in ["c0", "c1"] {
             self.cut_from_ledger(controller, ms(2000)).await;
+            self.cut(Some(A), Some(controller), ms(2000)).await;
         }
         sleep(ms(1900)).await;
         let was_committed = self.stored_outcome(id).await == "committed";
         self.cut_off(A, ms(30_000)).await;
         self.cut_from_ledger("c2", ms(30_000)).await;
+        self.cut(Some("c2"), Some(B), ms(30_000)).await;
         self.go_back_unseen_by(["c0", "c1"], old);
         sleep(ms(20_000)).await;
         let is_aborted = self.stored_outcome(id).await == "aborted";
