@@ -1,6 +1,6 @@
 //! Lists etcd's members, and finds out which of them serve.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use crate::session::{Seat, Session, unavailable};
 
 const ASK_TIME: Duration = Duration::from_secs(1);
 
+const ACTIVE_PEERS: &str = "etcd_network_active_peers{";
+
 pub(crate) async fn members(session: &Session) -> Result<Vec<Member>> {
     session.choose().await?;
     // The read comes first, since etcd 3.4 lists members from whatever it has applied.
@@ -24,25 +26,53 @@ pub(crate) async fn members(session: &Session) -> Result<Vec<Member>> {
         Some(((header.member_id, connection.url.clone()), list))
     };
     let asked = session.seats().into_iter().map(|seat| timeout(ASK_TIME, ask(seat)));
-    let (serving, mut lists): (Vec<_>, Vec<_>) =
-        join_all(asked).await.into_iter().flatten().flatten().unzip();
+    // A read goes through the leader, so it does not show that the others reach each other.
+    let peers = session.seats().into_iter().map(async |Seat { connection, .. }| {
+        let route = session.routes.iter().find(|route| route.url == connection.url)?;
+        let metrics = timeout(ASK_TIME, route.metrics()).await.ok()?.ok()?;
+        Some((&route.url, active_peers(&metrics)?))
+    });
+    let (answers, peers) = tokio::join!(join_all(asked), join_all(peers));
+    let peers = BTreeMap::from_iter(peers.into_iter().flatten());
+    let (serving, mut lists): (Vec<_>, Vec<_>) = answers.into_iter().flatten().flatten().unzip();
     let list = lists.pop().ok_or_else(|| unavailable("no etcd member has served a read"))?;
-    let describe = async |member: proto::Member| {
+    let describe = async |member: &proto::Member| {
         let reached_at = serving.iter().find(|(id, _)| *id == member.id).map(|(_, url)| url);
-        let machine = machine_of(&member, reached_at).await;
+        let machine = machine_of(member, reached_at).await;
+        let active = reached_at.and_then(|url| peers.get(url));
+        let is_unreached = |other: &&proto::Member| {
+            other.id != member.id && active.is_some_and(|ids| !ids.contains(&other.id))
+        };
         Member {
             is_unresolved: machine.is_unresolved(),
             addresses: machine.addresses,
             local_addresses: machine.local_addresses,
             is_voter: !member.is_learner,
             is_serving: !member.is_learner && reached_at.is_some(),
-            // One that has never run has no name yet.
-            name: if member.name.is_empty() { format!("{:x}", member.id) } else { member.name },
+            unreached: list.iter().filter(is_unreached).map(name_of).collect(),
+            name: name_of(member),
         }
     };
-    let mut members = join_all(list.into_iter().map(describe)).await;
+    let mut members = join_all(list.iter().map(describe)).await;
     members.sort_by(|one, other| one.name.cmp(&other.name));
     Ok(members)
+}
+
+/// One that has never run has no name yet.
+fn name_of(member: &proto::Member) -> String {
+    if member.name.is_empty() { format!("{:x}", member.id) } else { member.name.clone() }
+}
+
+/// The ids of the members to which one is connected. None if its metrics name no peer.
+fn active_peers(metrics: &str) -> Option<BTreeSet<u64>> {
+    let parse = |line: &str| {
+        let (_, rest) = line.strip_prefix(ACTIVE_PEERS)?.split_once("Remote=\"")?;
+        let (id, value) = rest.split_once("\"} ")?;
+        Some((u64::from_str_radix(id, 16).ok()?, value.parse::<i64>().ok()? > 0))
+    };
+    let peers = Vec::from_iter(metrics.lines().filter_map(parse));
+    let active = peers.iter().filter(|(_, is_active)| *is_active).map(|(id, _)| *id);
+    (!peers.is_empty()).then(|| active.collect())
 }
 
 #[derive(Default)]

@@ -47,6 +47,7 @@ pub(crate) struct Seat {
 pub(crate) struct Session {
     pub layout: Layout,
     pub leadership: Leadership,
+    pub routes: Vec<Route>,
     /// For each member, its seat or why it has none.
     seats: watch::Sender<Vec<Result<Seat>>>,
     comparison: Comparison,
@@ -79,7 +80,15 @@ impl Session {
         let (comparison, witnesses) =
             (Comparison::new(routes.len(), layout.own_keys()), Witnesses::new(routes));
         let (leadership, watch_refusal) = Default::default();
-        Self { layout, leadership, seats, comparison, witnesses, watch_refusal }
+        Self {
+            layout,
+            leadership,
+            routes: routes.to_vec(),
+            seats,
+            comparison,
+            witnesses,
+            watch_refusal,
+        }
     }
 
     pub async fn choose(&self) -> Result<Seat> {

@@ -16,6 +16,15 @@ pub struct Member {
     pub is_voter: bool,
     /// It votes, holds the same store as the others, and has just served a linearizable read.
     pub is_serving: bool,
+    /// The names of the members to which it says that it has no connection.
+    pub unreached: Vec<String>,
+}
+
+impl Member {
+    /// By the word of both, since one side can go on saying so after a path has healed.
+    pub fn is_cut_from(&self, other: &Self) -> bool {
+        self.unreached.contains(&other.name) && other.unreached.contains(&self.name)
+    }
 }
 
 /// How a ledger looks from this controller, without asking it anything.
@@ -33,9 +42,10 @@ pub struct Condition {
 /// Whether a majority of the voters would still serve if each member that `goes_down` did.
 /// True for a ledger without members.
 pub fn keeps_majority(members: &[Member], goes_down: impl Fn(&Member) -> bool) -> bool {
+    let left = Vec::from_iter(members.iter().filter(|it| it.is_serving && !goes_down(it)));
+    let votes_for = |one: &Member| left.iter().filter(|other| !one.is_cut_from(other)).count();
     // A learner may be promoted at any moment, and then counts against the rest.
-    let left = members.iter().filter(|member| member.is_serving && !goes_down(member)).count();
-    members.is_empty() || 2 * left > members.len()
+    members.is_empty() || left.iter().any(|member| 2 * votes_for(member) > members.len())
 }
 
 #[cfg(test)]
@@ -51,6 +61,7 @@ mod tests {
             is_unresolved: false,
             is_voter: true,
             is_serving: *is_serving,
+            unreached: Vec::new(),
         };
         let spares_first = |serving: &[bool]| {
             let members: Vec<_> = serving.iter().enumerate().map(member).collect();

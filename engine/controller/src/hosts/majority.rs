@@ -103,7 +103,12 @@ pub fn obstacle(
             true => is_astray(view, member).then(|| {
                 format!("may be on any machine, since {} cannot be looked up", member.addresses[0])
             }),
-            false => threat_to(member).or((!member.is_serving).then(|| "does not serve".into())),
+            false => threat_to(member)
+                .or((!member.is_serving).then(|| "does not serve".into()))
+                .or_else(|| {
+                    let other = members.iter().find(|other| member.is_cut_from(other))?;
+                    Some(format!("cannot reach {}", other.name))
+                }),
         };
         Some(format!("; {} {}", member.name, cause?))
     };

@@ -28,6 +28,7 @@ fn members(machines: [&str; 3]) -> Vec<Member> {
         local_addresses: Vec::new(),
         is_unresolved: machine == "?",
         is_voter: true,
+        unreached: Vec::new(),
         is_serving: true,
     };
     machines.into_iter().enumerate().map(member).collect()

@@ -5,7 +5,9 @@ mod monitoring;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
+use stillpoint_etcd::{Etcd, EtcdConfig};
 use stillpoint_lab::LedgerKind;
+use stillpoint_store::{LedgerSource, keeps_majority};
 
 use crate::harness::*;
 
@@ -40,6 +42,39 @@ async fn guests_move_while_etcds_leader_is_dead_frozen_or_cut_off() {
         lab.recover(fault).await;
     }
     lab.assert_tidy().await;
+}
+
+#[tokio::test]
+async fn the_leader_cannot_be_spared_while_the_others_are_cut_apart() {
+    let lab = start().await;
+    let argv = lab.node(CONTROLLER).unwrap().argv;
+    let flag = |name| argv.iter().skip_while(|word| *word != name).nth(1).unwrap();
+    let config = EtcdConfig {
+        urls: flag("--ledger").split(',').map(str::to_owned).collect(),
+        identity: flag("--identity").into(),
+        cluster_id: "onlooker".into(),
+        from: None,
+        history: EtcdConfig::DEFAULT_HISTORY,
+    };
+    let (etcd, leader) = (Etcd::connect(&config).unwrap(), lab.ledger_node().await.unwrap());
+    let until_spare_is = async |wanted: bool| {
+        eventually("the leader is judged so", async || {
+            let members = etcd.open().await?.members().await?;
+            let is_spare = keeps_majority(&members, |member| member.name == leader);
+            // A member that is only slow to answer must not pass for the cut.
+            let is_whole = members.iter().all(|member| member.is_serving);
+            let has_abdicated = lab.ledger_node().await? != leader;
+            anyhow::ensure!(is_spare == wanted && (is_whole || has_abdicated), "{members:?}");
+            Ok(())
+        })
+        .await;
+    };
+    until_spare_is(true).await;
+    let others = Vec::from_iter(MEMBERS.into_iter().filter(|name| *name != leader));
+    let cut = lab.cut(&others[..1], &others[1..]).await.unwrap();
+    until_spare_is(false).await;
+    lab.undo(cut).await.unwrap();
+    until_spare_is(true).await;
 }
 
 #[tokio::test]

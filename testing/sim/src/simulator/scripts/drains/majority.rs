@@ -14,6 +14,7 @@ fn a_rollout_that_waits_for_the_majority_moves_no_guest_back_and_forth() {
             local_addresses: Vec::new(),
             is_unresolved: true,
             is_voter: true,
+            unreached: Vec::new(),
             is_serving: true,
         });
         let hosts = scene.fleet.hosts.iter().map(|host| host.name.clone()).collect();
