@@ -88,6 +88,10 @@ pub struct Hold {
     /// How many of those each group has.
     #[serde(default)]
     pub(crate) trips: BTreeMap<DeliveryId, u32>,
+    /// The ttls that its pause and its last renewal asked for, by the hashes of the ids that their
+    /// callers chose. A receipt does not say, and its form is fixed.
+    #[serde(default)]
+    pub(crate) ttls: [Option<(u64, Option<Duration>)>; 2],
 }
 
 /// An attempt as its two guest processes remember it, which is enough to finish it after every

@@ -41,6 +41,22 @@ fn an_id_cannot_be_used_for_another_command() {
 }
 
 #[test]
+fn an_id_cannot_be_used_for_another_ttl_while_its_hold_lasts() {
+    let (mut guest, short) = (Guest::new(), Some(std::time::Duration::from_secs(2)));
+    let held = guest.submit(&Request::new("job", pause(short)));
+    let epoch = stamp(held.clone());
+    let renew = |id, ttl| Request::new(id, Command::Renew { epoch, ttl });
+    guest.submit(&renew("earlier", None)).unwrap();
+    let renewed = guest.submit(&renew("later", short));
+    guest.migrate();
+    assert_eq!(guest.submit(&Request::new("job", pause(None))), Err(Refusal::RequestIdReused));
+    assert_eq!(guest.submit(&renew("later", None)), Err(Refusal::RequestIdReused));
+    assert_eq!(guest.submit(&Request::new("job", pause(short))), held);
+    assert_eq!(guest.submit(&renew("later", short)), renewed);
+    assert_eq!(guest.submit(&renew("earlier", None)), renewed);
+}
+
+#[test]
 fn a_cancel_works_before_and_after_its_pause() {
     let request = Request::new("late", pause(None));
     let cancel = Request::new("cancel", Command::CancelPause { request_id: "late".into() });

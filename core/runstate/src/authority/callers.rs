@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use twox_hash::XxHash3_128;
+
 use super::{Authority, MAX_HOLDS};
 use crate::receipts::{Key, Receipt, fingerprint};
 use crate::{Answer, Change, Command, Epoch, Hold, HoldKind, Refusal, Request, is_automatic_id};
@@ -53,6 +55,9 @@ impl Authority {
         let too_old = Some(Err(Refusal::TooOld(self.state.epoch)));
         if is_pause && bars().any(|bar| self.receipts.has_faded(bar)) {
             return too_old;
+        }
+        if self.state.holds.iter().any(|hold| hold.had_another_ttl_from(request)) {
+            return Some(Err(Refusal::RequestIdReused));
         }
         if let Some(Receipt::Answered { fingerprint: first, outcome }) =
             self.receipts.get(Key::request(&request.id))
@@ -127,11 +132,11 @@ impl Authority {
                 let (answer, hold) = self.take_hold(HoldKind::Pause, holder);
                 hold.request_id = Some(request.id.clone());
                 hold.owner = request.caller.clone();
-                hold.until = until;
+                (hold.until, hold.ttls[0]) = (until, named_ttl(request));
                 hold.deliveries.push(request.delivery);
                 Ok(answer)
             }
-            Command::Renew { epoch, ttl } => self.renew(*epoch, *ttl),
+            Command::Renew { epoch, ttl } => self.renew(*epoch, *ttl, request),
             Command::Resume { .. } if request.has_called_off => Ok(self.released()),
             Command::Resume { epoch } => {
                 self.end_hold_for(request)
@@ -167,10 +172,15 @@ impl Authority {
         }
     }
 
-    fn renew(&mut self, epoch: Epoch, ttl: Option<Duration>) -> Result<Answer, Refusal> {
+    fn renew(
+        &mut self,
+        epoch: Epoch,
+        ttl: Option<Duration>,
+        request: &Request,
+    ) -> Result<Answer, Refusal> {
         let until = self.expiry(ttl);
         match self.state.holds.iter_mut().find(|hold| hold.is_pause_at(epoch)) {
-            Some(hold) => hold.until = until,
+            Some(hold) => (hold.until, hold.ttls[1]) = (until, named_ttl(request).or(hold.ttls[1])),
             None => return Err(self.unless_forgotten(self.no_such_hold(epoch))),
         }
         self.next_epoch();
@@ -258,7 +268,22 @@ impl Authority {
     }
 }
 
+/// For [`Hold::ttls`]. Nobody uses an automatic id for two requests.
+fn named_ttl(request: &Request) -> Option<(u64, Option<Duration>)> {
+    let (Command::Pause { ttl, .. } | Command::Renew { ttl, .. }) = request.command else {
+        return None;
+    };
+    (!is_automatic_id(&request.id))
+        .then(|| (XxHash3_128::oneshot(request.id.as_bytes()) as u64, ttl))
+}
+
 impl Hold {
+    fn had_another_ttl_from(&self, request: &Request) -> bool {
+        named_ttl(request).is_some_and(|(id, ttl)| {
+            self.ttls.iter().flatten().any(|first| first.0 == id && first.1 != ttl)
+        })
+    }
+
     /// Whether `request` would end or renew this hold, without being its owner's.
     fn is_anothers_in(&self, request: &Request) -> bool {
         let named = match &request.command {

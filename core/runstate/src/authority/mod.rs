@@ -152,6 +152,7 @@ impl Authority {
             deliveries: Vec::new(),
             standing: None,
             trips: Default::default(),
+            ttls: Default::default(),
         });
         (Answer::Held { epoch, was_executing }, hold)
     }

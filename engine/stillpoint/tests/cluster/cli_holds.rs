@@ -42,6 +42,21 @@ async fn a_hold_is_renewed_while_its_command_runs_even_across_a_move() {
 }
 
 #[tokio::test]
+async fn a_job_that_is_run_again_renews_the_hold_of_its_first_run_at_once() {
+    let (lab, flags) = (with_guest().await, "--ttl 1h --request-id job");
+    let paused = lab.cli(&format!("guest pause vm {flags} --json")).await;
+    lab.cli(&format!("guest renew vm --epoch {} --ttl 10m", paused.json()["epoch"])).await.done();
+    let again = under_hold(&lab, flags, "exec sleep 100").spawn().unwrap();
+    eventually("it has renewed", async || {
+        anyhow::ensure!(lab.api.guest("vm").await?.holds[0].ttl_left_s > Some(1200.0));
+        Ok(())
+    })
+    .await;
+    Process::find(again.id().unwrap()).unwrap().signal(Signal::TERM);
+    finish(again).await.assert_fails(1, "the hold has ended");
+}
+
+#[tokio::test]
 async fn a_command_that_fails_or_cannot_start_still_ends_its_hold() {
     let lab = with_guest().await;
     run(&mut under_hold(&lab, "--ttl forever", "exit 7")).await.assert_fails(1, "exit status: 7");

@@ -68,7 +68,7 @@ impl Command {
             }
         };
         let announcement = format!("paused at epoch {}", paused.epoch);
-        let hold = Hold { session, paused, ttl };
+        let hold = Hold { session, paused, ttl, may_be_old: pause.request_id.is_some() };
         if command.is_empty() {
             session.show(&hold.paused, |_| &announcement);
             let Err(unwritten) = check_printed() else { return Ok(()) };
@@ -96,6 +96,8 @@ struct Hold<'a> {
     session: &'a Session,
     paused: Paused,
     ttl: Limit<Span>,
+    /// An earlier run under its request id may have taken it, so it may lapse at any moment.
+    may_be_old: bool,
 }
 
 impl Hold<'_> {
@@ -137,7 +139,7 @@ impl Hold<'_> {
 
     async fn keep_alive(&self) -> std::convert::Infallible {
         if let Some(Span(ttl)) = self.ttl.0 {
-            let mut wait = ttl / 3;
+            let mut wait = if self.may_be_old { Duration::ZERO } else { ttl / 3 };
             let refusal = loop {
                 sleep(wait).await;
                 let renew = Renew::new(self.paused.epoch, self.ttl);
