@@ -28,6 +28,7 @@ pub use rollout::*;
 pub use rules::*;
 pub use service::*;
 pub use snapshot::*;
+pub use stillpoint_runstate::HoldKind;
 pub use token::*;
 pub use units::*;
 pub use words::*;

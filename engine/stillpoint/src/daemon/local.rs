@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stillpoint_api::{Guest, Handoff, OldestHold, Result, Snapshot};
+use stillpoint_api::{Guest, Handoff, HoldKind, OldestHold, Result, Snapshot};
 use stillpoint_host::Host;
 use stillpoint_http::{HostSide, Reading};
 use stillpoint_protocol::{Context, HostService, Identity};
@@ -71,7 +71,12 @@ pub async fn survey_holds(host: Arc<Host>, link: Arc<Link>) {
 }
 
 fn oldest_hold(guests: &[Guest]) -> Option<OldestHold> {
-    let firsts = guests.iter().filter_map(|guest| Some((&guest.name, guest.holds.first()?.age_s)));
+    let firsts = guests.iter().filter_map(|guest| {
+        // A VM may be off for good, and a reset only waits for whatever else stops its guest.
+        let left_out = [HoldKind::PowerOff, HoldKind::Panic, HoldKind::Reboot];
+        let first = guest.holds.iter().find(|hold| !left_out.contains(&hold.kind))?;
+        Some((&guest.name, first.age_s))
+    });
     let (guest, age_s) = firsts.max_by(|a, b| a.1.total_cmp(&b.1))?;
     Some(OldestHold { guest: guest.clone(), age_s })
 }

@@ -86,15 +86,19 @@ fn why_not_running(guest: &Guest) -> Vec<String> {
         let (epoch, kind, holder) = (hold.epoch, word(&hold.kind), Tame(&hold.holder));
         let until = match (hold.ttl_left_s, kind.as_str()) {
             (Some(left), _) => format!("it lapses in {} unless it is renewed", seconds(left)),
-            (None, "pause") => "it lasts until it is resumed".into(),
+            (None, "pause" | "disk_error") => "it lasts until it is resumed".into(),
             (None, "reboot") => "the reset runs when nothing else stops the guest".into(),
+            (None, "power_off" | "panic") => "it lasts until the guest is rebooted".into(),
             (None, _) => "it ends by itself".into(),
         };
         let age = seconds(hold.age_s);
         reasons.push(format!("{holder} took a {kind} hold at epoch {epoch}, {age} ago; {until}"));
-        if kind == "pause" || kind == "snapshot" {
-            reasons.push(format!("  to end that: stillpoint guest resume {name} --epoch {epoch}"));
-        }
+        let command = match kind.as_str() {
+            "pause" | "snapshot" | "disk_error" => format!("resume {name} --epoch {epoch}"),
+            "power_off" | "panic" => format!("reboot {name}"),
+            _ => continue,
+        };
+        reasons.push(format!("  to end that: stillpoint guest {command}"));
     }
     reasons
 }

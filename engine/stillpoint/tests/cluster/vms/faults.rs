@@ -192,14 +192,43 @@ async fn a_vm_runs_on_if_its_disk_hangs_only_when_it_is_stopped() {
 async fn the_snapshot_of_a_vm_that_has_panicked_boots_when_it_is_restored() {
     let Some(lab) = lab_for("a VM's panic", |_| {}).await else { return };
     let log = path(&lab, "log");
-    lab.create(on_disk("g", &publish(&lab, "disk", PANICKER), true, Some(&log))).await;
+    create_panicked(&lab, &log).await;
+    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    let twin = Restore { name: "twin".into(), state: None, request_id: None };
+    lab.api.restore(&snapshot.id, twin).await.unwrap();
+    assert_eq!(printed(&log, 2).await, "BB", "it went on behind its panic");
+}
+
+async fn create_panicked(lab: &Lab, log: &str) {
+    lab.create(on_disk("g", &publish(lab, "disk", PANICKER), true, Some(log))).await;
     eventually("it has panicked", async || {
         ensure!(lab.show("g").await.state == GuestState::Stopped);
         Ok(())
     })
     .await;
-    let snapshot = lab.api.take_snapshot("g", Once::default()).await.unwrap();
-    let twin = Restore { name: "twin".into(), state: None, request_id: None };
-    lab.api.restore(&snapshot.id, twin).await.unwrap();
-    assert_eq!(printed(&log, 2).await, "BB", "it went on behind its panic");
+}
+
+#[tokio::test]
+async fn show_says_how_to_boot_a_vm_that_has_stopped_by_itself() {
+    let Some(lab) = lab_for("a stopped VM's advice", |_| {}).await else { return };
+    create_panicked(&lab, &path(&lab, "log")).await;
+    let shown = lab.cli("guest show g").await;
+    assert!(
+        shown.done().contains("guest reboot g") && !shown.stdout.contains("by itself"),
+        "{shown:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_vm_that_has_stopped_by_itself_hides_no_forgotten_pause() {
+    let Some(lab) = lab_for("a stopped VM's hold", |_| {}).await else { return };
+    create_panicked(&lab, &path(&lab, "log")).await;
+    lab.create(small("forgotten")).await;
+    lab.pause("forgotten").await;
+    eventually("the census names the pause", async || {
+        let oldest = lab.api.census().await?.oldest_hold;
+        ensure!(oldest.as_ref().is_some_and(|it| it.guest == "forgotten"), "{oldest:?}");
+        Ok(())
+    })
+    .await;
 }
