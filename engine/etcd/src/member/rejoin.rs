@@ -9,6 +9,7 @@ use super::disk::Predecessor;
 use super::launch::Bootstrap;
 use super::lineage::Lineage;
 use super::others::{Majority, Others};
+use super::space::out_of_space;
 use super::version::Version;
 use super::{History, Plan, Reporter, porch};
 use crate::layout::{replaced, replaced_key};
@@ -179,10 +180,16 @@ async fn note_predecessor(plan: &Plan<'_>, others: &Majority, old: &Member) -> R
     let old =
         Predecessor { id: old.id, peer_urls: old.peer_urls.clone(), term: others.term(), point };
     let put = Operation::put(replaced_key(old.id), old.line().into_bytes());
-    let reply = others.change(Txn::of(vec![put, Operation::range(replaced())])).await?;
+    // A space alarm may end only with the old member's removal. Some versions of etcd let a nested
+    // write through it; under the others, this disk alone has the note.
+    let written = others.change(Txn::of(vec![Operation::nested(Txn::of(vec![put]))])).await;
+    if others.voters.iter().all(|voter| out_of_space(&voter.status).is_empty()) {
+        written?;
+    }
+    let reply = others.change(Txn::of(vec![Operation::range(replaced())])).await?;
     let stored = reply.responses.into_iter().flat_map(|response| response.range.kvs);
     let parse = |it: KeyValue| Predecessor::parse(str::from_utf8(&it.value).ok()?);
-    plan.disk.add_predecessors(stored.filter_map(parse))
+    plan.disk.add_predecessors(stored.filter_map(parse).chain([old]))
 }
 
 /// No waiting mends these.

@@ -48,7 +48,7 @@ pub(super) async fn tend(plan: &Plan<'_>) -> Infallible {
 }
 
 /// Every member lists every member's alarms, as `memberID:7 alarm:NOSPACE`.
-fn out_of_space(status: &StatusReply) -> Vec<u64> {
+pub(super) fn out_of_space(status: &StatusReply) -> Vec<u64> {
     let id = |error: &String| error.split_once("memberID:")?.1.split(' ').next()?.parse().ok();
     status.errors.iter().filter(|error| error.contains("NOSPACE")).filter_map(id).collect()
 }

@@ -82,3 +82,22 @@ async fn a_new_member_rejoins_others_that_are_restored_from_before_two_replaceme
     cluster.run(2).await;
     assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
 }
+
+#[tokio::test]
+async fn a_member_that_died_under_its_space_alarm_is_replaced_and_the_alarm_ends() {
+    let (mut cluster, _) = ledger_with_a_key::<3>().await;
+    cluster.kill_all();
+    (0..3).for_each(|it| cluster.install(it, "set -- \"$@\" --enable-grpc-gateway=true"));
+    cluster.run_all().await;
+    let status = cluster.curl(2, "v3/maintenance/status", &["-d", "{}"]);
+    let id = status.split("member_id\":\"").nth(1).unwrap().split('"').next().unwrap();
+    let source = replace_last_machine(&mut cluster);
+    let raise = format!(r#"{{"action": "ACTIVATE", "memberID": "{id}", "alarm": "NOSPACE"}}"#);
+    let raise = || cluster.curl(0, "v3/maintenance/alarm", &["-d", &raise]);
+    eventually(async || raise().contains("NOSPACE").then_some(())).await;
+    cluster.run(2).await;
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+    let has_none = |status: String| status.contains("header") && !status.contains("NOSPACE");
+    let status = || cluster.curl(0, "v3/maintenance/status", &["-d", "{}"]);
+    eventually(async || has_none(status()).then_some(())).await;
+}
