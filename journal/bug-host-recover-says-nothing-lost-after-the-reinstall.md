@@ -1,13 +1,23 @@
-# `host recover` finds nothing lost once a host that died with the ledger is reinstalled (open)
+# `host recover` found nothing lost after a reinstall, or an old ledger disk
 
 **Found by** the tester of the latest fixes, a model.
 
-**How it shows.** A host dies with the ledger, is retired and joins anew. `host recover` says "no lost guest" and succeeds, though its guests
-are gone. `host retire` had said that they were unknown. After an old ledger disk, neither command says so.
+**How it showed.** A host died with the ledger, was retired and joined anew. `host recover` said "no lost guest" and succeeded, though its guests
+were gone. So it did after an old ledger disk, with no reinstall.
 
-**Cause.** [`guests_unknown`](bug-host-recover-says-nothing-lost-after-one-machine-dies.md) ends with the retirement.
+**Cause.** [`guests_unknown`](bug-host-recover-says-nothing-lost-after-one-machine-dies.md) ended with the retirement. An old disk has the host's record, and so looked like a good one.
 
-**Not built.** Kept for good, it would fail every later recovery of that name, so it needs an end of its own, such as a time. An old disk looks
-like a good one, so failing there would fail every recovery of a host that died across a restart.
+**Fix.** It outlasts the retirement, until a machine of that name reports a dead guest or is retired. A recovery after that is about a loss
+that the ledger knows.
 
-**Test.** `recovering_a_host_that_died_with_the_ledger_fails_after_its_reinstall_too`, which is expected to fail.
+Hosts carry guests' names, and keep them while any host is awaited. So before a host that has not answered this ledger is retired, the
+others list theirs. One that the ledger lacks sets `guests_unknown`.
+
+**Weighed.** A time limit would bring the wrong answer back when it ends. Comparing digests needs no new call, but they also differ after
+any deletion while a host is awaited.
+
+**Test.** `recovering_a_host_that_died_with_the_ledger_fails_after_its_reinstall_too`, and
+`recovering_a_host_fails_if_an_old_ledger_has_forgotten_its_guests_and_only_then`.
+
+**Cost.** Such a retirement calls every host that is up. Names do not say where a guest ran, so a host may be flagged for another awaited host's
+guests. Hosts of 0.3.0 list no names.

@@ -13,7 +13,7 @@ turns that it is about to give, and with those planned once the moves have lande
 later move, for one that is stuck, or for one whose deadline lies beyond half of what is left of its window. A dry run also frees the room of copies that
 ended moves have yet to clear.
 
-**What is left.** Of 6,000 rollouts begun at once, one was blocked although its dry run was done (`FLEETS=0..6000`). So was one of 6,000 begun
+**What is left.** Of 6,000 rollouts begun at once, one was blocked although its dry run was done (`FLEETS=0..6000`). So was one of 18,000 begun
 at rest, as before. Neither was traced. A drain still plans at once, and either kind of run can do better than its dry run said.
 
 **Tests.** `cluster::nights::a_rollout_that_starts_before_another_move_has_landed_ends_as_its_dry_run_said`, and the simulator's

@@ -37,7 +37,9 @@ mod id;
 mod receipts;
 mod state;
 
-pub use authority::{Authority, MAX_HOLDS, Parcel, moves_of, recovered_generation};
+pub use authority::{
+    Authority, MAX_HOLDS, Parcel, is_same_recovery, moves_of, recovered_generation,
+};
 pub use command::{Answer, Command, Order, Refusal, Request};
 pub use control::RunControl;
 pub use digests::DIGESTED_WINDOWS;

@@ -22,7 +22,7 @@ pub struct Host {
     /// It has not answered since the ledger started, so `not_found` and `lost` wait for it.
     #[serde(default)]
     pub awaited: bool,
-    /// It was retired by a ledger that had lost its guests, so lists may lack some that it had.
+    /// The ledger has forgotten guests that it, or the retired machine of its name, may have had.
     #[serde(default)]
     pub guests_unknown: bool,
     /// Whether it has a cordon.

@@ -74,6 +74,7 @@ impl Controller {
         let Some(served) = served.and(edit, &format!("rules/{id}"), request)? else {
             return Ok(id);
         };
+        view.check_not_being_replaced(guest)?;
         // It may carry rules that the ledger has forgotten, and that this would overwrite.
         if !host.audited && guest.life != Life::Lost {
             let detail = format!("{} has not answered since the ledger started", host.name);

@@ -135,10 +135,10 @@ pub fn trim(edit: &mut Edit, keep: Duration, now: Instant) -> Option<Instant> {
             next = Some(now + REST);
             continue;
         }
-        if let Key::Guest(id) = key
-            && let Some((bucket, names)) = view.used_names.bucket_of(&view.guests[id].facts.name)
-        {
-            edit.put(Key::UsedNames(bucket), names);
+        if let Key::Guest(id) = key {
+            for (bucket, hashes) in view.used_names.buckets_of(&view.guests[id].facts) {
+                edit.put(Key::UsedNames(bucket), hashes);
+            }
         }
         edit.delete(key.clone());
     }

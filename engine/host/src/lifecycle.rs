@@ -92,6 +92,7 @@ impl Host {
             };
             std::mem::forget(reservation);
             self.launch(&launch, origin, |_, _| ()).await?;
+            self.note_residents();
         }
         Ok(())
     }

@@ -181,6 +181,9 @@ pub struct Offer {
     pub add_name: Option<GuestName>,
     pub remove_name: Option<GuestName>,
     pub look_up_name: Option<u64>,
+    /// Looks up every name.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lists_names: bool,
     /// Fails unless the host's disk has it all.
     pub durably: bool,
     /// The digest of all the revocations that the sender knows.
@@ -351,7 +354,9 @@ impl Carried {
         let listed = self.entries.iter().filter(|(subject, _)| differs(subject));
         let wanted = offer.want.iter().filter_map(|subject| self.entries.get(subject));
         let name = offer.look_up_name;
-        let named = name.map(|name| self.names.guests.range((name, 0)..=(name, u64::MAX)));
+        let span = if offer.lists_names { Some((0, u64::MAX)) } else { name.zip(name) };
+        let named =
+            span.map(|(first, last)| self.names.guests.range((first, 0)..=(last, u64::MAX)));
         Holdings {
             digests,
             labels: listed.map(|(subject, held)| (subject.clone(), held.label)).collect(),

@@ -111,6 +111,9 @@ pub struct Traces {
     pub claimed: u64,
     /// The request of the latest recovery that is known to have started the guest.
     pub recovered_by: Option<String>,
+    /// The request of the recovery that `claimed`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claimed_by: Option<String>,
 }
 
 /// An order to start a lost guest from its saved copy.

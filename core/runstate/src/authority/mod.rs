@@ -8,7 +8,7 @@ mod recovery;
 use std::time::Duration;
 
 pub use engine::Parcel;
-pub use recovery::{moves_of, recovered_generation};
+pub use recovery::{is_same_recovery, moves_of, recovered_generation};
 
 use crate::history::History;
 use crate::receipts::{Key, RECEIPT_WINDOW, Receipt, Receipts};

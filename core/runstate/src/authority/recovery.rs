@@ -21,6 +21,11 @@ pub fn recovered_generation(saved: u64, highest: u64) -> u64 {
     ((saved.max(highest) >> MOVE_BITS) + 1) << MOVE_BITS | moves_of(saved)
 }
 
+/// Whether only moves lie between the two generations.
+pub fn is_same_recovery(one: u64, other: u64) -> bool {
+    one >> MOVE_BITS == other >> MOVE_BITS
+}
+
 impl Authority {
     pub(super) fn was_recovered(&self) -> bool {
         self.state.generation >> MOVE_BITS > 0

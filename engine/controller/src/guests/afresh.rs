@@ -9,7 +9,7 @@ use stillpoint_api::{
 use stillpoint_handoff::GuestId;
 use tracing::warn;
 
-use super::graves;
+use super::{being_recovered, graves};
 use crate::Controller;
 use crate::hosts::rescues::rescued;
 use crate::key::Key;
@@ -34,6 +34,17 @@ pub fn finish_replacement(edit: &mut Edit) {
     edit.put(Key::Guest(successor.facts.id), &GuestRecord { replaces, ..successor.clone() });
     graves::delete_lost(edit, lost);
     edit.close();
+}
+
+impl View {
+    /// Refuses to change a lost guest whose successor may run already, and would miss the change.
+    pub fn check_not_being_replaced(&self, guest: &GuestRecord) -> Result<()> {
+        let successor = guest.successor.as_deref().and_then(|id| self.guests.get(id));
+        match successor.filter(|it| guest.life == Life::Lost && it.life == Life::Starting) {
+            Some(successor) => Err(being_recovered(&guest.facts.name, &successor.host)),
+            None => Ok(()),
+        }
+    }
 }
 
 impl Controller {

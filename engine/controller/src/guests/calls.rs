@@ -164,7 +164,10 @@ impl Controller {
                 }
                 Some(guest) => match guest.recovering_on.first().filter(|_| was_lost) {
                     Some(host) => return Err(being_recovered(&guest.facts.name, host)),
-                    None => set_deleted(edit, guest),
+                    None => {
+                        edit.view.check_not_being_replaced(guest)?;
+                        set_deleted(edit, guest)
+                    }
                 },
                 None => {}
             }

@@ -194,6 +194,10 @@ impl Controller {
             if !view.guests.get(&lost).is_some_and(|it| is_lost(it)) {
                 return Err(Problem::unsent(format!("{} has just ceased to be lost", new.name)));
             }
+            if new.rules() != *view.rules.of(lost) {
+                return Err(Problem::unsent(format!("{}'s rules have just changed", new.name)));
+            }
+            edit.require(Key::Rules(lost));
         }
         if let Some(other) = view.guests_named(&new.name).find(|it| Some(it.facts.id) != lost) {
             return Err(name_taken(other));
@@ -203,7 +207,7 @@ impl Controller {
         }
         let (id, rules) = (GuestId(fresh.value), new.rules());
         let mut facts = GuestFacts::of(id, new);
-        view.check_may_join(id, &rules)?;
+        view.check_may_join(lost.unwrap_or(id), &rules)?;
         let demand = Demand::new(view, &facts, &rules)?;
         let host = match &new.host {
             Some(name) => check_takes(self.host_named(view, name)?, &demand)?,

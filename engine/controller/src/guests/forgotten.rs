@@ -60,9 +60,7 @@ impl View {
 
     /// Whether the ledger may have trimmed the guest's deletion, or has given its name to another.
     fn has_gone_on_from(&self, guest: &GuestFacts) -> bool {
-        let has_trimmed = |(bucket, _)| self.revision_of(&Key::UsedNames(bucket)) > 0;
-        self.used_names.may_contain(&guest.name)
-            && self.used_names.bucket_of(&guest.name).is_some_and(has_trimmed)
+        self.used_names.may_contain(&guest.name) && self.used_names.may_contain_id(guest.id)
             || self.guests_named(&guest.name).any(|other| other.life != Life::Lost)
     }
 }

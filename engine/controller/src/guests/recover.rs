@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Guest, GuestState, Problem, Recover, Result, snapshot_host};
 use stillpoint_handoff::{AttemptId, GuestId};
 use stillpoint_protocol::{COMMAND_BUDGET, Recovery, RescueReport, Traces};
-use stillpoint_runstate::{moves_of, recovered_generation};
+use stillpoint_runstate::{is_same_recovery, moves_of, recovered_generation};
 use tokio::time::Instant;
 use tracing::warn;
 
@@ -50,8 +50,13 @@ pub(super) struct Choice {
 }
 
 impl Survey {
-    fn has_served(&self, request_id: &str) -> bool {
-        self.traces.values().any(|traces| traces.recovered_by.as_deref() == Some(request_id))
+    /// A daemon may have died before it noted the start, but only that claim gave the `generation`.
+    fn has_served(&self, request_id: &str, generation: u64) -> bool {
+        self.traces.values().any(|traces| {
+            traces.recovered_by.as_deref() == Some(request_id)
+                || traces.claimed_by.as_deref() == Some(request_id)
+                    && is_same_recovery(traces.claimed, generation)
+        })
     }
 
     pub fn choose(&self, guest: &GuestRecord, excused: &[String]) -> Result<Choice> {
@@ -185,6 +190,11 @@ impl Controller {
                 Err(problem) => problem,
             };
             self.release_host(id, &recovery.to).await;
+            // It may have run, and so have used up its copy. A repeat finds that out.
+            if problem.code == Code::NotHere {
+                let detail = format!("{guest} has started on {}, and is gone again", recovery.to);
+                return Err(Problem::unreachable(detail));
+            }
             refusers.push(recovery.to);
             let is_the_hosts = matches!(problem.code, Code::NoCapacity | Code::Failed);
             if !is_the_hosts || named.is_some() || refusers.len() == MAX_HOSTS {
@@ -207,7 +217,7 @@ impl Controller {
             return Err(self.refuse_unlost(&guest).await);
         }
         let first = self.survey(id, &guest.facts.name, |_| false).await?;
-        if first.has_served(request_id) {
+        if first.has_served(request_id, guest.generation) {
             return match guest.life {
                 Life::Lost if first.traces.values().any(|traces| traces.has_process) => {
                     Err(Problem::unreachable("the guest has started, but is not recorded yet"))
@@ -245,8 +255,11 @@ impl Controller {
     /// Another host knows that their copies are outdated, which then need not block their drains.
     async fn tell_keepers(&self, id: GuestId, survey: &Survey) {
         let below = survey.traces.values().map(|traces| traces.outdated_below).fold(0, u64::max);
-        for (host, _) in survey.traces.iter().filter(|(_, traces)| !traces.rescues.is_empty()) {
-            if let Ok(peer) = self.peer_named(host) {
+        for (host, traces) in &survey.traces {
+            let newest = traces.rescues.iter().map(|rescue| rescue.generation).max();
+            if let Some((newest, peer)) = newest.zip(self.peer_named(host).ok()) {
+                // Any higher could tell the keeper that a recovery which failed has used its copy.
+                let below = below.min(newest + 1);
                 let _ = self.host_client(&peer, ASK_BUDGET).outdate_rescues(id, below).await;
             }
         }

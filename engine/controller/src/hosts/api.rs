@@ -24,7 +24,7 @@ fn describe(view: &View, host: &HostEntry) -> Host {
         cordons: cordons::describe(view, host),
         safe_to_reboot: host.is_safe_to_reboot(view.incarnation),
         problems: host.problems().collect(),
-        guests_unknown: host.mark.retired && host.mark.retirees.had_no_record,
+        guests_unknown: host.has_unknown_guests(),
         last_copies: super::rescues::kept_by(view, host).collect(),
         memory_bytes: host.memory_bytes(),
         used_bytes: host.used_bytes,

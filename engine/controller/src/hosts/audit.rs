@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use stillpoint_api::{Problem, Result};
-use stillpoint_protocol::{HostFacts, Identity, Inventory, Peer};
+use stillpoint_protocol::{HostFacts, Identity, Inventory, Peer, spawn};
 use tokio::time::Instant;
 
 use super::machine;
 use super::repair::{self, Evidence};
-use super::{holder, ownership, rescues, safety};
+use super::{holder, ownership, rescues, retirees, safety};
 use crate::Controller;
 use crate::guests::forgotten;
 use crate::key::Key;
@@ -101,7 +101,8 @@ impl Controller {
         let told = self.lasting_cordon(name, inventory).await;
         let permit = self.audits.acquire().await;
         let was_up = self.store.view().host_is(name, |host| host.is_up());
-        let mut is_stale = false;
+        let holder = || Some(self.store.view().record.get(&Subject::Holder(name.into()))?.label);
+        let (mut is_stale, held_by) = (false, holder());
         let repairs = self.store.transact_in_batches(|edit| {
             let view = edit.view;
             is_stale = view.incarnation != evidence.incarnation
@@ -141,6 +142,19 @@ impl Controller {
         }
         if !was_up && unfiled.is_some() {
             tracing::info!(host = name, guests = inventory.copies.len(), "the host is up");
+        }
+        if has_joined && holder() != held_by {
+            // If the ledger were lost now, it would keep the name for the machine before this one.
+            let (this, holder) = (self.shared(), Subject::Holder(name.into()));
+            spawn(async move { this.publish([holder]).await });
+        }
+        let had_no_record = self.store.view().host_is(name, |it| it.mark.retirees.had_no_record);
+        if had_no_record && !inventory.dead.is_empty() {
+            let note = |edit: &mut Edit| {
+                retirees::note_known_loss(edit, name, self.wall_ms());
+                Ok(())
+            };
+            self.store.transact(note).await?;
         }
         self.stop_strays(name, peer, &inventory.copies).await;
         let outdated = rescues::outdated(&self.store.view(), inventory.rescues.as_deref());

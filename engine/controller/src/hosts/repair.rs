@@ -110,8 +110,14 @@ pub fn bury(edit: &mut Edit, name: &str) {
     let view = edit.view;
     rescues::recoveries_on(view, name).for_each(|guest| rescues::release(edit, guest, name));
     for (_, id) in view.hosts.get(name).into_iter().flat_map(|host| host.guests.iter()) {
-        if !edit.is_full() {
-            give_up(edit, &view.guests[id], None);
+        let guest = &view.guests[id];
+        match guest.life {
+            _ if edit.is_full() => return,
+            // Nothing has barred its start. A successor leaves its name with the guest that it replaces.
+            Life::Starting if guest.replaces.is_none() && guest.dispute.is_none() => {
+                set_life(edit, guest, Life::Lost)
+            }
+            _ => give_up(edit, guest, None),
         }
     }
 }

@@ -81,6 +81,9 @@ impl Controller {
         {
             return Err(alive());
         }
+        // Now, since hosts drop such names once no host is awaited.
+        let is_unaudited = self.store.view().host_is(name, |it| !it.audited && !it.mark.retired);
+        let lacks_guests = is_unaudited && self.lacks_named_guests().await;
         // This controller's own path to the host proves nothing, so the ledger must agree.
         let retire = || {
             self.store.transact(|edit| {
@@ -103,7 +106,7 @@ impl Controller {
                 if is_unheard(view, host, heard, arrived) {
                     edit.require(Key::Host(name.into()));
                     mark::amend(edit, host, self.wall_ms(), |mark| {
-                        mark.retire(view, host);
+                        mark.retire(view, host, lacks_guests);
                         mark.retirees.retired_by = served;
                     });
                 }

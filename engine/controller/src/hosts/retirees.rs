@@ -35,7 +35,8 @@ pub struct Retirees {
     is_mixed: bool,
     /// The ledger did not know which they are, so it may be any that was made before this.
     any_before: Stamp,
-    /// The last one was retired by a ledger that had lost its record, and so its guests.
+    /// The last one was retired by a ledger that had lost its record, or guests that it may have had.
+    /// This ends once a machine of that name reports a dead guest, since that loss is known.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub had_no_record: bool,
     pub retired_by: Served,
@@ -81,6 +82,12 @@ impl HostEntry {
         self.retiree_may_run(view, guest) && !may_be_several && (*retired || self.is_up())
     }
 
+    /// Whether guests that the ledger has forgotten may have died with it, or with its predecessor.
+    pub fn has_unknown_guests(&self) -> bool {
+        let is_forgotten = self.record.is_none() && !self.is_accounted_for();
+        self.mark.retirees.had_no_record || is_forgotten && !self.mark.retired
+    }
+
     /// Whether the ledger knows all that can be on its machine. One that was drained has nothing,
     /// whether or not it has answered this ledger.
     fn is_accounted_for(&self) -> bool {
@@ -99,8 +106,9 @@ impl Mark {
         self.has_unnoted_retiree() && self.lives + u64::from(self.retired) > 1
     }
 
-    /// Notes the machine that has the name now, and what may be on it.
-    pub fn retire(&mut self, view: &View, host: &HostEntry) {
+    /// Notes the machine that has the name now, and what may be on it. `lacks_guests` says that the
+    /// ledger has forgotten some, whose hosts have yet to answer it.
+    pub fn retire(&mut self, view: &View, host: &HostEntry, lacks_guests: bool) {
         self.note_earlier_retirees(view, host);
         self.retired = true;
         let moving = view.attempts_of(host).map(|record| record.attempt.guest.id);
@@ -110,7 +118,8 @@ impl Mark {
             own.flat_map(|it| it.replaces.as_deref().copied().into_iter().chain([it.facts.id]));
         let guests = own.chain(host.recovering.iter().copied()).chain(moving).collect();
         self.retirees.add_boots(host);
-        self.retirees.had_no_record = host.record.is_none() && !host.is_accounted_for();
+        self.retirees.had_no_record =
+            (host.record.is_none() || lacks_guests) && !host.is_accounted_for();
         self.suspect(boots_of(host).collect(), guests, host.is_accounted_for());
     }
 
@@ -173,6 +182,14 @@ pub fn take_word(edit: &mut Edit, host: &HostEntry, guest: &GuestRecord, wall_ms
         mark::amend(edit, host, wall_ms, |mark| mark.retirees.note_powered_off());
     }
     is_news
+}
+
+/// Goes with an audit that has found a dead guest.
+pub fn note_known_loss(edit: &mut Edit, name: &str, wall_ms: u64) {
+    let is_news = |host: &&HostEntry| host.mark.retirees.had_no_record && !host.mark.retired;
+    if let Some(host) = edit.view.hosts.get(name).filter(is_news) {
+        mark::amend(edit, host, wall_ms, |mark| mark.retirees.had_no_record = false);
+    }
 }
 
 /// For names that 0.3.0 has passed on, or whose marks it has written since.

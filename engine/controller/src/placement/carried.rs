@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Code, Guest, Result};
+use stillpoint_api::{Code, Guest, Result, Rules};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::record::Offer;
 use stillpoint_protocol::{Attempt, Peer};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Controller;
 use crate::key::Key;
@@ -53,6 +53,17 @@ impl Controller {
             self.double_check(ASKING, "").await.is_ok()
                 && self.store.view().host_is(&shown.host, |host| host.audited)
         };
-        if agrees || is_current().await { self.with_rules(id, shown) } else { shown }
+        let is_overruled = agrees || is_current().await || self.lacks_rules(id, &shown).await;
+        if is_overruled { self.with_rules(id, shown) } else { shown }
+    }
+
+    /// Whether the host shows no rules for want of an entry, as with a new disk. Rules that were
+    /// cleared leave one.
+    async fn lacks_rules(&self, id: GuestId, shown: &Guest) -> bool {
+        let peer = self.peer_named(&shown.host).ok().filter(|_| shown.rules == Rules::default());
+        let Some(peer) = peer else { return false };
+        let offer = Offer { want: vec![Subject::Rules(id).to_string()], ..Offer::default() };
+        let answer = timeout(ASKING, self.offer(&peer, &[], offer)).await;
+        matches!(answer, Ok(Ok(held)) if held.entries.is_empty())
     }
 }

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
 use stillpoint_api::Result;
 use stillpoint_protocol::record::Offer;
 use stillpoint_protocol::{Peer, spawn};
@@ -21,6 +21,7 @@ use crate::view::View;
 
 /// How long a create waits for the carriers of its name.
 const PATIENCE: Duration = Duration::from_secs(1);
+const HOSTS_AT_ONCE: usize = 256;
 
 impl View {
     /// Whether the ledger has kept its own records of those hosts, and so was not lost.
@@ -60,6 +61,26 @@ impl Controller {
             view.all_answered(format_args!("a guest named {name:?} may exist"))?;
         }
         Ok(())
+    }
+
+    /// Whether a host carries the name of a guest that the ledger has forgotten, as on an old disk.
+    pub(crate) async fn lacks_named_guests(&self) -> bool {
+        let peers: Vec<_> = {
+            let view = self.store.view();
+            view.hosts.values().filter(|it| it.is_up()).filter_map(|it| it.peer()).collect()
+        };
+        let ask = |peer: Peer| async move {
+            let offer = Offer { lists_names: true, ..Offer::default() };
+            timeout(PATIENCE, self.offer(&peer, &[], offer)).await.ok()?.ok()
+        };
+        let mut answers = stream::iter(peers).map(ask).buffered(HOSTS_AT_ONCE);
+        while let Some(held) = answers.next().await {
+            let view = self.store.view();
+            if held.is_some_and(|held| held.named.iter().any(|it| !view.record.has_name(it))) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Returns once a host other than the guest's own carries its name, or that has failed.

@@ -125,7 +125,7 @@ fn an_old_ledger_lets_in_the_successor_of_a_machine_that_was_retired_since() {
     let mut fleet = Fleet::held_by(&[machine(1)]);
     fleet.edit(|edit| {
         let (view, host) = (edit.view, &edit.view.hosts["a"]);
-        amend(edit, host, 0, |mark| mark.retire(view, host));
+        amend(edit, host, 0, |mark| mark.retire(view, host, false));
     });
     fleet.change_mark("a", 0, Mark::reinstate);
     let mut old = Fleet::held_by(&[machine(1)]);

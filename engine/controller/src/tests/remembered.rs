@@ -159,3 +159,17 @@ fn a_guest_that_an_old_ledger_calls_lost_is_listed_under_the_later_host_on_which
         assert_eq!(fleet.view.guests[&id].host, host);
     }
 }
+
+#[test]
+fn a_lost_guest_comes_back_although_an_earlier_one_of_its_name_was_deleted_long_ago() {
+    let (later, id, entries) = Fleet::with_a_lost_guest();
+    let mut old = Fleet::new(&HOSTS);
+    let facts = GuestFacts { id: GuestId(99), ..later.view.guests[&id].facts.clone() };
+    old.edit(|edit| {
+        edit.put(Key::Guest(facts.id), &GuestRecord::new(facts, "a".into(), 0, Life::Live))
+    });
+    old.delete(GuestId(99));
+    old.trim_all();
+    old.restore(&entries);
+    assert!(old.lists(id));
+}

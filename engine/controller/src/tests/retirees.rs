@@ -27,7 +27,7 @@ impl Fleet {
         self.edit(|edit| edit.put(Key::Host("a".into()), &record));
         self.edit(|edit| {
             let (view, host) = (edit.view, &edit.view.hosts["a"]);
-            amend(edit, host, 0, |mark| mark.retire(view, host));
+            amend(edit, host, 0, |mark| mark.retire(view, host, false));
         });
         self.edit(|edit| bury(edit, "a"));
     }
@@ -173,4 +173,15 @@ fn a_machine_that_is_out_of_doubt_does_not_keep_the_word_on_a_later_one_from_hol
     fleet.say_a_is_off(first);
     fleet.change_mark("a", 0, Mark::reinstate);
     assert!(!fleet.a_may_run(second));
+}
+
+#[test]
+fn a_guest_that_was_starting_on_a_retired_machine_is_lost_and_keeps_its_name() {
+    let mut fleet = Fleet::gathered();
+    let record = GuestRecord::new(fleet.new_guest(1), "a".into(), 0, Life::Starting);
+    let id = record.facts.id;
+    fleet.edit(|edit| edit.put(Key::Guest(id), &record));
+    fleet.replace_a(7);
+    assert_eq!(fleet.view.guests.get(&id).map(|it| it.life), Some(Life::Lost));
+    assert!(fleet.a_may_run(id));
 }

@@ -282,6 +282,7 @@ impl View {
         }
         if guest.life == Life::Deleted {
             self.used_names.insert(&guest.facts.name);
+            self.used_names.insert_id(guest.facts.id);
             return self.count_finished(Key::Guest(id), guest, false, add, events);
         }
         if guest.life == Life::Lost {

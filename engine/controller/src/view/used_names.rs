@@ -2,8 +2,13 @@
 //!
 //! A guest that takes such a name starts at a random epoch, so that no stamp of an earlier guest
 //! matches on it. That is always safe, so any doubt counts as use.
+//!
+//! Their ids are kept likewise, to tell such a guest from a later one of its name.
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use stillpoint_handoff::GuestId;
+use stillpoint_protocol::GuestFacts;
 
 use crate::key::hash;
 
@@ -20,14 +25,32 @@ fn place_of(name: &str) -> (u16, u32) {
     ((hash % BUCKETS) as u16, (hash >> 32) as u32)
 }
 
+/// In buckets of their own, after those of the names.
+fn place_of_id(guest: GuestId) -> (u16, u32) {
+    let (bucket, hash) = place_of(&guest.to_string());
+    (bucket + BUCKETS as u16, hash)
+}
+
 impl UsedNames {
     pub fn may_contain(&self, name: &str) -> bool {
-        let (bucket, hash) = place_of(name);
+        self.may_have(place_of(name))
+    }
+
+    pub fn may_contain_id(&self, guest: GuestId) -> bool {
+        self.may_have(place_of_id(guest))
+    }
+
+    fn may_have(&self, (bucket, hash): (u16, u32)) -> bool {
         self.0.get(&bucket).is_some_and(|all| all.len() == NAMES_PER_BUCKET || all.contains(&hash))
     }
 
     pub fn insert(&mut self, name: &str) {
         let (bucket, hash) = place_of(name);
+        self.merge(bucket, [hash]);
+    }
+
+    pub fn insert_id(&mut self, guest: GuestId) {
+        let (bucket, hash) = place_of_id(guest);
         self.merge(bucket, [hash]);
     }
 
@@ -40,10 +63,10 @@ impl UsedNames {
         }
     }
 
-    /// What the ledger must keep once the record of a deleted guest of this name is gone.
-    pub fn bucket_of(&self, name: &str) -> Option<(u16, &BTreeSet<u32>)> {
-        let bucket = place_of(name).0;
-        Some((bucket, self.0.get(&bucket)?))
+    /// What the ledger must keep once the record of this deleted guest is gone.
+    pub fn buckets_of(&self, guest: &GuestFacts) -> impl Iterator<Item = (u16, &BTreeSet<u32>)> {
+        let places = [place_of(&guest.name), place_of_id(guest.id)];
+        places.into_iter().filter_map(|(bucket, _)| Some((bucket, self.0.get(&bucket)?)))
     }
 }
 

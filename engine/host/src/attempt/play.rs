@@ -178,7 +178,9 @@ impl Host {
             part.trace.ran_at.get_or_init(Instant::now);
             inbound.announce(Ok(Mark::Ran.into()));
         }
-        self.refresh(&part.copy).await.map(drop)
+        self.refresh(&part.copy).await?;
+        self.note_residents();
+        Ok(())
     }
 
     /// No order is carried out on a damaged mark, so the process's state stays as it is found.

@@ -112,6 +112,15 @@ impl Host {
         self.notes_changed.notify_one();
     }
 
+    /// Should the machine die, only this tells a ledger that forgets of a guest that has just come.
+    pub(crate) fn note_residents(&self) {
+        let mut registry = self.registry.lock();
+        let copies: Vec<_> = registry.reports().collect();
+        if registry.notes.note_residents(&copies) {
+            self.notes_changed.notify_one();
+        }
+    }
+
     /// For a caller that has seen the disk fail, or stall.
     pub(crate) fn try_disk(&self) {
         self.notes_changed.notify_one();

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, HostProblem, Problem, Result, snapshot_host};
 use stillpoint_handoff::{AttemptId, GuestId, Ticket};
 use stillpoint_protocol::{Attempt, Chunk, Recovery, RescueReport, Traces};
+use stillpoint_runstate::is_same_recovery;
 use tokio::time::{sleep, timeout};
 
 use super::rescue::LIST_PATIENCE;
@@ -215,9 +216,20 @@ impl SnapshotStore {
         was_read
     }
 
-    /// From now on, rescues of lower generations are ordinary snapshots.
+    /// From now on, rescues of lower generations are ordinary snapshots. One that was used is deleted.
     pub async fn outdate(&self, guest: GuestId, below: u64, by: Option<String>) -> Result<()> {
+        let mut used = None;
         let amended = self.amend(guest, |record| {
+            // The ledger keeps the copies of the last generation but one. No other recovery has the
+            // claim's count, so that one has started the guest, and a daemon died before it said so.
+            let has_run = |claim: &&Recovery| {
+                below.checked_add(1).is_some_and(|it| is_same_recovery(it, claim.generation))
+            };
+            if let Some(claim) = record.claim.as_ref().filter(has_run) {
+                used = Some(claim.rescue.snapshot.clone());
+                record.outdated_below = record.outdated_below.max(claim.generation);
+                record.recovered_by = Some(claim.request_id.clone());
+            }
             record.outdated_below = record.outdated_below.max(below);
             record.recovered_by = by.or(record.recovered_by.take());
             Ok(())
@@ -232,6 +244,10 @@ impl SnapshotStore {
             outcome => outcome?,
         }
         self.look_for_rescues().await;
+        if let Some(snapshot) = used {
+            // If this fails, it stays as an ordinary snapshot.
+            let _ = self.delete(&snapshot).await;
+        }
         Ok(())
     }
 
@@ -281,10 +297,7 @@ impl SnapshotStore {
         if recovery.to != host || self.record_of(guest).await?.claim.as_ref() != Some(recovery) {
             return Err(Problem::new(Code::Forbidden, format!("{host} has made no such claim")));
         }
-        self.outdate(guest, recovery.generation, Some(recovery.request_id.clone())).await?;
-        // If this fails, it stays as an ordinary snapshot.
-        let _ = self.delete(&recovery.rescue.snapshot).await;
-        Ok(())
+        self.outdate(guest, recovery.generation, Some(recovery.request_id.clone())).await
     }
 }
 
@@ -328,6 +341,7 @@ impl Host {
             outdated_below: record.outdated_below.max(moved_from),
             claimed: record.claimed(),
             recovered_by: record.recovered_by,
+            claimed_by: record.claim.map(|claim| claim.request_id),
         })
     }
 }

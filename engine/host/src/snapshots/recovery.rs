@@ -95,6 +95,7 @@ impl Host {
         let Recovery { generation, needs_memory, .. } = *recovery;
         let origin = Origin::Rescue { path, generation, needs_memory };
         let launched = self.launch(&launch, origin, |_, _| ()).await;
+        self.note_residents();
 
         let used_up = match (launched, is_keeper) {
             (Err(problem), _) => Err(problem),

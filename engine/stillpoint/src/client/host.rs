@@ -195,7 +195,8 @@ async fn recover_guests(session: &Session, host: String, word: Recover) -> Resul
     if listed[0].state == HostState::Silent && !page.items.iter().any(|guest| guest.lost) {
         let detail =
             format!("{host} is silent, and may still run its guests; if it is dead, retire it");
-        ensure!(page.items.is_empty(), Problem::unsent(detail));
+        // An old ledger disk may lack them all, which only a retirement finds out.
+        ensure!(page.items.is_empty() && listed[0].guests_unknown, Problem::unsent(detail));
     }
     let (mut guests, mut failures, mut unknown) = (Vec::new(), Vec::new(), unsettled);
     // The list may not know yet that a guest is lost, so the others' host is asked.
@@ -230,7 +231,7 @@ async fn recover_guests(session: &Session, host: String, word: Recover) -> Resul
     failures.extend(unknown);
     if listed[0].guests_unknown {
         failures.push(format!(
-            "what else {host} had is unknown, since the ledger was lost with it; \
+            "what else {host} had is unknown, since the ledger has forgotten guests; \
              create or restore the guests that are missing"
         ));
     }
@@ -283,6 +284,9 @@ fn describe_retirement(Retirement { host, gave_up }: &Retirement) -> String {
     let Some(gave_up) = gave_up else {
         return text + ". It has not reported since the ledger was lost, so what it had is unknown";
     };
+    if host.guests_unknown {
+        text += ". The ledger has forgotten guests, so it may have had others than these";
+    }
     for guest in &gave_up.guests {
         text += &format!("\ngave up guest {}", Tame(guest));
     }

@@ -48,6 +48,20 @@ async fn a_controller_without_the_ledger_shows_the_rules_that_the_host_has() {
     }
 }
 
+#[tokio::test]
+async fn a_controller_without_the_ledger_shows_the_rules_that_a_host_has_lost() {
+    let lab = Lab::with(|config| {
+        config.ledger = LedgerKind::Etcd;
+        config.network = Some(Network::default());
+    })
+    .await;
+    let rules = lab.create(NewGuest { pinned: true, ..small("g") }).await.rules;
+    let _cut = lab.cut(&["ledger-0", "ledger-1", "ledger-2"], &[CONTROLLER]).await.unwrap();
+    lab.undo(lab.fault(FaultKind::Wipe, A).await).await.unwrap();
+    let shown = eventually("it answers", async || Ok(lab.api.guest("g").await?)).await;
+    assert_eq!(shown.rules, rules, "it shows no rules");
+}
+
 /// Each write of the notes takes longer than a call may wait, and they change all the time.
 #[tokio::test]
 async fn slow_disks_store_cordons_and_rules_amid_other_changes() {

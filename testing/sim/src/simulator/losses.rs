@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use stillpoint_api::GuestState;
 use stillpoint_checker::Nanos;
 use stillpoint_handoff::GuestId;
 
@@ -23,7 +24,11 @@ impl Fleet {
         if client.deleted.load(Relaxed) && !self.may_lack_records() {
             return None;
         }
-        self.truth.cause_of_death(client.guest)
+        let created = &client.created;
+        let was_given_up =
+            created.state == GuestState::Lost && self.host(&created.host).is_written_off();
+        let unborn = was_given_up.then_some("its host was retired before its create was answered");
+        self.truth.cause_of_death(client.guest).or(unborn)
     }
 
     /// Whether no disk is left that can have what the signed record had then. The `unaware` never had it.

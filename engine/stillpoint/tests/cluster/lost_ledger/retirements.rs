@@ -165,3 +165,55 @@ async fn recovering_a_host_that_died_with_the_ledger_fails_and_says_so() {
     let ran = lab.cli(&format!("host recover {A} --powered-off {A}")).await;
     ran.assert_fails(1, "had is unknown");
 }
+
+#[tokio::test]
+async fn recovering_a_host_that_died_with_the_ledger_fails_before_its_retirement_too() {
+    let lab = Lab::start().await;
+    lab.create(on(A, "g")).await;
+    lab.until_noted(B, &format!("host/{A}")).await;
+    lab.fault(FaultKind::PowerOff, A).await;
+    lab.restart_controller(FaultKind::Wipe).await;
+    eventually("the host is excused", async || Ok(lab.api.excuse(A, None).await?)).await;
+    for flag in [String::new(), format!(" --powered-off {A}")] {
+        let ran = eventually("it is answered", async || {
+            let ran = lab.cli(&format!("host recover {A}{flag}")).await;
+            ensure!(ran.code != 3);
+            Ok(ran)
+        });
+        ran.await.assert_fails(1, "had is unknown");
+    }
+}
+
+#[tokio::test]
+async fn recovering_a_host_fails_if_an_old_ledger_has_forgotten_its_guests_and_only_then() {
+    for is_old in [true, false] {
+        let lab = Lab::start().await;
+        lab.create(on(A, "known")).await;
+        lab.create(on(B, "deleted")).await;
+        let disk = lab.copy_disk(CONTROLLER).await.unwrap();
+        lab.create(on(A, "g")).await;
+        lab.fault(FaultKind::PowerOff, A).await;
+        match is_old {
+            true => lab.undo(lab.roll_back(&disk).await.unwrap()).await.unwrap(),
+            false => lab.restart_controller(FaultKind::Kill).await,
+        }
+        // A host's answer shows that it is up, and has been asked what it carries.
+        for host in [B, C] {
+            eventually("the host has answered", async || {
+                let hosts = lab.api.hosts(Filter::default()).await?.items;
+                ensure!(hosts.iter().any(|it| it.name == host && !it.awaited));
+                Ok(())
+            })
+            .await;
+        }
+        lab.api.delete_guest("deleted").await.unwrap();
+        lab.retire_in_time(A).await;
+        lab.assert_lost("known").await;
+        let ran = lab.cli(&format!("host recover {A} --powered-off {A}")).await;
+        match is_old {
+            true => ran.assert_fails(1, "had is unknown"),
+            false => _ = ran.done(),
+        }
+        lab.assert_runs("known").await;
+    }
+}

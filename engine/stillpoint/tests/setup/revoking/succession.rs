@@ -149,9 +149,7 @@ fn a_ledger_from_before_a_retirement_lets_the_successor_in() {
     site.run("guest list --state lost", |lost| lost.contains("vm"));
 }
 
-// Known issue: host-recover-says-nothing-lost-after-the-reinstall.
 #[test]
-#[should_panic(expected = "it finds nothing lost")]
 fn recovering_a_host_that_died_with_the_ledger_fails_after_its_reinstall_too() {
     let (mut site, first) = site();
     let notes = site.path("b/host-data/notes.json");
@@ -171,6 +169,17 @@ fn recovering_a_host_that_died_with_the_ledger_fails_after_its_reinstall_too() {
         code != Some(3)
     });
     assert_eq!(code, Some(1), "it finds nothing lost");
+
+    // A later loss is the successor's, and all of that is known.
+    site.ok("guest create db --host a --memory 1MiB");
+    let notes = site.path("new/host-data/notes.json");
+    until("it is noted", || fs::read_to_string(&notes).is_ok_and(|it| it.contains("\"db\"")));
+    let rebooted = Machine::boot(&site, "successor");
+    drop(successor);
+    rebooted.start(&site, "new", 12, "");
+    site.run("guest list --state lost", |lost| lost.contains("db"));
+    until("the host is known again", || site.host("a")["guests_unknown"] == false);
+    site.ok("host recover a --powered-off a");
 }
 
 #[test]
@@ -183,6 +192,20 @@ fn a_drained_host_keeps_its_name_through_a_reinstall_and_a_restart_of_the_ledger
     site.start("controller --config first/controller.toml");
     site.join("a", "new");
     reinstalled.start(&site, "new", 12, "");
+    site.wait_until_up_at("a", 12);
+}
+
+#[test]
+fn a_reinstalled_machine_keeps_its_name_if_the_ledger_is_lost_as_it_returns_to_service() {
+    let (mut site, old) = site();
+    site.ok("drain a");
+    let reinstalled = Machine::boot(&site, "reinstalled");
+    drop(old);
+    site.join("a", "new");
+    reinstalled.start(&site, "new", 12, "");
+    site.wait_until_up_at("a", 12);
+    site.ok("host uncordon a");
+    restart_with_an_empty_ledger(&mut site, |_| {});
     site.wait_until_up_at("a", 12);
 }
 

@@ -207,7 +207,7 @@ fn a_rollout_in_a_nearly_full_fleet_is_done_if_its_dry_run_was() {
 
 // Known issue: night-begun-beside-a-move-ends-otherwise.
 #[test]
-#[should_panic(expected = "seed 2053: {} would stick")]
+#[should_panic(expected = "seed 11193: {} would stick")]
 fn a_rollout_in_a_nearly_full_fleet_at_rest_is_done_if_its_dry_run_was() {
-    compare(|operator, order| roll(operator, order, LANDING), vec![2053]);
+    compare(|operator, order| roll(operator, order, LANDING), vec![11193]);
 }

@@ -204,3 +204,154 @@ fn a_recovered_guest_is_not_called_lost_before_the_ledger_has_recorded_it() {
         scene.fleet.truth.acknowledge_recovery(scene.client.guest);
     });
 }
+
+#[test]
+fn a_recovery_whose_daemon_dies_as_the_guest_starts_answers_its_repeat_and_uses_up_the_copy() {
+    async fn script(scene: Scene, host: &'static str) {
+        scene.lose_in_a_move().await;
+        let (host_name, request_id) = (Some(host.into()), Some("once".into()));
+        let order = Recover { host: host_name, request_id, ..Recover::default() };
+        let recover = || {
+            let order = order.clone();
+            scene.operator.ask("recover", |api| async move { api.recover_guest("g", order).await })
+        };
+        // So neither host can note the start before the daemon dies.
+        scene.record(A, Harm::HostDisturbed, ms(10_000));
+        scene.record(host, Harm::HostDisturbed, ms(10_000));
+        scene.fleet.wires.lose_all("use_up_rescue", ms(10_000));
+        scene.node(host).disk.lags.lock().1 = ms(200);
+        let kill = async {
+            scene.until_copy(host, runs).await;
+            scene.fault(Kind::KillHost, host, ms(100)).await;
+        };
+        assert!(tokio::join!(biased; recover(), kill).0.unwrap_err().outcome_unknown());
+        *scene.node(host).disk.lags.lock() = Default::default();
+        let repeat = loop {
+            match recover().await {
+                Err(problem) if problem.retryable => sleep(ms(20)).await,
+                answer => break answer,
+            }
+        };
+        assert_eq!(repeat.unwrap().host, host);
+        scene.fleet.truth.acknowledge_recovery(scene.client.guest);
+        sleep(ms(5000)).await;
+        assert!(!scene.node(A).disk.files.lock().keys().any(|name| name.ends_with(".rescue")));
+        assert_eq!(recover().await.unwrap().host, host);
+    }
+    play(|scene| script(scene, A));
+    play(|scene| script(scene, C));
+}
+
+#[test]
+fn a_guest_that_dies_just_after_it_came_to_its_host_outlives_the_ledger() {
+    async fn assert_outlives(scene: Scene, guest: &'static str) {
+        sleep(ms(250)).await;
+        let outage = scene.fault(Kind::PowerOff, B, ms(3000)).await;
+        sleep(ms(2000)).await;
+        scene.roll_back(Backup::default()).await;
+        outage.await.unwrap();
+        sleep(ms(8000)).await;
+        let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+        let listed = scene.operator.ask("guests", list).await.unwrap().items;
+        assert!(listed.iter().any(|it| it.name == guest && it.lost), "it is forgotten: {listed:?}");
+    }
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let id = scene.start(move_to(B)).await;
+        scene.until_migration(&id, |it| it.progress.phase == Phase::Done).await;
+        assert_outlives(scene, "g").await;
+    });
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let (host, request_id) = (Some(B.into()), Some("create-h".into()));
+        let guest = NewGuest { name: "h".into(), host, request_id, ..the_guest() };
+        scene.operator.create_as(guest).await.unwrap();
+        assert_outlives(scene, "h").await;
+    });
+}
+
+impl Scene {
+    /// Makes the call on a lost guest's id while the order to boot it afresh is on its way.
+    async fn while_booting_afresh<T, F>(
+        &self,
+        call: fn(Arc<dyn FleetService>, String) -> F,
+    ) -> Result<T>
+    where
+        T: std::fmt::Debug + Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let guest =
+            NewGuest { name: "h".into(), host: Some(B.into()), request_id: None, ..the_guest() };
+        let create = |api: Arc<dyn FleetService>| async move { api.create_guest(guest).await };
+        let id = self.operator.ask("create", create).await.unwrap().id;
+        self.fault(Kind::KillGuest, B, ms(0)).await;
+        sleep(ms(5000)).await;
+        self.fleet.wires.stall_next("create", ms(800));
+        let order = Recover { afresh: true, ..Recover::default() };
+        let boot =
+            self.operator.ask("recover", |api| async move { api.recover_guest("h", order).await });
+        let call = async {
+            sleep(ms(400)).await;
+            self.operator.ask("call", move |api| call(api, id)).await
+        };
+        let (booted, answer) = tokio::join!(biased; boot, call);
+        booted.unwrap();
+        answer
+    }
+}
+
+#[test]
+fn a_lost_guest_is_not_deleted_while_it_is_booted_afresh() {
+    play(|scene| async move {
+        let deleted = scene.while_booting_afresh(|api, id| async move {
+            api.guest_call(&id, GuestCall::Delete).await
+        });
+        assert!(deleted.await.is_err_and(|it| it.retryable), "it is deleted, and booted");
+    });
+}
+
+#[test]
+fn a_lost_guests_rules_do_not_change_while_it_is_booted_afresh() {
+    play(|scene| async move {
+        let changed = scene.while_booting_afresh(|api, id| async move {
+            api.change_guest(&id, GuestChange { pinned: Some(Some(true)), ..Default::default() })
+                .await
+        });
+        assert!(changed.await.is_err_and(|it| it.retryable), "the successor lacks the change");
+    });
+}
+
+#[test]
+fn a_member_of_a_full_spread_group_is_booted_afresh() {
+    play(|scene| async move {
+        for number in 0..MAX_GROUP {
+            let spread = Some(Spread { group: "full".into(), by: "host".into() });
+            let (name, host) = (format!("m{number}"), Some(B.into()));
+            let guest = NewGuest { name, host, spread, request_id: None, ..the_guest() };
+            let create = |api: Arc<dyn FleetService>| async move { api.create_guest(guest).await };
+            scene.operator.ask("create", create).await.unwrap();
+            scene.fault(Kind::KillGuest, B, ms(0)).await;
+            sleep(ms(1500)).await;
+        }
+        let order = Recover { afresh: true, ..Recover::default() };
+        let boot = |api: Arc<dyn FleetService>| async move { api.recover_guest("m0", order).await };
+        scene.operator.ask("recover", boot).await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_whose_guest_dies_at_once_is_not_refused_as_if_it_had_kept_the_copy() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        scene.record(A, Harm::HostDisturbed, ms(10_000));
+        scene.node(A).disk.lags.lock().1 = ms(200);
+        let kill = async {
+            scene.until_copy(A, runs).await;
+            sleep(ms(100)).await;
+            scene.fault(Kind::KillGuest, A, ms(0)).await;
+        };
+        let problem = tokio::join!(biased; scene.recover_on(A), kill).0.unwrap_err();
+        assert!(problem.outcome_unknown(), "{problem:?}");
+        *scene.node(A).disk.lags.lock() = Default::default();
+    });
+}
