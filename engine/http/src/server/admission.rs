@@ -1,5 +1,6 @@
 //! What every request passes before its handler: token, scope, size, deadline and room.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use percent_encoding::percent_decode_str;
 use stillpoint_api::{Code, Concern, Problem, Size, revoked_token};
 
-use super::exchange::Refusal;
+use super::exchange::{Refusal, json_of};
 use super::inputs::Inputs;
 use super::lobby::Lobby;
 use super::panics::confine_panics;
@@ -22,6 +23,7 @@ use super::policy::{MAX_HEAD_BYTES, Policy, SMALL_BODY_BYTES};
 use super::strangers::Visitor;
 use super::turnstile::Turnstile;
 use super::{Api, Side};
+use crate::Resume;
 use crate::access::{Claims, Scope};
 use crate::clock::CLOCK;
 
@@ -90,12 +92,12 @@ async fn screen_and_serve(
         let is_excused = |body: &Bytes| api.tries.is_withdrawn_by(&claims, &parts, body);
         match lapse {
             // The body might have excused the token.
-            Some(_) if body.as_ref().is_err_and(Refusal::is_retryable) => Ok((claims, body?)),
+            Some(_) if body.as_ref().is_err_and(Refusal::is_retryable) => Ok((claims, body?, true)),
             Some(lapse) if !body.as_ref().is_ok_and(is_excused) => Err(lapse.into()),
-            _ => Ok::<_, Refusal>((claims, body?)),
+            lapse => Ok::<_, Refusal>((claims, body?, lapse.is_some())),
         }
     };
-    let (claims, body) = match screened.await {
+    let (mut claims, body, mut has_lapsed) = match screened.await {
         Ok(screened) => screened,
         Err(refusal) if parts.version < Version::HTTP_2 && !unread.is_end_stream() => {
             tokio::spawn(discard(api.clone(), unread));
@@ -106,10 +108,15 @@ async fn screen_and_serve(
     inputs.check(route, &parts, &body)?;
     let due = api.clock.due(&parts)?;
     let room = api.lanes.enter(policy.lane, parts.uri.path()).await?;
-    if let Err(refusal) = check_revocation(api, route, &parts, &claims, due.0).await
-        && !(route == RESUME && api.tries.is_withdrawn_by(&claims, &parts, &body))
-    {
-        return Err(refusal.into());
+    if let Err(refusal) = check_revocation(api, route, (&parts, &body), &claims, due.0).await {
+        if !(route == RESUME && api.tries.is_withdrawn_by(&claims, &parts, &body)) {
+            return Err(refusal.into());
+        }
+        has_lapsed = true;
+    }
+    // Its pause may have been the repeat of another's, whose hold an administrator could end.
+    if has_lapsed {
+        Arc::make_mut(&mut claims).scope = claims.scope.min(Scope::Holds);
     }
     parts.extensions.insert(claims);
     parts.extensions.insert(due);
@@ -129,7 +136,7 @@ async fn screen_and_serve(
 async fn check_revocation(
     api: &Api,
     route: &str,
-    parts: &Parts,
+    (parts, body): (&Parts, &[u8]),
     claims: &Claims,
     due: Instant,
 ) -> Result<(), Problem> {
@@ -138,7 +145,11 @@ async fn check_revocation(
         Side::Host(host) => return host.check_token(&claims.id).await,
     };
     let subject = parts.uri.path().split('/').nth(3).unwrap_or_default();
-    let subject = percent_decode_str(subject).decode_utf8_lossy();
+    // A resume reaches the guest whose id it gives, whatever its path says.
+    let resume =
+        (route == RESUME).then(|| serde_json::from_slice::<Resume>(json_of(body)).ok()).flatten();
+    let addressee = resume.and_then(|resume| resume.guest_id).map(Cow::Owned);
+    let subject = addressee.unwrap_or_else(|| percent_decode_str(subject).decode_utf8_lossy());
     let concern = concern(route, &subject);
     tokens.check_token(&claims.id, concern, due).await?;
     if concern == Concern::Metrics {

@@ -128,6 +128,23 @@ async fn a_token_that_is_revoked_during_a_pause_can_withdraw_that_pause_and_no_o
     }
 }
 
+#[tokio::test]
+async fn a_revoked_administrator_cannot_withdraw_a_pause_that_it_has_only_repeated() {
+    let rig = Rig::start().await;
+    let job = rig.client_with(rig.token("job", Scope::Holds), &[rig.address]);
+    job.pause("vm", nightly()).await.unwrap();
+    let head = rig.head("POST /v1/guests/vm/VERB", 0);
+    let call = async |verb: &str, body: &str| {
+        let fields = format!("stillpoint-own-id: 1\r\ncontent-length: {}", body.len());
+        let head = head.replacen("VERB", verb, 1).replace("content-length: 0", &fields);
+        rig.send(&(head + body)).await.status
+    };
+    assert_eq!(call("pause", r#"{"ttl": "forever", "request_id": "nightly"}"#).await, 200);
+    rig.guest.revokes_all.store(true, Ordering::SeqCst);
+    let status = call("resume", r#"{"pause_request_id": "nightly"}"#).await;
+    assert_eq!((status, rig.guest.holds()), (403, 1));
+}
+
 /// Only the server that took a pause lets a revoked token withdraw it.
 #[tokio::test]
 async fn a_withdrawal_outlasts_the_silence_of_the_server_that_took_its_pause() {

@@ -82,3 +82,24 @@ async fn commands_and_snapshots_go_on_through_any_controller_while_the_ledger_is
     }
     lab.assert_runs("g").await;
 }
+
+#[tokio::test]
+async fn a_resume_is_judged_by_the_host_of_the_guest_that_it_reaches() {
+    let lab = start(2).await;
+    lab.create(small("a")).await;
+    lab.create(NewGuest { host: Some(B.into()), ..small("b") }).await;
+    let (hold, old) = (lab.pause("b").await, lab.issue("old", Scope::Admin).await);
+    let thief = lab.bearing(&old, CONTROLLER);
+    thief.guest("b").await.unwrap();
+    let rest = [&MEMBERS[..], &[SOUND]].concat();
+    let _cuts = [
+        lab.cut(&[CONTROLLER, A], &rest).await.unwrap(),
+        lab.cut(&rest, &[CONTROLLER, A]).await.unwrap(),
+    ];
+    wait_until_stale(&lab.host_client(CONTROLLER).unwrap()).await;
+    // It fails, since one host cannot be told.
+    let _ = lab.host_client(SOUND).unwrap().revoke_token(&old.record.id).await;
+    assert_comes_to_refuse(&lab.bearing(&old, B)).await;
+    thief.resume("a", Resume::of(&hold)).await.unwrap_err();
+    assert_eq!(lab.host_client(B).unwrap().guest("b").await.unwrap().holds.len(), 1);
+}
