@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Left.** The copy is still used up, as by any recovery whose guest dies later. The process could take commands, and nothing shows that it took none.
+`a_recovery_whose_guest_dies_at_once_keeps_the_copy` is expected to fail.

@@ -181,7 +181,7 @@ fn a_drain_ends_as_its_dry_run_said() {
 
 #[test]
 fn a_rollout_ends_as_its_dry_run_said() {
-    compare(|operator, order| roll(operator, order, LANDING), seeds());
+    compare(|operator, order| roll(operator, order, LANDING), [seeds(), vec![2053]].concat());
 }
 
 /// One that does better than its dry run counts as having agreed.

@@ -242,19 +242,20 @@ fn a_recovery_whose_daemon_dies_as_the_guest_starts_answers_its_repeat_and_uses_
     play(|scene| script(scene, C));
 }
 
+async fn assert_outlives(scene: Scene, guest: &'static str) {
+    sleep(ms(250)).await;
+    let outage = scene.fault(Kind::PowerOff, B, ms(3000)).await;
+    sleep(ms(2000)).await;
+    scene.roll_back(Backup::default()).await;
+    outage.await.unwrap();
+    sleep(ms(8000)).await;
+    let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+    let listed = scene.operator.ask("guests", list).await.unwrap().items;
+    assert!(listed.iter().any(|it| it.name == guest && it.lost), "it is forgotten: {listed:?}");
+}
+
 #[test]
 fn a_guest_that_dies_just_after_it_came_to_its_host_outlives_the_ledger() {
-    async fn assert_outlives(scene: Scene, guest: &'static str) {
-        sleep(ms(250)).await;
-        let outage = scene.fault(Kind::PowerOff, B, ms(3000)).await;
-        sleep(ms(2000)).await;
-        scene.roll_back(Backup::default()).await;
-        outage.await.unwrap();
-        sleep(ms(8000)).await;
-        let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
-        let listed = scene.operator.ask("guests", list).await.unwrap().items;
-        assert!(listed.iter().any(|it| it.name == guest && it.lost), "it is forgotten: {listed:?}");
-    }
     play(|scene| async move {
         sleep(ms(3000)).await;
         let id = scene.start(move_to(B)).await;
@@ -267,6 +268,20 @@ fn a_guest_that_dies_just_after_it_came_to_its_host_outlives_the_ledger() {
         let guest = NewGuest { name: "h".into(), host, request_id, ..the_guest() };
         scene.operator.create_as(guest).await.unwrap();
         assert_outlives(scene, "h").await;
+    });
+}
+
+// Known issue: fresh-arrival-is-forgotten-with-the-ledger.
+#[test]
+#[should_panic(expected = "it is forgotten")]
+fn a_guest_that_dies_before_its_hosts_slow_disk_has_noted_it_outlives_the_ledger() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.record(B, Harm::HostDisturbed, ms(10_000));
+        scene.node(B).disk.lags.lock().1 = ms(600);
+        let id = scene.start(move_to(B)).await;
+        scene.until_migration(&id, |it| it.progress.phase == Phase::Done).await;
+        assert_outlives(scene, "g").await;
     });
 }
 
@@ -339,19 +354,36 @@ fn a_member_of_a_full_spread_group_is_booted_afresh() {
     });
 }
 
+/// Kills the guest while its host notes that it has started.
+async fn recover_and_die_at_once(scene: &Scene) -> Problem {
+    scene.lose_in_a_move().await;
+    scene.record(A, Harm::HostDisturbed, ms(10_000));
+    scene.node(A).disk.lags.lock().1 = ms(200);
+    let kill = async {
+        scene.until_copy(A, runs).await;
+        sleep(ms(100)).await;
+        scene.fault(Kind::KillGuest, A, ms(0)).await;
+    };
+    let problem = tokio::join!(biased; scene.recover_on(A), kill).0.unwrap_err();
+    *scene.node(A).disk.lags.lock() = Default::default();
+    problem
+}
+
 #[test]
 fn a_recovery_whose_guest_dies_at_once_is_not_refused_as_if_it_had_kept_the_copy() {
     play(|scene| async move {
-        scene.lose_in_a_move().await;
-        scene.record(A, Harm::HostDisturbed, ms(10_000));
-        scene.node(A).disk.lags.lock().1 = ms(200);
-        let kill = async {
-            scene.until_copy(A, runs).await;
-            sleep(ms(100)).await;
-            scene.fault(Kind::KillGuest, A, ms(0)).await;
-        };
-        let problem = tokio::join!(biased; scene.recover_on(A), kill).0.unwrap_err();
+        let problem = recover_and_die_at_once(&scene).await;
         assert!(problem.outcome_unknown(), "{problem:?}");
-        *scene.node(A).disk.lags.lock() = Default::default();
+    });
+}
+
+// Known issue: failed-recovery-deletes-the-last-copy.
+#[test]
+#[should_panic(expected = "the copy is gone")]
+fn a_recovery_whose_guest_dies_at_once_keeps_the_copy() {
+    play(|scene| async move {
+        recover_and_die_at_once(&scene).await;
+        let is_kept = scene.node(A).disk.files.lock().keys().any(|name| name.ends_with(".rescue"));
+        assert!(is_kept, "the copy is gone");
     });
 }
