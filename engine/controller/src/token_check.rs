@@ -103,7 +103,9 @@ impl Controller {
         if self.store.is_current() && !self.is_behind(&self.store.view()) {
             return Ok(());
         }
-        let judges: Vec<_> = {
+        let judges: Vec<_> = if self.store.check_loaded().is_err() {
+            self.hosts_by_hearsay(SCRAPE_JUDGES)
+        } else {
             let view = self.store.view();
             let usable: Vec<_> = view.hosts.values().filter(|it| it.is_usable()).collect();
             let first = self.entropy.draw::<u32>() as usize % usable.len().max(1);

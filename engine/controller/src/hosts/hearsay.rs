@@ -62,6 +62,15 @@ impl Controller {
         });
     }
 
+    pub(crate) fn hosts_by_hearsay(&self, at_most: usize) -> Vec<Peer> {
+        let hosts = self.presence.lock();
+        let peers = hosts.iter().filter_map(|(host, it)| {
+            let address = it.hearsay.as_ref()?.address.clone();
+            Some(Peer { identity: Identity::Host(host.clone()), address })
+        });
+        peers.take(at_most).collect()
+    }
+
     /// By name or id. None unless exactly one host claims it.
     pub(crate) fn find_by_hearsay(&self, guest: &str) -> Option<(GuestId, Peer)> {
         let hosts = self.presence.lock();

@@ -103,3 +103,28 @@ async fn a_resume_is_judged_by_the_host_of_the_guest_that_it_reaches() {
     thief.resume("a", Resume::of(&hold)).await.unwrap_err();
     assert_eq!(lab.host_client(B).unwrap().guest("b").await.unwrap().holds.len(), 1);
 }
+
+#[tokio::test]
+async fn a_controller_that_starts_without_the_ledger_has_hosts_judge_a_scrape() {
+    let lab = start(3).await;
+    let old = lab.issue("old", Scope::Admin).await;
+    let down = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    let sound = lab.host_client(SOUND).unwrap();
+    eventually("it is revoked", async || Ok(sound.revoke_token(&old.record.id).await?)).await;
+    lab.fault(FaultKind::Kill, SOUND).await;
+    let _cut = lab.cut(&[CONTROLLER], &MEMBERS).await.unwrap();
+    // It cannot become ready.
+    let restart = async {
+        let _ = lab.undo(down).await;
+        std::future::pending().await
+    };
+    let refuses = eventually("it refuses the scrape", async || {
+        let scraped = lab.bearing(&old, CONTROLLER).metrics().await.map(drop);
+        ensure!(scraped.as_ref().is_err_and(|it| it.code == Code::Unauthorized), "{scraped:?}");
+        Ok(())
+    });
+    tokio::select! {
+        () = refuses => {}
+        () = restart => {}
+    }
+}

@@ -120,6 +120,19 @@ fn an_abort_that_no_host_has_heard_of_is_not_shown_before_the_deadline() {
     });
 }
 
+// Known issue: dead-pair-holds-up-others-until-the-deadline.
+#[test]
+#[should_panic(expected = "it keeps its guest and its seat")]
+fn an_uncleared_move_whose_hosts_are_both_silent_ends_long_before_its_deadline() {
+    play_on_etcd(|scene| async move {
+        sleep(ms(3000)).await;
+        let (id, _reached) = scene.hold_at(Step::Copying, within(50_000)).await;
+        scene.cut_off_both(ms(60_000)).await;
+        let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
+        assert!(decided.elapsed_s < 30.0, "it keeps its guest and its seat until the deadline");
+    });
+}
+
 #[test]
 fn three_controllers_vouch_that_an_election_at_the_deadline_has_lost_no_pledge() {
     async fn without(scene: Scene, silent: &str, outcome: Outcome) {
