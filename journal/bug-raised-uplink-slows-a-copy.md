@@ -8,4 +8,6 @@
 
 **Fix.** A raise tells no source. After any other change, a path that can use less than its share leaves the rest to the others.
 
+**Failed attempt.** The first fix compared with the stored rate, so the repeat of a raise slowed the copies. The tester of the fixes found that. The record now says that it was raised.
+
 **Tests.** `a_raised_uplink_slows_no_copy` and `a_copy_gets_the_share_of_a_lowered_uplink_that_slow_hosts_leave`, in the simulator.

@@ -196,6 +196,9 @@ pub struct RulesRecord {
 pub struct RackRecord {
     pub stamp: Stamp,
     pub uplink_bytes_s: Option<u64>,
+    /// Whether the rate before this one was lower. A repeat must not slow the copies under way then.
+    #[serde(default)]
+    pub is_raised: bool,
     #[serde(default)]
     pub served: Served,
 }

@@ -158,9 +158,6 @@ impl Controller {
         self.caught_up().await?;
         let request = self.request_hash(change.request_id.as_deref());
         let uplink_bytes_s = change.uplink.and_then(|limit| limit.0).map(|rate| rate.0);
-        // A repeat tells the sources again, since the first try may have ended before it did.
-        let is_raised =
-            self.store.view().uplink(name).is_some_and(|old| uplink_bytes_s > Some(old));
         let write = |edit: &mut Edit| {
             let (view, old) = (edit.view, edit.view.uplinks.get(name));
             let served = old.map(|old| old.served.clone()).unwrap_or_default();
@@ -173,11 +170,19 @@ impl Controller {
                 return Err(Problem::invalid(detail));
             }
             let stamp = view.next_stamp(self.wall_ms());
-            edit.put(Key::Rack(name.into()), &RackRecord { stamp, uplink_bytes_s, served });
+            let is_raised = old.is_some_and(|old| match old.uplink_bytes_s {
+                same if same == uplink_bytes_s => old.is_raised,
+                other => other.is_some() && other < uplink_bytes_s,
+            });
+            edit.put(
+                Key::Rack(name.into()),
+                &RackRecord { stamp, uplink_bytes_s, is_raised, served },
+            );
             Ok(())
         };
         self.transact_for_client(write).await?;
-        if !is_raised {
+        // A repeat tells the sources again, since the first try may have ended before it did.
+        if self.store.view().uplinks.get(name).is_some_and(|rack| !rack.is_raised) {
             self.slow_copies_across(name).await;
         }
         self.entrust(Subject::Rack(name.into())).await?;

@@ -67,7 +67,12 @@ fn sources_that_crowd_an_untold_uplink_go_elsewhere_after_one_copy() {
 }
 
 fn limit_uplink(fleet: &mut Fleet, rack: &str, bytes_s: u64) {
-    let record = RackRecord { stamp: 1, uplink_bytes_s: Some(bytes_s), served: Default::default() };
+    let record = RackRecord {
+        stamp: 1,
+        uplink_bytes_s: Some(bytes_s),
+        is_raised: false,
+        served: Default::default(),
+    };
     fleet.edit(|edit| edit.put(Key::Rack(rack.into()), &record));
 }
 

@@ -10,7 +10,7 @@ use stillpoint_api::{
 };
 use stillpoint_http::{Certification, Client, HostList, Revoke};
 
-use super::guest::describe::recovered;
+use super::guest::describe::{recovered, refuse_if_lost};
 use super::placement::{SetHost, joined};
 use super::{Labelled, Repeatable, Session, or_dash};
 use crate::exit::Unfinished;
@@ -214,7 +214,7 @@ async fn recover_guests(session: &Session, host: String, word: Recover) -> Resul
             }
             outcome => outcome,
         };
-        match outcome {
+        match outcome.and_then(|it| refuse_if_lost(&it.guest).map(|()| it)) {
             Ok(guest) => guests.push(guest),
             Err(problem) if guest.lost => {
                 failures.push(format!("{} is still lost: {problem}", guest.name))

@@ -12,7 +12,7 @@ use stillpoint_http::{Client, Deleted, Restore, Resume, new_request_id};
 use stillpoint_machine::snapshot::Verifier;
 
 use self::output::{Output, is_stdout};
-use super::guest::describe::created;
+use super::guest::describe::show_created;
 use super::waiting::{start, unless_interrupted};
 use super::{Narrowing, Repeatable, Session};
 use crate::terminal::{Progress, Table, Tame, bytes, note};
@@ -83,7 +83,7 @@ impl Command {
             }
             Self::Restore { id, name, state, repeatable: Repeatable { request_id } } => {
                 let restore = Restore { name, state, request_id };
-                session.show(&start("guest", client.restore(&id, restore)).await?, created);
+                show_created(session, &start("guest", client.restore(&id, restore)).await?)?;
             }
             Self::Delete { id } => {
                 client.delete_snapshot(&id).await?;

@@ -403,3 +403,26 @@ async fn recovering_a_host_takes_a_copy_that_is_saved_after_the_guest_was_listed
     .await;
     assert_eq!(lab.assert_runs("g").await.id, old.id);
 }
+
+#[tokio::test]
+async fn the_repeat_of_a_create_fails_if_its_guest_is_lost() {
+    let lab = Lab::start().await;
+    let create = "guest create g --host host-0 --memory 4MiB --request-id once";
+    lab.cli(create).await.done();
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.assert_lost("g").await;
+    lab.cli(create).await.assert_fails(3, "guest recover g");
+}
+
+#[tokio::test]
+async fn the_repeat_of_a_recovery_fails_if_its_guest_is_lost() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    lose_in_a_move(&lab).await;
+    let recover = &format!("guest recover g --powered-off {B} --request-id once");
+    lab.cli(recover).await.done();
+    let host = lab.show("g").await.host;
+    lab.bounce(FaultKind::PowerOff, &host).await;
+    lab.assert_lost("g").await;
+    lab.cli(recover).await.assert_fails(3, "guest recover g");
+}

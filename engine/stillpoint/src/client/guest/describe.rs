@@ -1,15 +1,29 @@
 //! Guests, in words.
 
-use stillpoint_api::{Guest, GuestState, GuestSummary, Recovered};
+use stillpoint_api::{Code, Guest, GuestState, GuestSummary, Problem, Recovered};
 use stillpoint_http::{History, Released};
 
 use super::vm::add_vm;
-use crate::client::or_dash;
 use crate::client::placement::add_rules;
+use crate::client::{Session, or_dash};
 use crate::terminal::{Table, Tame, bytes, seconds, word};
 
-pub fn created(guest: &Guest) -> Tame<String> {
-    Tame(format!("created {} on {}, with id {}", guest.name, guest.host, guest.id))
+/// A repeat answers with the guest as it is now, which may never have run.
+pub fn refuse_if_lost(Guest { name, host, state, .. }: &Guest) -> Result<(), Problem> {
+    if *state != GuestState::Lost {
+        return Ok(());
+    }
+    let detail = format!(
+        "this request has put {name} on {host}, and it is lost; see: stillpoint guest recover {name}"
+    );
+    Err(Problem::new(Code::Lost, detail))
+}
+
+pub fn show_created(session: &Session, guest: &Guest) -> Result<(), Problem> {
+    refuse_if_lost(guest)?;
+    let Guest { name, host, id, .. } = guest;
+    session.show(guest, |_| Tame(format!("created {name} on {host}, with id {id}")));
+    Ok(())
 }
 
 pub fn recovered(Recovered { guest, warning }: &Recovered) -> String {

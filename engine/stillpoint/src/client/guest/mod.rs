@@ -14,7 +14,9 @@ use stillpoint_api::{Filter, Limit, Recover, Span};
 use stillpoint_http::{Deleted, GuestList, History, Plain, Renew, Resume, Wake};
 
 use self::create::Create;
-use self::describe::{add_row, chronicle, created, describe, recovered, released};
+use self::describe::{
+    add_row, chronicle, describe, recovered, refuse_if_lost, released, show_created,
+};
 use super::placement::SetGuest;
 use super::waiting::start;
 use super::{Labelled, Repeatable, Session, snapshot};
@@ -126,10 +128,8 @@ impl Command {
         let client = &session.client;
         match self {
             Self::Create(create) => {
-                session.show(
-                    &start("guest", client.create_guest(create.into_request()?)).await?,
-                    created,
-                );
+                let guest = start("guest", client.create_guest(create.into_request()?)).await?;
+                show_created(session, &guest)?;
             }
             Self::List(narrowing) => list(session, narrowing.into()).await?,
             Self::Set(set) => set.run(session).await?,
@@ -172,8 +172,9 @@ impl Command {
             Self::Recover { target, host, excuse, powered_off, afresh } => {
                 let order =
                     Recover { host, excuse, powered_off, afresh, request_id: target.request_id() };
-                session
-                    .show(&start("guest", client.recover(&target.guest, order)).await?, recovered);
+                let answer = start("guest", client.recover(&target.guest, order)).await?;
+                refuse_if_lost(&answer.guest)?;
+                session.show(&answer, recovered);
             }
             Self::Checksum { guest } => {
                 let sums = client.checksum(&guest).await?;

@@ -200,6 +200,10 @@ fn change_the_uplink((before, after): (u64, u64), paths: Paths, judge: fn(&[f64]
             moves.push(scene.start(NewMigration { guest, ..unhurried(&to) }).await);
         }
         set_uplink(after).await;
+        if after > before {
+            // As after a lost reply.
+            set_uplink(after).await;
+        }
         let mut rates = Vec::new();
         for id in moves {
             let ended = scene.until_migration(&id, |it| it.landed.is_some()).await;
