@@ -1,7 +1,7 @@
 //! A machine that carries a member of the ledger may go down only if the rest keep a majority.
 
 use std::collections::BTreeSet;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use stillpoint_api::{Blocker, Result};
@@ -53,8 +53,21 @@ fn is_on(view: &View, member: &Member, host: &HostEntry) -> bool {
 
 /// Whether the member may be on any machine.
 fn is_astray(view: &View, member: &Member) -> bool {
-    member.is_unresolved
-        && !view.hosts.values().any(|it| !it.mark.retired && is_on(view, member, it))
+    member.is_unresolved && !is_on_a_host(view, member)
+}
+
+fn is_on_a_host(view: &View, member: &Member) -> bool {
+    view.hosts.values().any(|it| !it.mark.retired && is_on(view, member, it))
+}
+
+/// Whether the member is surely on another machine, as a successor under the same name is. That a
+/// DNS name leads to no host does not show it, since controllers may resolve it differently.
+fn has_left(view: &View, member: &Member, host: &HostEntry) -> bool {
+    let has_no_name = member.addresses.iter().all(|it| it.parse::<IpAddr>().is_ok());
+    !addresses(host).is_empty()
+        && !member.is_unresolved
+        && !is_on(view, member, host)
+        && (has_no_name || is_on_a_host(view, member))
 }
 
 /// The names of the members that are, or may be, on the host's machine.
@@ -67,7 +80,8 @@ pub fn carried(view: &View, host: &HostEntry, members: &[Member]) -> BTreeSet<St
 fn threat(view: &View, member: &Member, host: &HostEntry) -> Option<String> {
     let (name, is_here) = (&host.name, is_on(view, member, host));
     let was_safe = host.mark.cordons.iter().any(|cordon| cordon.found_safe);
-    if host.mark.ledger_members.contains(&member.name) || is_here && was_safe {
+    let was_here = host.mark.ledger_members.contains(&member.name);
+    if was_here && !has_left(view, member, host) || is_here && was_safe {
         Some(format!("is on {name}, which was called safe to reboot and is still cordoned"))
     } else if is_here && host.is_going_down() {
         Some(format!("is on {name}, where a shutdown is due"))

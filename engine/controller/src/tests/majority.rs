@@ -116,3 +116,15 @@ fn a_bridges_address_does_not_put_the_member_of_the_controllers_machine_on_every
     let cards = ["10.0.0.1", "10.0.0.1", "10.0.0.3", "10.0.0.4"];
     assert_eq!(carriers(cards, &["10.0.0.1", "10.0.1.1", "172.17.0.1"]), "ab");
 }
+
+#[test]
+fn a_member_that_was_replaced_on_another_machine_is_no_longer_on_its_silent_host() {
+    let spares_another = |successor| {
+        let mut fleet = fleet();
+        assert!(fleet.spares("c", ["a", "b", "c"]));
+        fleet.spares("a", ["a", "b", successor])
+    };
+    assert_eq!(["d", "192.0.2.9"].map(spares_another), [true; 2]);
+    // Another controller may take such a name for the old machine's.
+    assert_eq!(["c", "?", "alias"].map(spares_another), [false; 3]);
+}

@@ -23,12 +23,7 @@ impl Gap {
     }
 
     async fn before_node(lab: &Lab, node: &str) -> Self {
-        let mut config = ClientConfig::load(&lab.lab_file()).unwrap();
-        let server = lab.node(node).unwrap().api.trim_start_matches("https://").to_owned();
-        let listener = TcpListener::bind((server.rsplit_once(':').unwrap().0, 0)).await.unwrap();
-        config.api = vec![format!("https://{}", listener.local_addr().unwrap())];
-        let path = lab.lab_file().with_file_name("gap.json");
-        std::fs::write(&path, serde_json::to_vec(&config).unwrap()).unwrap();
+        let (server, listener, path) = stand_before(lab, node).await;
         let (is_broken, (count, refused)) = (watch::Sender::new(false), watch::channel(0));
         let mut breaks = is_broken.subscribe();
         tokio::spawn(async move {
@@ -51,6 +46,17 @@ impl Gap {
         });
         Self { config: path, is_broken, refused }
     }
+}
+
+/// Returns the node's address, a listener beside it, and a client's config that names the listener.
+async fn stand_before(lab: &Lab, node: &str) -> (String, TcpListener, PathBuf) {
+    let mut config = ClientConfig::load(&lab.lab_file()).unwrap();
+    let server = lab.node(node).unwrap().api.trim_start_matches("https://").to_owned();
+    let listener = TcpListener::bind((server.rsplit_once(':').unwrap().0, 0)).await.unwrap();
+    config.api = vec![format!("https://{}", listener.local_addr().unwrap())];
+    let path = lab.lab_file().with_file_name("gap.json");
+    std::fs::write(&path, serde_json::to_vec(&config).unwrap()).unwrap();
+    (server, listener, path)
 }
 
 async fn lose_replies(mut near: TcpStream, mut far: TcpStream) -> std::io::Result<()> {
@@ -138,4 +144,41 @@ async fn files_that_are_not_read_yet_hold_up_no_other_call() {
         Ok::<_, Problem>(())
     };
     patiently("the fetch", fetch).await.unwrap();
+}
+
+/// Runs the command, and sends it Ctrl-C while its first call is on its way.
+async fn interrupt_in_flight(lab: &Lab, line: &str) -> Ran {
+    let (server, listener, config) = stand_before(lab, CONTROLLER).await;
+    let child = lab.command(line).env("STILLPOINT_CONFIG", config).spawn().unwrap();
+    let mut uninterrupted = Process::find(child.id().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            if let Some(process) = uninterrupted.take() {
+                process.signal(rustix::process::Signal::INT);
+            }
+            let mut far = TcpStream::connect(&server).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    finish(child).await
+}
+
+#[tokio::test]
+async fn an_interrupted_pause_ends_its_hold_and_starts_no_command() {
+    let lab = Lab::start().await;
+    lab.create(small("vm")).await;
+    for line in ["guest pause vm", "guest pause vm --request-id job -- /no/such/program"] {
+        let ran = interrupt_in_flight(&lab, line).await;
+        ran.assert_fails(1, "interrupted; the hold at epoch");
+        assert_eq!((ran.stdout.as_str(), lab.show("vm").await.holds), ("", vec![]));
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_repeat_leaves_the_hold_of_the_first_run() {
+    let (lab, line) = (Lab::start().await, "guest pause vm --request-id job");
+    lab.create(small("vm")).await;
+    lab.cli(line).await.done();
+    interrupt_in_flight(&lab, line).await.assert_fails(1, "may still be in force");
+    assert_eq!(lab.show("vm").await.holds.len(), 1);
 }

@@ -3,11 +3,14 @@
 mod job;
 
 use std::ffi::OsString;
+use std::fmt::Display;
+use std::pin::pin;
 use std::process::ExitStatus;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
+use futures_util::FutureExt;
 use stillpoint_api::{Limit, Problem, Span};
 use stillpoint_http::{Pause, Paused, Renew, Resume, new_request_id, proves_no_hold};
 use stillpoint_os::interrupted;
@@ -49,7 +52,7 @@ impl Command {
         }
         let ttl = ttl.unwrap_or(Limit((!command.is_empty()).then_some(DEFAULT_TTL)));
         // Caught from here on, so that no signal can leave a hold that nobody was told of.
-        let interruption = interrupted();
+        let mut interruption = pin!(interrupted());
         let pause = Pause { holder, request_id: repeatable.request_id, ..Pause::lasting(ttl) };
         let paused = match session.client.pause(&guest, pause.clone()).await {
             Ok(paused) => paused,
@@ -69,13 +72,15 @@ impl Command {
         };
         let announcement = format!("paused at epoch {}", paused.epoch);
         let hold = Hold { session, paused, ttl, may_be_old: pause.request_id.is_some() };
+        // Under the caller's request id, an earlier run may rely on the hold. A job's is its own.
+        let is_own = !hold.may_be_old || !command.is_empty();
+        if interruption.as_mut().now_or_never().is_some() {
+            return Err(hold.abandon("interrupted", is_own).await);
+        }
         if command.is_empty() {
             session.show(&hold.paused, |_| &announcement);
             let Err(unwritten) = check_printed() else { return Ok(()) };
-            // Under the caller's request id, an earlier run may rely on the hold.
-            let has_ended = pause.request_id.is_none() && hold.resume().await.is_ok();
-            let fate = if has_ended { "has ended" } else { "may still be in force" };
-            bail!("{unwritten}; the hold at epoch {} {fate}", hold.paused.epoch);
+            return Err(hold.abandon(unwritten, is_own).await);
         }
         // Stdout is the command's.
         note(announcement);
@@ -101,6 +106,13 @@ struct Hold<'a> {
 }
 
 impl Hold<'_> {
+    /// For a hold that its caller will not use.
+    async fn abandon(&self, cause: impl Display, is_own: bool) -> anyhow::Error {
+        let has_ended = is_own && self.resume().await.is_ok();
+        let fate = if has_ended { "has ended" } else { "may still be in force" };
+        anyhow!("{cause}; the hold at epoch {} {fate}", self.paused.epoch)
+    }
+
     async fn around(&self, command: &[OsString], interruption: impl Future) -> Result<()> {
         let status = tokio::select! {
             status = self.run(command, interruption) => status,
