@@ -28,6 +28,14 @@ pub fn interrupted() -> impl Future<Output = ()> {
     }
 }
 
+/// Resolves at a further signal, after one that [`interrupted`] has caught. One can arrive twice:
+/// `timeout` signals its child and then its group, and a parent may pass on a terminal's Ctrl-C.
+pub async fn interrupted_again() {
+    const ECHOES_END: std::time::Duration = std::time::Duration::from_secs(1);
+    tokio::time::sleep(ECHOES_END).await;
+    interrupted().await;
+}
+
 /// Catches Ctrl-Z for the life of the process, and calls `instead` for each.
 pub fn refuse_suspension(instead: impl Fn()) -> impl Future<Output = Infallible> {
     let kind = SignalKind::from_raw(rustix::process::Signal::TSTP.as_raw());

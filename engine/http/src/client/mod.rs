@@ -255,11 +255,17 @@ impl Client {
     /// one that an earlier call was given. While this process, the guest or the way to all guests
     /// is behind with many commands, it is refused unsent.
     pub async fn pause(&self, guest: &str, pause: Pause) -> Result<Paused> {
+        Ok(self.pause_with_tries(guest, pause).await?.0)
+    }
+
+    /// The same, with the tries that took the hold. [`Client::take_over`] withdraws them, which is
+    /// all that a token can still do once it has expired or been revoked.
+    pub async fn pause_with_tries(&self, guest: &str, pause: Pause) -> Result<(Paused, Owed)> {
         // A caller that retries at once must not keep its thread from the commands that are behind.
         tokio::task::consume_budget().await;
         self.servers.backlog.check()?;
         self.servers.traffic.check_pause(&guest.into())?;
-        self.pause_however_far_behind(guest, pause).await
+        self.send_pause(guest, pause).await
     }
 
     /// Returns once no withdrawal is under way, which takes as long as a guest stays out of reach.
@@ -275,7 +281,7 @@ impl Client {
         self.withdrawals.take_unconfirmed()
     }
 
-    /// The withdrawals under way, for a process that ends before they do.
+    /// The withdrawals under way and the latest that were refused, for a process that ends.
     pub fn owed(&self) -> Owed {
         self.withdrawals.owed()
     }

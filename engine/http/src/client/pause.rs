@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::failover::parse;
 use super::server::{Call, Failure, Pace, Server};
-use super::withdrawal::Withdrawal;
+use super::withdrawal::{Owed, Withdrawal};
 use super::{Client, path};
 use crate::{Pause, Paused, new_automatic_id};
 
@@ -29,7 +29,11 @@ struct Unsettled<'a> {
 impl Client {
     /// For testing a server's own limits.
     #[doc(hidden)]
-    pub async fn pause_however_far_behind(&self, guest: &str, mut pause: Pause) -> Result<Paused> {
+    pub async fn pause_however_far_behind(&self, guest: &str, pause: Pause) -> Result<Paused> {
+        Ok(self.send_pause(guest, pause).await?.0)
+    }
+
+    pub(super) async fn send_pause(&self, guest: &str, mut pause: Pause) -> Result<(Paused, Owed)> {
         self.withdrawals.check_room(guest)?;
         let is_new = super::stamp_command(&mut pause.request_id);
         let request_id = pause.request_id.clone().unwrap_or_default();
@@ -74,7 +78,7 @@ impl Unsettled<'_> {
         }
     }
 
-    fn settle(&self, outcome: Result<Paused>) -> Result<Paused> {
+    fn settle(&self, outcome: Result<Paused>) -> Result<(Paused, Owed)> {
         let id = &self.request_id;
         match outcome {
             Err(problem) if problem.outcome_unknown() => {
@@ -91,8 +95,11 @@ impl Unsettled<'_> {
                 Err(Problem { detail, retryable, ..problem })
             }
             outcome => {
-                self.open.lock().clear();
-                outcome
+                let mut tries = std::mem::take(&mut *self.open.lock());
+                tries.dedup();
+                let tries =
+                    tries.into_iter().map(|try_id| Withdrawal { request_id: id.clone(), try_id });
+                Ok((outcome?, Owed([(self.guest.into(), tries.collect())].into())))
             }
         }
     }

@@ -27,7 +27,7 @@ pub struct Unconfirmed {
 
 /// Withdrawals that one client hands to another.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Owed(HashMap<String, VecDeque<Withdrawal>>);
+pub struct Owed(pub(super) HashMap<String, VecDeque<Withdrawal>>);
 
 impl Owed {
     pub fn is_empty(&self) -> bool {
@@ -49,6 +49,8 @@ struct Debts {
     unattended: HashSet<String>,
     /// The latest that no server would take.
     given_up: VecDeque<Unconfirmed>,
+    /// Those of them that were sent. A later try may succeed, as after a lost guest's recovery.
+    refused: VecDeque<(String, Withdrawal)>,
 }
 
 pub struct Withdrawals {
@@ -81,7 +83,12 @@ impl Withdrawals {
     }
 
     pub fn owed(&self) -> Owed {
-        Owed(self.debts.borrow().owed.clone())
+        let debts = self.debts.borrow();
+        let mut owed = debts.owed.clone();
+        for (guest, withdrawal) in debts.refused.iter().cloned() {
+            owed.entry(guest).or_default().push_back(withdrawal);
+        }
+        Owed(owed)
     }
 
     pub fn take_over(self: &Arc<Self>, Owed(owed): Owed) {
@@ -107,10 +114,7 @@ impl Withdrawals {
 
     pub fn give_up(&self, guest: &str, request_id: String) {
         self.debts.send_modify(|Debts { given_up, .. }| {
-            if given_up.len() == MAX_OWED {
-                given_up.pop_front();
-            }
-            given_up.push_back(Unconfirmed { guest: guest.into(), request_id });
+            push_latest(given_up, Unconfirmed { guest: guest.into(), request_id });
         });
     }
 
@@ -160,6 +164,13 @@ impl Withdrawals {
     }
 }
 
+fn push_latest<T>(latest: &mut VecDeque<T>, new: T) {
+    if latest.len() == MAX_OWED {
+        latest.pop_front();
+    }
+    latest.push_back(new);
+}
+
 /// The one task that sends a guest's withdrawals.
 struct Attendant {
     withdrawals: Arc<Withdrawals>,
@@ -174,7 +185,10 @@ impl Attendant {
         while let Some(guest) = self.guest.clone() {
             let withdrawal = withdrawals.debts.borrow().owed[&guest][0].clone();
             if !withdrawals.is_confirmed(&guest, &withdrawal).await {
-                withdrawals.give_up(&guest, withdrawal.request_id);
+                withdrawals.give_up(&guest, withdrawal.request_id.clone());
+                withdrawals.debts.send_modify(|Debts { refused, .. }| {
+                    push_latest(refused, (guest.clone(), withdrawal));
+                });
             }
             withdrawals.debts.send_modify(|Debts { owed, .. }| {
                 owed.get_mut(&guest).and_then(VecDeque::pop_front);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rustix::process::Signal;
+use stillpoint_http::access::Scope;
 use tokio::io::AsyncReadExt;
 
 use crate::harness::*;
@@ -146,4 +147,46 @@ async fn a_result_that_cannot_be_written_is_a_failure_and_leaves_no_hold() {
         run(lab.command(line).stdout(full)).await.assert_fails(1, "cannot write the result");
     }
     assert_eq!(lab.show("vm").await.holds, []);
+}
+
+#[tokio::test]
+async fn the_echo_of_a_signal_does_not_kill_the_command() {
+    let lab = with_guest().await;
+    let clean_up = "kill $PPID; sleep 0.3; echo clean; exit";
+    let script = format!("trap '{clean_up}' TERM; sleep 600 & echo; wait");
+    let mut holding = under_hold(&lab, "--ttl 1h", &script).spawn().unwrap();
+    holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    Process::find(holding.id().unwrap()).unwrap().signal(Signal::TERM);
+    assert_eq!(finish(holding).await.stdout, "clean\n");
+}
+
+#[tokio::test]
+async fn a_later_signal_does() {
+    let lab = with_guest().await;
+    let script = "trap '' TERM; echo; while kill $PPID; do sleep 0.1; done";
+    let holding = under_hold(&lab, "--ttl 1h", script).spawn().unwrap();
+    finish(holding).await.assert_fails(1, "the hold has ended");
+}
+
+#[tokio::test]
+async fn the_hold_ends_although_the_token_was_revoked_while_the_command_ran() {
+    let lab = with_guest().await;
+    for flags in ["--ttl forever", "--ttl forever --request-id job"] {
+        let issued = lab.issue("job", Scope::Holds).await;
+        let config = ClientConfig { token: issued.token, ..lab.client_config().clone() };
+        let path = lab.lab_file().with_file_name("job.json");
+        std::fs::write(&path, serde_json::to_vec(&config).unwrap()).unwrap();
+        let mut command = under_hold(&lab, flags, "echo; read _");
+        command.env("STILLPOINT_CONFIG", &path).stdin(std::process::Stdio::piped());
+        let mut holding = command.spawn().unwrap();
+        holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
+        lab.api.revoke_token(&issued.record.id).await.unwrap();
+        drop(holding.stdin.take());
+        finish(holding).await.assert_fails(1, "goes on with it");
+        eventually("the hold has ended", async || {
+            anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());
+            Ok(())
+        })
+        .await;
+    }
 }

@@ -191,9 +191,13 @@ async fn the_withdrawer_waits_for_a_lost_guest_that_is_recovered_with_its_hold()
     lab.recover(dead).await;
     lab.assert_lost("g").await;
 
+    // The CLI's own first withdrawal is refused.
+    let (cli, owed) = (lab.client(), serde_json::json!({"g": [{"request_id": "failed"}]}));
+    cli.take_over(serde_json::from_value(owed).unwrap());
+    assert_eq!(cli.withdrawn().await.len(), 1);
     let task = serde_json::json!({
         "config": lab.client_config(),
-        "owed": {"g": [{"request_id": "failed"}]},
+        "owed": cli.owed(),
         "limit": 3 * PATIENCE,
     });
     let mut command = std::process::Command::new(PROGRAM);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::Notify;
 
 use crate::harness::*;
@@ -232,4 +233,21 @@ async fn a_repeated_begin_leaves_only_what_remains_of_the_turn_and_nothing_after
         Ok(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn the_echo_of_a_signal_does_not_kill_a_patch() {
+    let (lab, dir) = (Lab::start().await, scratch());
+    let body = "echo > begun; until [ -e go ]; do sleep 0.02; done; sleep 0.3; echo > finished";
+    let line = format!("rollout start {A} -- {}", patch_script(dir.path(), body).display());
+    let mut runner = lab.command(&line).spawn().unwrap();
+    word_in(&dir.path().join("begun")).await;
+    let process = Process::find(runner.id().unwrap()).unwrap();
+    process.signal(Signal::TERM);
+    let mut lines = BufReader::new(runner.stderr.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("Interrupt again") {}
+    process.signal(Signal::TERM);
+    std::fs::write(dir.path().join("go"), "").unwrap();
+    patiently("the runner", runner.wait()).await.unwrap();
+    assert!(dir.path().join("finished").exists(), "the patch was cut off");
 }

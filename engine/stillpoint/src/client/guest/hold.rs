@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures_util::FutureExt;
-use stillpoint_api::{Limit, Problem, Span};
-use stillpoint_http::{Pause, Paused, Renew, Resume, new_request_id, proves_no_hold};
+use stillpoint_api::{Code, Limit, Problem, Span};
+use stillpoint_http::{Owed, Pause, Paused, Renew, Resume, new_request_id, proves_no_hold};
 use stillpoint_os::interrupted;
 use tokio::time::{Instant, sleep};
 
@@ -54,8 +54,8 @@ impl Command {
         // Caught from here on, so that no signal can leave a hold that nobody was told of.
         let mut interruption = pin!(interrupted());
         let pause = Pause { holder, request_id: repeatable.request_id, ..Pause::lasting(ttl) };
-        let paused = match session.client.pause(&guest, pause.clone()).await {
-            Ok(paused) => paused,
+        let (paused, tries) = match session.client.pause_with_tries(&guest, pause.clone()).await {
+            Ok(taken) => taken,
             Err(problem) => {
                 if let Some(left) = session.client.withdrawn_within(WITHDRAW_WITHIN).await.first() {
                     let even =
@@ -71,7 +71,7 @@ impl Command {
             }
         };
         let announcement = format!("paused at epoch {}", paused.epoch);
-        let hold = Hold { session, paused, ttl, may_be_old: pause.request_id.is_some() };
+        let hold = Hold { session, paused, tries, ttl, may_be_old: pause.request_id.is_some() };
         // Under the caller's request id, an earlier run may rely on the hold. A job's is its own.
         let is_own = !hold.may_be_old || !command.is_empty();
         if interruption.as_mut().now_or_never().is_some() {
@@ -100,6 +100,7 @@ fn hand_over(session: &Session, ttl: Limit<Span>) -> String {
 struct Hold<'a> {
     session: &'a Session,
     paused: Paused,
+    tries: Owed,
     ttl: Limit<Span>,
     /// An earlier run under its request id may have taken it, so it may lapse at any moment.
     may_be_old: bool,
@@ -175,7 +176,11 @@ impl Hold<'_> {
                     sleep(RETRY_AFTER).await;
                 }
                 Err(problem) if !proves_no_hold(&problem) => {
-                    self.session.client.withdraw(&self.paused);
+                    // Its tries leave an earlier run's hold, but need no token that is still good.
+                    match self.may_be_old && problem.code != Code::Unauthorized {
+                        true => self.session.client.withdraw(&self.paused),
+                        false => self.session.client.take_over(self.tries.clone()),
+                    }
                     let (sequel, Paused { guest_id, epoch, .. }) =
                         (hand_over(self.session, self.ttl), &self.paused);
                     note(Tame(format!(

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use stillpoint_api::{Limit, Problem, Rollout, RolloutHost, RolloutState, Span, TurnState};
 use stillpoint_http::Patcher;
-use stillpoint_os::{interrupted, refuse_suspension};
+use stillpoint_os::{interrupted, interrupted_again, refuse_suspension};
 
 use super::describe::{headline, outcome};
 use super::program::Program;
@@ -115,7 +115,7 @@ pub async fn run(
     let (first, (tell, told)) = (interrupted(), tokio::sync::oneshot::channel());
     let stop = async {
         first.await;
-        _ = tell.send(interrupted());
+        _ = tell.send(());
         if runner.takes_hosts() {
             let line = "Waiting for the commands that have begun. Interrupt again to end them.";
             runner.screen.line(terminal::note, line.into());
@@ -123,7 +123,7 @@ pub async fn run(
     };
     let insisted = async {
         match told.await {
-            Ok(second) => second.await,
+            Ok(()) => interrupted_again().await,
             Err(_) => std::future::pending().await,
         }
     };

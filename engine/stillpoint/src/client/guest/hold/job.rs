@@ -6,7 +6,7 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
-use stillpoint_os::{descendants, interrupted};
+use stillpoint_os::{descendants, interrupted_again};
 use tokio::signal::unix::{self, SignalKind};
 use tokio::time::{sleep, timeout};
 
@@ -46,7 +46,7 @@ impl Job {
     /// Asks every process to end, and returns when all have. They are killed after `grace`, or at
     /// another interruption.
     pub async fn end(&self, grace: Duration) -> io::Result<()> {
-        let mut impatience = std::pin::pin!(timeout(grace, interrupted()));
+        let mut impatience = std::pin::pin!(timeout(grace, interrupted_again()));
         self.signal(Signal::TERM)?;
         while !self.processes()?.is_empty() {
             tokio::select! {
