@@ -94,6 +94,8 @@ impl Unsettled<'_> {
                 let (detail, retryable) = (format!("{problem}; {sequel}"), !self.is_new);
                 Err(Problem { detail, retryable, ..problem })
             }
+            // It may be recovered with the hold of an earlier trip.
+            Err(problem) if problem.code == Code::Lost => Err(problem),
             outcome => {
                 let mut tries = std::mem::take(&mut *self.open.lock());
                 tries.dedup();

@@ -11,6 +11,8 @@ pub fn add(document: &mut Value) {
     correct(document);
     let schemas = &mut document["components"]["schemas"];
     flatten_workload(schemas);
+    let of_http = json!({"title": {"type": "string"}, "status": {"type": "integer"}});
+    extend(&mut schemas["Problem"]["properties"], &of_http);
     let span = format!("({NUMBER}(ns|us|ms|s|m|h|d) ?)+");
     let size = format!("{NUMBER}([KMGT]iB?|[kMGT]?B)");
     let rate = format!("{size}/s|{NUMBER}[kMG](bit|bps)");

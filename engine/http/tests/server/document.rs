@@ -9,3 +9,9 @@ fn the_published_document_is_current() {
         "run: cargo run -- openapi > docs/openapi.json"
     );
 }
+
+#[test]
+fn it_has_the_fields_that_the_server_adds_to_a_refusal() {
+    let fields = &stillpoint_http::openapi()["components"]["schemas"]["Problem"]["properties"];
+    assert_eq!([&fields["title"]["type"], &fields["status"]["type"]], ["string", "integer"]);
+}

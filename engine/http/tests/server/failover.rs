@@ -180,3 +180,12 @@ async fn a_command_leaves_a_server_that_answers_only_other_calls() {
     };
     assert!(problem.detail.contains("not now"), "the second server was not asked: {problem}");
 }
+
+#[tokio::test]
+async fn a_pause_whose_second_trip_finds_the_guest_lost_is_withdrawn() {
+    let rig = Rig::start().await;
+    let client = rig.client_of(&[rig.address, rig.address]);
+    client.pause("saved", forever()).await.unwrap_err();
+    client.withdrawn().await;
+    assert_eq!((rig.guest.epoch() > 0, rig.guest.holds()), (true, 0));
+}

@@ -97,6 +97,11 @@ impl GuestService for OneGuest {
             "cursed" if stillpoint_http::is_panic_confined() => panic!("on purpose"),
             // It takes a pause, and leaves before it answers.
             "leaving" if self.holds() == 0 => {}
+            // It takes a pause whose answer is lost, is lost itself, and is then recovered.
+            "saved" if self.arrived.load(Ordering::SeqCst) == 2 => {
+                return Err(Problem::new(Code::Lost, "its last copy is saved"));
+            }
+            "saved" => {}
             "sealed" => return Err(stillpoint_runstate::Refusal::SwitchingOver.into()),
             _ => return Err(Problem::new(Code::NotHere, "no such guest")),
         }
@@ -116,6 +121,9 @@ impl GuestService for OneGuest {
             ..Request::new(request_id, command)
         };
         let answer = self.authority.lock().submit(&request)?;
+        if guest == "saved" && self.arrived.load(Ordering::SeqCst) == 1 {
+            return Err(Problem::unreachable("its host is silent"));
+        }
         if matches!(guest, "mute" | "leaving") {
             drop(self.gate.subscribe().wait_for(|open| *open).await);
         }
