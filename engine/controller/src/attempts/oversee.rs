@@ -56,12 +56,6 @@ impl Terms {
     }
 }
 
-/// When every controller steps in, in case the one that oversees the attempt is cut off.
-fn overdue_at(record: &Stored<AttemptRecord>) -> Instant {
-    let terms = record.terms.as_ref();
-    terms.map_or(record.since + REBUILT_DEADLINE, |it| it.abort_at(record.since) + it.margin() / 4)
-}
-
 fn grounds_to_call_off(view: &View, record: &Stored<AttemptRecord>) -> Option<Grounds> {
     let terms = record.terms.as_ref().filter(|_| !record.decision.is_orphan(view.incarnation));
     let Some(terms) = terms else { return Some(("the ledger restarted during it".into(), None)) };
@@ -181,7 +175,18 @@ struct Asked {
 impl Controller {
     /// Whether this controller looks after the attempt now.
     pub(super) fn attends(&self, view: &View, record: &Stored<AttemptRecord>) -> bool {
-        self.oversees(view, record) || record.is_undecided() && overdue_at(record) <= Instant::now()
+        self.oversees(view, record)
+            || record.is_undecided() && self.overdue_at(view, record) <= Instant::now()
+    }
+
+    /// When every controller steps in, in case the one that oversees the attempt is cut off.
+    fn overdue_at(&self, view: &View, record: &Stored<AttemptRecord>) -> Instant {
+        let Some(terms) = &record.terms else { return record.since + REBUILT_DEADLINE };
+        let due = match record.decision.is_over() && self.stands_in_for_outsider(view, record) {
+            true => self.expires_at(record),
+            false => terms.abort_at(record.since),
+        };
+        due + terms.margin() / 4
     }
 
     /// Aborts an attempt that it knows was never cleared. Of any other, the hosts decide.
@@ -367,7 +372,7 @@ impl Controller {
             if record.decision.is_stranded() {
                 return Some(Duty::WaitUntil(Instant::now() + AUDIT_AGAIN_AFTER));
             }
-            return record.is_undecided().then(|| Duty::WaitUntil(overdue_at(record)));
+            return record.is_undecided().then(|| Duty::WaitUntil(self.overdue_at(&view, record)));
         }
         if self.is_abort_due(&view, record) {
             return Some(Duty::AbortUncleared);

@@ -191,6 +191,14 @@ impl Controller {
         (!panel.boots.contains_key(&self.config.address) && !left.is_zero()).then_some(left)
     }
 
+    /// Whether this controller is of the attempt's panel, and the one that oversees it is not.
+    pub(super) fn stands_in_for_outsider(&self, view: &View, record: &AttemptRecord) -> bool {
+        let Some((terms, panel)) = panel_of(record) else { return false };
+        panel.boots.contains_key(&self.config.address)
+            && view.members.values().all(|member| member.boot != terms.starter)
+            && view.keeper(&record.ticket().from).is_some_and(|it| !panel.boots.contains_key(it))
+    }
+
     /// The sides for which this controller can vouch in this term, and has not.
     pub(super) fn vouches_due(
         &self,

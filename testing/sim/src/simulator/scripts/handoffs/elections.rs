@@ -221,3 +221,59 @@ fn such_a_controller_takes_a_pledge_once_the_others_can_no_longer_vouch() {
         assert_eq!(scene.stored_outcome(&id).await, "committed");
     });
 }
+
+#[test]
+fn a_rolling_restart_of_the_controllers_delays_no_pledge() {
+    /// Whichever of them returns first may inherit the move, and is not of its panel.
+    async fn in_turn(scene: Scene, [first, starter, last]: [&str; 3]) {
+        sleep(ms(3000)).await;
+        scene.fault(Kind::KillController, first, ms(5100)).await;
+        sleep(ms(5000)).await;
+        let (sprung, token) = oneshot::channel();
+        *scene.fleet.storm.trap.lock() = Some((Step::Given, sprung));
+        let (door, began) = (scene.node(starter).fleet_door().unwrap(), Instant::now());
+        let begun = door.life.spawn(async move { door.service.migrate(within(25_000)).await });
+        let (id, given) = (begun.await.unwrap().unwrap().id, token.await.unwrap());
+        scene.cut_off(B, ms(40_000)).await;
+        drop(given);
+        sleep(ms(10_000)).await;
+        for controller in [starter, last] {
+            scene.fault(Kind::KillController, controller, ms(100)).await;
+            sleep(ms(2000)).await;
+        }
+        tokio::time::sleep_until(began + ms(25_000)).await;
+        assert_eq!(scene.stored_outcome(&id).await, "committed", "its outcome is late");
+    }
+    play_with_three_controllers(|scene| in_turn(scene, ["c0", "c1", "c2"]));
+    play_with_three_controllers(|scene| in_turn(scene, ["c1", "c2", "c0"]));
+    play_with_three_controllers(|scene| in_turn(scene, ["c2", "c0", "c1"]));
+}
+
+impl Scene {
+    /// Early in a copy, the controller restarts with its wall clock so far ahead.
+    async fn assert_commits_after_a_restart(self, ahead_s: u64, elections: usize) {
+        sleep(ms(3000)).await;
+        let (id, reached) = self.hold_at(Step::Copying, within(60_000)).await;
+        let outage = self.fault(Kind::KillController, CONTROLLER, ms(100)).await;
+        self.node(CONTROLLER).clock_origin.fetch_add(ahead_s, Relaxed);
+        outage.await.unwrap();
+        sleep(ms(3000)).await;
+        (0..elections).for_each(|_| self.elect());
+        sleep(ms(3000)).await;
+        drop(reached);
+        assert_eq!(self.outcome_of(&id).await, Outcome::Committed, "a healthy move has aborted");
+    }
+}
+
+#[test]
+fn neither_a_fast_wall_clock_nor_an_election_aborts_an_inherited_move() {
+    play_on_etcd(|scene| scene.assert_commits_after_a_restart(120, 0));
+    play_on_etcd(|scene| scene.assert_commits_after_a_restart(0, 1));
+}
+
+// Known issue: fast-clock-and-election-abort-a-healthy-move.
+#[test]
+#[should_panic(expected = "a healthy move has aborted")]
+fn nor_do_both_together() {
+    play_on_etcd(|scene| scene.assert_commits_after_a_restart(120, 1));
+}
