@@ -9,9 +9,9 @@ use crate::Controller;
 use crate::attempts::orders;
 use crate::chores::Alarm;
 use crate::guests::{deletions, graves};
-use crate::hosts::rescues;
 use crate::key::Key;
 use crate::record::raise_floor;
+use crate::records::Life;
 use crate::rollouts::record::Turn;
 use crate::store::Edit;
 use crate::view::View;
@@ -67,12 +67,13 @@ impl Controller {
     }
 }
 
-/// Without this attempt, its source's mark would make an older saved copy look outdated.
+/// Without this attempt, its source's mark would make an older copy look outdated, which a silent
+/// host may have yet to save. Each such attempt is a death of its guest, so they are few.
 fn backs_a_last_copy(view: &View, key: &Key) -> bool {
     let Key::Attempt(id) = key else { return false };
     let record = &view.attempts[id];
     let guest = view.guests.get(&record.attempt.guest.id);
-    record.decision.is_fruitless() && guest.is_some_and(|it| rescues::rescued(view, it).is_some())
+    record.decision.is_fruitless() && guest.is_some_and(|it| it.life == Life::Lost)
 }
 
 /// Returns when the next record is due, if any is left.

@@ -200,10 +200,14 @@ fn a_keeper_that_falls_silent_as_soon_as_it_has_saved_is_listed_with_its_copy() 
 }
 
 impl Scene {
-    /// A keeps its stopped copy, and both copies of the next move die at `step`.
     async fn assert_saved_after_a_death_at(&self, step: Step) {
+        self.assert_saved_by_a_keeper_away_for(ms(8000), step).await;
+    }
+
+    /// A keeps its stopped copy, and both copies of the next move die at `step`.
+    async fn assert_saved_by_a_keeper_away_for(&self, time: Duration, step: Step) {
         let (id, reached) = self.hold_at(Step::Committed, move_to(B)).await;
-        self.cut_off(A, ms(8000)).await;
+        self.cut_off(A, time).await;
         drop(reached);
         assert_eq!(self.end_of(&id).await.1, Landed::Destination);
         let (later, reached) = self.hold_at(step, unhurried("h2")).await;
@@ -212,7 +216,7 @@ impl Scene {
         }
         drop(reached);
         assert_eq!(self.end_of(&later).await.1, Landed::Lost);
-        sleep(ms(15_000)).await;
+        sleep(time + ms(7000)).await;
         self.assert_ends_saved(A).await;
     }
 }
@@ -239,5 +243,15 @@ fn so_it_is_after_the_other_records_have_been_trimmed() {
         scene.assert_saved_after_a_death_at(Step::Sealed).await;
         sleep(ms(200_000)).await;
         scene.operator.recover(&scene.client).await.expect("its last copy is refused");
+    });
+}
+
+#[test]
+fn and_if_they_were_trimmed_before_its_keeper_returned() {
+    play(|scene| async move {
+        scene.assert_saved_by_a_keeper_away_for(ms(200_000), Step::Sealed).await;
+        scene.operator.recover(&scene.client).await.expect("its last copy is refused");
+        sleep(ms(100_000)).await;
+        assert_eq!(scene.operator.watch().await.unwrap().0, [], "a record is kept for ever");
     });
 }
