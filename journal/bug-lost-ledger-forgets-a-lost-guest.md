@@ -10,8 +10,8 @@ afresh.
 **Fix.** A host notes its guests on its disk, and reports those that have died until the ledger has recorded that. From then on the guest's
 record is an entry of the signed record, which also outlives a retirement.
 
-Both can be stale. So neither counts against a record, a grave, a deletion or a living namesake, or once the ledger has trimmed a deleted
-guest of that name. A guest that comes back this way is called lost only when every host has answered.
+Both can be stale. So neither counts against a record, a grave or a deletion, or once the ledger has trimmed that guest's
+deletion. ([A living namesake](bug-old-ledgers-namesake-hides-a-lost-guest.md) counted too, at first.) A guest that comes back this way is called lost only when every host has answered.
 
 **What stays.** A guest that dies within a heartbeat of its arrival, together with the ledger, is forgotten. A host that has been off for
 longer than deletions are remembered can give a lost ledger a guest that was deleted meanwhile, as an old ledger disk can.

@@ -58,10 +58,10 @@ impl View {
             && !self.was_deleted(id, version.rank)
     }
 
-    /// Whether the ledger may have trimmed the guest's deletion, or has given its name to another.
+    /// Whether the ledger may have trimmed the guest's deletion. A namesake shows nothing, since on
+    /// an old disk that may be the earlier of the two.
     fn has_gone_on_from(&self, guest: &GuestFacts) -> bool {
         self.used_names.may_contain(&guest.name) && self.used_names.may_contain_id(guest.id)
-            || self.guests_named(&guest.name).any(|other| other.life != Life::Lost)
     }
 }
 
@@ -84,6 +84,10 @@ pub fn restore(edit: &mut Edit, guest: GuestRecord) {
 pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
     let view = edit.view;
     let is_first = !view.host_is(host, |host| host.audited);
+    // Only 0.3.0 records a host without its holder. It lets no host forget a dead guest, and keeps
+    // only the name of a deleted one.
+    let is_upgrade = inventory.machine_boot != 0
+        && view.host_is(host, |host| host.record.is_some() && host.holder.is_none());
     for (facts, generation) in inventory.dead.iter().filter(|_| is_first) {
         let (host, generation, key) = (host.to_owned(), *generation, Key::Guest(facts.id));
         // An old disk has it where it was before it moved here.
@@ -96,6 +100,7 @@ pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
         };
         match view.guests.get(&facts.id) {
             _ if edit.is_full() => return,
+            None if is_upgrade && view.used_names.may_contain(&facts.name) => keep_id(edit, facts),
             None => restore(edit, GuestRecord::new(facts.clone(), host, generation, Life::Lost)),
             Some(known) if is_outdated(known) && !edit.has_written(&key) => {
                 let inferred_in = Some(view.incarnation);
@@ -106,6 +111,15 @@ pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
             }
             Some(_) => {}
         }
+    }
+}
+
+/// For the next ledger, if this one ends before the host has forgotten the deleted guest.
+fn keep_id(edit: &mut Edit, guest: &GuestFacts) {
+    match edit.view.used_names.bucket_with_id(guest.id) {
+        Some((bucket, _)) if edit.has_written(&Key::UsedNames(bucket)) => edit.close(),
+        Some((bucket, hashes)) => edit.put(Key::UsedNames(bucket), &hashes),
+        None => {}
     }
 }
 

@@ -173,3 +173,54 @@ fn a_lost_guest_comes_back_although_an_earlier_one_of_its_name_was_deleted_long_
     old.restore(&entries);
     assert!(old.lists(id));
 }
+
+#[test]
+fn a_lost_guest_comes_back_although_an_old_ledger_takes_an_earlier_one_of_its_name_for_living() {
+    for is_recorded in [false, true] {
+        let (later, id, entries) = Fleet::with_a_lost_guest();
+        let facts = later.view.guests[&id].facts.clone();
+        let earlier = GuestFacts { id: GuestId(99), ..facts.clone() };
+        let mut old = Fleet::new(&[("b", 8)]);
+        let earlier = GuestRecord::new(earlier, "b".into(), 0, Life::Live);
+        old.edit(|edit| edit.put(Key::Guest(GuestId(99)), &earlier));
+        match is_recorded {
+            true => old.restore(&entries),
+            false => old.audit("a", &Inventory { dead: vec![(facts, 0)], ..holding(vec![]) }),
+        }
+        assert!(old.lists(id));
+    }
+}
+
+#[test]
+fn a_dead_guest_whose_deletion_the_last_release_has_trimmed_stays_deleted() {
+    for has_been_upgraded in [false, true] {
+        let mut old = Fleet::new(&HOSTS);
+        // So many that some share a bucket.
+        let ids = Vec::from_iter((0..300).map(|_| old.add_guest("a", 1)));
+        let dead = Vec::from_iter(ids.iter().map(|id| (old.view.guests[id].facts.clone(), 0)));
+        ids.iter().for_each(|id| old.delete(*id));
+        let mut fleet = Fleet::new(&HOSTS);
+        for (facts, _) in &dead {
+            // 0.3.0 keeps only the bucket of the name.
+            let (bucket, hashes) = old.view.used_names.buckets_of(facts).next().unwrap();
+            fleet.edit(|edit| edit.put(Key::UsedNames(bucket), hashes));
+        }
+        let mut record = fleet.host("a").record.as_ref().unwrap().record.clone();
+        (record.audited, record.facts.machine.boot) = (Incarnation(0), 7);
+        fleet.edit(|edit| edit.put(Key::Host("a".into()), &record));
+        let note_holder = |edit: &mut Edit| crate::hosts::holder::note(edit, "a", &record);
+        if has_been_upgraded {
+            fleet.edit(note_holder);
+        }
+        let fresh = GuestFacts { id: GuestId(999), name: "fresh".into(), ..fleet.new_guest(1) };
+        let dead = [dead, vec![(fresh, 0)]].concat();
+        let inventory = Inventory { dead, machine_boot: 7, ..holding(vec![]) };
+        // The ledger may restart before the host has been told to forget them.
+        for _ in 0..2 {
+            fleet.audit("a", &inventory);
+            assert!(ids.iter().all(|id| fleet.lists(*id) == has_been_upgraded));
+            assert!(fleet.lists(GuestId(999)));
+            fleet.edit(note_holder);
+        }
+    }
+}

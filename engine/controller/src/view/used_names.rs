@@ -54,6 +54,13 @@ impl UsedNames {
         self.merge(bucket, [hash]);
     }
 
+    /// What the ledger must write to add the id, unless it has that.
+    pub fn bucket_with_id(&self, guest: GuestId) -> Option<(u16, Vec<u32>)> {
+        let (bucket, hash) = place_of_id(guest);
+        let known = self.0.get(&bucket).into_iter().flatten().copied();
+        (!self.may_contain_id(guest)).then(|| (bucket, known.chain([hash]).collect()))
+    }
+
     pub fn merge(&mut self, bucket: u16, hashes: impl IntoIterator<Item = u32>) {
         let all = self.0.entry(bucket).or_default();
         for hash in hashes {
