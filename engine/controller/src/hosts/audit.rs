@@ -156,6 +156,13 @@ impl Controller {
             };
             self.store.transact(note).await?;
         }
+        if self.store.view().host_is(name, |it| it.mark.retirees.may_have_had_others) {
+            let note = |edit: &mut Edit| {
+                retirees::note_answer(edit, name, self.wall_ms());
+                Ok(())
+            };
+            self.store.transact(note).await?;
+        }
         self.stop_strays(name, peer, &inventory.copies).await;
         let outdated = rescues::outdated(&self.store.view(), inventory.rescues.as_deref());
         for (guest, below) in outdated {

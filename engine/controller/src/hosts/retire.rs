@@ -144,6 +144,9 @@ impl Controller {
     /// Stops this incarnation from waiting for the host.
     pub(crate) async fn excuse_host(&self, name: &str, request_id: &str) -> Result<Host> {
         self.caught_up().await?;
+        // As for a retirement, which could no longer find that out.
+        let is_unaudited = self.store.view().host_is(name, |it| !it.audited && !it.mark.retired);
+        let lacks_guests = is_unaudited && self.lacks_named_guests().await;
         let excused = self.store.transact(|edit| {
             let (view, host) = (edit.view, self.host_named(edit.view, name)?);
             let (subject, request) = (format!("excuse/{name}"), hash(request_id));
@@ -151,7 +154,10 @@ impl Controller {
                 return Ok(false);
             };
             if !host.mark.retired && check_known(view, host).is_ok() {
-                mark::amend(edit, host, self.wall_ms(), |mark| mark.retirees.excused_by = served);
+                mark::amend(edit, host, self.wall_ms(), |mark| {
+                    mark.retirees.excused_by = served;
+                    mark.retirees.may_have_had_others |= lacks_guests && !host.audited;
+                });
             }
             if view.awaits(name) {
                 let (incarnation, excused) = (view.incarnation, true);

@@ -3,6 +3,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
+use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
@@ -39,6 +40,9 @@ pub struct Retirees {
     /// This ends once a machine of that name reports a dead guest, since that loss is known.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub had_no_record: bool,
+    /// The host was excused by a ledger that had forgotten guests, and has not answered since.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_had_others: bool,
     pub retired_by: Served,
     pub excused_by: Served,
 }
@@ -84,7 +88,8 @@ impl HostEntry {
 
     /// Whether guests that the ledger has forgotten may have died with it, or with its predecessor.
     pub fn has_unknown_guests(&self) -> bool {
-        let is_forgotten = self.record.is_none() && !self.is_accounted_for();
+        let is_forgotten = (self.record.is_none() || self.mark.retirees.may_have_had_others)
+            && !self.is_accounted_for();
         self.mark.retirees.had_no_record || is_forgotten && !self.mark.retired
     }
 
@@ -118,6 +123,7 @@ impl Mark {
             own.flat_map(|it| it.replaces.as_deref().copied().into_iter().chain([it.facts.id]));
         let guests = own.chain(host.recovering.iter().copied()).chain(moving).collect();
         self.retirees.add_boots(host);
+        let lacks_guests = take(&mut self.retirees.may_have_had_others) || lacks_guests;
         self.retirees.had_no_record =
             (host.record.is_none() || lacks_guests) && !host.is_accounted_for();
         self.suspect(boots_of(host).collect(), guests, host.is_accounted_for());
@@ -168,6 +174,7 @@ impl Mark {
                 own.unproven.extend(&fork.unproven);
                 own.guests.extend(&fork.guests);
                 own.is_mixed |= fork.is_mixed;
+                own.may_have_had_others |= fork.may_have_had_others;
                 own.any_before = own.any_before.max(fork.any_before);
             }
         }
@@ -189,6 +196,14 @@ pub fn note_known_loss(edit: &mut Edit, name: &str, wall_ms: u64) {
     let is_news = |host: &&HostEntry| host.mark.retirees.had_no_record && !host.mark.retired;
     if let Some(host) = edit.view.hosts.get(name).filter(is_news) {
         mark::amend(edit, host, wall_ms, |mark| mark.retirees.had_no_record = false);
+    }
+}
+
+/// Follows an audit, by which the ledger has learned of all the host's guests.
+pub fn note_answer(edit: &mut Edit, name: &str, wall_ms: u64) {
+    let is_news = |host: &&HostEntry| host.mark.retirees.may_have_had_others && host.audited;
+    if let Some(host) = edit.view.hosts.get(name).filter(is_news) {
+        mark::amend(edit, host, wall_ms, |mark| mark.retirees.may_have_had_others = false);
     }
 }
 

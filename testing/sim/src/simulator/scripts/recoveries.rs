@@ -387,3 +387,72 @@ fn a_recovery_whose_guest_dies_at_once_keeps_the_copy() {
         assert!(is_kept, "the copy is gone");
     });
 }
+
+impl Scene {
+    /// One that no client calls.
+    async fn create_idle(&self, name: &str, host: &str) -> Guest {
+        let (name, host) = (name.into(), Some(host.into()));
+        let guest = NewGuest { name, host, request_id: None, ..the_guest() };
+        let create = |api: Arc<dyn FleetService>| async move { api.create_guest(guest).await };
+        self.operator.ask("create", create).await.unwrap()
+    }
+
+    /// B dies for good, and the ledger restarts on that disk.
+    async fn lose_b_and_restart_on(&self, disk: Backup) {
+        self.fleet.lose_for_good(&self.node(B));
+        self.roll_back(disk).await;
+        sleep(ms(8000)).await;
+    }
+
+    /// Returns whether it then shows `guests_unknown`.
+    async fn retire_b(&self) -> bool {
+        while self.operator.retire_the_dead().await.is_err() {}
+        let host = self.operator.ask("host", |api| async move { api.host(B).await }).await;
+        host.unwrap().guests_unknown
+    }
+
+    /// Waits until the other hosts have dropped the names that the ledger lacks.
+    async fn excuse_b(&self) {
+        let excuse = |api: Arc<dyn FleetService>| async move { api.excuse(B, "excuse").await };
+        self.operator.ask("excuse", excuse).await.unwrap();
+        sleep(ms(8000)).await;
+    }
+}
+
+#[test]
+fn an_excuse_before_the_retirement_does_not_hide_what_an_old_ledger_forgot() {
+    async fn script(scene: Scene, is_old: bool, restarts: bool) {
+        sleep(ms(3000)).await;
+        let (store, old) = (&scene.fleet.store.memory, scene.fleet.store.memory.backup());
+        scene.create_idle("h", B).await;
+        sleep(ms(3000)).await;
+        scene.lose_b_and_restart_on(if is_old { old } else { store.backup() }).await;
+        scene.excuse_b().await;
+        if restarts {
+            scene.roll_back(store.backup()).await;
+            sleep(ms(8000)).await;
+        }
+        assert_eq!(scene.retire_b().await, is_old, "guests_unknown");
+    }
+    play(|scene| script(scene, true, false));
+    play(|scene| script(scene, true, true));
+    play(|scene| script(scene, false, false));
+}
+
+#[test]
+fn an_excused_host_that_has_answered_since_has_no_unknown_guests() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let (store, old) = (&scene.fleet.store.memory, scene.fleet.store.memory.backup());
+        scene.create_idle("h", B).await;
+        sleep(ms(3000)).await;
+        let away = scene.fault(Kind::KillHost, B, ms(20_000)).await;
+        scene.roll_back(old).await;
+        sleep(ms(8000)).await;
+        scene.excuse_b().await;
+        away.await.unwrap();
+        sleep(ms(8000)).await;
+        scene.lose_b_and_restart_on(store.backup()).await;
+        assert!(!scene.retire_b().await);
+    });
+}
