@@ -12,3 +12,15 @@
 **Test.** `a_guest_that_an_old_ledger_calls_lost_is_listed_under_the_later_host_on_which_it_died`, in the controller.
 
 **Cost.** None.
+
+## If the new host never returns
+
+**Found by** the next tester of the latest fixes, a model. The guest stayed listed under its former host, and `host recover` for the retired one found no lost guest.
+
+**Cause.** The former host's note of the departure counted only if the new host had answered this ledger.
+
+**Fix.** Otherwise the guest is now recorded as missing from the new host. As before, it is called lost only once no host is awaited, and any host that runs it takes it back.
+
+**Test.** `a_guest_that_moved_after_the_ledgers_disk_was_copied_is_lost_on_its_dead_host`, in the simulator.
+
+**What stays.** A host reports its last 128 departures. A guest that left before those, or whose former host is dead too, is listed as lost under the former host.

@@ -128,11 +128,11 @@ fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>, departure: Option<&Tick
     if ownership::yield_to_dispute(edit, guest) {
         return;
     }
-    // A host that has yet to answer this ledger is waited for in any case.
     let departure = departure.filter(|ticket| {
-        ticket.generation >= guest.generation && edit.view.host_is(&ticket.to, |it| it.audited)
+        ticket.generation >= guest.generation && edit.view.hosts.get(&ticket.to).is_some()
     });
-    if guest.life == Life::Starting && departure.is_none() {
+    let is_followed = departure.is_some_and(|ticket| edit.view.hosts[&ticket.to].audited);
+    if guest.life == Life::Starting && !is_followed {
         edit.delete(Key::Guest(guest.facts.id));
     } else if edit.view.has_grave(guest.facts.id) {
         graves::honour(edit, guest.facts.id);
@@ -140,6 +140,12 @@ fn give_up(edit: &mut Edit, guest: &Stored<GuestRecord>, departure: Option<&Tick
         deletions::honour(edit, guest);
     } else if is_in_transit(edit.view, guest.facts.id) {
         // That attempt will place it.
+    } else if let Some(Ticket { to, generation, .. }) = departure.filter(|_| !is_followed) {
+        // That host is waited for in any case. If it is dead, the guest is lost with it.
+        let (host, generation) = (to.clone(), generation.saturating_add(1));
+        let inferred_in = Some(edit.view.incarnation);
+        let moved = GuestRecord { host, generation, inferred_in, ..guest.record.clone() };
+        set_life(edit, &moved, Life::Lost);
     } else if let Some(Ticket { to, generation, .. }) = departure {
         let moved = GuestRecord::new(
             guest.facts.clone(),

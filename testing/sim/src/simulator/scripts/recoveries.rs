@@ -456,3 +456,22 @@ fn an_excused_host_that_has_answered_since_has_no_unknown_guests() {
         assert!(!scene.retire_b().await);
     });
 }
+
+#[test]
+fn a_guest_that_moved_after_the_ledgers_disk_was_copied_is_lost_on_its_dead_host() {
+    play(|scene| async move {
+        scene.create_idle("h", C).await;
+        sleep(ms(3000)).await;
+        let old = scene.fleet.store.memory.backup();
+        let id = scene.start(NewMigration { guest: "h".into(), ..move_to(B) }).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        sleep(ms(4000)).await;
+        scene.lose_b_and_restart_on(old).await;
+        scene.retire_b().await;
+        sleep(ms(3000)).await;
+        let list = |api: Arc<dyn FleetService>| async move { api.guests(Filter::default()).await };
+        let listed = scene.operator.ask("guests", list).await.unwrap().items;
+        let host = &listed.iter().find(|it| it.name == "h" && it.lost).unwrap().host;
+        assert_eq!(host, B, "nothing shows that it died there");
+    });
+}
