@@ -24,8 +24,8 @@ use std::fmt;
 pub use self::publish::Keepers;
 pub use allowance::Allowance;
 pub use floor::{Floor, raise_floor};
-pub use index::Index;
 use index::Item;
+pub use index::{Index, guest_name};
 #[cfg(test)]
 pub use restore::restore;
 pub use retirements::Ranks;

@@ -76,7 +76,9 @@ impl Controller {
         let mut answers = stream::iter(peers).map(ask).buffered(HOSTS_AT_ONCE);
         while let Some(held) = answers.next().await {
             let view = self.store.view();
-            if held.is_some_and(|held| held.named.iter().any(|it| !view.record.has_name(it))) {
+            // While a host is awaited, the others keep the names of trimmed guests too.
+            let is_known = |it| view.record.has_name(&it) || view.used_names.contains_carried(it);
+            if held.is_some_and(|held| !held.named.into_iter().all(is_known)) {
                 return true;
             }
         }

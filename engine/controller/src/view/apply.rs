@@ -281,8 +281,7 @@ impl View {
             events.extend((add && !dispute.is_contested).then(|| Event::Dispute(home.clone())));
         }
         if guest.life == Life::Deleted {
-            self.used_names.insert(&guest.facts.name);
-            self.used_names.insert_id(guest.facts.id);
+            self.used_names.insert(&guest.facts);
             return self.count_finished(Key::Guest(id), guest, false, add, events);
         }
         if guest.life == Life::Lost {

@@ -3,14 +3,17 @@
 //! A guest that takes such a name starts at a random epoch, so that no stamp of an earlier guest
 //! matches on it. That is always safe, so any doubt counts as use.
 //!
-//! Their ids are kept likewise, to tell such a guest from a later one of its name.
+//! Their ids are kept likewise, to tell such a guest from a later one of its name. So is what hosts
+//! carry of them, to tell it from a guest that the ledger has forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::GuestFacts;
+use stillpoint_protocol::record::GuestName;
 
 use crate::key::hash;
+use crate::record::guest_name;
 
 /// Together, room for about a million names.
 const BUCKETS: u64 = 4096;
@@ -31,6 +34,16 @@ fn place_of_id(guest: GuestId) -> (u16, u32) {
     (bucket + BUCKETS as u16, hash)
 }
 
+/// After those of the ids.
+fn place_of_carried((name, request): GuestName) -> (u16, u32) {
+    let (bucket, hash) = place_of(&format!("{name}/{request}"));
+    (bucket + 2 * BUCKETS as u16, hash)
+}
+
+fn places_of(guest: &GuestFacts) -> [(u16, u32); 3] {
+    [place_of(&guest.name), place_of_id(guest.id), place_of_carried(guest_name(guest))]
+}
+
 impl UsedNames {
     pub fn may_contain(&self, name: &str) -> bool {
         self.may_have(place_of(name))
@@ -40,18 +53,18 @@ impl UsedNames {
         self.may_have(place_of_id(guest))
     }
 
+    /// A full bucket proves nothing here, since a wrong yes would hide a loss.
+    pub fn contains_carried(&self, name: GuestName) -> bool {
+        let (bucket, hash) = place_of_carried(name);
+        self.0.get(&bucket).is_some_and(|all| all.contains(&hash))
+    }
+
     fn may_have(&self, (bucket, hash): (u16, u32)) -> bool {
         self.0.get(&bucket).is_some_and(|all| all.len() == NAMES_PER_BUCKET || all.contains(&hash))
     }
 
-    pub fn insert(&mut self, name: &str) {
-        let (bucket, hash) = place_of(name);
-        self.merge(bucket, [hash]);
-    }
-
-    pub fn insert_id(&mut self, guest: GuestId) {
-        let (bucket, hash) = place_of_id(guest);
-        self.merge(bucket, [hash]);
+    pub fn insert(&mut self, guest: &GuestFacts) {
+        places_of(guest).into_iter().for_each(|(bucket, hash)| self.merge(bucket, [hash]));
     }
 
     /// What the ledger must write to add the id, unless it has that.
@@ -72,8 +85,7 @@ impl UsedNames {
 
     /// What the ledger must keep once the record of this deleted guest is gone.
     pub fn buckets_of(&self, guest: &GuestFacts) -> impl Iterator<Item = (u16, &BTreeSet<u32>)> {
-        let places = [place_of(&guest.name), place_of_id(guest.id)];
-        places.into_iter().filter_map(|(bucket, _)| Some((bucket, self.0.get(&bucket)?)))
+        places_of(guest).into_iter().filter_map(|(bucket, _)| Some((bucket, self.0.get(&bucket)?)))
     }
 }
 
@@ -86,7 +98,8 @@ mod tests {
         let (mut used, names) = (UsedNames::default(), (0..1_200_000).map(|n| format!("vm-{n}")));
         for (count, name) in names.clone().enumerate() {
             assert!(count > 700_000 || !used.may_contain(&name), "{name} is new");
-            used.insert(&name);
+            let (bucket, hash) = place_of(&name);
+            used.merge(bucket, [hash]);
         }
         assert!(names.clone().all(|name| used.may_contain(&name)));
         assert!(used.0.values().all(|bucket| bucket.len() <= NAMES_PER_BUCKET));

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicBool;
 
 use super::*;
 use crate::simulator::operator::OWNER;
+use crate::simulator::profile::KEEP_FINISHED;
 
 const C: &str = "h2";
 
@@ -473,5 +474,21 @@ fn a_guest_that_moved_after_the_ledgers_disk_was_copied_is_lost_on_its_dead_host
         let listed = scene.operator.ask("guests", list).await.unwrap().items;
         let host = &listed.iter().find(|it| it.name == "h" && it.lost).unwrap().host;
         assert_eq!(host, B, "nothing shows that it died there");
+    });
+}
+
+#[test]
+fn a_deletion_that_is_trimmed_while_a_host_is_awaited_is_not_taken_for_a_forgotten_guest() {
+    play(|scene| async move {
+        let guest = scene.create_idle("h", C).await;
+        scene.fleet.truth.allow_deletion(guest.id.parse().unwrap());
+        let delete = |api: Arc<dyn FleetService>| async move {
+            api.guest_call("h", GuestCall::Delete).await
+        };
+        scene.operator.ask("delete", delete).await.unwrap();
+        sleep(ms(3000)).await;
+        scene.lose_b_and_restart_on(scene.fleet.store.memory.backup()).await;
+        sleep(KEEP_FINISHED + ms(10_000)).await;
+        assert!(!scene.retire_b().await, "it has forgotten nothing");
     });
 }
