@@ -1,6 +1,6 @@
 //! What keeps this host from taking guests: what its machine shows, and what has failed here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,11 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 pub trait Platform: Send + Sync {
     /// What keeps the machine from taking guests now. It must not wait for a disk or the network.
     fn problems(&self) -> Vec<HostProblem>;
+
+    /// Those by which a member of the ledger is found to be on this machine now.
+    fn addresses(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
 
     /// Why guests of these sizes would leave too little to send guests away with, if they would.
     fn shortage(&self, vcpus: &[u16]) -> Option<String>;
@@ -65,7 +70,9 @@ pub type Ailments = BTreeMap<Ailment, String>;
 impl Host {
     /// How this host describes itself now.
     pub(crate) fn facts(&self) -> HostFacts {
-        HostFacts { problems: self.problems(), checks_holds: true, ..self.config.facts.clone() }
+        let mut facts = self.config.facts.clone();
+        facts.machine.addresses.extend(self.config.platform.iter().flat_map(|it| it.addresses()));
+        HostFacts { problems: self.problems(), checks_holds: true, ..facts }
     }
 
     /// The controllers hear of a problem only with the next heartbeat.

@@ -15,8 +15,8 @@ use stillpoint_transfer::{Link, Timer};
 
 use super::local::{Local, survey_holds};
 use super::machine::{
-    OnShutdown, RealMachine, Watch, hold_up_shutdown, most_of_the_memory, open_folder,
-    own_addresses, spare_threads,
+    OnShutdown, RealMachine, Watch, follow_addresses, hold_up_shutdown, most_of_the_memory,
+    open_folder, spare_threads,
 };
 use super::user::require_own_guests;
 use super::vms::VmFlags;
@@ -130,18 +130,17 @@ impl Daemon {
         let folder =
             open_folder(data_dir.clone(), cluster.clone(), self.name.clone(), is_restart).await?;
         Watch::leave(&cluster, &self.name, self.on_shutdown);
+        let follow = || follow_addresses(&node.address, self.node.listen.ip());
+        let addresses = (!self.in_shared_lab).then(follow).transpose();
         let platform = RealMachine {
             program,
             guest_cgroup: self.guest_cgroup,
             runtime_folder: hypervisor.runtime_folder().into(),
             on_shutdown: self.on_shutdown,
+            addresses: addresses.context("cannot list this machine's addresses")?,
         };
-        let mut machine = (platform.facts(&cluster, &self.name, folder.mark))
+        let machine = (platform.facts(&cluster, &self.name, folder.mark))
             .context("cannot tell which machine this is")?;
-        if !self.in_shared_lab {
-            machine.addresses = own_addresses(&node.address, self.node.listen.ip())
-                .context("cannot list this machine's addresses")?;
-        }
         let config = HostConfig {
             name: self.name,
             facts: HostFacts {

@@ -1,5 +1,6 @@
 //! Tests on clusters that are formed as an operator forms them.
 
+mod addresses;
 mod adoption;
 mod going_down;
 mod isolation;

@@ -6,6 +6,7 @@ mod identity;
 mod reserves;
 mod shutdown;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -16,8 +17,9 @@ use async_trait::async_trait;
 use stillpoint_api::{HostProblem, Size};
 use stillpoint_host::Platform;
 use stillpoint_os::Cgroups;
+use tokio::sync::watch;
 
-pub use self::addresses::own_addresses;
+pub use self::addresses::follow_addresses;
 pub use self::folder::open_folder;
 pub use self::reserves::spare_threads;
 pub use self::shutdown::{OnShutdown, Watch, hold_up_shutdown};
@@ -30,6 +32,8 @@ pub struct RealMachine {
     pub guest_cgroup: Option<PathBuf>,
     pub runtime_folder: PathBuf,
     pub on_shutdown: OnShutdown,
+    /// None in a lab whose hosts share a machine with the ledger.
+    pub addresses: Option<watch::Receiver<BTreeSet<String>>>,
 }
 
 impl RealMachine {
@@ -53,6 +57,10 @@ impl Platform for RealMachine {
     fn problems(&self) -> Vec<HostProblem> {
         let lacks = reserves::problems(self.guest_cgroup.as_deref());
         shutdown::problem().into_iter().chain(lacks).collect()
+    }
+
+    fn addresses(&self) -> BTreeSet<String> {
+        self.addresses.as_ref().map(|known| known.borrow().clone()).unwrap_or_default()
     }
 
     fn shortage(&self, vcpus: &[u16]) -> Option<String> {
