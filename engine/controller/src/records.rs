@@ -14,7 +14,7 @@ pub use crate::drains::record::{DrainRecord, Ending, Turns};
 pub use crate::hosts::mark::Mark;
 use crate::hosts::ownership::Dispute;
 use crate::key::Seat;
-use crate::request::Served;
+use crate::request::{Asked, Served};
 pub use crate::standing::Member;
 use crate::view::View;
 
@@ -189,6 +189,8 @@ pub struct RulesRecord {
     pub rules: Rules,
     #[serde(default, skip_serializing_if = "Served::is_empty")]
     pub served: Served,
+    #[serde(default, skip_serializing_if = "Asked::is_empty")]
+    pub terms: Asked,
 }
 
 /// It stays when the uplink is cleared, so that an older copy cannot set that again.
@@ -201,6 +203,8 @@ pub struct RackRecord {
     pub is_raised: bool,
     #[serde(default)]
     pub served: Served,
+    #[serde(default, skip_serializing_if = "Asked::is_empty")]
+    pub terms: Asked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -71,8 +71,23 @@ impl Served {
 
     /// None for a repeat.
     pub fn and(&self, edit: &mut Edit, subject: &str, request: u64) -> Result<Option<Self>> {
+        let change = Change { request, terms: UNKNOWN };
+        Ok(self.and_change(&Asked::default(), edit, subject, change)?.map(|(served, _)| served))
+    }
+
+    /// None for a repeat. An id that has made another change is refused.
+    pub fn and_change(
+        &self,
+        terms: &Asked,
+        edit: &mut Edit,
+        subject: &str,
+        change: Change,
+    ) -> Result<Option<(Self, Asked)>> {
+        let request = change.request;
         if self.has(edit.view, subject, request) {
-            return Ok(None);
+            let receipt = edit.view.receipts.get(hash_with(request, subject));
+            let first = terms.of(request).or(receipt.map(|it| it.target)).unwrap_or(UNKNOWN);
+            return if [UNKNOWN, change.terms].contains(&first) { Ok(None) } else { Err(reused()) };
         }
         let (earlier, kept) = self.0.split_at(self.0.len().saturating_sub(Self::REMEMBERED - 1));
         if !earlier.is_empty() && edit.view.receipts.len() >= MAX_RECEIPTS / 2 {
@@ -80,9 +95,53 @@ impl Served {
             return Err(Problem::new(Code::Overloaded, detail));
         }
         for request in earlier {
-            edit.put(Key::Receipt(hash_with(*request, subject)), &Receipt::default());
+            let receipt =
+                Receipt { target: terms.of(*request).unwrap_or(UNKNOWN), ..Receipt::default() };
+            edit.put(Key::Receipt(hash_with(*request, subject)), &receipt);
         }
-        Ok(Some(Self([kept, &[request]].concat())))
+        let served = Self([kept, &[request]].concat());
+        let terms = Asked(vec![(request, change.terms)]).and(terms, &served);
+        Ok(Some((served, terms)))
+    }
+}
+
+/// The terms of a request that can have no repeat, or that an earlier release has served.
+const UNKNOWN: u64 = 0;
+
+/// Hashes of a request's id and of what it asks for.
+#[derive(Clone, Copy)]
+pub struct Change {
+    request: u64,
+    terms: u64,
+}
+
+impl Change {
+    pub fn new(request_id: Option<&str>, asked: &impl Serialize, entropy: &Entropy) -> Self {
+        let asked = serde_json::to_string(asked).expect("a change has only string keys");
+        match request_id {
+            Some(id) => Self { request: hash(id), terms: hash(&asked) },
+            None => Self { request: entropy.draw(), terms: UNKNOWN },
+        }
+    }
+}
+
+/// What the [`Served`] requests asked for. It is kept beside them, where 0.3.0 skips it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Asked(Vec<(u64, u64)>);
+
+impl Asked {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn of(&self, request: u64) -> Option<u64> {
+        self.0.iter().find(|it| it.0 == request && it.1 != UNKNOWN).map(|it| it.1)
+    }
+
+    /// What either knows of the `served` requests.
+    pub fn and(&self, other: &Self, served: &Served) -> Self {
+        let known = |request: &u64| Some((*request, self.of(*request).or(other.of(*request))?));
+        Self(served.0.iter().filter_map(known).collect())
     }
 }
 

@@ -13,9 +13,10 @@ use tokio::time::Instant;
 use crate::Controller;
 use crate::hosts::cordons::check_known;
 use crate::hosts::mark::{self, Settings};
-use crate::key::{Key, hash};
+use crate::key::Key;
 use crate::record::{Keepers, Subject};
 use crate::records::{Life, RackRecord, RulesRecord};
+use crate::request::Change;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
@@ -44,14 +45,10 @@ fn changed_settings(host: &HostEntry, change: &HostChange) -> Result<Settings> {
 }
 
 impl Controller {
-    fn request_hash(&self, request_id: Option<&str>) -> u64 {
-        request_id.map_or_else(|| self.entropy.draw(), hash)
-    }
-
     pub(crate) async fn set_rules(&self, guest: &str, change: GuestChange) -> Result<Guest> {
         change.apply_to(&Rules::default())?;
         self.caught_up().await?;
-        let request = self.request_hash(change.request_id.as_deref());
+        let request = Change::new(change.request_id.as_deref(), &change, &self.entropy);
         let write = |edit: &mut Edit| self.write_rules(edit, guest, &change, request);
         let id = self.transact_for_client(write).await?;
         self.entrust_rules(id).await.map_err(|problem| {
@@ -65,13 +62,14 @@ impl Controller {
         edit: &mut Edit,
         guest: &str,
         change: &GuestChange,
-        request: u64,
+        request: Change,
     ) -> Result<GuestId> {
         let view = edit.view;
         let guest = self.guest_named(view, guest)?;
         let (id, name, host) = (guest.facts.id, &guest.facts.name, &view.hosts[&guest.host]);
-        let served = view.rules.record(id).map(|old| old.served.clone()).unwrap_or_default();
-        let Some(served) = served.and(edit, &format!("rules/{id}"), request)? else {
+        let known = view.rules.record(id).map(|old| (old.served.clone(), old.terms.clone()));
+        let ((served, terms), subject) = (known.unwrap_or_default(), format!("rules/{id}"));
+        let Some((served, terms)) = served.and_change(&terms, edit, &subject, request)? else {
             return Ok(id);
         };
         view.check_not_being_replaced(guest)?;
@@ -94,7 +92,7 @@ impl Controller {
         edit.require(Key::HostGuard(host.name.clone()));
         edit.guard_rules(id, &new);
         let stamp = view.next_stamp(self.wall_ms());
-        edit.put(Key::Rules(id), &RulesRecord { stamp, rules: new, served });
+        edit.put(Key::Rules(id), &RulesRecord { stamp, rules: new, served, terms });
         Ok(id)
     }
 
@@ -129,19 +127,19 @@ impl Controller {
     pub(crate) async fn set_host(&self, name: &str, change: HostChange) -> Result<Host> {
         change.check()?;
         self.caught_up().await?;
-        let request = self.request_hash(change.request_id.as_deref());
+        let request = Change::new(change.request_id.as_deref(), &change, &self.entropy);
         let write = |edit: &mut Edit| {
             let host = self.host_named(edit.view, name)?;
-            let Some(served) =
-                host.mark.settings.served.and(edit, &format!("settings/{name}"), request)?
-            else {
+            let (Settings { served, terms, .. }, subject) =
+                (&host.mark.settings, format!("settings/{name}"));
+            let Some((served, terms)) = served.and_change(terms, edit, &subject, request)? else {
                 return Ok(());
             };
             if host.mark.retired {
                 return Err(Problem::invalid(format!("{name} has been retired")));
             }
             check_known(edit.view, host)?;
-            let settings = Settings { served, ..changed_settings(host, &change)? };
+            let settings = Settings { served, terms, ..changed_settings(host, &change)? };
             mark::amend(edit, host, self.wall_ms(), |mark| {
                 mark.settings = settings;
                 mark.settings.note_request(&change, mark.stamp);
@@ -156,12 +154,13 @@ impl Controller {
     pub(crate) async fn set_uplink(&self, name: &str, change: RackChange) -> Result<Rack> {
         change.check(name)?;
         self.caught_up().await?;
-        let request = self.request_hash(change.request_id.as_deref());
         let uplink_bytes_s = change.uplink.and_then(|limit| limit.0).map(|rate| rate.0);
+        let request = Change::new(change.request_id.as_deref(), &uplink_bytes_s, &self.entropy);
         let write = |edit: &mut Edit| {
             let (view, old) = (edit.view, edit.view.uplinks.get(name));
-            let served = old.map(|old| old.served.clone()).unwrap_or_default();
-            let Some(served) = served.and(edit, &format!("rack/{name}"), request)? else {
+            let known = old.map(|old| (old.served.clone(), old.terms.clone()));
+            let ((served, terms), subject) = (known.unwrap_or_default(), format!("rack/{name}"));
+            let Some((served, terms)) = served.and_change(&terms, edit, &subject, request)? else {
                 return Ok(());
             };
             if old.is_none() && view.uplinks.len() >= MAX_RACKS {
@@ -176,7 +175,7 @@ impl Controller {
             });
             edit.put(
                 Key::Rack(name.into()),
-                &RackRecord { stamp, uplink_bytes_s, is_raised, served },
+                &RackRecord { stamp, uplink_bytes_s, is_raised, served, terms },
             );
             Ok(())
         };

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_api::{HostChange, LabelChange, Limit, Rate};
 
 use crate::records::Stamp;
-use crate::request::Served;
+use crate::request::{Asked, Served};
 
 const LINK: &str = "link";
 const VCPUS: &str = "vcpus";
@@ -26,6 +26,8 @@ pub struct Settings {
     pub labels: LabelChange,
     pub vcpus: Option<u32>,
     pub served: Served,
+    #[serde(skip_serializing_if = "Asked::is_empty")]
+    pub terms: Asked,
     /// The mark that last set each key. 0.3.0 keeps none.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub set_at: BTreeMap<String, Stamp>,
@@ -98,5 +100,6 @@ impl Settings {
             self.set_at.extend(stamp.map(|stamp| (key, stamp)));
         }
         self.served.add_earlier(&forgotten.served);
+        self.terms = self.terms.and(&forgotten.terms, &self.served);
     }
 }

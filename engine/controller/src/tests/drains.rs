@@ -344,7 +344,12 @@ async fn a_new_controller_leaves_a_guest_alone_for_the_rest_of_its_time() {
         setbacks.is_left_alone(&fleet.view, guest, Instant::now())
     };
     assert_eq!([300, 879, 881].map(|at| is_left_alone(&fleet, at)), [true, true, false]);
-    let rules = RulesRecord { stamp: 1, rules: Default::default(), served: Default::default() };
+    let rules = RulesRecord {
+        stamp: 1,
+        rules: Default::default(),
+        served: Default::default(),
+        terms: Default::default(),
+    };
     fleet.edit(|edit| edit.put(Key::Rules(guest), &rules));
     assert!(!is_left_alone(&fleet, 300));
 }

@@ -67,7 +67,12 @@ fn a_group_waits_while_an_unplaced_member_may_be_a_process_that_has_not_answered
     fleet.edit(|edit| edit.put(Key::Mark("a".into()), &Mark::default()));
     let spread = Some(Spread { group: "db".into(), by: "host".into() });
     let rules = Rules { spread, ..Rules::default() };
-    let record = RulesRecord { stamp: 1, rules: rules.clone(), served: Default::default() };
+    let record = RulesRecord {
+        stamp: 1,
+        rules: rules.clone(),
+        served: Default::default(),
+        terms: Default::default(),
+    };
     let (unplaced, guest) = (fleet.new_guest(1), fleet.new_guest(1));
     fleet.edit(|edit| edit.put(Key::Rules(unplaced.id), &record));
     assert!(Demand::new(&fleet.view, &guest, &rules).is_ok());

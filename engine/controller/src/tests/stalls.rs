@@ -18,7 +18,8 @@ use crate::rollouts::turns;
 impl Fleet {
     fn add_ruled(&mut self, host: &str, gibibytes: u64, rules: Rules) -> GuestId {
         let id = self.add_guest(host, gibibytes);
-        let record = RulesRecord { stamp: 1, rules, served: Default::default() };
+        let record =
+            RulesRecord { stamp: 1, rules, served: Default::default(), terms: Default::default() };
         self.edit(|edit| edit.put(Key::Rules(id), &record));
         id
     }

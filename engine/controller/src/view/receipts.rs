@@ -1,5 +1,5 @@
 //! What uncordons did, so that no repeat of one, or of a cordon that it ended, acts again.
-//! An empty one stands for any other request that has been [`Served`](crate::request::Served).
+//! One that ended nothing also stands for any other request that has been [`Served`](crate::request::Served).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -12,7 +12,7 @@ use crate::hosts::mark::CordonId;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Receipt {
-    /// A hash of the cordon or the drain that it named.
+    /// A hash of the cordon or the drain that it named, or of the change that it asked for.
     pub target: u64,
     pub ended: Vec<CordonId>,
     /// Whether other cordons remained.

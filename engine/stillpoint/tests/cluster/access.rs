@@ -108,6 +108,18 @@ async fn a_host_that_lost_its_disk_takes_no_token_until_a_controller_has_told_it
 }
 
 #[tokio::test]
+async fn a_used_id_gives_no_token_that_outlives_the_ttl() {
+    let lab = Lab::start().await;
+    for (id, first, second) in
+        [(1, "", " --ttl 1h"), (2, " --ttl 1h", ""), (3, " --ttl 30d", " --ttl 1h")]
+    {
+        let create = |ttl| format!("token create page --scope read --request-id {id}{ttl}");
+        lab.cli(&create(first)).await.done();
+        lab.cli(&create(second)).await.assert_fails(2, "request id was used");
+    }
+}
+
+#[tokio::test]
 async fn tokens_are_made_listed_and_recovered_from_the_command_line() {
     let lab = Lab::start().await;
     let create = "token create page --scope read --ttl 1h --request-id once";

@@ -34,6 +34,29 @@ async fn a_change_of_rules_or_settings_is_recognised_after_many_others_and_a_res
     }
 }
 
+#[tokio::test]
+async fn a_used_id_is_refused_for_another_change() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    let others_are_refused = async |number: u64| {
+        let host = format!("host set {A} --link 1Gbit");
+        for other in ["guest set g --pinned", &host, "rack set r --uplink 2Gbit"] {
+            let line = format!("{other} --request-id change-{number}");
+            lab.cli(&line).await.assert_fails(2, "request id was used");
+        }
+    };
+    for number in 1..9 {
+        change(&lab, number).await;
+    }
+    let last = change(&lab, 9).await;
+    // The first has only a receipt by now.
+    others_are_refused(1).await;
+    others_are_refused(9).await;
+    lab.bounce(FaultKind::Wipe, CONTROLLER).await;
+    assert_eq!(change(&lab, 2).await, last);
+    others_are_refused(2).await;
+}
+
 // Known issue: lost-ledger-repeats-a-ninth-last-change.
 #[tokio::test]
 #[should_panic(expected = "the repeat has undone later changes")]
