@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -10,8 +11,9 @@ use stillpoint_store::{Member, Result};
 use tokio::net::lookup_host;
 use tokio::time::timeout;
 
+use crate::connection::Connection;
 use crate::proto::{self, ListMembers, linearizable_read};
-use crate::session::{Seat, Session, unavailable};
+use crate::session::{Session, unavailable};
 
 const ASK_TIME: Duration = Duration::from_secs(1);
 
@@ -20,24 +22,29 @@ const ACTIVE_PEERS: &str = "etcd_network_active_peers{";
 pub(crate) async fn members(session: &Session) -> Result<Vec<Member>> {
     session.choose().await?;
     // The read comes first, since etcd 3.4 lists members from whatever it has applied.
-    let ask = async |Seat { connection, .. }| {
+    let ask = async |(connection, is_seated): (Arc<Connection>, bool)| {
         let header = connection.call(linearizable_read()).await.ok()?.header;
         let list = connection.call(ListMembers {}).await.ok()?.members;
-        Some(((header.member_id, connection.url.clone()), list))
+        Some(((header.member_id, connection.url.clone(), is_seated), is_seated.then_some(list)))
     };
-    let asked = session.seats().into_iter().map(|seat| timeout(ASK_TIME, ask(seat)));
+    let asked = session.voters().into_iter().map(|voter| timeout(ASK_TIME, ask(voter)));
     // A read goes through the leader, so it does not show that the others reach each other.
-    let peers = session.seats().into_iter().map(async |Seat { connection, .. }| {
-        let route = session.routes.iter().find(|route| route.url == connection.url)?;
+    let peers = session.voters().into_iter().map(async |(connection, _)| {
+        let route = session.route(&connection.url)?;
         let metrics = timeout(ASK_TIME, route.metrics()).await.ok()?.ok()?;
-        Some((&route.url, active_peers(&metrics)?))
+        Some((route.url, active_peers(&metrics)?))
     });
     let (answers, peers) = tokio::join!(join_all(asked), join_all(peers));
     let peers = BTreeMap::from_iter(peers.into_iter().flatten());
-    let (serving, mut lists): (Vec<_>, Vec<_>) = answers.into_iter().flatten().flatten().unzip();
-    let list = lists.pop().ok_or_else(|| unavailable("no etcd member has served a read"))?;
+    let (serving, lists): (Vec<_>, Vec<_>) = answers.into_iter().flatten().flatten().unzip();
+    let list = lists
+        .into_iter()
+        .flatten()
+        .next_back()
+        .ok_or_else(|| unavailable("no etcd member has served a read"))?;
     let describe = async |member: &proto::Member| {
-        let reached_at = serving.iter().find(|(id, _)| *id == member.id).map(|(_, url)| url);
+        let served = serving.iter().find(|(id, ..)| *id == member.id);
+        let reached_at = served.map(|(_, url, _)| url);
         let machine = machine_of(member, reached_at).await;
         let active = reached_at.and_then(|url| peers.get(url));
         let is_unreached = |other: &&proto::Member| {
@@ -49,6 +56,7 @@ pub(crate) async fn members(session: &Session) -> Result<Vec<Member>> {
             local_addresses: machine.local_addresses,
             is_voter: !member.is_learner,
             is_serving: !member.is_learner && reached_at.is_some(),
+            is_unlisted: served.is_some_and(|(.., is_seated)| !is_seated),
             unreached: list.iter().filter(is_unreached).map(name_of).collect(),
             name: name_of(member),
         }

@@ -129,6 +129,17 @@ impl Session {
         self.seats.borrow().iter().flatten().cloned().collect()
     }
 
+    /// Each member whose store matches a majority's, with whether it has a seat. Those come first.
+    pub fn voters(&self) -> Vec<(Arc<Connection>, bool)> {
+        let seated = self.seats().into_iter().map(|seat| (seat.connection, true));
+        let witnesses = self.comparison.matching_from(self.routes.len());
+        seated.chain(witnesses.into_iter().map(|connection| (connection, false))).collect()
+    }
+
+    pub fn route(&self, url: &str) -> Option<Route> {
+        self.witnesses.route(url)
+    }
+
     /// Gives a majority of the connections a moment to be trusted, and any other that is about to be.
     /// The incarnation ends when the trusted ones have all been lost.
     pub async fn spread_trust(&self) {

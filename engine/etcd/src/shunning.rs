@@ -78,6 +78,14 @@ impl Comparison {
         verdict(&self.members.borrow()[member])
     }
 
+    /// The connections to the members from this number on whose stores match a majority's.
+    pub fn matching_from(&self, first: usize) -> Vec<Arc<Connection>> {
+        let members = self.members.borrow();
+        let matching =
+            members.iter().skip(first).flatten().filter(|it| it.verdict == Verdict::Matches);
+        matching.map(|entrant| entrant.connection.clone()).collect()
+    }
+
     /// Resolves when a later comparison breaks a tie in the member's favour.
     pub async fn cleared(&self, member: usize) {
         let is_cleared = |members: &Vec<_>| verdict(&members[member]) == Verdict::Matches;

@@ -1,4 +1,5 @@
-//! Connects to the members that a controller was not told of, only to compare stores with them.
+//! Connects to the members that a controller was not told of, only to compare stores with them
+//! and to see that they serve.
 //!
 //! Without them, one member that the controller knows would pass for a majority.
 
@@ -46,6 +47,11 @@ impl Witnesses {
             });
         }
         Ok(voters.len().max(self.configured))
+    }
+
+    /// Of a configured member too.
+    pub fn route(&self, url: &str) -> Option<Route> {
+        self.routes.borrow().iter().find(|route| route.url == url).cloned()
     }
 
     /// Keeps each of them connected, for ever.

@@ -16,6 +16,8 @@ pub struct Member {
     pub is_voter: bool,
     /// It votes, holds the same store as the others, and has just served a linearizable read.
     pub is_serving: bool,
+    /// It serves, but this controller was not told of it, and sends it no work.
+    pub is_unlisted: bool,
     /// The names of the members to which it says that it has no connection.
     pub unreached: Vec<String>,
 }
@@ -61,6 +63,7 @@ mod tests {
             is_unresolved: false,
             is_voter: true,
             is_serving: *is_serving,
+            is_unlisted: false,
             unreached: Vec::new(),
         };
         let spares_first = |serving: &[bool]| {

@@ -109,8 +109,17 @@ pub fn obstacle(
         let mut others = view.hosts.values().filter(|it| it.name != name && !it.mark.retired);
         others.find_map(|host| threat(view, member, host))
     };
-    if keeps_majority(members, |member| own.contains(&member.name) || threat_to(member).is_some()) {
-        return None;
+    let goes_down = |member: &Member| own.contains(&member.name) || threat_to(member).is_some();
+    let own_names = Vec::from_iter(own.iter().map(String::as_str)).join(" and ");
+    if keeps_majority(members, goes_down) {
+        let left = members.iter().filter(|member| member.is_serving && !goes_down(member));
+        let unlisted = left.map(|member| member.is_unlisted.then_some(member.name.as_str()));
+        // None if it can use one of them.
+        let unlisted = unlisted.collect::<Option<Vec<_>>>()?.join(" and ");
+        return Some(format!(
+            "a controller would have no ledger without {own_names}, on this machine; \
+             its `ledger` leaves out {unlisted}"
+        ));
     }
     let cause = |member: &Member| {
         let cause = match own.contains(&member.name) {
@@ -127,8 +136,7 @@ pub fn obstacle(
         Some(format!("; {} {}", member.name, cause?))
     };
     let causes: String = members.iter().filter_map(cause).collect();
-    let own = Vec::from_iter(own.iter().map(String::as_str)).join(" and ");
-    Some(format!("the ledger would have no majority without {own}, on this machine{causes}"))
+    Some(format!("the ledger would have no majority without {own_names}, on this machine{causes}"))
 }
 
 /// For a dry run: why the host would not be called safe once it is empty.

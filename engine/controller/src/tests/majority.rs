@@ -30,6 +30,7 @@ fn members(machines: [&str; 3]) -> Vec<Member> {
         is_voter: true,
         unreached: Vec::new(),
         is_serving: true,
+        is_unlisted: false,
     };
     machines.into_iter().enumerate().map(member).collect()
 }
@@ -127,4 +128,17 @@ fn a_member_that_was_replaced_on_another_machine_is_no_longer_on_its_silent_host
     assert_eq!(["d", "192.0.2.9"].map(spares_another), [true; 2]);
     // Another controller may take such a name for the old machine's.
     assert_eq!(["c", "?", "alias"].map(spares_another), [false; 3]);
+}
+
+#[test]
+fn members_that_the_controller_does_not_use_vote_but_are_not_enough() {
+    let (fleet, mut members) = (fleet(), members(["a", "b", "c"]));
+    let obstacle = |name, members: &[Member]| {
+        majority::blocker(&fleet.view, fleet.host(name), members).map(|it| it.reason)
+    };
+    members[2].is_unlisted = true;
+    assert_eq!(["a", "b", "c"].map(|name| obstacle(name, &members)), [None, None, None]);
+    members[1].is_unlisted = true;
+    assert_eq!(["b", "c"].map(|name| obstacle(name, &members)), [None, None]);
+    assert!(obstacle("a", &members).unwrap().ends_with("its `ledger` leaves out m1 and m2"));
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use stillpoint_etcd::{Etcd, EtcdConfig, FORMED_FILE};
@@ -225,6 +226,29 @@ async fn a_value_that_rots_in_a_large_store_is_not_read_before_it_is_found() {
     let urls = cluster.config().urls[..1].to_vec();
     let source = Etcd::connect(&EtcdConfig { urls, ..cluster.config() }).unwrap();
     assert_eq!(value(&source, "key").await, "the true value", "a rotted value was read");
+}
+
+#[tokio::test]
+async fn a_member_that_is_not_configured_serves_while_it_runs_with_the_same_store() {
+    let (mut cluster, _source) = ledger_with_a_key::<3>().await;
+    let urls = cluster.config().urls[1..].to_vec();
+    let source = Etcd::connect(&EtcdConfig { urls, ..cluster.config() }).unwrap();
+    assert_eq!(voters_once_serving(&source, &["m0", "m1", "m2"]).await, 3);
+    let unlisted = async || {
+        let members = ask(&source, async |ledger| ledger.members().await.ok()).await;
+        members.iter().map(|member| member.is_unlisted).eq([true, false, false]).then_some(())
+    };
+    eventually(unlisted).await;
+    falsify_first(&mut cluster).await;
+    assert_eq!(voters_once_serving(&source, &["m1", "m2"]).await, 3);
+    cluster.run(0).await;
+    cluster.retire_supervisor(0);
+    eventually(async || cluster.health(0).await.filter(|health| health.can_serve())).await;
+    for _ in 0..10 {
+        let members = ask(&source, async |ledger| ledger.members().await.ok()).await;
+        assert!(!members[0].is_serving, "a member with another store counts");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ fn a_rollout_that_waits_for_the_majority_moves_no_guest_back_and_forth() {
             is_voter: true,
             unreached: Vec::new(),
             is_serving: true,
+            is_unlisted: false,
         });
         let hosts = scene.fleet.hosts.iter().map(|host| host.name.clone()).collect();
         let new = NewRollout { hosts, ..NewRollout::default() };
