@@ -27,7 +27,7 @@ and the keeper just after the claim, and so take a live claim for a dead one.
 
 Once the guest runs, both hosts write that its older copies are outdated, and the keeper deletes the
 file. Either record refuses the next recovery. If the guest starts and dies before either is written,
-the file can be used again. No caller was told of that start.
+or while its own host writes, the file can be used again. No caller was told of that start.
 
 ## Generations and epochs
 

@@ -31,7 +31,12 @@ impl Host {
     ) -> Result<T> {
         loop {
             let changed = self.changed.notified();
-            let copy = self.registry.lock().addressee(guest).cloned();
+            let copy = match &*self.registry.lock() {
+                registry if registry.unshown.contains(&guest) => {
+                    return Err(Problem::unsent("the guest is being recovered"));
+                }
+                registry => registry.addressee(guest).cloned(),
+            };
             let copy = copy.ok_or_else(|| self.not_here(guest))?;
             let outcome = timeout_at(deadline, call(copy.clone())).await;
             match outcome.unwrap_or(Err(MachineError::Silent)) {

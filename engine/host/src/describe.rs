@@ -93,7 +93,7 @@ impl Host {
     }
 }
 
-fn describe(host: &Host, shape: &Shape, pid: u32, status: Status) -> Guest {
+pub(crate) fn describe(host: &Host, shape: &Shape, pid: u32, status: Status) -> Guest {
     let Status { state, steps, build, stalled_for, .. } = status;
     let holds = state.holds.iter().map(|hold| Hold {
         epoch: hold.epoch,

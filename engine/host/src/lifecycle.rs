@@ -7,7 +7,7 @@ use std::time::Duration;
 use stillpoint_api::{Code, GuestState, NewGuest, Problem, Result};
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{GuestId, Incarnation};
-use stillpoint_machine::{Machine, MachineError, Origin, Start, StoredMark};
+use stillpoint_machine::{Machine, MachineError, Origin, Start, Status, StoredMark};
 use stillpoint_protocol::{CopyReport, GuestFacts, HostTime, Role, spawn};
 use stillpoint_runstate::Tenure;
 use tokio::time::sleep;
@@ -120,28 +120,43 @@ impl Host {
         origin: Origin,
         enrol: impl FnOnce(&mut Registry, &Arc<GuestCopy>) -> T,
     ) -> Result<T> {
+        let started = self.start_process(launch, origin).await;
+        self.end_launch(launch, started.map(|(copy, _)| copy), enrol)
+    }
+
+    /// Nothing reaches the process, and it shows as starting, until [`Self::end_launch`].
+    pub(crate) async fn start_process(
+        &self,
+        launch: &CopyReport,
+        origin: Origin,
+    ) -> Result<(Arc<GuestCopy>, Status)> {
         let started = async {
             let machine = self.hypervisor.launch(&shape_of(&launch.guest), origin).await?;
             match machine.status().await {
-                Ok(status) => Ok(GuestCopy::new(machine, Some(status))),
+                Ok(status) => Ok((GuestCopy::new(machine, Some(status.clone())), status)),
                 Err(error) => {
                     machine.destroy().await;
                     Err(error)
                 }
             }
         };
-        let started = async {
-            // A shutdown waits only for processes, and the reservation may be minutes old.
-            self.check_stays_up()?;
-            match started.await {
-                Ok(copy) => Ok(copy),
-                Err(error @ (MachineError::Invalid(_) | MachineError::NoRoom(_))) => {
-                    Err(problem_of(error))
-                }
-                Err(error) => Err(self.explain_failed_start(error).await),
+        // A shutdown waits only for processes, and the reservation may be minutes old.
+        self.check_stays_up()?;
+        match started.await {
+            Ok(started) => Ok(started),
+            Err(error @ (MachineError::Invalid(_) | MachineError::NoRoom(_))) => {
+                Err(problem_of(error))
             }
-        };
-        let started = started.await;
+            Err(error) => Err(self.explain_failed_start(error).await),
+        }
+    }
+
+    pub(crate) fn end_launch<T>(
+        &self,
+        launch: &CopyReport,
+        started: Result<Arc<GuestCopy>>,
+        enrol: impl FnOnce(&mut Registry, &Arc<GuestCopy>) -> T,
+    ) -> Result<T> {
         self.update(|registry| {
             registry
                 .launching

@@ -1,6 +1,6 @@
 //! What is on this host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stillpoint_api::{Code, Guest, Problem, Size};
@@ -20,6 +20,8 @@ pub struct Registry {
     copies: BTreeMap<GuestId, Vec<Arc<GuestCopy>>>,
     /// Processes that are being started.
     pub launching: Vec<CopyReport>,
+    /// Those of them that a recovery has started, and that may run already.
+    pub unshown: BTreeSet<GuestId>,
     pub attempts: Attempts,
     /// Guests that this daemon was asked to create. One that has died must not start afresh.
     pub created: Recent<GuestId, ()>,

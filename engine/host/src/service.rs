@@ -241,8 +241,12 @@ impl HostService for Host {
     }
 
     async fn recover(&self, _: Context, recovery: Recovery) -> Result<Guest> {
-        self.recover_guest(&recovery).await?;
-        self.show_guest(recovery.rescue.guest.id, Instant::now() + COMMAND_BUDGET).await
+        let started = self.recover_guest(&recovery).await?;
+        match self.show_guest(recovery.rescue.guest.id, Instant::now() + COMMAND_BUDGET).await {
+            // The recovery has succeeded, whatever has become of the guest since.
+            Err(gone) if gone.code == Code::NotHere => Ok(started),
+            shown => shown,
+        }
     }
 
     async fn outdate_rescues(&self, _: Context, guest: GuestId, below: u64) -> Result<()> {

@@ -2,7 +2,7 @@
 //!
 //! A recovery claims the rescue, only while it shows on its own host as a process of that guest.
 //! So once a controller has read the claim here, and then found no process anywhere, that recovery
-//! is over, and the next may replace its claim. Nothing is used up until the guest has started.
+//! is over, and the next may replace its claim. Nothing is used up by a guest that dies as it starts.
 
 use std::io;
 use std::pin::pin;
@@ -35,7 +35,7 @@ const LOOK_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 /// What a host knows of one guest's recoveries. It is kept for good, and not among the notes,
 /// since it must be durable before anybody acts on it.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 struct Record {
     claim: Option<Recovery>,
@@ -249,6 +249,25 @@ impl SnapshotStore {
             let _ = self.delete(&snapshot).await;
         }
         Ok(())
+    }
+
+    /// Notes that the guest has started on this host, and takes that back unless it `has_lived`.
+    pub async fn note_start(
+        &self,
+        recovery: &Recovery,
+        has_lived: impl Future<Output = bool>,
+    ) -> Result<()> {
+        let guest = recovery.rescue.guest.id;
+        // Throughout, so that no other change is taken back with it.
+        let _alone = self.amending.lock().await;
+        let before = self.record_of(guest).await?;
+        let noted = Record {
+            outdated_below: before.outdated_below.max(recovery.generation),
+            recovered_by: Some(recovery.request_id.clone()),
+            ..before.clone()
+        };
+        self.write_record(guest, noted).await?;
+        if has_lived.await { Ok(()) } else { self.write_record(guest, before).await }
     }
 
     /// Lets the host that the order names claim the rescue, and read it.

@@ -1,18 +1,24 @@
 //! Starts a lost guest from its saved copy, which may lie on another host.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use stillpoint_api::{Code, Problem, Result};
+use stillpoint_api::{Code, Guest, Problem, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_machine::Origin;
 use stillpoint_machine::snapshot::Verifier;
-use stillpoint_protocol::{Chunk, CopyReport, Identity, PeerClient, Recovery, Role};
-use tokio::time::sleep;
+use stillpoint_machine::{MachineError, Origin, Status};
+use stillpoint_protocol::{
+    COMMAND_BUDGET, Chunk, CopyReport, Identity, PeerClient, Recovery, Role,
+};
+use tokio::sync::{Notify, OnceCell};
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::keeper::CHUNK_BYTES;
 use crate::Host;
+use crate::copy::GuestCopy;
+use crate::describe::describe;
 use crate::disk::PARTIAL;
 use crate::lifecycle::Reservation;
 
@@ -21,6 +27,8 @@ const CALL_BUDGET: Duration = Duration::from_secs(10);
 const DISK_BUDGET: Duration = Duration::from_secs(120);
 const GREET_EVERY: Duration = Duration::from_secs(2);
 const CHUNKS_AT_ONCE: usize = 8;
+/// A slow disk keeps commands from a guest that runs for no longer.
+const UNSHOWN_AT_MOST: Duration = Duration::from_secs(1);
 
 /// One greeting may be lost, or wait behind the file. A keeper that has restarted refuses them all.
 async fn until_silent(keeper: PeerClient<'_>, guest: GuestId) -> Problem {
@@ -49,7 +57,7 @@ async fn hedged<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Resul
 }
 
 impl Host {
-    pub(crate) async fn recover_guest(&self, recovery: &Recovery) -> Result<()> {
+    pub(crate) async fn recover_guest(&self, recovery: &Recovery) -> Result<Guest> {
         let (store, name, rescue) = (&self.snapshots, &self.config.name, &recovery.rescue);
         let launch = CopyReport {
             guest: rescue.guest.clone(),
@@ -94,37 +102,82 @@ impl Host {
         std::mem::forget(reservation);
         let Recovery { generation, needs_memory, .. } = *recovery;
         let origin = Origin::Rescue { path, generation, needs_memory };
-        let launched = self.launch(&launch, origin, |_, _| ()).await;
-        self.note_residents();
-
-        let used_up = match (launched, is_keeper) {
-            (Err(problem), _) => Err(problem),
-            (Ok(()), true) => Ok(store.use_up(name, recovery).await),
-            // Either host's record refuses the next recovery, since that asks them all.
-            (Ok(()), false) => {
-                let by = Some(recovery.request_id.clone());
-                let (ours, theirs) = tokio::join!(biased;
-                    store.outdate(id, recovery.generation, by),
-                    keeper.use_up_rescue(recovery.clone()),
-                );
-                Ok(ours.or(theirs))
+        let started = match self.start_process(&launch, origin).await {
+            Ok(process) => self.settle_start(recovery, &launch, process, keeper, is_keeper).await,
+            Err(problem) => {
+                drop(Reservation(self, &launch));
+                Err(problem)
             }
         };
         if !is_keeper {
             let _ = self.disk.remove(&fetched).await;
         }
-        used_up?.map_err(|problem| {
-            Problem::unreachable(format!(
-                "the guest has started, but no host has noted it: {problem}"
-            ))
-        })?;
+        let guest = started?;
         warn!(
             guest = rescue.guest.name,
             snapshot = rescue.snapshot,
             "recovered from its saved copy"
         );
         self.beat_now.notify_one();
-        Ok(())
+        Ok(guest)
+    }
+
+    /// Uses up the saved copy, unless the process has died by the time that this host has noted its
+    /// start. Until then it shows as starting, so no command, move or ledger depends on it.
+    async fn settle_start(
+        &self,
+        recovery: &Recovery,
+        launch: &CopyReport,
+        (copy, status): (Arc<GuestCopy>, Status),
+        keeper: PeerClient<'_>,
+        is_keeper: bool,
+    ) -> Result<Guest> {
+        let (store, machine, verdict) = (&self.snapshots, &copy.machine, OnceCell::new());
+        let id = launch.guest.id;
+        self.registry.lock().unshown.insert(id);
+        let show_if_alive = async || {
+            if let Ok(Err(MachineError::Gone)) = timeout(COMMAND_BUDGET, machine.status()).await {
+                machine.destroy().await;
+                self.registry.lock().unshown.remove(&id);
+                return false;
+            }
+            let _ = self.end_launch(launch, Ok(copy.clone()), |it, _| it.unshown.remove(&id));
+            self.note_residents();
+            true
+        };
+        let has_lived = async || *verdict.get_or_init(show_if_alive).await;
+        let has_tried = Notify::new();
+        let ours = async {
+            let noted = store.note_start(recovery, has_lived()).await;
+            has_tried.notify_one();
+            store.look_for_rescues().await;
+            noted
+        };
+        let theirs = async {
+            let _ = timeout(UNSHOWN_AT_MOST, has_tried.notified()).await;
+            has_lived().await && !is_keeper && keeper.use_up_rescue(recovery.clone()).await.is_ok()
+        };
+        let (noted, has_keeper_noted) = tokio::join!(biased; ours, theirs);
+
+        if !has_lived().await {
+            let died = format!("the guest has died as it started on {}", self.config.name);
+            drop(Reservation(self, launch));
+            return Err(match noted {
+                Ok(()) => Problem::new(Code::Failed, format!("{died}; its saved copy is kept")),
+                Err(problem) => Problem::unreachable(format!("{died}, and {problem}")),
+            });
+        }
+        match noted {
+            // If this fails, it stays as an ordinary snapshot.
+            Ok(()) if is_keeper => _ = store.delete(&recovery.rescue.snapshot).await,
+            // Either host's record refuses the next recovery, since that asks them all.
+            Err(problem) if !has_keeper_noted => {
+                let detail = format!("the guest has started, but no host has noted it: {problem}");
+                return Err(Problem::unreachable(detail));
+            }
+            _ => {}
+        }
+        Ok(describe(self, machine.shape(), machine.pid(), status))
     }
 
     /// Ends because the file does.

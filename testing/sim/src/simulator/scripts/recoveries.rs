@@ -355,38 +355,54 @@ fn a_member_of_a_full_spread_group_is_booted_afresh() {
     });
 }
 
-/// Kills the guest while its host notes that it has started.
-async fn recover_and_die_at_once(scene: &Scene) -> Problem {
+/// Kills the guest so long after its start, which its host takes `lag` to note.
+async fn recover_and_die(
+    scene: &Scene,
+    host: &str,
+    lag: Duration,
+    after: Duration,
+) -> Result<Guest> {
     scene.lose_in_a_move().await;
-    scene.record(A, Harm::HostDisturbed, ms(10_000));
-    scene.node(A).disk.lags.lock().1 = ms(200);
+    scene.record(host, Harm::HostDisturbed, ms(30_000));
+    scene.node(host).disk.lags.lock().1 = lag;
     let kill = async {
-        scene.until_copy(A, runs).await;
-        sleep(ms(100)).await;
-        scene.fault(Kind::KillGuest, A, ms(0)).await;
+        scene.until_copy(host, runs).await;
+        let shown = tokio::join!(biased; scene.call(CONTROLLER, GuestCall::Show), sleep(after)).0;
+        assert!(shown.unwrap_err().retryable, "it runs, and is called lost");
+        scene.fault(Kind::KillGuest, host, ms(0)).await;
     };
-    let problem = tokio::join!(biased; scene.recover_on(A), kill).0.unwrap_err();
-    *scene.node(A).disk.lags.lock() = Default::default();
-    problem
+    let answer = tokio::join!(biased; scene.recover_on(host), kill).0;
+    *scene.node(host).disk.lags.lock() = Default::default();
+    answer
 }
 
 #[test]
-fn a_recovery_whose_guest_dies_at_once_is_not_refused_as_if_it_had_kept_the_copy() {
-    play(|scene| async move {
-        let problem = recover_and_die_at_once(&scene).await;
-        assert!(problem.outcome_unknown(), "{problem:?}");
-    });
-}
-
-// Known issue: failed-recovery-deletes-the-last-copy.
-#[test]
-#[should_panic(expected = "the copy is gone")]
 fn a_recovery_whose_guest_dies_at_once_keeps_the_copy() {
-    play(|scene| async move {
-        recover_and_die_at_once(&scene).await;
+    async fn script(scene: Scene, host: &str, lag: Duration) {
+        let problem = recover_and_die(&scene, host, lag, ms(100)).await.unwrap_err();
+        sleep(ms(5000)).await;
         let is_kept = scene.node(A).disk.files.lock().keys().any(|name| name.ends_with(".rescue"));
         assert!(is_kept, "the copy is gone");
-    });
+        assert_eq!(problem.code, Code::Failed, "{problem}");
+        assert!(scene.client.show().await.unwrap().rescued.is_some());
+        scene.recover_on(host).await.expect("its last copy is refused");
+        scene.fleet.truth.acknowledge_recovery(scene.client.guest);
+    }
+    play(|scene| script(scene, A, ms(200)));
+    play(|scene| script(scene, C, ms(200)));
+    play(|scene| script(scene, A, ms(1500)));
+    play(|scene| script(scene, C, ms(1500)));
+}
+
+#[test]
+fn a_recovery_whose_guest_could_take_commands_uses_up_the_copy_and_is_not_refused() {
+    async fn script(scene: Scene, host: &str) {
+        recover_and_die(&scene, host, ms(1500), ms(1200)).await.unwrap();
+        sleep(ms(5000)).await;
+        assert_eq!(scene.recover_on(host).await.unwrap_err().code, Code::Lost);
+    }
+    play(|scene| script(scene, A));
+    play(|scene| script(scene, C));
 }
 
 impl Scene {
