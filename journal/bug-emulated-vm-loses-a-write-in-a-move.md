@@ -14,7 +14,7 @@ was not yet waiting to be sent. A stream that inherits the log of an earlier one
 race is our reading of QEMU, and was not traced.
 
 **Fix.** The source's supervisor follows the pages in QEMU's stream, and keeps a hash of each that a vCPU may still write unlogged. A lap of RAM later, or at the end, it reads the page from QEMU's memory and
-adds it to the stream if it has changed. The stream keeps its form, so any release can receive it. The first lap is in doubt only near its end, or after an inherited log.
+adds it to the stream if it has changed. The stream keeps its form, so any release can receive it. The first lap is in doubt only near its end, or after an inherited log that [cannot be made up for](bug-resume-in-a-vms-move-puts-all-ram-in-the-final-pause.md).
 
 **Rejected.** Comparing all memory takes 1.7 s of blackout for 5 GiB, and only aborts. A size of RAM that QEMU's fast path does not take would change every existing VM.
 

@@ -20,7 +20,7 @@ pub struct Doubts {
     /// The guest has run since it began.
     pub has_run: bool,
     /// QEMU flushes the vCPUs' rights when it starts its log. But the log of an earlier stream stays
-    /// on for as long as the guest is stopped.
+    /// on for as long as the guest is stopped. It ends if the runner flushes them before the guest runs.
     pub may_inherit_log: bool,
 }
 
@@ -57,6 +57,10 @@ impl Mender {
         mended: &mut Vec<u8>,
     ) -> Result<(), String> {
         mended.clear();
+        if !doubts.may_inherit_log {
+            let early = self.doubted.partition_point(|(place, _)| self.is_early(*place));
+            self.doubted.drain(..early);
+        }
         let mut held = std::mem::take(&mut self.held);
         held.extend_from_slice(piece);
         let mut rest = &held[..];
@@ -97,12 +101,15 @@ impl Mender {
     fn note(&mut self, page: u64, content: &[u8], doubts: Doubts) -> u64 {
         let lap = self.place.map_or(0, |at| at / self.pages + u64::from(page <= at % self.pages));
         let place = *self.place.insert(lap * self.pages + page);
-        // QEMU looks at its log again only near the end of the first lap.
-        let is_early = place + PASS_ENDS_AT_BYTES / (PAGE_BYTES as u64) < self.pages;
-        if !is_early || doubts.may_inherit_log {
+        if !self.is_early(place) || doubts.may_inherit_log {
             self.doubted.push_back((place, XxHash3_64::oneshot(content)));
         }
         place
+    }
+
+    /// QEMU looks at its log again only near the end of the first lap.
+    fn is_early(&self, place: u64) -> bool {
+        place + PASS_ENDS_AT_BYTES / (PAGE_BYTES as u64) < self.pages
     }
 
     fn settle_before(

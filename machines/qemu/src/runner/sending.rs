@@ -21,6 +21,7 @@ const LOOK_AT_MOST_EVERY: Duration = Duration::from_millis(2);
 /// QEMU clears away a stream a moment after it has ended, and until then refuses the next.
 const START_TRIES: u32 = 200;
 const START_AGAIN_AFTER: Duration = Duration::from_millis(5);
+const SET_UP_WITHIN: Duration = Duration::from_secs(5);
 /// A stream that QEMU has not ended by then is waited for in the background, less often.
 const ENDS_WITHIN: Duration = Duration::from_millis(250);
 /// A final pause would have to read the pages in doubt, which a short pass after a long one
@@ -69,6 +70,24 @@ fn slow_down(qmp: &mut Qmp, percent: u8) -> io::Result<()> {
     let percent = percent.clamp(1, 99);
     let limits = json!({"cpu-throttle-initial": percent, "max-cpu-throttle": percent});
     qmp.call("migrate-set-parameters", limits).map(drop)
+}
+
+/// QEMU flushes every vCPU's TLB when its memory map is rebuilt, which any write to q35's PAM
+/// registers causes. They and the address port keep their values, so a stopped guest sees nothing.
+fn flush_tlbs(qmp: &mut Qmp) -> io::Result<bool> {
+    let mut ask = |line: String| {
+        let answer = qmp.call("human-monitor-command", json!({"command-line": line}))?;
+        let value = answer.as_str().and_then(|it| it.trim_end().rsplit_once("= 0x"));
+        io::Result::Ok(value.and_then(|(_, digits)| u32::from_str_radix(digits, 16).ok()))
+    };
+    let Some(address) = ask("i /w 0xcf8".into())? else { return Ok(false) };
+    ask("o /w 0xcf8 0x80000090".into())?;
+    let registers = ask("i /w 0xcfc".into())?;
+    if let Some(registers) = registers {
+        ask(format!("o /w 0xcfc {registers:#x}"))?;
+    }
+    ask(format!("o /w 0xcf8 {address:#x}"))?;
+    Ok(registers.is_some())
 }
 
 impl Sending {
@@ -237,7 +256,34 @@ impl Runner<'_> {
             written_at_resumption: None,
             is_cancelled: false,
         });
+        self.disown_log()?;
         Ok(Some(Duration::ZERO))
+    }
+
+    /// Does for a stream that inherits a log what QEMU does when it starts one, before the guest runs.
+    /// If that fails, all of RAM stays in doubt.
+    fn disown_log(&mut self) -> io::Result<()> {
+        let Some(outgoing) = self.sending.as_ref().map(|it| it.outgoing.clone()) else {
+            return Ok(());
+        };
+        let doubts = outgoing.course.lock().doubts;
+        if !outgoing.is_move() || !doubts.may_inherit_log || doubts.has_run {
+            return Ok(());
+        }
+        // A vCPU that ran before QEMU's first look at the log would get its rights back.
+        let began = Instant::now();
+        while written(&mut self.qmp)?.is_none() {
+            self.hear()?;
+            let has_ended = self.sending.as_ref().is_none_or(Sending::has_ended);
+            if has_ended || outgoing.is_over() || began.elapsed() > SET_UP_WITHIN {
+                return Ok(());
+            }
+            std::thread::sleep(START_AGAIN_AFTER);
+        }
+        let is_flushed = flush_tlbs(&mut self.qmp)?;
+        self.status()?;
+        outgoing.course.lock().doubts.may_inherit_log = !is_flushed || self.has_strayed;
+        Ok(())
     }
 
     /// Returns with QEMU as it was before the stream stopped its guest, unless that takes long.

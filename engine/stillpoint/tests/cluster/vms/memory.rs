@@ -87,15 +87,11 @@ async fn a_vm_that_has_run_since_its_last_stream_is_not_read_whole_in_the_final_
     assert!(read < 128 << 20, "its supervisor has read {read} bytes");
 }
 
-// Known issue: resume-in-a-vms-move-puts-all-ram-in-the-final-pause.
 #[tokio::test]
-#[should_panic(expected = "its supervisor has read")]
 async fn a_vm_that_has_stayed_paused_since_its_last_stream_is_not_read_whole_in_the_final_pause() {
     // Only a move in which the resume came in time shows it.
     for _ in 0..5 {
-        let measured = bytes_read_after_a_snapshot(false).await;
-        // A test that is left out must end as this one does.
-        let (read, resumed) = measured.expect("its supervisor has read nothing: there is no QEMU");
+        let Some((read, resumed)) = bytes_read_after_a_snapshot(false).await else { return };
         assert!(read < 128 << 20, "its supervisor has read {read} bytes");
         if resumed {
             return;
