@@ -10,12 +10,15 @@ use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_machine::{Machine, MachineError, Origin, Start, Status, StoredMark};
 use stillpoint_protocol::{CopyReport, GuestFacts, HostTime, Role, spawn};
 use stillpoint_runstate::Tenure;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::copy::{GuestCopy, shape_of};
 use crate::registry::Registry;
 use crate::{Host, problem_of};
+
+/// A start may have failed on a disk that hangs, which must not hold up the answer.
+const SECOND_LOOK: Duration = Duration::from_secs(2);
 
 /// Shows the guest as starting on this host, and keeps its room.
 pub(crate) struct Reservation<'a>(pub &'a Host, pub &'a CopyReport);
@@ -91,7 +94,16 @@ impl Host {
                 },
             };
             std::mem::forget(reservation);
-            self.launch(&launch, origin, |_, _| ()).await?;
+            if let Err(problem) = self.launch(&launch, origin, |_, _| ()).await {
+                // The process opens the file, which may have been deleted by then.
+                if let Some(snapshot) = guest.snapshot.filter(|_| problem.code == Code::Failed)
+                    && let Ok(Err(gone)) = timeout(SECOND_LOOK, self.snapshots.get(&snapshot)).await
+                    && gone.code == Code::NotFound
+                {
+                    return Err(gone);
+                }
+                return Err(problem);
+            }
             self.note_residents();
         }
         Ok(())

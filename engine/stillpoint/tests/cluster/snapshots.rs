@@ -54,6 +54,24 @@ async fn a_snapshot_outlives_its_daemon_and_its_guest_until_it_is_deleted() {
 }
 
 #[tokio::test]
+async fn a_restore_that_loses_the_race_with_its_snapshots_deletion_gets_not_found() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    for turn in 0..40 {
+        let (id, name) = (take(&lab, "g").await.id, format!("twin-{turn}"));
+        let restore = lab.api.restore(&id, Restore { name: name.clone(), ..Restore::default() });
+        let delete = async {
+            sleep(std::time::Duration::from_micros(500) * turn).await;
+            lab.api.delete_snapshot(&id).await.unwrap();
+        };
+        match tokio::join!(restore, delete).0 {
+            Ok(_) => lab.api.delete_guest(&name).await.unwrap(),
+            lost => _ = refused(lost, Code::NotFound),
+        }
+    }
+}
+
+#[tokio::test]
 async fn snapshots_without_a_break_neither_fail_nor_starve_a_move() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
