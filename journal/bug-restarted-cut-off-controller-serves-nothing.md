@@ -1,11 +1,17 @@
-# A controller that restarts while it alone is cut off from etcd serves nothing (open)
+# A controller that restarted while it alone was cut off from etcd served nothing
 
 **Found by** the tester of etcd and tokens, a model.
 
-**How it shows.** Every call gets a retryable `unreachable` until the cut ends. The CLI turns to another controller.
+**How it showed.** Every call got a retryable `unreachable` until the cut ended. The CLI turned to another controller.
 
-**Cause.** It [learns of guests from heartbeats](bug-restarted-controller-serves-no-pause.md), and hosts that have a current controller call no other.
+**Cause.** It [learnt of guests from heartbeats](bug-restarted-controller-serves-no-pause.md), and hosts that have a current controller call no other.
 
-**Not built.** It would need the hosts' addresses on its own disk, or a way to pass calls to other controllers. No answer is wrong meanwhile.
+**Fix.** Its `hosts.json` has the hosts' addresses, in a fleet of up to 1,024. Until it has read the ledger it asks them for their guests every 2 s, and treats an answer as a heartbeat.
+So it serves commands, and shows guests, from about 6 s after its start.
 
-**Test.** `a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_and_takes_its_snapshot` in the simulator, which is expected to fail.
+**Test.** `a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_and_serves_commands` in the simulator.
+
+**Cost.** One inventory for each host every 2 s, until the ledger has been read.
+
+**Left.** It takes no snapshots, like any controller that has not read the ledger, and knows no host that has joined since it last did.
+`a_controller_that_restarts_while_it_alone_is_cut_off_takes_a_snapshot` is expected to fail.

@@ -1,5 +1,5 @@
 //! What a controller keeps of the hosts beside its keys, for a ledger that is lost while the hosts
-//! that carry it are down.
+//! that carry it are down, and for a start without the ledger.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use crate::hosts::retirees;
 use crate::key::Key;
 use crate::record::Subject;
 use crate::records::Mark;
+use crate::roll_call::RollCall;
 use crate::store::Edit;
 use crate::view::{HostEntry, View};
 
@@ -35,6 +36,9 @@ pub struct KnownHosts {
     /// Which machine has each name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     holders: BTreeMap<String, Entry>,
+    /// Where the hosts in service were, unless there are more than [`MAX_HOLDERS`].
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) addresses: BTreeMap<String, String>,
 }
 
 impl View {
@@ -76,7 +80,18 @@ impl KnownHosts {
                 is_news = true;
             }
         }
+        is_news |= self.learn_addresses(view);
         self.learn_holders(view) || is_news
+    }
+
+    fn learn_addresses(&mut self, view: &View) -> bool {
+        let in_service = view.hosts.values().filter(|host| !host.mark.retired);
+        let found = in_service.filter_map(|host| Some((host.name.clone(), host.peer()?.address)));
+        let mut addresses = BTreeMap::from_iter(found.take(MAX_HOLDERS + 1));
+        if addresses.len() > MAX_HOLDERS {
+            addresses.clear();
+        }
+        std::mem::replace(&mut self.addresses, addresses) != self.addresses
     }
 
     fn learn_holders(&mut self, view: &View) -> bool {
@@ -123,10 +138,11 @@ impl Controller {
 
     /// Keeps every retirement that this controller has seen, and gives a ledger those that it lacks.
     pub(crate) async fn remember_hosts(self: Arc<Self>) {
-        let (mut seen, mut has_dug) = (None, false);
+        let (mut seen, mut has_dug, mut roll_call) = (None, false, RollCall::new());
         loop {
             let is_another = |view: &View| Some(view.incarnation) != seen;
             self.store.wait_for(Key::Stage, Instant::now() + LOOK_EVERY, is_another).await;
+            roll_call.tend(&self);
             if self.store.check_loaded().is_err() {
                 continue;
             }

@@ -31,6 +31,7 @@ mod record;
 mod records;
 mod recovery;
 mod request;
+mod roll_call;
 mod rollouts;
 mod service;
 mod settings;

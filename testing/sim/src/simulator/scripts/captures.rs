@@ -127,17 +127,45 @@ fn a_snapshot_that_is_called_off_in_its_last_flush_is_either_refused_or_kept() {
     });
 }
 
+/// Returns while it is still cut off.
+async fn restart_cut_off(scene: &Scene) -> tokio::task::JoinHandle<()> {
+    let cut = scene.cut(Some("c1"), Some(crate::simulator::ledger::LEDGER), ms(30_000)).await;
+    scene.fault(Kind::KillController, "c1", ms(10_000)).await.await.unwrap();
+    sleep(ms(10_000)).await;
+    cut
+}
+
+#[test]
+fn a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_and_serves_commands() {
+    play_with_three_controllers(|scene| async move {
+        // It must have read the ledger once.
+        sleep(ms(2000)).await;
+        let cut = restart_cut_off(&scene).await;
+        assert!(scene.call("c1", GuestCall::Show).await.is_ok(), "it serves nothing");
+        let mut moved = Err(Problem::unsent("not yet"));
+        // The operator may pick the controller that is cut off.
+        while moved.is_err() {
+            moved = scene
+                .operator
+                .ask("migrate", |api| async move { api.migrate(move_to(B)).await })
+                .await;
+        }
+        scene.until_copy(B, runs).await;
+        sleep(ms(4000)).await;
+        let pause = Command::Pause { ttl: Some(ms(100)), holder: "test".into() };
+        scene.call("c1", GuestCall::Command(CommandCall::new("pause", pause))).await.unwrap();
+        cut.await.unwrap();
+    });
+}
+
 // Known issue: restarted-cut-off-controller-serves-nothing.
 #[test]
-#[should_panic(expected = "it serves nothing")]
-fn a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_and_takes_its_snapshot() {
+#[should_panic(expected = "it takes no snapshot")]
+fn a_controller_that_restarts_while_it_alone_is_cut_off_takes_a_snapshot() {
     play_with_three_controllers(|scene| async move {
-        let cut = scene.cut(Some("c1"), Some(crate::simulator::ledger::LEDGER), ms(30_000)).await;
-        scene.fault(Kind::KillController, "c1", ms(10_000)).await.await.unwrap();
-        sleep(ms(10_000)).await;
-        for call in [GuestCall::Show, snapshot()] {
-            assert!(scene.call("c1", call).await.is_ok(), "it serves nothing");
-        }
+        sleep(ms(2000)).await;
+        let cut = restart_cut_off(&scene).await;
+        assert!(scene.call("c1", snapshot()).await.is_ok(), "it takes no snapshot");
         cut.await.unwrap();
     });
 }
