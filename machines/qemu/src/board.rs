@@ -52,6 +52,8 @@ pub struct Board {
     /// The incoming stream has named its source's disks, and they are these.
     pub knows_editions: bool,
     pub restart: Option<Restart>,
+    /// Until QEMU has answered a call that the runner made after this was set.
+    pub wants_sign_of_life: bool,
     /// Only until an incoming copy is verified, for it may then be the last.
     pub expendable: Option<Expendable>,
     /// QEMU is to end, and its supervisor to stay.

@@ -79,6 +79,15 @@ fn spawn(
     let supervisor = getpid();
     let follow = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
+        // The kernel sends one to a group with a stopped member when its daemon dies, and QEMU
+        // would quit. It installs its own handler, but leaves the mask.
+        let mut hangup = std::mem::MaybeUninit::uninit();
+        // SAFETY: `sigemptyset` fills in the set, and all three may be called after a fork.
+        unsafe {
+            libc::sigemptyset(hangup.as_mut_ptr());
+            libc::sigaddset(hangup.as_mut_ptr(), libc::SIGHUP);
+            libc::sigprocmask(libc::SIG_BLOCK, hangup.as_ptr(), std::ptr::null_mut());
+        }
         if getppid() == Some(supervisor) { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
     };
     // SAFETY: `follow` makes only system calls, and does not allocate.

@@ -27,6 +27,8 @@ use crate::saved::{Proof, SavedVm, decode};
 
 /// Commands wait meanwhile, so a QEMU that is slower than this starts after the answer.
 const STARTS_WITHIN: Duration = Duration::from_millis(250);
+/// A copy that waits for this serves no commands.
+const ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 /// An incoming copy serves no commands.
 const LOADS_WITHIN: Duration = Duration::from_secs(60);
 
@@ -106,6 +108,20 @@ impl server::Backend for Backend {
             outgoing.fail("the daemon fell silent during the VM's stream");
             self.shared.signals.runner_bell.ring();
         }
+    }
+
+    /// A QEMU that is killed frees its memory before it closes its monitor.
+    fn is_responsive(&self) -> bool {
+        // A save can block QEMU, until the claim ends it.
+        if self.live_stream().is_some_and(|outgoing| !outgoing.is_move()) {
+            return true;
+        }
+        let board = &mut self.shared.board.lock();
+        if !std::mem::replace(&mut board.wants_sign_of_life, true) {
+            self.shared.signals.runner_bell.ring();
+            self.shared.changed.wait_while_for(board, |it| it.wants_sign_of_life, ANSWERS_WITHIN);
+        }
+        !board.wants_sign_of_life
     }
 
     /// An earlier daemon ends a blackout with the answer that follows this.

@@ -113,6 +113,10 @@ impl<'a> Runner<'a> {
             if let Some(restart) = self.shared.board.lock().restart.take() {
                 return Ok(Some(restart));
             }
+            if self.shared.board.lock().wants_sign_of_life {
+                self.status()?;
+                self.shared.post(|board| board.wants_sign_of_life = false);
+            }
             let timers = [self.follow_gate()?, self.tend_stream()?, self.odometer.tick()];
             if let (Some(log), Some(_)) = (&mut self.log, &self.pass) {
                 log.tend(&mut self.qmp)?;

@@ -60,6 +60,12 @@ pub trait Backend: Sized + Send {
     /// Ends all that the engine had asked for, besides its holds.
     fn engine_gone(&mut self);
 
+    /// Whether a machine that is another process answers now, before this copy claims the guest.
+    /// After a no, the doorbell rings once it does.
+    fn is_responsive(&self) -> bool {
+        true
+    }
+
     /// This copy has just got the right to run, or got it back.
     fn take_over(&mut self) {}
 

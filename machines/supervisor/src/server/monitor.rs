@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stillpoint_handoff::Marker;
-use stillpoint_machine::{Result, Saved, SavedAhead, Status};
+use stillpoint_machine::{MachineError, Result, Saved, SavedAhead, Status};
 use stillpoint_runstate::{Answer, AttemptId, Authority, Epoch, Order, Refusal, Tenure};
 
 use super::{Backend, cannot};
@@ -18,6 +18,8 @@ const LONGEST_STOP: Duration = Duration::from_secs(10);
 pub struct Monitor<B> {
     pub backend: B,
     marker: Marker,
+    /// It would have taken its guest back, but its machine did not answer.
+    owes_take_back: bool,
 }
 
 /// What the guest needs of the control thread now.
@@ -37,12 +39,15 @@ fn in_time(deadline_ns: u64) -> Result<Instant, Refusal> {
 
 impl<B: Backend> Monitor<B> {
     pub fn new(backend: B) -> Self {
-        Self { backend, marker: Marker::default() }
+        Self { backend, marker: Marker::default(), owes_take_back: false }
     }
 
     /// Does whatever has fallen due: lapses, the end of a reset, and the machine's own timers.
     pub fn upkeep(&mut self) -> Needs {
-        let Self { backend, marker } = self;
+        if std::mem::take(&mut self.owes_take_back) && self.marker.take_back().is_some() {
+            self.take_back();
+        }
+        let Self { backend, marker, owes_take_back } = self;
         let machines_timer = backend.upkeep();
         backend.control().with(|authority| {
             let state = authority.state();
@@ -51,6 +56,7 @@ impl<B: Backend> Monitor<B> {
                 next_timer: state.next_lapse().into_iter().chain(machines_timer).min(),
                 depends_on_engine: backend.is_slowed()
                     || has_engine_hold
+                        && !*owes_take_back
                         && (state.tenure.has_right() || marker.take_back().is_some()),
                 is_expendable: matches!(state.tenure, Tenure::Incoming(_) | Tenure::Ended),
             }
@@ -59,9 +65,32 @@ impl<B: Backend> Monitor<B> {
 
     pub fn engine_gone(&mut self) {
         self.backend.engine_gone();
-        for order in self.marker.take_back().into_iter().chain([Order::EngineGone]) {
-            // The daemon may have given the guest away just now.
-            let _ = self.obey(&order);
+        self.take_back();
+    }
+
+    fn take_back(&mut self) {
+        if let Some(order) = self.marker.take_back() {
+            self.owes_take_back = self.check_machine(&order).is_err();
+            if !self.owes_take_back {
+                // The daemon may have given the guest away just now.
+                let _ = self.obey(&order);
+            }
+        }
+        let _ = self.obey(&Order::EngineGone);
+    }
+
+    /// The mark of a claim ends the other copy, so a machine that has died or hangs must make none.
+    /// The error is no refusal, and the daemon tries again.
+    fn check_machine(&self, order: &Order) -> Result<()> {
+        let is_claim = self.backend.control().with(|authority| {
+            matches!(
+                (order, &authority.state().tenure),
+                (Order::Activate(_), Tenure::Arrived(_)) | (Order::Unseal(_), Tenure::Sealed(_))
+            )
+        });
+        match is_claim && !self.backend.is_responsive() {
+            true => Err(MachineError::Failed("the guest's hypervisor does not answer".into())),
+            false => Ok(()),
         }
     }
 
@@ -104,7 +133,10 @@ impl<B: Backend> Monitor<B> {
             Call::Order { order, deadline_ns } if Authority::order_stops(&order) => {
                 Reply::Answer(control.order(&order, in_time(deadline_ns)?)?)
             }
-            Call::Order { order, .. } => Reply::Answer(self.obey(&order)?),
+            Call::Order { order, .. } => {
+                self.check_machine(&order)?;
+                Reply::Answer(self.obey(&order)?)
+            }
             Call::FollowMark { attempt, path } => {
                 let file = MarkFile::open(path).map_err(cannot("open its handoff's mark"))?;
                 self.marker = Marker::new(attempt, Arc::new(file));

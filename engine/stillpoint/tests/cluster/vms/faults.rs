@@ -95,16 +95,73 @@ async fn a_vm_that_does_not_run_after_an_abort_is_not_said_to() {
 #[tokio::test]
 async fn a_blackout_lasts_until_the_destinations_qemu_runs() {
     let Some(lab) = lab_for("a slow start", |_| {}).await else { return };
-    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let disk = idle_image(&lab, "disk");
+    lab.create(on_disk("g", &disk, false, None)).await;
     let (id, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
-    let (qemu, began) = (qemu_on(&lab, B), Instant::now());
-    Process::freeze_all(&[qemu]).unwrap();
+    // QEMU answers meanwhile, but cannot take its disk.
+    let (locked, began) = (std::fs::File::open(&disk).unwrap(), Instant::now());
+    rustix::fs::fcntl_lock(&locked, rustix::fs::FlockOperation::LockShared).unwrap();
     drop(reached);
     sleep(Duration::from_millis(1500)).await;
-    let at_least_ms = began.elapsed().as_secs_f64() * 1e3;
-    qemu.thaw();
+    // It gives up after 2 s.
+    let at_least_ms = (began.elapsed().as_secs_f64() * 1e3).min(2e3);
+    drop(locked);
     let blackout_ms = blackout_of(&lab, &id).await;
     assert!(blackout_ms >= at_least_ms, "{blackout_ms} ms leave out the start");
+}
+
+/// To its supervisor, a QEMU that is killed hangs until it has freed its memory.
+#[tokio::test]
+async fn a_destination_whose_qemu_does_not_answer_is_not_given_the_guest() {
+    let Some(lab) = lab_for("a QEMU that dies", |_| {}).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let hold = lab.pause("g").await;
+    let (id, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
+    Process::freeze_all(&[qemu_on(&lab, B)]).unwrap();
+    drop(reached);
+    lab.assert_aborts(&id).await;
+    lab.resume("g", hold.epoch).await;
+    assert_eq!(lab.assert_runs("g").await.host, A);
+}
+
+/// The source is sealed, and its QEMU is frozen.
+async fn seal_and_hang(lab: &Lab) -> (String, stillpoint_lab::Reached, Process) {
+    let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;
+    let qemu = qemu_on(lab, A);
+    Process::freeze_all(&[qemu]).unwrap();
+    (id, reached, qemu)
+}
+
+#[tokio::test]
+async fn a_source_whose_qemu_does_not_answer_does_not_take_the_guest_back() {
+    let Some(lab) = lab_for("a QEMU that dies", |_| {}).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    lab.pause("g").await;
+    let (id, reached, qemu) = seal_and_hang(&lab).await;
+    let _ = lab.api.cancel_migration(&id).await;
+    sleep(Duration::from_millis(1000)).await;
+    drop(reached);
+    sleep(Duration::from_millis(1000)).await;
+    Process::kill_all(&[qemu]).unwrap();
+    lab.assert_commits(&id).await;
+    assert_eq!(lab.show("g").await.state, GuestState::Paused);
+}
+
+#[tokio::test]
+async fn a_source_without_a_daemon_takes_the_guest_back_once_its_qemu_answers() {
+    let Some(lab) = lab_for("a QEMU that hangs", |_| {}).await else { return };
+    let log = path(&lab, "log");
+    lab.create(on_disk("g", &publish(&lab, "disk", SCRIBE), false, Some(&log))).await;
+    printed(&log, 1).await;
+    let (id, reached, qemu) = seal_and_hang(&lab).await;
+    let fault = lab.fault(FaultKind::Kill, A).await;
+    sleep(Duration::from_millis(1500)).await;
+    let letters = printed(&log, 1).await.len();
+    qemu.thaw();
+    printed(&log, letters + 1).await;
+    drop(reached);
+    lab.recover(fault).await;
+    lab.assert_aborts(&id).await;
 }
 
 /// Another member of the supervisor's group stands for a QEMU that its disk keeps from ending. It
