@@ -17,6 +17,9 @@ use crate::outgoing::Outgoing;
 use crate::preface::OwnFiles;
 use crate::saved::SavedVcpus;
 
+/// A QEMU whose monitor is silent for so long is not taken to run its guest.
+pub const HANGS_AFTER: Duration = Duration::from_secs(3);
+
 /// What the guest has done to itself. QEMU has stopped it by now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deed {
@@ -75,6 +78,8 @@ pub struct Signals {
     pub is_running: Mutex<bool>,
     /// Since when the authority has let them run, and they have not.
     stalled_since: Mutex<Option<Instant>>,
+    /// Since when a QEMU that runs owes the answer to a routine question.
+    pub unanswered_since: Mutex<Option<Instant>>,
     pub runner_bell: Doorbell,
     pub gauges: Gauges,
 }
@@ -89,6 +94,7 @@ impl Shared {
         let signals = Arc::new(Signals {
             wish: Mutex::new(Wish { admission: Admission::Closed, is_tentative: false }),
             stalled_since: Mutex::new(None),
+            unanswered_since: Mutex::new(None),
             is_running: Mutex::new(false),
             runner_bell: Doorbell::new()?,
             gauges: Gauges::default(),
@@ -130,7 +136,9 @@ impl Shared {
 
     pub fn stalled_for(&self) -> Option<Duration> {
         let since = *self.signals.stalled_since.lock();
-        since.filter(|_| !*self.signals.is_running.lock()).map(|since| since.elapsed())
+        let stalled = since.filter(|_| !*self.signals.is_running.lock());
+        let silent = self.signals.unanswered_since.lock().filter(|it| it.elapsed() >= HANGS_AFTER);
+        stalled.or(silent).map(|since| since.elapsed())
     }
 
     /// Changes the board, and tells the control thread.

@@ -37,6 +37,11 @@ impl Odometer {
         self.counted_until_ns = None;
     }
 
+    /// Leaves out the time since the last count.
+    pub fn skip(&mut self) {
+        self.counted_until_ns = self.counted_until_ns.map(|_| monotonic_ns());
+    }
+
     /// Returns how soon to call it again.
     pub fn tick(&mut self) -> Option<Duration> {
         let tick = if self.recorder.is_some() { WITNESSED_TICK } else { TICK };

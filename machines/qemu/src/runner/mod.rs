@@ -23,7 +23,7 @@ pub use self::disks::Disks;
 pub use self::log::Log;
 use self::sending::Sending;
 pub use self::sending::configure;
-use crate::board::{Deed, Shared, Wish};
+use crate::board::{Deed, HANGS_AFTER, Shared, Wish};
 use crate::incoming::Restart;
 use crate::odometer::Odometer;
 use crate::qmp::Qmp;
@@ -35,6 +35,8 @@ const DISKS_WITHIN: Duration = Duration::from_secs(2);
 const DISKS_AGAIN_AFTER: Duration = Duration::from_millis(5);
 /// How often it looks whether the disks have answered, while a pause waits for that.
 const ANSWER_EVERY: Duration = Duration::from_micros(250);
+/// How often a QEMU that runs is asked whether it still does.
+const ASK_EVERY: Duration = Duration::from_secs(1);
 
 /// Writes to the ports that clear q35's PAM registers, which maps the firmware's ROM back in.
 const UNSHADOW_FIRMWARE: [&str; 4] = ["0xcf8 0x80000090", "0xcfc 0", "0xcf8 0x80000094", "0xcfc 0"];
@@ -63,6 +65,7 @@ pub struct Runner<'a> {
     /// The guest has ejected a vCPU, which a copy would have again.
     has_ejected: bool,
     refused_since: Option<Instant>,
+    answered_at: Instant,
 }
 
 impl<'a> Runner<'a> {
@@ -83,6 +86,7 @@ impl<'a> Runner<'a> {
             needs_reset: false,
             has_ejected: false,
             refused_since: None,
+            answered_at: Instant::now(),
         }
     }
 
@@ -122,9 +126,27 @@ impl<'a> Runner<'a> {
                 log.tend(&mut self.qmp)?;
             }
             self.note_end_of_log()?;
+            self.look_for_hang()?;
             self.wait(timers.into_iter().flatten().min())?;
         }
         Ok(None)
+    }
+
+    /// The odometer's ticks lead here. A stream keeps QEMU's monitor busy, and has its own limits.
+    fn look_for_hang(&mut self) -> io::Result<()> {
+        let is_at_rest = self.sending.is_none() && self.shared.admission() == Admission::Open;
+        if self.pass.is_none() || !is_at_rest || self.answered_at.elapsed() < ASK_EVERY {
+            return Ok(());
+        }
+        let asked_at = Instant::now();
+        *self.shared.signals.unanswered_since.lock() = Some(asked_at);
+        self.qmp.call("query-status", json!({}))?;
+        *self.shared.signals.unanswered_since.lock() = None;
+        self.answered_at = Instant::now();
+        if asked_at.elapsed() >= HANGS_AFTER {
+            self.odometer.skip();
+        }
+        Ok(())
     }
 
     fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {

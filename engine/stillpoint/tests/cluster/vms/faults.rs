@@ -124,6 +124,28 @@ async fn a_destination_whose_qemu_does_not_answer_is_not_given_the_guest() {
     assert_eq!(lab.assert_runs("g").await.host, A);
 }
 
+#[tokio::test]
+async fn a_vm_whose_qemu_hangs_is_not_shown_as_executing() {
+    let Some(lab) = lab_for("a QEMU that hangs", |_| {}).await else { return };
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    lab.assert_runs("g").await;
+    let qemu = qemu_on(&lab, A);
+    Process::freeze_all(&[qemu]).unwrap();
+    let once_executing = async |wanted: bool| {
+        eventually("it is shown as it is", async || {
+            let now = lab.api.guest("g").await?;
+            ensure!(now.executing == wanted, "{now:?}");
+            Ok(now.steps)
+        })
+        .await
+    };
+    let steps = once_executing(false).await;
+    sleep(Duration::from_millis(600)).await;
+    assert_eq!(lab.show("g").await.steps, steps);
+    qemu.thaw();
+    once_executing(true).await;
+}
+
 /// The source is sealed, and its QEMU is frozen.
 async fn seal_and_hang(lab: &Lab) -> (String, stillpoint_lab::Reached, Process) {
     let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", B)).await;

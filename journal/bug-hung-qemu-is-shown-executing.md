@@ -1,0 +1,13 @@
+# A VM whose QEMU hung was shown as executing
+
+**Found by** the tester who checks the record of requests, a model.
+
+**How it showed.** While QEMU was stopped by a signal, `executing` stayed true and `steps` grew.
+
+**Cause.** The supervisor asked a running QEMU nothing, and counted time.
+
+**Fix.** Outside a stream it asks for QEMU's status every second. After 3 s without an answer `executing` is false, and that time is not counted.
+
+**Test.** `cluster::vms::faults::a_vm_whose_qemu_hangs_is_not_shown_as_executing`.
+
+**Cost.** One call to the monitor a second for each running VM. A QEMU whose monitor alone hangs is shown as not executing too.
