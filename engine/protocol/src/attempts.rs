@@ -58,6 +58,9 @@ pub struct Report {
     /// How long ago this host began its part, if this daemon did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub began_ago: Option<Duration>,
+    /// A host of version 0.3 does not, if the guest has died in the switch-over of a later move.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tells_of_deaths: bool,
 }
 
 impl Report {
@@ -71,7 +74,14 @@ impl Report {
             was_never_cleared: false,
             has_heard_revival: false,
             began_ago: None,
+            tells_of_deaths: false,
         }
+    }
+
+    /// Whether it would end the other host's copy, which may be the last all the same.
+    pub fn may_hide_a_death(&self) -> bool {
+        let word = self.statement.word;
+        !self.tells_of_deaths && !word.died && matches!(word.mark, Mark::Ran | Mark::Kept)
     }
 
     pub fn finished(mark: Mark) -> Self {

@@ -99,8 +99,12 @@ impl Host {
             let Some(peer) = &part.trace.label.peer else { return };
             let to = PeerClient { network: &*self.network, peer, budget: PEER_BUDGET };
             let answer = to.exchange(part.attempt().clone(), self.statement(&part.trace)).await;
-            // The ledger may know what that host has lost, so this counts only from a controller.
-            if !answer.as_ref().is_ok_and(|it| it.statement.word.mark == Mark::NoTrace) {
+            // A controller may find out what that host has lost or leaves out.
+            let needs_controller = |it: &Report| {
+                it.statement.word.mark == Mark::NoTrace
+                    || it.may_hide_a_death() && rules::Part::depends_on_peer(part.mark())
+            };
+            if !answer.as_ref().is_ok_and(needs_controller) {
                 hear(answer);
             }
         });
@@ -247,6 +251,7 @@ impl Host {
                 return Ok(Report {
                     never_began_in: is_sure.then_some(self.boot),
                     was_never_cleared: is_new && is_uncleared == Some(&true),
+                    tells_of_deaths: true,
                     ..Report::finished(mark)
                 });
             }

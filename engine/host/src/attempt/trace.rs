@@ -440,6 +440,7 @@ impl Host {
             was_never_cleared: false,
             has_heard_revival: implies_revival || trace.label.has_heard_revival.load(SeqCst),
             began_ago: trace.is_own.then(|| trace.made.elapsed()),
+            tells_of_deaths: true,
         }
     }
 }

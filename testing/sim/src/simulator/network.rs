@@ -76,11 +76,15 @@ pub struct Wires {
     banned: Mutex<Option<(&'static str, Instant)>>,
     /// What calls lose on their way, as if their nodes did not know those fields.
     pub unknown_fields: Mutex<&'static [&'static str]>,
+    /// What is replaced in every call and reply of this node, as if it were of an older release.
+    pub dialect: Mutex<Option<(&'static str, Replacements)>>,
     /// Each stream's two nodes, and the task that carries it.
     streams: Mutex<Vec<([String; 2], AbortHandle)>>,
     /// The connections for calls, by caller and callee: their requests, and their replies.
     connections: Mutex<BTreeMap<[String; 2], Arc<[Pipe; 2]>>>,
 }
+
+type Replacements = &'static [(&'static str, &'static str)];
 
 impl Wires {
     pub fn new(stage: Arc<Stage>, noise: Noise) -> Arc<Self> {
@@ -95,6 +99,7 @@ impl Wires {
             stalled: Mutex::default(),
             banned,
             unknown_fields: Mutex::default(),
+            dialect: Mutex::default(),
             streams,
             connections,
         })
@@ -318,6 +323,14 @@ impl Network for Plug {
         let request = self.wires.unknown_fields.lock().iter().fold(request, |call, field| {
             String::from_utf8_lossy(&call).replace(&format!(r#","{field}":true"#), "").into()
         });
+        let dialect =
+            self.wires.dialect.lock().filter(|(it, _)| *it == self.node || *it == to.address);
+        let translate = |message: Bytes| {
+            dialect.iter().flat_map(|(_, all)| *all).fold(message, |message, (new, old)| {
+                String::from_utf8_lossy(&message).replace(new, old).into()
+            })
+        };
+        let request = translate(request);
         let deadline = Instant::now() + budget;
         let silence = || Problem::unreachable(format!("{} did not answer in time", to.address));
         loop {
@@ -325,7 +338,7 @@ impl Network for Plug {
             let exchange = self.clone().exchange(to.clone(), request.clone(), left);
             match timeout_at(deadline, self.wires.stage.outside.spawn(exchange)).await {
                 Ok(Ok(Ok(None))) if Instant::now() < deadline => {}
-                Ok(Ok(outcome)) => return outcome?.ok_or_else(silence),
+                Ok(Ok(outcome)) => return outcome?.map(translate).ok_or_else(silence),
                 _ => return Err(silence()),
             }
         }
