@@ -107,7 +107,9 @@ fn reason(record: &AttemptRecord) -> Option<String> {
         (None, _) if decision.is_over() => {
             let waited_for = Side::BOTH.into_iter().filter(|side| !decision.has_finished(*side));
             let hosts: Vec<_> = waited_for.map(|side| record.host(side)).collect();
-            after(format!("its outcome waits for word from {}", hosts.join(" or ")))
+            let aside =
+                if record.has_stepped_aside() { ", but it will not stop the guest" } else { "" };
+            after(format!("its outcome waits for word from {}{aside}", hosts.join(" or ")))
         }
         (None, _) => None,
     }
@@ -120,7 +122,7 @@ pub fn describe(view: &View, record: &Stored<AttemptRecord>) -> Migration {
     if is_done(view, record) {
         progress.phase = Phase::Done;
         (progress.time_left_s, progress.throttle_bytes_s) = (None, None);
-    } else if decision.is_in_flight() {
+    } else if decision.is_in_flight() || record.is_undecided() && record.cannot_stop_its_guest() {
         progress.phase = Phase::Preparing;
     } else if decision.verdict() != Some(Verdict::Aborted) || progress.phase == Phase::Done {
         progress.phase = Phase::SwitchingOver;

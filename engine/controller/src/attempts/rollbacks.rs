@@ -70,6 +70,18 @@ impl RuledOut {
     }
 }
 
+impl AttemptRecord {
+    /// Whether it is as good as aborted, though that may not be shown yet.
+    pub fn cannot_stop_its_guest(&self) -> bool {
+        self.is_barred && !self.decision.is_cleared()
+    }
+
+    /// Whether it counts against no limit, though it has no outcome.
+    pub fn has_stepped_aside(&self) -> bool {
+        self.cannot_stop_its_guest() && self.seats.is_empty()
+    }
+}
+
 fn panel_of(record: &AttemptRecord) -> Option<(&Terms, &Panel)> {
     record.terms.as_ref().and_then(|terms| Some((terms, terms.panel.as_deref()?)))
 }

@@ -42,7 +42,10 @@ pub fn check_times(deadline: Option<Duration>, max_blackout: Option<Duration>) -
 
 /// Whether an attempt may yet put the guest somewhere else than where the ledger has it.
 pub fn is_in_transit(view: &View, guest: GuestId) -> bool {
-    view.open_attempts(guest).any(|record| record.decision.is_in_transit())
+    let goes_with_source = |record: &AttemptRecord| {
+        record.cannot_stop_its_guest() && view.host_is(&record.ticket().from, |it| it.mark.retired)
+    };
+    view.open_attempts(guest).any(|it| it.decision.is_in_transit() && !goes_with_source(it))
 }
 
 /// Whether the guest has its right to run back, or has taken it over, after every earlier attempt.
