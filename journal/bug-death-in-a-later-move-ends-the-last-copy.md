@@ -9,7 +9,7 @@
 **Fix.** Only `left` or `saved` proves that, so the copy is saved.
 
 **The recovery.** `guest recover` then refused that file as `too_late`, since the later source's sealed mark counted as a move. A controller now names the moves that aborted and left no copy,
-and a source does not count its mark of those. The ledger keeps their records while the guest is lost. If that move's outcome is not known to be an abort, or its source runs 0.3.0, the refusal stays.
+and a source does not count its mark of those. The ledger keeps their records while the guest is lost. If that move's outcome is not known to be an abort, the refusal stays.
 
 **Failed.** Counting no sealed mark as a move, which cannot rule out a newer copy on an excused host.
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{Code, Guest, GuestState, Problem, Recover, Result, snapshot_host};
-use stillpoint_handoff::{AttemptId, GuestId};
+use stillpoint_handoff::{AttemptId, GuestId, Landing};
 use stillpoint_protocol::{COMMAND_BUDGET, Recovery, RescueReport, Traces};
 use stillpoint_runstate::{is_same_recovery, moves_of, recovered_generation};
 use tokio::time::Instant;
@@ -111,6 +111,22 @@ impl Survey {
 /// A source that died sealed cannot tell whether the guest has moved. Its destination can.
 fn fruitless_moves(view: &View, guest: GuestId) -> Vec<AttemptId> {
     view.losses.attempts(guest).filter(|id| view.attempts[id].decision.is_fruitless()).collect()
+}
+
+/// A host of 0.3.0 counts its mark of a fruitless move, which proves only the move before it.
+fn without_fruitless(view: &View, guest: GuestId, host: &str, mut traces: Traces) -> Traces {
+    let is_old =
+        view.host_is(host, |it| it.record.as_ref().is_some_and(|it| !it.facts.checks_holds));
+    let is_counted = |id: AttemptId| {
+        let ticket = view.attempts[&id].ticket();
+        ticket.generation == traces.outdated_below && (ticket.from == host || ticket.to == host)
+    };
+    // After any other, the guest may have made another move from the same generation.
+    let was_the_last = |id: &AttemptId| view.attempts[id].decision.landed() == Some(Landing::Lost);
+    if is_old && fruitless_moves(view, guest).into_iter().filter(was_the_last).any(is_counted) {
+        traces.outdated_below = traces.outdated_below.saturating_sub(1);
+    }
+    traces
 }
 
 fn check_no_namesake(view: &View, guest: &GuestRecord) -> Result<()> {
@@ -310,7 +326,10 @@ impl Controller {
         while let Some((host, answer)) = answers.next().await {
             match answer {
                 Ok(traces) if traces == Traces::default() => {}
-                Ok(traces) => drop(survey.traces.insert(host, traces)),
+                Ok(traces) => {
+                    let traces = without_fruitless(&self.store.view(), id, &host, traces);
+                    survey.traces.insert(host, traces);
+                }
                 Err(problem) => drop(survey.unanswered.insert(host, problem)),
             }
         }

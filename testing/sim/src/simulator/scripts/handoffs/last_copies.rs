@@ -309,9 +309,7 @@ fn a_source_ends_its_copy_while_the_guest_runs_on_a_host_of_0_3() {
     });
 }
 
-// Known issue: later-source-of-0.3-bars-the-recovery.
 #[test]
-#[should_panic(expected = "its last copy is refused: Problem { code: TooLate")]
 fn a_copy_is_recovered_after_a_death_in_a_later_move_from_a_host_of_0_3() {
     play(|scene| async move {
         scene.pass_for_0_3(B);
