@@ -350,6 +350,9 @@ impl Controller {
                             continue;
                         }
                         Ok(_) => {
+                            if side == Side::Source {
+                                self.check_date(id, &peer, CHECK_BUDGET.min(left())).await;
+                            }
                             asked.checked.push((side, boot));
                             continue;
                         }

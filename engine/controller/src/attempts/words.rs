@@ -69,10 +69,17 @@ impl Controller {
                 return Err(Problem::new(Code::TooLate, "the ledger restarted during it"));
             }
             // An earlier term may have aborted it then, and the source's timer may be a little behind.
-            if record.is_some_and(|it| {
-                !self.is_of_this_term(it) && self.expires_at(it) <= Instant::now()
-            }) {
-                return Err(Problem::new(Code::TooLate, "it did not finish within its deadline"));
+            let late = record
+                .filter(|it| !self.is_of_this_term(it) && self.expires_at(it) <= Instant::now());
+            if let Some(record) = late {
+                let reason = match record.inherited {
+                    true => {
+                        "etcd has had an election, and its deadline has come by the wall clock \
+                         of a restarted controller"
+                    }
+                    false => "it did not finish within its deadline",
+                };
+                return Err(Problem::new(Code::TooLate, reason));
             }
             let clear =
                 |record: &mut AttemptRecord| is_cleared = record.decision.clear(incarnation);

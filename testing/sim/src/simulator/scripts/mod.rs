@@ -78,8 +78,17 @@ fn play_with<F: Future<Output = ()> + Send + 'static>(
     controllers: usize,
     script: fn(Scene) -> F,
 ) {
+    play_with_hosts(3, embedded, controllers, script);
+}
+
+fn play_with_hosts<F: Future<Output = ()> + Send + 'static>(
+    hosts: usize,
+    embedded: bool,
+    controllers: usize,
+    script: fn(Scene) -> F,
+) {
     let calm = |dice: &Dice| Profile {
-        hosts: 3,
+        hosts,
         controllers,
         embedded,
         link_bytes_s: None,

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::simulator::ledger::LEDGER;
+use crate::simulator::night::OWNER;
 
 fn within(deadline: u64) -> NewMigration {
     NewMigration { deadline: Some(Span(ms(deadline))), ..move_to(B) }
@@ -120,16 +121,51 @@ fn an_abort_that_no_host_has_heard_of_is_not_shown_before_the_deadline() {
     });
 }
 
-// Known issue: dead-pair-holds-up-others-until-the-deadline.
 #[test]
-#[should_panic(expected = "it keeps its guest and its seat")]
-fn an_uncleared_move_whose_hosts_are_both_silent_ends_long_before_its_deadline() {
+fn the_guest_of_an_uncleared_move_is_lost_with_its_source_while_the_destination_is_silent() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
         let (id, _reached) = scene.hold_at(Step::Copying, within(50_000)).await;
-        scene.cut_off_both(ms(60_000)).await;
-        let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
-        assert!(decided.elapsed_s < 30.0, "it keeps its guest and its seat until the deadline");
+        scene.cut_off(B, ms(60_000)).await;
+        scene.fault(Kind::WriteOff, A, ms(0)).await;
+        sleep(ms(15_000)).await;
+        scene.operator.retire_the_dead().await.unwrap();
+        let list =
+            scene.operator.ask("list", |api| async move { api.guests(Filter::default()).await });
+        assert!(list.await.unwrap().items[0].lost, "the move keeps its guest");
+        let phase = scene.until_migration(&id, |_| true).await.progress.phase;
+        assert_ne!(phase, Phase::SwitchingOver, "a recovery would wait for the move");
+        scene.assert_aborted_in_time(&id).await;
+    });
+}
+
+#[test]
+fn such_a_move_leaves_its_place_in_a_drain_long_before_its_deadline() {
+    play_with_hosts(5, false, 1, |scene| async move {
+        sleep(ms(3000)).await;
+        let other =
+            NewGuest { name: "h".into(), host: Some("h2".into()), request_id: None, ..the_guest() };
+        scene.operator.create_as(other).await.unwrap();
+        let (sprung, token) = oneshot::channel();
+        *scene.fleet.storm.trap.lock() = Some((Step::Copying, sprung));
+        let drain = NewDrain {
+            hosts: vec![A.into(), "h2".into()],
+            max_in_flight: Some(1),
+            deadline: Some(Span(ms(50_000))),
+            ..NewDrain::default()
+        };
+        let begin =
+            scene.operator.ask("drain", |api| async move { api.start_drain(drain, OWNER).await });
+        let (drain, _reached) = (begin.await.unwrap().id, token.await.unwrap());
+        scene.operator.most_in_flight.lock().insert(drain, 1);
+        let first = scene.operator.watch().await.unwrap().0.remove(0);
+        for host in [&first.from, &first.to] {
+            scene.cut_off(host, ms(60_000)).await;
+        }
+        sleep(ms(20_000)).await;
+        let moves = scene.operator.watch().await.unwrap().0;
+        assert!(moves.iter().any(|it| it.activated), "it keeps its seat until the deadline");
+        scene.assert_aborted_in_time(&first.id).await;
     });
 }
 
@@ -250,30 +286,49 @@ fn a_rolling_restart_of_the_controllers_delays_no_pledge() {
 }
 
 impl Scene {
-    /// Early in a copy, the controller restarts with its wall clock so far ahead.
-    async fn assert_commits_after_a_restart(self, ahead_s: u64, elections: usize) {
+    /// Early in a copy, the controller restarts with its wall clock so far ahead, between elections.
+    async fn move_across_a_restart(&self, ahead_s: u64, [before, after]: [usize; 2]) -> Migration {
         sleep(ms(3000)).await;
         let (id, reached) = self.hold_at(Step::Copying, within(60_000)).await;
+        (0..before).for_each(|_| self.elect());
         let outage = self.fault(Kind::KillController, CONTROLLER, ms(100)).await;
         self.node(CONTROLLER).clock_origin.fetch_add(ahead_s, Relaxed);
         outage.await.unwrap();
         sleep(ms(3000)).await;
-        (0..elections).for_each(|_| self.elect());
+        (0..after).for_each(|_| self.elect());
         sleep(ms(3000)).await;
         drop(reached);
-        assert_eq!(self.outcome_of(&id).await, Outcome::Committed, "a healthy move has aborted");
+        self.until_migration(&id, |it| it.outcome.is_some()).await
+    }
+
+    async fn assert_commits_across_a_restart(self, ahead_s: u64, elections: [usize; 2]) {
+        let outcome = self.move_across_a_restart(ahead_s, elections).await.outcome;
+        assert_eq!(outcome, Some(Outcome::Committed), "a healthy move has aborted");
     }
 }
 
 #[test]
 fn neither_a_fast_wall_clock_nor_an_election_aborts_an_inherited_move() {
-    play_on_etcd(|scene| scene.assert_commits_after_a_restart(120, 0));
-    play_on_etcd(|scene| scene.assert_commits_after_a_restart(0, 1));
+    play_on_etcd(|scene| scene.assert_commits_across_a_restart(120, [0, 0]));
+    play_on_etcd(|scene| scene.assert_commits_across_a_restart(0, [1, 1]));
+}
+
+#[test]
+fn nor_does_an_election_after_a_restart_with_a_fast_clock() {
+    play_on_etcd(|scene| scene.assert_commits_across_a_restart(120, [0, 1]));
 }
 
 // Known issue: fast-clock-and-election-abort-a-healthy-move.
 #[test]
 #[should_panic(expected = "a healthy move has aborted")]
-fn nor_do_both_together() {
-    play_on_etcd(|scene| scene.assert_commits_after_a_restart(120, 1));
+fn nor_does_one_before_it() {
+    play_on_etcd(|scene| scene.assert_commits_across_a_restart(120, [1, 0]));
+}
+
+#[test]
+fn such_an_abort_names_the_wall_clock() {
+    play_on_etcd(|scene| async move {
+        let reason = scene.move_across_a_restart(120, [1, 0]).await.reason;
+        assert!(reason.as_ref().is_none_or(|it| it.contains("wall clock")), "{reason:?}");
+    });
 }
