@@ -6,6 +6,7 @@
 mod api;
 mod choice;
 mod foresight;
+mod line;
 mod patching;
 pub(crate) mod record;
 pub(crate) mod report;

@@ -11,6 +11,7 @@ use stillpoint_store::Member;
 use tokio::time::{Instant, sleep};
 
 use super::choice::{Choice, Memo, Question};
+use super::line::{Line, staying};
 use super::record::{Obstacles, Rollout, Stage, Stop, Turn};
 use super::report::{CORDON_ENDED, ending};
 use super::standing::{Count, Standing};
@@ -334,11 +335,20 @@ impl Controller {
             (rollout.and_then(|it| tender.question(it, self.wall_ms())), view.hosts.len() as u32)
         };
         let Some(mut question) = question else { return Ok(()) };
-        if question.waiting.iter().any(|name| tender.setbacks.contains_key(name)) {
+        let has_cordons =
+            Standing::of(&self.store.view(), id).is_some_and(|it| staying(it).next().is_some());
+        let mut line = Line::default();
+        if has_cordons || question.waiting.iter().any(|name| tender.setbacks.contains_key(name)) {
             let members = self.store.members(|listed| listed.elapsed() < LIST_LIFETIME).await;
-            tender.hold_back(&self.store.view(), &mut question, &members.unwrap_or_default());
+            let (view, members) = (self.store.view(), members.unwrap_or_default());
+            tender.hold_back(&view, &mut question, &members);
+            line = Standing::of(&view, id).map(|it| Line::of(it, &members)).unwrap_or_default();
         }
-        let Choice { chosen, refused, too_slow } = self.choose(id, &question, &mut tender.memo);
+        question.waiting.retain(|name| {
+            line.blocker(name).map(|it| tender.refused.insert(name.clone(), vec![it])).is_none()
+        });
+        let Choice { mut chosen, refused, too_slow } = self.choose(id, &question, &mut tender.memo);
+        chosen.retain(|name| line.admit(name));
         let rest = CHOICE_REST + CHOICE_REST_PER_HOST * fleet;
         tender.fruitless = chosen.is_empty().then(|| (question.count, Instant::now() + rest));
         tender.refused.extend(refused);

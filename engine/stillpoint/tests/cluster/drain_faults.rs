@@ -276,3 +276,27 @@ async fn a_dry_run_does_not_count_on_a_member_whose_host_stays_cordoned() {
         "{night:?}"
     );
 }
+
+#[tokio::test]
+async fn a_members_host_that_stays_cordoned_does_not_overtake_another_as_the_dry_run_says() {
+    let lab = Lab::with(|config| (config.ledger, config.hosts) = (LedgerKind::Etcd, 4)).await;
+    let _daemons = [move_beside(&lab, A, "ledger-0").await, move_beside(&lab, B, "ledger-1").await];
+    for (host, size) in [(A, "16MiB"), (B, "1MiB")] {
+        lab.create(NewGuest { host: Some(host.into()), ..full(host, size) }).await;
+    }
+    lab.cli(&format!("host cordon {B}")).await.done();
+    let new = NewRollout { max_hosts_down: Some(2), ..crate::rollouts::rolling(&[A, B]) };
+    let night = lab.api.start_rollout(NewRollout { dry_run: true, ..new.clone() }).await.unwrap();
+    assert_eq!(night.waves, [[A], [B]], "{night:?}");
+
+    let id = lab.api.start_rollout(new).await.unwrap().id;
+    let rollout = eventually("a host is ready", async || {
+        let rollout = lab.api.rollout(&id).await?;
+        ensure!(rollout.hosts_in(TurnState::Ready).count() > 0);
+        Ok(rollout)
+    })
+    .await;
+    let states = Vec::from_iter(rollout.hosts.iter().map(|host| (&*host.name, host.state)));
+    assert_eq!(states, [(A, TurnState::Ready), (B, TurnState::Waiting)]);
+    assert_eq!(lab.show(B).await.host, B, "both hosts were emptied, and either could have won");
+}
