@@ -56,6 +56,7 @@ messages! {
         range_end: Vec<u8> = [bytes = "vec", tag = "2"],
         limit: u64 = [uint64, tag = "3"],
         revision: u64 = [uint64, tag = "4"],
+        serializable: bool = [bool, tag = "7"],
     }
     RangeReply {
         kvs: Vec<KeyValue> = [message, repeated, tag = "2"],

@@ -84,6 +84,7 @@ impl Reader {
             range_end: ends[1].clone(),
             limit: 0,
             revision,
+            serializable: false,
         });
         let fetch = move |range| {
             let reader = self.clone();

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::connection::Connection;
 use crate::layout::{marks, read_mark};
-use crate::proto::{Header, Operation, Txn};
+use crate::proto::{Header, Operation, Range, Txn};
 use crate::watch::FIRST_REVISION;
 
 const READ_TIME: Duration = Duration::from_secs(2);
@@ -33,7 +33,16 @@ pub(super) struct Lineage {
 impl Lineage {
     /// A linearizable read.
     pub async fn read(member: &Connection) -> Result<Self> {
-        let read = member.call(Txn::of(vec![Operation::range(marks())]));
+        Self::read_from(member, marks()).await
+    }
+
+    /// What the member has applied, which it can say without a majority.
+    pub async fn read_applied(member: &Connection) -> Result<Self> {
+        Self::read_from(member, Range { serializable: true, ..marks() }).await
+    }
+
+    async fn read_from(member: &Connection, marks: Range) -> Result<Self> {
+        let read = member.call(Txn::of(vec![Operation::range(marks)]));
         let reply = timeout(READ_TIME, read).await.context("a member does not answer")??;
         let stored = reply.responses.into_iter().flat_map(|response| response.range.kvs);
         let marks = stored.filter_map(|it| Some((it.mod_revision, read_mark(&it.key)?))).collect();
@@ -52,6 +61,11 @@ impl Lineage {
     /// `point` must have been taken before this was read.
     pub fn has_passed(&self, point: Point) -> bool {
         point.revision <= self.header.revision && self.at(point.revision) == point
+    }
+
+    /// Whether it has got as far by another way. A store that is only behind has not.
+    pub fn has_bypassed(&self, point: Point) -> bool {
+        point.revision <= self.header.revision && !self.has_passed(point)
     }
 
     fn at(&self, revision: u64) -> Point {
@@ -82,5 +96,15 @@ mod tests {
         ] {
             assert!(!restored.has_passed(point));
         }
+    }
+
+    #[test]
+    fn a_store_that_is_behind_or_ahead_has_not_bypassed_a_point() {
+        let point = store(20, &[(5, 0xa)]).tip();
+        for same_branch in [store(4, &[]), store(19, &[(5, 0xa)]), store(90, &[(5, 0xa), (21, 1)])]
+        {
+            assert!(!same_branch.has_bypassed(point));
+        }
+        assert!(store(20, &[(5, 0xb)]).has_bypassed(point));
     }
 }

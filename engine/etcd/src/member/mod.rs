@@ -178,7 +178,9 @@ impl Supervisor {
                 None
             }
             Ok(Finding::Outnumbered) => {
-                tracing::warn!("the others' disks are from an earlier membership: making way");
+                tracing::warn!(
+                    "the others' disks are from an earlier membership or another history: making way"
+                );
                 etcd.kill().await?;
                 jam::until_others_serve(plan).await;
                 None

@@ -91,7 +91,7 @@ pub(super) async fn watch(plan: &Plan<'_>, mut jam: Jam) -> Finding {
             note(plan, lineage).unwrap_or_else(|error| reporter.say(format_args!("{error:#}")));
         }
         let (was_still, rest) = (stillness.take(), std::mem::replace(&mut next_rest, FIRST_REST));
-        if let Others::Short { up, serving } = others
+        if let Others::Short { up, serving, .. } = others
             && !plan.is_majority(serving + usize::from(own.is_some()))
         {
             if jam.is_own_turn(plan).await {

@@ -23,6 +23,8 @@ pub(super) enum Others {
     Short {
         up: usize,
         serving: usize,
+        /// To those that are up and do not serve.
+        stalled: Vec<Connection>,
     },
 }
 
@@ -42,7 +44,7 @@ pub(super) struct Voter {
 /// What came of asking one member.
 enum Answer {
     Serves(Box<Voter>),
-    IsUp,
+    IsUp(Connection),
     None,
 }
 
@@ -65,13 +67,17 @@ impl Others {
         answers.extend(ask_all(plan, &urls[known..]).await);
 
         let up = answers.iter().filter(|answer| !matches!(answer, Answer::None)).count();
-        let mut voters = Vec::<Voter>::new();
+        let (mut voters, mut stalled) = (Vec::<Voter>::new(), Vec::new());
         for answer in answers {
-            if let Answer::Serves(voter) = answer
-                && !voter.status.is_learner
-                && voters.iter().all(|other| other.id() != voter.id())
-            {
-                voters.push(*voter);
+            match answer {
+                Answer::Serves(voter)
+                    if !voter.status.is_learner
+                        && voters.iter().all(|other| other.id() != voter.id()) =>
+                {
+                    voters.push(*voter);
+                }
+                Answer::IsUp(connection) => stalled.push(connection),
+                _ => {}
             }
         }
         let is_backed = |members: &&Vec<Member>| {
@@ -83,7 +89,7 @@ impl Others {
                 voters.retain(|voter| voter.lists(&members));
                 Self::Serving(Majority { voters, members })
             }
-            None => Self::Short { up, serving: voters.len() },
+            None => Self::Short { up, serving: voters.len(), stalled },
         }
     }
 }
@@ -108,7 +114,7 @@ async fn ask_all(plan: &Plan<'_>, urls: &[String]) -> Vec<Answer> {
             Ok(Ok((status, Members { members }))) => {
                 Answer::Serves(Box::new(Voter { connection, status, members }))
             }
-            _ => Answer::IsUp,
+            _ => Answer::IsUp(connection),
         }
     };
     join_all(urls.iter().filter(|url| **url != plan.me.client_url).map(ask)).await

@@ -11,7 +11,7 @@ use super::lineage::Lineage;
 use super::others::{Majority, Others};
 use super::space::out_of_space;
 use super::version::Version;
-use super::{History, Plan, Reporter, porch};
+use super::{History, Plan, Reporter, jam, porch};
 use crate::layout::{replaced, replaced_key};
 use crate::proto::*;
 
@@ -22,6 +22,8 @@ const ELECTION_TIME: Duration = Duration::from_secs(4);
 const SECOND_LOOK: Duration = Duration::from_secs(3);
 /// After this long without a packet from the others, a member says so.
 const REACH_TIME: Duration = Duration::from_secs(5);
+/// For a member of another branch to make way. It may never, and must not stop a majority for good.
+const BRANCH_TIME: Duration = Duration::from_secs(30);
 
 pub(super) enum Start {
     /// With an empty disk, in a seat that the others have kept for it.
@@ -50,7 +52,7 @@ impl Start {
 /// Returns when the member may start. `fault` is what its disk has been shown to have.
 pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>) -> Result<Start> {
     let (mut asked_since, mut reporter) = (Instant::now(), Reporter::default());
-    let mut is_in_touch = false;
+    let (mut is_in_touch, mut held_since) = (false, None);
     loop {
         let has_log = plan.disk.has_log()?;
         let is_new = !has_log && plan.history()? == History::NeverRan;
@@ -98,7 +100,18 @@ pub(super) async fn admit(plan: &Plan<'_>, version: Version, fault: Option<&str>
                 asked_since = Instant::now();
                 continue;
             }
-            _ if has_log => return Ok(Start::Needed),
+            Others::Short { stalled, .. } if has_log => {
+                if !jam::needs_another_branch(plan, &stalled).await
+                    || held_since.get_or_insert_with(Instant::now).elapsed() > BRANCH_TIME
+                {
+                    return Ok(Start::Needed);
+                }
+                reporter.say(format_args!(
+                    "waiting, since a restore has left this disk and a running member's with different \
+                     histories; start all members, and those in the minority will rejoin"
+                ));
+                porch::say_turned_away(plan).await;
+            }
             // etcd itself refuses if another member tells it that this one has run before.
             _ if is_new => return Ok(Start::LoneFounder),
             _ => reporter.say(format_args!(

@@ -59,7 +59,7 @@ impl Scrub {
     fn next(&self) -> Range {
         let key = if self.from.is_empty() { vec![0] } else { self.from.clone() };
         let range_end = [&self.from[..self.shared], &[LAST_BYTE]].concat();
-        Range { key, range_end, limit: PAGE_KEYS, revision: 0 }
+        Range { key, range_end, limit: PAGE_KEYS, ..Range::default() }
     }
 
     fn pass(&mut self, page: &RangeReply) {

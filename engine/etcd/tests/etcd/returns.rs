@@ -177,6 +177,88 @@ async fn a_member_makes_way_for_two_whose_disks_are_from_an_earlier_membership()
     assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
 }
 
+/// Leaves the first two stopped, on disks from a history that the third's has branched off from.
+async fn two_restored_from_another_branch() -> (Cluster, Etcd) {
+    let (mut cluster, source) = ledger_with_a_key::<3>().await;
+    let pair = |it: usize, tag| {
+        (cluster.members[it].data_dir.clone(), cluster.scratch(&format!("{tag}-{it}")))
+    };
+    let (root, branch) = (ALL.map(|it| pair(it, "root")), [0, 1].map(|it| pair(it, "branch")));
+    // So that the notes have all marks so far.
+    for note in root.iter().map(|(disk, _)| disk.join("served-as")) {
+        fs::remove_file(&note).unwrap();
+        eventually(async || note.exists().then_some(())).await;
+    }
+    cluster.kill_all();
+    root.iter().for_each(|(disk, copy)| copy_folder(disk, copy));
+    // A start without a majority leaves a mark of its own.
+    let branch_off = async |cluster: &mut Cluster, writes| {
+        let notes = root.each_ref().map(|(disk, copy)| {
+            copy_folder(copy, disk);
+            disk.join("served-as")
+        });
+        let note = |member: usize| {
+            let text = fs::read_to_string(&notes[member]).unwrap();
+            let [_, _, revision, marks] = Vec::from_iter(text.split_whitespace())[..] else {
+                panic!("{text}")
+            };
+            (revision.parse::<u64>().unwrap(), marks.to_owned())
+        };
+        let before = ALL.map(|member| note(member).1);
+        cluster.run_all().await;
+        let is_marked = |member| !before.contains(&note(member).1);
+        eventually(async || ALL.into_iter().all(is_marked).then_some(())).await;
+        for _ in 0..writes {
+            ask(&source, async |ledger| ledger.commit(put("filler", "")).await.ok()).await;
+        }
+    };
+    branch_off(&mut cluster, 0).await;
+    cluster.kill_all();
+    branch.iter().for_each(|(disk, copy)| copy_folder(disk, copy));
+    branch_off(&mut cluster, 50).await;
+    voters_once_serving(&source, &NAMES).await;
+    (0..2).for_each(|member| cluster.kill(member));
+    branch.iter().for_each(|(disk, copy)| copy_folder(copy, disk));
+    (cluster, source)
+}
+
+/// Starts the first two. Whether the third's log then spoils theirs depends on the terms in both.
+async fn check_that_two_start_without_the_third(cluster: &mut Cluster) {
+    let third = cluster.pid(2);
+    (0..2).for_each(|member| cluster.supervise(member));
+    eventually(async || cluster.pid(0).or(cluster.pid(1))).await;
+    assert_ne!(cluster.pid(2), third, "a member runs beside one of another branch");
+}
+
+#[tokio::test]
+async fn a_member_makes_way_for_two_whose_disks_are_from_another_branch() {
+    let (mut cluster, source) = two_restored_from_another_branch().await;
+    let marks = [0, 1].map(|member| cluster.mark_disk(member));
+    check_that_two_start_without_the_third(&mut cluster).await;
+    assert_eq!(voters_once_serving(&source, &NAMES).await, 3);
+    assert_eq!(value(&source, "key").await, "the true value");
+    assert!(marks.iter().all(|mark| mark.exists()));
+}
+
+#[tokio::test]
+async fn a_member_of_another_branch_that_never_makes_way_only_delays_the_others() {
+    let (mut cluster, _source) = two_restored_from_another_branch().await;
+    cluster.retire_supervisor(2);
+    (0..2).for_each(|member| cluster.supervise(member));
+    eventually(async || cluster.pid(0).or(cluster.pid(1))).await;
+}
+
+// Known issue: second-restore-stops-etcd-for-good.
+#[tokio::test]
+#[should_panic(expected = "a member runs beside one of another branch")]
+async fn a_member_that_has_restarted_makes_way_for_two_whose_disks_are_from_another_branch() {
+    let (mut cluster, _source) = two_restored_from_another_branch().await;
+    // It then answers no client until it has had a majority.
+    cluster.kill(2);
+    cluster.run(2).await;
+    check_that_two_start_without_the_third(&mut cluster).await;
+}
+
 /// etcd 3.4 holds no other transaction of the ledger to its quota.
 fn deletion() -> Transaction {
     Transaction { conditions: Vec::new(), writes: vec![("filler".into(), None)] }
