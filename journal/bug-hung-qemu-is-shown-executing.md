@@ -7,7 +7,8 @@
 **Cause.** The supervisor asked a running QEMU nothing, and counted time.
 
 **Fix.** Outside a stream it asks for QEMU's status every second. After 3 s without an answer `executing` is false, and that time is not counted.
+A tester of fixes, a model, found that a pause's question about the disks hid the hang if it came first. That question is timed too.
 
-**Test.** `cluster::vms::faults::a_vm_whose_qemu_hangs_is_not_shown_as_executing`.
+**Test.** In `cluster::vms::faults`, `a_vm_whose_qemu_hangs_is_not_shown_as_executing` and `a_refused_pause_hides_no_hang`.
 
 **Cost.** One call to the monitor a second for each running VM. A QEMU whose monitor alone hangs is shown as not executing too.

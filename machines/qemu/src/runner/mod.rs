@@ -138,15 +138,20 @@ impl<'a> Runner<'a> {
         if self.pass.is_none() || !is_at_rest || self.answered_at.elapsed() < ASK_EVERY {
             return Ok(());
         }
+        self.watching_for_hang(|it| it.qmp.call("query-status", json!({})).map(drop))
+    }
+
+    /// For a question to a QEMU that runs its guest.
+    fn watching_for_hang<T>(&mut self, ask: impl FnOnce(&mut Self) -> T) -> T {
         let asked_at = Instant::now();
-        *self.shared.signals.unanswered_since.lock() = Some(asked_at);
-        self.qmp.call("query-status", json!({}))?;
+        *self.shared.signals.unanswered_since.lock() = self.sending.is_none().then_some(asked_at);
+        let answer = ask(self);
         *self.shared.signals.unanswered_since.lock() = None;
         self.answered_at = Instant::now();
-        if asked_at.elapsed() >= HANGS_AFTER {
+        if self.sending.is_none() && asked_at.elapsed() >= HANGS_AFTER {
             self.odometer.skip();
         }
-        Ok(())
+        answer
     }
 
     fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
@@ -164,7 +169,7 @@ impl<'a> Runner<'a> {
         if must_stop
             && is_tentative
             && !self.has_strayed
-            && !self.disks.have_answered(&mut self.qmp)?
+            && !self.watching_for_hang(|it| it.disks.have_answered(&mut it.qmp))?
         {
             return Ok(Some(ANSWER_EVERY));
         }
