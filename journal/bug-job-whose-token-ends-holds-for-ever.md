@@ -13,3 +13,7 @@
 **Test.** `the_hold_ends_although_the_token_was_revoked_while_the_command_ran`.
 
 **Limit.** Under `--request-id`, a resume that got no answer is handed over as the whole request, which needs a good token. So does a hold that an earlier run shares. The CLI prints the command that ends it.
+
+**Open.** The tester of the fixes showed that it still holds if the server has restarted during the job, or has taken 32,768 other pauses: it has then forgotten the try.
+The guest would have to record which token took each hold, which changes what it stores and sends. That was not built. The default ttl of 30 s ends such a hold.
+`and_although_the_controller_has_restarted_too` is expected to fail.

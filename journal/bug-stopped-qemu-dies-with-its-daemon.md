@@ -8,6 +8,6 @@
 
 **Fix.** QEMU starts with SIGHUP blocked.
 
-**Test.** `cluster::vms::faults::a_source_without_a_daemon_takes_the_guest_back_once_its_qemu_answers`.
+**Test.** `cluster::vms::faults::a_qemu_that_is_stopped_outlives_its_daemon`.
 
 **Cost.** None.

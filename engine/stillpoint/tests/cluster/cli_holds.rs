@@ -168,25 +168,67 @@ async fn a_later_signal_does() {
     finish(holding).await.assert_fails(1, "the hold has ended");
 }
 
+async fn assert_ends_after_a_revocation(flags: &str, restarts: bool) {
+    let lab = with_guest().await;
+    let issued = lab.issue("job", Scope::Holds).await;
+    let config = ClientConfig { token: issued.token, ..lab.client_config().clone() };
+    let path = lab.lab_file().with_file_name("job.json");
+    std::fs::write(&path, serde_json::to_vec(&config).unwrap()).unwrap();
+    let mut command = under_hold(&lab, flags, "echo; read _");
+    command.env("STILLPOINT_CONFIG", &path).stdin(std::process::Stdio::piped());
+    let mut holding = command.spawn().unwrap();
+    holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    lab.api.revoke_token(&issued.record.id).await.unwrap();
+    if restarts {
+        lab.bounce(FaultKind::Kill, CONTROLLER).await;
+    }
+    drop(holding.stdin.take());
+    finish(holding).await.assert_fails(1, "goes on with it");
+    eventually("the hold has ended", async || {
+        anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());
+        Ok(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn the_hold_ends_although_the_token_was_revoked_while_the_command_ran() {
+    assert_ends_after_a_revocation("--ttl forever", false).await;
+    assert_ends_after_a_revocation("--ttl forever --request-id job", false).await;
+}
+
+// Known issue: job-whose-token-ends-holds-for-ever.
+#[tokio::test]
+#[should_panic(expected = "never true that the hold has ended")]
+async fn and_although_the_controller_has_restarted_too() {
+    assert_ends_after_a_revocation("--ttl forever", true).await;
+}
+
+#[tokio::test]
+async fn a_pause_that_gives_up_its_hold_does_not_wait_out_an_outage() {
     let lab = with_guest().await;
-    for flags in ["--ttl forever", "--ttl forever --request-id job"] {
-        let issued = lab.issue("job", Scope::Holds).await;
-        let config = ClientConfig { token: issued.token, ..lab.client_config().clone() };
-        let path = lab.lab_file().with_file_name("job.json");
-        std::fs::write(&path, serde_json::to_vec(&config).unwrap()).unwrap();
-        let mut command = under_hold(&lab, flags, "echo; read _");
-        command.env("STILLPOINT_CONFIG", &path).stdin(std::process::Stdio::piped());
-        let mut holding = command.spawn().unwrap();
-        holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
-        lab.api.revoke_token(&issued.record.id).await.unwrap();
-        drop(holding.stdin.take());
-        finish(holding).await.assert_fails(1, "goes on with it");
-        eventually("the hold has ended", async || {
-            anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());
-            Ok(())
-        })
-        .await;
-    }
+    // A full socket holds up the result until the controller is down, and a reset then fails it.
+    let (mut stdout, reader) = std::os::unix::net::UnixStream::pair().unwrap();
+    stdout.set_nonblocking(true).unwrap();
+    while std::io::Write::write(&mut stdout, &[0; 4096]).is_ok() {}
+    stdout.set_nonblocking(false).unwrap();
+    let stdout = std::os::fd::OwnedFd::from(stdout);
+    let pausing = lab.command("guest pause vm").stdout(stdout).spawn().unwrap();
+    let call = format!("/proc/{}/syscall", pausing.id().unwrap());
+    eventually("it writes to stdout", async || {
+        anyhow::ensure!(std::fs::read_to_string(&call)?.starts_with("1 0x1 "));
+        Ok(())
+    })
+    .await;
+    let outage = lab.fault(FaultKind::Kill, CONTROLLER).await;
+    let began = std::time::Instant::now();
+    drop(reader);
+    finish(pausing).await.assert_fails(1, "goes on with it");
+    assert!(began.elapsed() < Duration::from_secs(20), "it has tried as long as a job does");
+    lab.recover(outage).await;
+    eventually("the hold has ended", async || {
+        anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());
+        Ok(())
+    })
+    .await;
 }

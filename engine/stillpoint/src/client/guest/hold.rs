@@ -109,7 +109,7 @@ struct Hold<'a> {
 impl Hold<'_> {
     /// For a hold that its caller will not use.
     async fn abandon(&self, cause: impl Display, is_own: bool) -> anyhow::Error {
-        let has_ended = is_own && self.resume().await.is_ok();
+        let has_ended = is_own && self.resume(Duration::ZERO).await.is_ok();
         let fate = if has_ended { "has ended" } else { "may still be in force" };
         anyhow!("{cause}; the hold at epoch {} {fate}", self.paused.epoch)
     }
@@ -120,7 +120,7 @@ impl Hold<'_> {
             never = self.keep_alive() => match never {},
         };
         // Only a resume that finds the hold shows that it lasted.
-        self.resume().await.map_err(|problem| {
+        self.resume(RESUME_WITHIN).await.map_err(|problem| {
             let epoch = self.paused.epoch;
             anyhow!("the hold at epoch {epoch} may not have lasted through the command: {problem}")
         })?;
@@ -167,9 +167,9 @@ impl Hold<'_> {
         std::future::pending().await
     }
 
-    async fn resume(&self) -> Result<(), Problem> {
+    async fn resume(&self, retry_for: Duration) -> Result<(), Problem> {
         let resume = Resume { request_id: Some(new_request_id()), ..Resume::of(&self.paused) };
-        let deadline = Instant::now() + RESUME_WITHIN;
+        let deadline = Instant::now() + retry_for;
         loop {
             match self.session.client.resume(&self.paused.guest_id, resume.clone()).await {
                 Err(problem) if problem.retryable && Instant::now() < deadline => {

@@ -183,19 +183,51 @@ async fn a_source_whose_qemu_does_not_answer_does_not_take_the_guest_back() {
 
 #[tokio::test]
 async fn a_source_without_a_daemon_takes_the_guest_back_once_its_qemu_answers() {
+    assert_taken_back(false).await;
+}
+
+/// The kernel then wakes it, with SIGHUP.
+#[tokio::test]
+async fn a_qemu_that_is_stopped_outlives_its_daemon() {
+    assert_taken_back(true).await;
+}
+
+async fn assert_taken_back(kills_daemon: bool) {
     let Some(lab) = lab_for("a QEMU that hangs", |_| {}).await else { return };
     let log = path(&lab, "log");
     lab.create(on_disk("g", &publish(&lab, "disk", SCRIBE), false, Some(&log))).await;
     printed(&log, 1).await;
     let (id, reached, qemu) = seal_and_hang(&lab).await;
-    let fault = lab.fault(FaultKind::Kill, A).await;
+    let daemon = Process::find(lab.node(A).unwrap().pid.unwrap()).unwrap();
+    let killed = match kills_daemon {
+        true => Some(lab.fault(FaultKind::Kill, A).await),
+        false => Process::freeze_all(&[daemon]).map(|()| None).unwrap(),
+    };
     sleep(Duration::from_millis(1500)).await;
     let letters = printed(&log, 1).await.len();
     qemu.thaw();
     printed(&log, letters + 1).await;
     drop(reached);
-    lab.recover(fault).await;
+    match killed {
+        Some(fault) => lab.recover(fault).await,
+        None => daemon.thaw(),
+    }
     lab.assert_aborts(&id).await;
+}
+
+// Known issue: vm-whose-sealed-qemu-hangs-cannot-be-deleted.
+#[tokio::test]
+#[should_panic(expected = "it cannot be deleted")]
+async fn a_vm_whose_qemu_hangs_in_a_switch_over_can_be_deleted() {
+    let lab = lab_for("a QEMU that hangs", |_| {}).await;
+    // A test that is left out must end as this one does.
+    let lab = lab.expect("it cannot be deleted, or there is no QEMU");
+    let guest = lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let (id, reached, _) = seal_and_hang(&lab).await;
+    let _ = lab.api.cancel_migration(&id).await;
+    sleep(Duration::from_millis(1000)).await;
+    drop(reached);
+    lab.api.delete_guest(&guest.id).await.expect("it cannot be deleted");
 }
 
 /// Another member of the supervisor's group stands for a QEMU that its disk keeps from ending. It
