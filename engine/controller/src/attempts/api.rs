@@ -107,9 +107,7 @@ fn reason(record: &AttemptRecord) -> Option<String> {
         (None, _) if decision.is_over() => {
             let waited_for = Side::BOTH.into_iter().filter(|side| !decision.has_finished(*side));
             let hosts: Vec<_> = waited_for.map(|side| record.host(side)).collect();
-            let aside =
-                if record.has_stepped_aside() { ", but it will not stop the guest" } else { "" };
-            after(format!("its outcome waits for word from {}{aside}", hosts.join(" or ")))
+            after(format!("its outcome waits for word from {}", hosts.join(" or ")))
         }
         (None, _) => None,
     }

@@ -18,7 +18,7 @@ use crate::chores::Alarm;
 use crate::key::Key;
 use crate::records::{AttemptRecord, Ending, GuestRecord, Life, Terms};
 use crate::store::Edit;
-use crate::view::{HostEntry, Stored, View};
+use crate::view::{Stored, View};
 
 const CHECK_BUDGET: Duration = Duration::from_millis(500);
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -136,13 +136,6 @@ fn close(view: &View, record: &mut AttemptRecord) {
             record.decision.close_on_source();
         }
         record.decision.close(is_lost, view.incarnation);
-    }
-}
-
-/// No host can hear of its abort, so that is shown only at the deadline.
-fn step_aside(_: &View, record: &mut AttemptRecord) {
-    if record.cannot_stop_its_guest() {
-        record.seats.clear();
     }
 }
 
@@ -406,11 +399,6 @@ impl Controller {
         }
         if !record.is_undecided() {
             return None;
-        }
-        let is_up = |side| view.host_is(record.host(side), HostEntry::is_up);
-        let is_in_the_way = record.cannot_stop_its_guest() && !record.has_stepped_aside();
-        if is_in_the_way && !Side::BOTH.into_iter().any(is_up) {
-            return Some(Duty::Amend(step_aside));
         }
         if record.decision.is_over() {
             return self.duty_once_called_off(&view, record);

@@ -75,11 +75,6 @@ impl AttemptRecord {
     pub fn cannot_stop_its_guest(&self) -> bool {
         self.is_barred && !self.decision.is_cleared()
     }
-
-    /// Whether it counts against no limit, though it has no outcome.
-    pub fn has_stepped_aside(&self) -> bool {
-        self.cannot_stop_its_guest() && self.seats.is_empty()
-    }
 }
 
 fn panel_of(record: &AttemptRecord) -> Option<(&Terms, &Panel)> {

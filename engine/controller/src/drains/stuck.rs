@@ -72,10 +72,8 @@ pub fn of_peer(view: &View, guest: GuestId, now: Instant) -> Option<String> {
 /// Why the drain can start nothing, if moves that are stuck use up its `max_in_flight`.
 pub fn of_seats(view: &View, drain: DrainId, now: Instant) -> Option<String> {
     let (seats, taken) = (view.drains[&drain].max_in_flight?, view.in_flight.get(&drain)?);
-    let mut records =
-        taken.iter().map(|id| &view.attempts[id]).filter(|it| !it.has_stepped_aside());
-    let is_full = records.clone().count() >= seats as usize;
-    let first = records.next().filter(|_| is_full)?;
+    let mut records = taken.iter().map(|id| &view.attempts[id]);
+    let first = records.next().filter(|_| taken.len() >= seats as usize)?;
     let reason = of_move(view, first, now)?;
     records.all(|it| of_move(view, it, now).is_some()).then(|| behind(first, &reason))
 }

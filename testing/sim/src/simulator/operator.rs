@@ -374,11 +374,7 @@ impl Operator {
     fn check_limits(&self, migrations: &[Migration]) {
         for (drain, limit) in self.most_in_flight.lock().iter() {
             let its = migrations.iter().filter(|it| it.drain.as_ref() == Some(drain));
-            let is_aside = |it: &Migration| {
-                it.reason.as_ref().is_some_and(|it| it.contains("it will not stop the guest"))
-                    && !self.fleet.truth.was_sealed(&it.id)
-            };
-            let in_flight = its.filter(|it| self.is_in_flight(it) && !is_aside(it)).count();
+            let in_flight = its.filter(|it| self.is_in_flight(it)).count();
             if in_flight > *limit as usize {
                 let what = format!("a drain has {in_flight} in flight, not {limit}");
                 self.fleet.stage.charge(Cost::Mistake(what));

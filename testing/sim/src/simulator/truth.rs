@@ -408,11 +408,6 @@ impl Truth {
         attempt.is_some_and(|it| it.side_of(host).is_some_and(|side| it.fate(side).has_begun))
     }
 
-    pub fn was_sealed(&self, attempt: &str) -> bool {
-        let moves = &self.facts.lock().moves;
-        attempt.parse().ok().and_then(|id| moves.get(&id)).is_some_and(|it| it.sealed.is_some())
-    }
-
     /// Whether one of the attempt's hosts has lost its marks, and the other has none either.
     pub fn is_traceless(&self, attempt: &str) -> bool {
         let moves = &mut self.facts.lock().moves;
