@@ -15,4 +15,4 @@ deletion back. By then the dead guest's host had been told to forget it. A loss 
 **Test.** `a_lost_guest_comes_back_although_an_old_ledger_takes_an_earlier_one_of_its_name_for_living`, in the controller.
 
 **Cost.** A forgotten guest whose name was taken while its host was excused or retired is listed as lost beside the new one if that host returns, and calls by that name are refused until one is
-deleted. So is a deleted one, if the ledger has lost all trace of its deletion and a stale host gives it back.
+deleted. [A later fix](bug-returning-host-blocks-a-living-guests-name.md) narrows that. So is a deleted one listed, if the ledger has lost all trace of its deletion and a stale host gives it back.

@@ -12,7 +12,7 @@ use crate::attempts::is_in_transit;
 use crate::key::Key;
 use crate::records::{GuestRecord, Life};
 use crate::store::Edit;
-use crate::view::View;
+use crate::view::{Stored, View};
 
 /// What hosts carry of a lost guest. Of two records of one generation, the fuller is the higher.
 pub fn entry_of(guest: &GuestRecord) -> (Version, GuestRecord) {
@@ -63,6 +63,31 @@ impl View {
     fn has_gone_on_from(&self, guest: &GuestFacts) -> bool {
         self.used_names.may_contain(&guest.name) && self.used_names.may_contain_id(guest.id)
     }
+
+    /// Whether a guest that was made by request has been seen with the name since gathering ended.
+    /// Unlike a record from an old disk, that one is not an earlier guest that has ended.
+    fn has_given_away(&self, name: &str) -> bool {
+        let is_fresh = |other: &Stored<GuestRecord>| {
+            other.life == Life::Live
+                && other.terms.is_some()
+                && other.revision > self.revision_of(&Key::Stage)
+                && other.inferred_in != Some(self.incarnation)
+                && other.dispute.is_none()
+                && self.host_is(&other.host, |host| host.audited)
+        };
+        !self.is_gathering() && self.guests_named(name).any(is_fresh)
+    }
+
+    /// Whether an old disk has a lost guest where it was before it moved on and died at `generation`.
+    /// After a host's first answer, only a place that this ledger has inferred is in doubt.
+    fn is_lost_too_early(&self, known: &GuestRecord, generation: u64, is_first: bool) -> bool {
+        known.life == Life::Lost
+            && known.generation < generation
+            && (is_first || known.inferred_in == Some(self.incarnation))
+            && known.rescued.is_none()
+            && known.recovering_on.is_empty()
+            && !is_in_transit(self, known.facts.id)
+    }
 }
 
 /// It is called lost only once every host has answered, since it may have been recovered.
@@ -80,7 +105,8 @@ pub fn restore(edit: &mut Edit, guest: GuestRecord) {
     }
 }
 
-/// Takes in the guests that died on a host, when that first answers this ledger.
+/// Takes in the guests that died on a host, when that first answers this ledger, and those that
+/// it has had to remember since.
 pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
     let view = edit.view;
     let is_first = !view.host_is(host, |host| host.audited);
@@ -88,19 +114,14 @@ pub fn note_dead(edit: &mut Edit, host: &str, inventory: &Inventory) {
     // only the name of a deleted one.
     let is_upgrade = inventory.machine_boot != 0
         && view.host_is(host, |host| host.record.is_some() && host.holder.is_none());
-    for (facts, generation) in inventory.dead.iter().filter(|_| is_first) {
+    for (facts, generation) in &inventory.dead {
         let (host, generation, key) = (host.to_owned(), *generation, Key::Guest(facts.id));
-        // An old disk has it where it was before it moved here.
-        let is_outdated = |known: &GuestRecord| {
-            known.life == Life::Lost
-                && known.generation < generation
-                && known.rescued.is_none()
-                && known.recovering_on.is_empty()
-                && !is_in_transit(view, facts.id)
-        };
+        let is_outdated = |known| view.is_lost_too_early(known, generation, is_first);
         match view.guests.get(&facts.id) {
             _ if edit.is_full() => return,
+            None if !is_first => {}
             None if is_upgrade && view.used_names.may_contain(&facts.name) => keep_id(edit, facts),
+            None if view.has_given_away(&facts.name) => {}
             None => restore(edit, GuestRecord::new(facts.clone(), host, generation, Life::Lost)),
             Some(known) if is_outdated(known) && !edit.has_written(&key) => {
                 let inferred_in = Some(view.incarnation);
@@ -127,7 +148,14 @@ fn keep_id(edit: &mut Edit, guest: &GuestFacts) {
 pub fn noted_dead(view: &View, host: &str, inventory: &Inventory) -> Vec<GuestId> {
     let is_here =
         |it: &GuestRecord| it.host == host && matches!(it.life, Life::Live | Life::Starting);
-    let is_noted =
-        |id: &GuestId| !view.is_gathering() && !view.guests.get(id).is_some_and(|it| is_here(it));
-    inventory.dead.iter().map(|(facts, _)| facts.id).filter(is_noted).collect()
+    // This host's word counts once the guest's recorded host has turned out to lack it.
+    let is_behind = |it: &GuestRecord, generation| {
+        it.life == Life::Live && it.generation < generation && !is_in_transit(view, it.facts.id)
+            || view.is_lost_too_early(it, generation, false)
+    };
+    let is_noted = |(facts, generation): &&(GuestFacts, u64)| {
+        let known = view.guests.get(&facts.id);
+        !view.is_gathering() && !known.is_some_and(|it| is_here(it) || is_behind(it, *generation))
+    };
+    inventory.dead.iter().filter(is_noted).map(|(facts, _)| facts.id).collect()
 }

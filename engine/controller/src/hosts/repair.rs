@@ -88,7 +88,12 @@ pub fn repair(edit: &mut Edit, evidence: &Evidence, trusts_absence: bool, wall_m
             }
         } else if guest.life == Life::Live || evidence.barred.contains(id) {
             let departure = inventory.departures.iter().find(|(guest, _)| guest == id);
-            give_up(edit, guest, departure.map(|(_, ticket)| ticket));
+            // If it came back and died here, only hosts that answer can retrace its way.
+            let counts = |ticket: &&Ticket| {
+                view.host_is(&ticket.to, |host| host.audited)
+                    || inventory.dead.iter().all(|(dead, _)| dead.id != *id)
+            };
+            give_up(edit, guest, departure.map(|(_, ticket)| ticket).filter(counts));
         }
     }
 }

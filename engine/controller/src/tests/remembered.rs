@@ -8,8 +8,10 @@ use stillpoint_runstate::recovered_generation;
 
 use super::repair::holding;
 use super::*;
+use crate::guests::forgotten::noted_dead;
 use crate::hosts::ownership::{superseded, surely_deleted};
 use crate::hosts::repair::{set_deleted, set_life};
+use crate::recovery::{Stage, set_stage};
 use crate::trim::trim;
 
 const HOSTS: [(&str, u64); 2] = [("a", 8), ("b", 8)];
@@ -74,7 +76,7 @@ fn a_stale_carrier_brings_back_no_lost_guest_that_was_deleted_or_recovered_and_d
 fn a_guest_that_is_given_back_is_not_called_lost_while_a_host_is_awaited() {
     let (_, id, entries) = Fleet::with_a_lost_guest();
     let mut fleet = Fleet::new(&[("a", 8)]);
-    fleet.edit(|edit| crate::recovery::set_stage(edit, crate::recovery::Stage::Gathered));
+    fleet.edit(|edit| set_stage(edit, Stage::Gathered));
     fleet.restore(&Fleet::new(&HOSTS).share("a"));
     fleet.edit(|edit| crate::recovery::note_agreement(edit, "a"));
     fleet.restore(&entries);
@@ -222,5 +224,67 @@ fn a_dead_guest_whose_deletion_the_last_release_has_trimmed_stays_deleted() {
             assert!(fleet.lists(GuestId(999)));
             fleet.edit(note_holder);
         }
+    }
+}
+
+impl Fleet {
+    /// As after a restart of the ledger.
+    fn await_host(&mut self, name: &str) {
+        let known = self.host(name).record.as_ref().unwrap().record.clone();
+        let record = HostRecord { audited: Incarnation(0), ..known };
+        self.edit(|edit| edit.put(Key::Host(name.into()), &record));
+    }
+
+    /// An old disk has the guest on `a`, whose inventory says that it left for the silent `b`.
+    fn with_a_forgotten_move() -> (Self, GuestId, Inventory) {
+        let [mut later, mut old] = [(); 2].map(|()| Self::new(&[("a", 8), ("b", 8), ("c", 8)]));
+        let [id, _] = [&mut later, &mut old].map(|fleet| fleet.add_guest("a", 1));
+        old.edit(|edit| set_stage(edit, Stage::Gathered));
+        old.await_host("b");
+        let departures = vec![(id, later.start(id, "b").ticket)];
+        (old, id, Inventory { departures, ..holding(vec![]) })
+    }
+}
+
+#[test]
+fn a_guest_that_moved_away_and_back_is_lost_where_it_died() {
+    let (mut fleet, id, left) = Fleet::with_a_forgotten_move();
+    let inventory = Inventory { dead: vec![(fleet.view.guests[&id].facts.clone(), 2)], ..left };
+    fleet.audit("a", &inventory);
+    assert!(matches!(fleet.placement(id), ("a", _, Life::Lost)));
+    assert_eq!(noted_dead(&fleet.view, "a", &inventory), [id]);
+}
+
+#[test]
+fn a_guest_that_moved_twice_is_lost_where_it_died_although_that_host_answers_first() {
+    let (mut fleet, id, left) = Fleet::with_a_forgotten_move();
+    let dead = vec![(fleet.view.guests[&id].facts.clone(), 2)];
+    let died = Inventory { dead, ..holding(vec![]) };
+    fleet.audit("c", &died);
+    assert_eq!(fleet.placement(id), ("a", 0, Life::Live), "one host's word ended another's guest");
+    assert_eq!(noted_dead(&fleet.view, "c", &died), []);
+    fleet.audit("a", &left);
+    assert_eq!(noted_dead(&fleet.view, "c", &died), []);
+    fleet.audit("c", &died);
+    assert_eq!(fleet.placement(id), ("c", 2, Life::Lost));
+    assert_eq!(noted_dead(&fleet.view, "c", &died), [id]);
+}
+
+#[test]
+fn a_dead_guest_stays_forgotten_only_if_this_ledger_has_given_its_name_to_another() {
+    for is_from_old_disk in [false, true] {
+        let mut fleet = Fleet::new(&HOSTS);
+        fleet.await_host("b");
+        let dead = fleet.new_guest(1);
+        let facts = GuestFacts { id: GuestId(99), ..dead.clone() };
+        let living =
+            GuestRecord { terms: Some(1), ..GuestRecord::new(facts, "a".into(), 0, Life::Live) };
+        fleet.edit(|edit| edit.put(Key::Guest(GuestId(99)), &living));
+        fleet.edit(|edit| set_stage(edit, Stage::Gathered));
+        if !is_from_old_disk {
+            fleet.edit(|edit| edit.put(Key::Guest(GuestId(99)), &living));
+        }
+        fleet.audit("b", &Inventory { dead: vec![(dead.clone(), 0)], ..holding(vec![]) });
+        assert_eq!(fleet.lists(dead.id), is_from_old_disk);
     }
 }
