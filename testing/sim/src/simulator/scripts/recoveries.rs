@@ -508,3 +508,23 @@ fn a_deletion_that_is_trimmed_while_a_host_is_awaited_is_not_taken_for_a_forgott
         assert!(!scene.retire_b().await, "it has forgotten nothing");
     });
 }
+
+// Known issue: unstarted-create-makes-a-good-ledger-forgetful.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn a_create_that_was_given_up_is_not_taken_for_a_forgotten_guest() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.cut(Some(CONTROLLER), Some(C), ms(1000)).await;
+        let (name, host) = ("h".into(), Some(C.into()));
+        let guest = NewGuest { name, host, request_id: None, ..the_guest() };
+        let door = scene.node(CONTROLLER).fleet_door().unwrap();
+        drop(door.life.spawn(async move { door.service.create_guest(guest).await }));
+        sleep(ms(500)).await;
+        scene.fault(Kind::PowerOff, C, ms(1000)).await;
+        scene.lose_b_and_restart_on(scene.fleet.store.memory.backup()).await;
+        sleep(ms(14_000)).await;
+        scene.excuse_b().await;
+        assert!(!scene.retire_b().await, "a false alarm");
+    });
+}
