@@ -43,6 +43,7 @@ Fresh seeds failed after that too. All but two have since been traced.
 | Rollout 14007985 on cdb0fc4 | A saved copy kept its host from being safe for good. | Not traced, since it passes on later code. It looks like the row above. |
 | 20050315 on 9b65939 | The ledger and one host lost their disks, and a repeated create took the name of a guest that a silent host then saved. Its recovery was refused. | The simulated operator's. It now deletes the namesake, and the recovery must then succeed. |
 | Rollout 21005732 on 31939a3 | A host was handed out twice. Every disk that had the first hand-out was lost, and the only other host had been down for it. | The judge's, which took every living host for a keeper. One that a fault kept from storing it, and whose disk has never had it, now counts as none. |
+| 61049361, 61083869 on 0.4.0 | A move of 21 ms was said to overrun a deadline of 0 s. The call that was sent first was answered last, by a ledger that had rebuilt the move without its deadline. | The judge's. Each look is then held to its own deadline. |
 | 5005178 on 4264a32 | After 17 losses of the ledger in 6 s, with its links being reset, a living host was retired. | Not traced. |
 
 The checker gave an undecided migration the whole length of the call that read it as doubt. It now dates the start by the quickest answer, so a

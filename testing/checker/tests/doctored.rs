@@ -383,6 +383,16 @@ fn a_rebuilt_migration_is_due_when_it_is_first_seen() {
 }
 
 #[test]
+fn a_slow_answer_that_shows_it_rebuilt_takes_no_deadline_from_other_looks() {
+    let took = |ms| {
+        let rebuilt = MigrationLook { deadline: 0, ..migration(1, Some(Outcome::Committed)) };
+        Night::good().verdict(|look| look.elapsed = ms * MS).and(Event::Migration(rebuilt))
+    };
+    took(20).passes();
+    took(10_001).breaks(P2, "with a deadline of 10.000 s");
+}
+
+#[test]
 fn an_outcome_is_final_and_leaves_nothing_behind() {
     let aborted = || Night::good().verdict(|look| look.outcome = Some(Outcome::Aborted));
     aborted().breaks(P2, "every migration to that host aborted");

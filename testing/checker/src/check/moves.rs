@@ -277,6 +277,8 @@ pub fn end_in_time(record: &Record, world: &World) -> Verdict {
             // An open one may have been read at the call's start, and timed at its end.
             let During(sent, returned) = look.during;
             let is_open = look.outcome.is_none() && look.landed.is_none();
+            // The call that was sent first may have been answered last, by a ledger that had lost it.
+            let deadline = if migration.first.is_rebuilt() { &look.deadline } else { deadline };
             let doubt = if is_open { returned.saturating_sub(sent) } else { 0 };
             require!(
                 look.elapsed.saturating_sub(doubt) <= *deadline || excused(),
