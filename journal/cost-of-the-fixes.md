@@ -27,7 +27,15 @@ And for ed24e37:
 | `storm.toml` | 1.031, 1.076, 1.037; 34.3, 37.1, 36.5 | 1.048, 1.047, 1.049; 36.9, 39.8, 38.9 |
 | `rollout.toml` | 1.036, 1.037, 1.036; 92.4, 93.7, 93.9 | 1.075, 1.071, 1.072; 108.0, 110.0, 103.4 |
 
-The rollout is now 3.5% slower, with 15% more CPU. Which fix costs that was not traced. The swarm has not been timed, nor has etcd. Each bug's file has what its fix costs in availability.
+And for b1478cf, at the end:
+
+| Scenario | 0.3.0 | b1478cf |
+| --- | --- | --- |
+| `night.toml` | 1.220, 1.040, 1.032; 120.6, 71.6, 68.1 | 1.040, 1.042, 1.045; 74.7, 73.8, 73.0 |
+| `storm.toml` | 1.035, 1.034, 1.028; 34.7, 36.0, 33.7 | 1.054, 1.051, 1.046; 36.6, 38.0, 37.3 |
+| `rollout.toml` | 1.039, 1.035, 1.034; 93.7, 95.6, 87.9 | 1.071, 1.072, 1.071; 99.1, 100.9, 101.3 |
+
+The storm is 1.6% slower and the rollout 3.5%, each with 8% more CPU. Which fix costs that was not traced. The swarm has not been timed, nor has etcd. Each bug's file has what its fix costs in availability.
 
 ## An idle host daemon
 

@@ -240,12 +240,26 @@ async fn a_member_makes_way_for_two_whose_disks_are_from_another_branch() {
     assert!(marks.iter().all(|mark| mark.exists()));
 }
 
-#[tokio::test]
-async fn a_member_of_another_branch_that_never_makes_way_only_delays_the_others() {
+async fn wait_beside_one_that_never_makes_way() -> std::time::Duration {
     let (mut cluster, _source) = two_restored_from_another_branch().await;
     cluster.retire_supervisor(2);
+    let began = std::time::Instant::now();
     (0..2).for_each(|member| cluster.supervise(member));
     eventually(async || cluster.pid(0).or(cluster.pid(1))).await;
+    began.elapsed()
+}
+
+#[tokio::test]
+async fn a_member_of_another_branch_that_never_makes_way_only_delays_the_others() {
+    wait_beside_one_that_never_makes_way().await;
+}
+
+// Known issue: healthy-majority-waits-30-s.
+#[tokio::test]
+#[should_panic(expected = "a majority that agrees has waited")]
+async fn and_not_for_long() {
+    let waited = wait_beside_one_that_never_makes_way().await;
+    assert!(waited.as_secs() < 15, "a majority that agrees has waited for {waited:?}");
 }
 
 // Known issue: second-restore-stops-etcd-for-good.

@@ -221,7 +221,8 @@ impl Runner<'_> {
         outgoing.course.lock().asked_at = self.qmp.asked_at.clone();
         // If this process dies, QEMU must not see its stream fail and take its disks back, even for
         // the moment that it has left.
-        self.qmp.store("far-end", &outgoing.socket)?;
+        let store = |it: &mut Self| it.qmp.store("far-end", &outgoing.socket);
+        if self.pass.is_some() { self.watching_for_hang(store) } else { store(self) }?;
         slow_down(&mut self.qmp, 0)?;
         for tries_left in (0..START_TRIES).rev() {
             let uri = self.qmp.hand(&outgoing.qemus)?;

@@ -126,23 +126,30 @@ async fn a_destination_whose_qemu_does_not_answer_is_not_given_the_guest() {
 
 #[tokio::test]
 async fn a_vm_whose_qemu_hangs_is_not_shown_as_executing() {
-    hang_and_show(false).await;
+    hang_and_show(async |_| ()).await;
 }
 
 #[tokio::test]
 async fn a_refused_pause_hides_no_hang() {
-    hang_and_show(true).await;
+    hang_and_show(async |lab| drop(lab.api.pause("g", forever()).await.unwrap_err())).await;
 }
 
-async fn hang_and_show(tries_a_pause: bool) {
+#[tokio::test]
+async fn nor_does_an_aborted_move() {
+    hang_and_show(async |lab| {
+        let hurried = NewMigration { deadline: Some(unit("3s")), ..unhurried("g", B) };
+        lab.assert_aborts(&lab.api.migrate(hurried).await.unwrap().id).await;
+    })
+    .await;
+}
+
+async fn hang_and_show(meanwhile: impl AsyncFnOnce(&Lab)) {
     let Some(lab) = lab_for("a QEMU that hangs", |_| {}).await else { return };
     lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
     lab.assert_runs("g").await;
     let qemu = qemu_on(&lab, A);
     Process::freeze_all(&[qemu]).unwrap();
-    if tries_a_pause {
-        lab.api.pause("g", forever()).await.unwrap_err();
-    }
+    meanwhile(&lab).await;
     let once_executing = async |wanted: bool| {
         eventually("it is shown as it is", async || {
             let now = lab.api.guest("g").await?;
