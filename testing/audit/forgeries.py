@@ -57,6 +57,11 @@ def refuse(verb: str, code: str) -> Forgery:
     return swap_verb(verb, status=409, reply={"code": code})
 
 
+def unanswered(verb: str) -> Forgery:
+    lose = swap_verb(verb, status=0, reply={})
+    return lambda it: lose(it) if isinstance(it, Call) and it.ok else it
+
+
 def drop(verb: str) -> Forgery:
     return lambda it: None if isinstance(it, Call) and it.verb == verb else it
 
@@ -258,6 +263,7 @@ FORGERIES: list[tuple[str, Rule, Forgery]] = [
     ("a snapshot not found", absence.not_found_is_true, refuse("restore", "not_found")),
     ("a pause too late", absence.too_late_is_true, refuse("pause", "too_late")),
     ("a snapshot too late", absence.too_late_is_true, drop("delete_snapshot")),
+    ("an unanswered snapshot too late", absence.too_late_is_true, unanswered("snapshot")),
     (
         "a revoked token accepted",
         access.revocations_hold,

@@ -58,7 +58,8 @@ impl SnapshotTry {
     pub fn closed() -> Problem {
         Problem::new(
             Code::TooLate,
-            "this request's snapshot was deleted or called off; use a new request id",
+            "this request's snapshot was deleted, called off, or lost with its host's disk; \
+             use a new request id",
         )
     }
 }

@@ -136,6 +136,25 @@ def file_may_be_gone(history: History, taken: Call, call: Call) -> bool:
     )
 
 
+def unseen_file_may_be_lost(history: History, call: Call) -> bool:
+    """Whether a try that nobody saw succeed may have left its file on a disk that was then lost.
+
+    The call itself may have, if it went through a controller, which repeats what gets no answer.
+    """
+    for tried in history.commands[call.request_id]:
+        if tried.via in history.hosts:
+            keepers = {tried.via} if tried.unknown else set()
+        elif tried.unknown or tried.code == "lost" or tried is call:
+            keepers = history.last_hosts_of(call.subject, tried.sent)
+        else:
+            continue
+        if tried.sent < call.done and any(
+            history.disk_lost(host, tried.sent, call.done) for host in keepers
+        ):
+            return True
+    return False
+
+
 def too_late_is_true(history: History, tally: Tally) -> None:
     """A cancel's is judged with its migration's outcome."""
     for call in history.calls:
@@ -148,8 +167,12 @@ def too_late_is_true(history: History, tally: Tally) -> None:
             tally.check(withdrawn, "nobody had withdrawn the pause", call)
         elif call.verb == "snapshot":
             taken = [it for it in history.commands[call.request_id] if it.ok]
-            gone = taken and file_may_be_gone(history, taken[0], call)
-            tally.check(gone, "the snapshot was neither deleted nor called off", *taken[:1], call)
+            if taken:
+                gone = file_may_be_gone(history, taken[0], call)
+            else:
+                gone = unseen_file_may_be_lost(history, call)
+            tries = history.commands[call.request_id]
+            tally.check(gone, "the snapshot was neither deleted nor lost", *tries[-4:])
         elif call.verb == "recover":
             calls = history.by_subject[call.subject]
             waiting = [it for it in calls if it.verb == "look" and it.reply.get("rescued")]

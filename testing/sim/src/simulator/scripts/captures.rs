@@ -67,6 +67,18 @@ fn the_repeat_of_a_snapshot_whose_file_is_gone_is_too_late_on_any_host() {
     });
 }
 
+#[test]
+fn the_repeat_of_a_snapshot_whose_disk_was_lost_takes_no_other_and_says_why() {
+    play(|scene| async move {
+        scene.call(A, snapshot()).await.unwrap();
+        scene.swap_disk(A, Files::new()).await;
+        sleep(ms(3000)).await;
+        let refusal = scene.call(CONTROLLER, snapshot()).await.unwrap_err();
+        assert_eq!(refusal.code, Code::TooLate);
+        assert!(refusal.detail.contains("lost with its host's disk"), "{refusal}");
+    });
+}
+
 /// Leaves what release 0.2 left of a deleted snapshot: the answer to its request, and no file.
 async fn take_and_delete_as_version_1(scene: &Scene) {
     *scene.process().is_version_1.lock() = true;
