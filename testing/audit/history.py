@@ -70,7 +70,9 @@ def without_second_lives(calls: list[Call]) -> list[Call]:
     saved: dict[str, dict[int, float]] = defaultdict(dict)
     for call in calls:
         if rescued := call.reply.get("rescued"):
-            saved[call.subject].setdefault(int(rescued.rpartition(".")[2]), call.sent)
+            # The repeat of a create or a restore shows a guest that is not its subject.
+            guest = call.reply.get("id", call.subject)
+            saved[guest].setdefault(int(rescued.rpartition(".")[2]), call.sent)
     rolled_back: dict[str, float] = {}
     for call in calls:
         for epoch, told in saved.get(call.subject, {}).items():
