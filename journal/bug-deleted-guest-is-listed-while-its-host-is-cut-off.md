@@ -4,6 +4,8 @@
 
 **How it shows.** A deletion succeeds once the guest's host has stored it. If that host is then cut off from the ledger, `guest list` still has the guest: for over 15 s in one record.
 
-**Cause,** from the timing alone. Lists come from the ledger, which has yet to hear of it.
+**Cause.** Lists come from the ledger, which has yet to hear of it.
 
-No fix was tried, and it has no script or test. Waiting for the ledger would refuse every deletion in an outage.
+No fix was tried. Waiting for the ledger would refuse every deletion in an outage.
+
+**Test.** `a_deleted_guest_is_not_listed_while_its_host_is_cut_off`, in the simulator, is expected to fail.

@@ -19,3 +19,7 @@ bounded record reaches back for ever.
 
 **Cost.** A deletion waits for one more round trip, or 0.2 s for a carrier that hangs. In a small cluster each host's notes hold about 1,100
 more entries.
+
+**Tests of what stays.** `a_deletion_that_only_its_host_knew_of_outlives_that_hosts_disk`,
+`a_deletion_that_only_its_host_knew_of_outlives_that_hosts_retirement` and
+`a_deletion_outlives_a_ledger_disk_that_is_1100_deletions_old`, in the simulator, are expected to fail.

@@ -18,3 +18,5 @@ A record that is called off uncleared notes that, so later elections do not matt
 `a_record_that_has_lost_its_clearance_is_not_carried_into_the_new_term`. The model has the new step. `so_does_one_whose_hosts_fall_silent_in_the_election` is expected to fail.
 
 **Cost.** A new call between nodes, which a source of 0.3.0 lacks. An election costs one call and one write for each uncleared move.
+
+**Test of what stays.** `a_move_from_a_host_of_0_3_aborts_in_time_though_both_hosts_fall_silent_after_an_election`, in the simulator, is expected to fail.

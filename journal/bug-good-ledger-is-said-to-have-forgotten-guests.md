@@ -15,3 +15,5 @@
 
 **Cost.** Up to 4,096 more keys, as large as those of the names. The false alarm remains for a guest that 0.3.0 has trimmed, and ever more often from about
 900,000 deletions on. A forgotten guest raises no alarm if it has both the name and the request id of a deleted one.
+
+**Test of what stays.** `a_deletion_that_0_3_has_trimmed_while_a_host_is_awaited_is_not_taken_for_a_forgotten_guest`, in the simulator, is expected to fail.

@@ -16,3 +16,5 @@ written too, in case the ledger restarts before the host has forgotten the guest
 
 **Cost.** If a ledger goes back to an old disk before this release has first audited a host, a dead guest there whose name was used before is forgotten, as
 0.3.0 forgets every dead guest.
+
+**Test of what stays.** `a_dead_guest_with_a_used_name_comes_back_on_an_old_disk_at_the_upgrade`, in the controller, is expected to fail.

@@ -14,3 +14,5 @@ lost beside the new one, so calls by that name were refused.
 **Test.** `a_lost_guest_that_was_deleted_without_a_grave_gets_one`, in the controller.
 
 **Cost.** One pass over the guests at a controller's start.
+
+**Test of what stays.** `a_lost_guest_whose_deletion_the_last_release_has_trimmed_stays_deleted_on_an_older_disk`, in the controller, is expected to fail.

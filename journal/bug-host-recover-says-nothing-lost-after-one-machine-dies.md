@@ -13,3 +13,5 @@ can, and fails. The guests' definitions were only on those two disks, and do not
 **Test.** `recovering_a_host_that_died_with_the_ledger_fails_and_says_so`.
 
 **Cost.** One new field in a host's mark and in the API.
+
+**Test of what stays.** `a_guest_is_listed_as_lost_after_its_host_has_died_with_the_ledger`, in the simulator, is expected to fail.

@@ -21,3 +21,6 @@ any deletion while a host is awaited.
 
 **Cost.** Such a retirement calls every host that is up. Names do not say where a guest ran, so a host may be flagged for another awaited host's
 guests. Hosts of 0.3.0 list no names.
+
+**Tests of what stays.** `a_dead_hosts_guest_that_is_newer_than_the_ledgers_disk_is_listed_as_lost` and
+`an_old_ledger_learns_from_hosts_of_0_3_that_it_has_forgotten_a_guest`, in the simulator, are expected to fail.

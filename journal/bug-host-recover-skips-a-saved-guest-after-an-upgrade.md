@@ -12,3 +12,6 @@ recovery's order, which the keeper compares whole after it may have passed throu
 **Test.** `a_dead_hosts_recovery_includes_the_copy_that_another_has_saved_after_a_lost_ledger`.
 
 **Cost.** While the keeper runs 0.3.0, it takes a ledger that still has the move.
+
+**Test of what stays.** `a_guest_that_a_host_of_0_3_has_saved_is_listed_under_both_hosts_after_a_lost_ledger`, in the simulator, is expected to fail.
+The bug also needs the hosts to lack the entry of that loss, since one that they carry names both hosts.

@@ -19,3 +19,5 @@ longer than deletions are remembered can give a lost ledger a guest that was del
 **Test.** Four in `afresh`, from `a_lost_guest_outlives_the_ledger` on, and the controller's `remembered`.
 
 **Cost.** One entry for each lost guest, and a write of a host's notes when its guests change.
+
+**Test of what stays.** `a_guest_that_dies_on_a_host_of_0_3_outlives_the_ledger`, in the simulator, is expected to fail.

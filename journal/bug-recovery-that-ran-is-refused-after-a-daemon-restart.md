@@ -13,3 +13,6 @@ request. The controller answers the repeat so, and the keeper deletes the file w
 **Test.** `a_recovery_whose_daemon_dies_as_the_guest_starts_answers_its_repeat_and_uses_up_the_copy` in the simulator.
 
 **Cost.** One new field in a host's traces. A keeper of 0.3.0, or one that does not answer, still leaves the repeat with `too_late`.
+
+**Tests of what stays.** `a_recovery_whose_daemon_dies_answers_its_repeat_beside_a_silent_keeper` and
+`a_recovery_whose_daemon_dies_answers_its_repeat_beside_a_keeper_of_0_3`, in the simulator, are expected to fail.

@@ -15,3 +15,5 @@ So it serves commands, and shows guests, from about 6 s after its start.
 
 **Left.** It takes no snapshots, like any controller that has not read the ledger, and knows no host that has joined since it last did.
 `a_controller_that_restarts_while_it_alone_is_cut_off_takes_a_snapshot` is expected to fail.
+
+**Test of what stays.** `a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_among_1025_hosts`, in the simulator, is expected to fail.

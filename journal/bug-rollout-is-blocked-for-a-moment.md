@@ -6,4 +6,7 @@
 
 **Cause,** by reading. The refusal is kept until the next choice.
 
-No fix was tried. It has no test, since one that must catch that moment could fail by chance.
+No fix was tried.
+
+**Test.** `a_rollout_is_not_blocked_as_a_turn_ends_if_a_members_host_has_another_cordon`, in the simulator, is expected to fail.
+Its ledger is slow, so that the moment outlasts many reads.

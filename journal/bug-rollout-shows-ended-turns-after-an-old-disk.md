@@ -14,3 +14,5 @@ would hide a rollout from its runner after each restart during which a patched h
 **Test.** `a_turn_that_has_ended_is_not_shown_as_open_just_after_an_old_disk` in the simulator.
 
 **Cost.** For some seconds after a restart with a host down, each read takes 0.5 s.
+
+**Test of what stays.** `a_turn_that_has_ended_is_not_shown_as_open_while_the_hosts_that_know_are_silent`, in the simulator, is expected to fail.

@@ -14,3 +14,5 @@ A repeat whose hold is no later is closed then. Closing all tries of such a proc
 `a_snapshot_of_version_1_that_has_failed_since_the_upgrade_is_tried_again`.
 
 **What is left.** Once the guest has moved to a newer process, [nothing tells which release answered](limit-snapshots.md).
+
+**Test of what stays.** `a_snapshot_that_was_deleted_under_version_1_is_not_taken_again_after_a_move`, in the simulator, is expected to fail.

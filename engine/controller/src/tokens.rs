@@ -346,4 +346,20 @@ mod tests {
         book.issue(&token(1, None), 1 << 30).unwrap();
         assert_eq!(book.describe(&token(0, None).id), token(0, Some(3600)));
     }
+
+    // Known issue: revocations-end-at-10000.
+    #[test]
+    #[should_panic(expected = "a token cannot be revoked")]
+    fn a_token_is_revoked_after_10_000_others_that_have_long_expired() {
+        let (mut book, earlier) = (TokenBook::default(), 10_000);
+        for number in 0..earlier {
+            let old = token(number, Some(10));
+            book.issue(&old, 0).unwrap();
+            book.revoke(&old.id).unwrap();
+        }
+        let leaked = token(earlier, None);
+        book.issue(&leaked, 1 << 30).unwrap();
+        book.revoke(&leaked.id).expect("a token cannot be revoked");
+        assert!(book.is_revoked(&leaked.id));
+    }
 }

@@ -10,7 +10,7 @@ use stillpoint_api::{FleetService, GuestService, Problem, Result, TokenCheck};
 use stillpoint_controller::{Controller, ControllerConfig, KnownHosts};
 use stillpoint_handoff::GuestId;
 use stillpoint_host::{DiskShelf, Host, HostConfig};
-use stillpoint_protocol::{Entropy, HostFacts, Identity, SigningKey};
+use stillpoint_protocol::{Entropy, HostFacts, Identity, MachineFacts, SigningKey};
 use stillpoint_transfer::{Link, Timer};
 use tokio::time::sleep;
 
@@ -61,6 +61,8 @@ pub struct Node {
     known_hosts: Arc<Mutex<KnownHosts>>,
     /// For a host's next daemon. Only scripts give it one.
     pub platform: Mutex<Option<Arc<dyn stillpoint_host::Platform>>>,
+    /// What its next daemon says of the machine. Only scripts give it any.
+    pub machine: Mutex<MachineFacts>,
     daemon: Mutex<Daemon>,
 }
 
@@ -139,6 +141,7 @@ impl Fleet {
                 revoked: Arc::default(),
                 known_hosts: Arc::default(),
                 platform: Mutex::default(),
+                machine: Mutex::default(),
                 daemon: Mutex::new(Daemon { outages: 1, ..Daemon::default() }),
             })
         };
@@ -224,6 +227,7 @@ impl Fleet {
                 memory_bytes: *memory_bytes,
                 link_bytes_s,
                 labels: if self.profile.has_rules { labels_of(name) } else { Default::default() },
+                machine: node.machine.lock().clone(),
                 ..HostFacts::default()
             },
             controllers: self

@@ -190,3 +190,29 @@ fn a_snapshot_that_is_called_off_before_it_arrives_is_too_late() {
         assert_eq!(scene.call(A, snapshot()).await.unwrap_err().code, Code::TooLate);
     });
 }
+
+// Known issue: upgrade-forgets-deleted-snapshot.
+#[test]
+#[should_panic(expected = "it is taken again")]
+fn a_snapshot_that_was_deleted_under_version_1_is_not_taken_again_after_a_move() {
+    play(|scene| async move {
+        take_and_delete_as_version_1(&scene).await;
+        let id = scene.start(move_to(B)).await;
+        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+        let repeat = scene.call(CONTROLLER, snapshot()).await;
+        assert_eq!(repeat.expect_err("it is taken again").code, Code::TooLate);
+    });
+}
+
+// Known issue: restarted-cut-off-controller-serves-nothing.
+#[test]
+#[should_panic(expected = "it finds no guest")]
+fn a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_among_1025_hosts() {
+    play_with_hosts(1025, false, 2, |scene| async move {
+        sleep(ms(2000)).await;
+        assert!(scene.call("c1", GuestCall::Show).await.is_ok());
+        let cut = restart_cut_off(&scene).await;
+        assert!(scene.call("c1", GuestCall::Show).await.is_ok(), "it finds no guest");
+        cut.await.unwrap();
+    });
+}

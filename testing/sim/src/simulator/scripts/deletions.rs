@@ -163,3 +163,92 @@ fn a_host_says_of_which_recovery_its_deleted_copy_was_and_forgets_one_that_is_su
         assert_eq!(graves.await.unwrap(), []);
     });
 }
+
+impl Scene {
+    pub(super) async fn guests(&self, filter: Filter) -> Vec<GuestSummary> {
+        let list = |api: Arc<dyn FleetService>| async move { api.guests(filter).await };
+        self.operator.ask("guests", list).await.unwrap().items
+    }
+
+    pub(super) async fn listed(&self, name: &str) -> Option<GuestSummary> {
+        self.guests(Filter::default()).await.into_iter().find(|it| it.name == name)
+    }
+
+    /// One that no client calls.
+    pub(super) async fn delete_idle(&self, guest: Guest) {
+        self.fleet.truth.allow_deletion(guest.id.parse().unwrap());
+        let delete = |api: Arc<dyn FleetService>| async move {
+            api.guest_call(&guest.id, GuestCall::Delete).await
+        };
+        self.operator.ask("delete", delete).await.unwrap();
+    }
+
+    /// The ledger has yet to return.
+    async fn delete_without_the_ledger(&self) -> JoinHandle<()> {
+        sleep(ms(3000)).await;
+        let outage = self.fault(Kind::KillController, CONTROLLER, ms(3000)).await;
+        self.delete_through(A).await.unwrap();
+        assert!(self.fleet.has_grave(self.client.guest));
+        outage
+    }
+}
+
+// Known issue: deleted-guest-is-listed-while-its-host-is-cut-off.
+#[test]
+#[should_panic(expected = "a deleted guest is listed")]
+fn a_deleted_guest_is_not_listed_while_its_host_is_cut_off() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.cut(Some(A), Some(CONTROLLER), ms(20_000)).await;
+        scene.delete_through(A).await.unwrap();
+        assert!(scene.fleet.has_grave(scene.client.guest));
+        sleep(ms(10_000)).await;
+        assert!(scene.listed("g").await.is_none(), "a deleted guest is listed");
+    });
+}
+
+// Known issue: deleted-guest-is-lost-after-two-disks.
+#[test]
+#[should_panic(expected = "a deleted guest is listed")]
+fn a_deletion_that_only_its_host_knew_of_outlives_that_hosts_disk() {
+    play(|scene| async move {
+        let outage = scene.delete_without_the_ledger().await;
+        scene.swap_disk(A, Files::new()).await;
+        outage.await.unwrap();
+        sleep(ms(10_000)).await;
+        assert!(scene.listed("g").await.is_none(), "a deleted guest is listed");
+    });
+}
+
+// Known issue: deleted-guest-is-lost-after-two-disks.
+#[test]
+#[should_panic(expected = "a deleted guest is listed")]
+fn a_deletion_that_only_its_host_knew_of_outlives_that_hosts_retirement() {
+    play(|scene| async move {
+        let outage = scene.delete_without_the_ledger().await;
+        scene.fleet.lose_for_good(&scene.node(A));
+        outage.await.unwrap();
+        sleep(ms(10_000)).await;
+        scene.operator.retire_the_dead().await.unwrap();
+        assert!(scene.listed("g").await.is_none(), "a deleted guest is listed");
+    });
+}
+
+// Known issue: deleted-guest-is-lost-after-two-disks.
+#[test]
+#[should_panic(expected = "a deleted guest is listed")]
+fn a_deletion_outlives_a_ledger_disk_that_is_1100_deletions_old() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        let old = scene.fleet.store.memory.backup();
+        scene.delete_through(CONTROLLER).await.unwrap();
+        for number in 0..1100 {
+            scene.delete_idle(scene.create_idle(&format!("n{number}"), A).await).await;
+        }
+        sleep(ms(10_000)).await;
+        assert!(scene.listed("g").await.is_none());
+        scene.roll_back(old).await;
+        sleep(ms(15_000)).await;
+        assert!(scene.listed("g").await.is_none(), "a deleted guest is listed");
+    });
+}

@@ -88,3 +88,36 @@ fn a_failed_host_is_shown_as_failed_however_many_rollouts_follow() {
         assert_eq!(scene.turn_of_b(&first).await.unwrap(), TurnState::Failed);
     });
 }
+
+// Known issue: rollout-shows-ended-turns-after-an-old-disk.
+#[test]
+#[should_panic(expected = "an ended turn is shown as open")]
+fn a_turn_that_has_ended_is_not_shown_as_open_while_the_hosts_that_know_are_silent() {
+    play(|scene| async move {
+        let (operator, order) =
+            (&scene.operator, NewRollout { hosts: vec![B.into()], ..NewRollout::default() });
+        let start =
+            operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await });
+        let id = start.await.unwrap().id;
+        scene.until_b_is(&id, TurnState::Ready).await;
+        let (first, second) = (id.clone(), id.clone());
+        let begin =
+            |api: Arc<dyn FleetService>| async move { api.begin_patch(&first, B, "b").await };
+        operator.ask("begin", begin).await.unwrap();
+        let disk = scene.fleet.store.memory.backup();
+        let finish = |api: Arc<dyn FleetService>| async move {
+            api.finish_patch(&second, B, Finish { force: true, ..Finish::new(Ok(())) }).await
+        };
+        operator.ask("finish", finish).await.unwrap();
+        scene.until_b_is(&id, TurnState::Done).await;
+        sleep(ms(2000)).await;
+
+        for host in &scene.fleet.hosts {
+            scene.fault(Kind::KillHost, &host.name, ms(10_000)).await;
+        }
+        scene.roll_back(disk).await;
+        sleep(ms(2000)).await;
+        let shown = scene.turn_of_b(&id).await;
+        assert!(matches!(shown, Ok(TurnState::Done) | Err(_)), "an ended turn is shown as open");
+    });
+}

@@ -407,7 +407,7 @@ fn a_recovery_whose_guest_could_take_commands_uses_up_the_copy_and_is_not_refuse
 
 impl Scene {
     /// One that no client calls.
-    async fn create_idle(&self, name: &str, host: &str) -> Guest {
+    pub(super) async fn create_idle(&self, name: &str, host: &str) -> Guest {
         let (name, host) = (name.into(), Some(host.into()));
         let guest = NewGuest { name, host, request_id: None, ..the_guest() };
         let create = |api: Arc<dyn FleetService>| async move { api.create_guest(guest).await };
@@ -526,5 +526,230 @@ fn a_create_that_was_given_up_is_not_taken_for_a_forgotten_guest() {
         sleep(ms(14_000)).await;
         scene.excuse_b().await;
         assert!(!scene.retire_b().await, "a false alarm");
+    });
+}
+
+impl Scene {
+    /// The ledger's disk is empty, or from before the guest.
+    async fn assert_outlives_its_host_and(&self, disk: Backup) {
+        self.create_idle("h", B).await;
+        sleep(ms(3000)).await;
+        self.lose_b_and_restart_on(disk).await;
+        self.retire_b().await;
+        sleep(ms(3000)).await;
+        assert!(self.listed("g").await.is_some());
+        assert!(self.listed("h").await.is_some_and(|it| it.lost), "its guest is forgotten");
+    }
+}
+
+// Known issue: host-recover-says-nothing-lost-after-one-machine-dies.
+#[test]
+#[should_panic(expected = "its guest is forgotten")]
+fn a_guest_is_listed_as_lost_after_its_host_has_died_with_the_ledger() {
+    play(|scene| async move { scene.assert_outlives_its_host_and(Backup::default()).await });
+}
+
+// Known issue: host-recover-says-nothing-lost-after-the-reinstall.
+#[test]
+#[should_panic(expected = "its guest is forgotten")]
+fn a_dead_hosts_guest_that_is_newer_than_the_ledgers_disk_is_listed_as_lost() {
+    play(|scene| async move {
+        sleep(ms(3000)).await;
+        scene.assert_outlives_its_host_and(scene.fleet.store.memory.backup()).await;
+    });
+}
+
+impl Scene {
+    /// Returns the ledger's disk from before the move.
+    async fn move_a_new_guest_to_b(&self, from: &str) -> Backup {
+        self.create_idle("h", from).await;
+        sleep(ms(3000)).await;
+        let old = self.fleet.store.memory.backup();
+        let id = self.start(NewMigration { guest: "h".into(), ..move_to(B) }).await;
+        assert_eq!(self.end_of(&id).await.1, Landed::Destination);
+        sleep(ms(4000)).await;
+        old
+    }
+
+    async fn assert_lost_under_b_after(&self, old: Backup) {
+        self.lose_b_and_restart_on(old).await;
+        self.retire_b().await;
+        sleep(ms(3000)).await;
+        let listed = self.listed("h").await.unwrap();
+        assert!(listed.lost);
+        assert_eq!(listed.host, B, "it is listed under its former host");
+    }
+}
+
+// Known issue: old-ledger-lists-a-lost-guest-under-its-former-host.
+#[test]
+#[should_panic(expected = "it is listed under its former host")]
+fn a_moved_guest_is_lost_on_its_dead_host_although_its_former_one_is_dead_too() {
+    play(|scene| async move {
+        let old = scene.move_a_new_guest_to_b(A).await;
+        scene.fleet.lose_for_good(&scene.node(A));
+        scene.assert_lost_under_b_after(old).await;
+    });
+}
+
+// Known issue: old-ledger-lists-a-lost-guest-under-its-former-host.
+#[test]
+#[should_panic(expected = "it is listed under its former host")]
+fn a_moved_guest_is_lost_on_its_dead_host_although_128_have_left_its_former_one_since() {
+    play(|scene| async move {
+        let old = scene.move_a_new_guest_to_b(C).await;
+        for number in 0..128 {
+            let guest = scene.create_idle(&format!("n{number}"), C).await;
+            let id = scene.start(NewMigration { guest: guest.id.clone(), ..move_to(A) }).await;
+            assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+            scene.delete_idle(guest).await;
+        }
+        sleep(ms(4000)).await;
+        scene.assert_lost_under_b_after(old).await;
+    });
+}
+
+impl Scene {
+    /// C's daemon dies as the guest starts there, before either host can note that.
+    async fn recover_once_and_kill_the_daemon(&self) {
+        self.record(A, Harm::HostDisturbed, ms(10_000));
+        self.record(C, Harm::HostDisturbed, ms(10_000));
+        self.fleet.wires.lose_all("use_up_rescue", ms(10_000));
+        self.node(C).disk.lags.lock().1 = ms(200);
+        let kill = async {
+            self.until_copy(C, runs).await;
+            self.fault(Kind::KillHost, C, ms(100)).await;
+        };
+        assert!(tokio::join!(biased; self.recover_once(), kill).0.unwrap_err().outcome_unknown());
+        *self.node(C).disk.lags.lock() = Default::default();
+    }
+
+    async fn recover_once(&self) -> Result<Guest> {
+        let (host, request_id) = (Some(C.into()), Some("once".into()));
+        let order = Recover { host, request_id, ..Recover::default() };
+        self.operator.ask("recover", |api| async move { api.recover_guest("g", order).await }).await
+    }
+
+    async fn assert_repeat_succeeds(&self) {
+        let repeat = loop {
+            match self.recover_once().await {
+                Err(problem) if problem.retryable => sleep(ms(20)).await,
+                answer => break answer,
+            }
+        };
+        self.until_copy(C, runs).await;
+        assert_ne!(
+            repeat.as_ref().err().map(|it| it.code),
+            Some(Code::TooLate),
+            "its own repeat is refused"
+        );
+        assert_eq!(repeat.unwrap().host, C);
+        self.fleet.truth.acknowledge_recovery(self.client.guest);
+    }
+}
+
+// Known issue: recovery-that-ran-is-refused-after-a-daemon-restart.
+#[test]
+#[should_panic(expected = "its own repeat is refused")]
+fn a_recovery_whose_daemon_dies_answers_its_repeat_beside_a_silent_keeper() {
+    play(|scene| async move {
+        scene.lose_in_a_move().await;
+        scene.recover_once_and_kill_the_daemon().await;
+        scene.fault(Kind::KillHost, A, ms(20_000)).await;
+        scene.assert_repeat_succeeds().await;
+    });
+}
+
+// Known issue: recovery-that-ran-is-refused-after-a-daemon-restart.
+#[test]
+#[should_panic(expected = "its own repeat is refused")]
+fn a_recovery_whose_daemon_dies_answers_its_repeat_beside_a_keeper_of_0_3() {
+    play(|scene| async move {
+        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#""claimed_by":"#, r#""unknown":"#)]));
+        scene.lose_in_a_move().await;
+        scene.recover_once_and_kill_the_daemon().await;
+        scene.assert_repeat_succeeds().await;
+    });
+}
+
+// Known issue: host-recover-says-nothing-lost-after-the-reinstall.
+#[test]
+#[should_panic(expected = "nothing says that a guest is forgotten")]
+fn an_old_ledger_learns_from_hosts_of_0_3_that_it_has_forgotten_a_guest() {
+    play(|scene| async move {
+        *scene.fleet.wires.unknown_fields.lock() = &["lists_names"];
+        sleep(ms(3000)).await;
+        let old = scene.fleet.store.memory.backup();
+        scene.create_idle("h", B).await;
+        sleep(ms(3000)).await;
+        scene.lose_b_and_restart_on(old).await;
+        assert!(scene.listed("h").await.is_none());
+        assert!(scene.retire_b().await, "nothing says that a guest is forgotten");
+    });
+}
+
+// Known issue: good-ledger-is-said-to-have-forgotten-guests.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn a_deletion_that_0_3_has_trimmed_while_a_host_is_awaited_is_not_taken_for_a_forgotten_guest() {
+    play(|scene| async move {
+        let store = &scene.fleet.store.memory;
+        scene.delete_idle(scene.create_idle("h", C).await).await;
+        sleep(ms(3000)).await;
+        scene.lose_b_and_restart_on(store.backup()).await;
+        sleep(KEEP_FINISHED + ms(10_000)).await;
+
+        // C's own note of the deletion lasts 12 hours, which is longer than records do here.
+        scene.swap_disk(C, Files::new()).await;
+        // Of a trimmed guest, that release keeps only the name, in one of the first 4,096 buckets.
+        let disk = stillpoint_store::Memory::new();
+        disk.restore(store.backup());
+        let ledger = stillpoint_store::LedgerSource::open(&disk).await.unwrap();
+        let keys = ledger.range("used-names/").await.unwrap().0.into_iter().map(|it| it.key);
+        let is_new = |key: &String| key["used-names/".len()..].parse::<u16>().unwrap() >= 4096;
+        let writes = Vec::from_iter(keys.filter(is_new).map(|key| (key, None)));
+        assert_eq!(writes.len(), 2);
+        ledger
+            .commit(stillpoint_store::Transaction { conditions: Vec::new(), writes })
+            .await
+            .unwrap();
+        scene.roll_back(disk.backup()).await;
+        sleep(ms(8000)).await;
+        assert!(!scene.retire_b().await, "a false alarm");
+    });
+}
+
+// Known issue: lost-ledger-forgets-a-lost-guest.
+#[test]
+#[should_panic(expected = "it is forgotten")]
+fn a_guest_that_dies_on_a_host_of_0_3_outlives_the_ledger() {
+    play(|scene| async move {
+        const DIALECT: &[(&str, &str)] =
+            &[(r#","has_dead":true"#, ""), (r#""dead":["#, r#""unknown":["#)];
+        *scene.fleet.wires.dialect.lock() = Some((B, DIALECT));
+        sleep(ms(3000)).await;
+        scene.create_idle("h", B).await;
+        sleep(ms(3000)).await;
+        assert_outlives(scene, "h").await;
+    });
+}
+
+// Known issue: host-recover-skips-a-saved-guest-after-an-upgrade.
+#[test]
+#[should_panic(expected = "its dead host does not list it")]
+fn a_guest_that_a_host_of_0_3_has_saved_is_listed_under_both_hosts_after_a_lost_ledger() {
+    play(|scene| async move {
+        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#""lost_with":"#, r#""unknown":"#)]));
+        // No host gets the loss's entry, which would name B too.
+        scene.record(CONTROLLER, Harm::HostDisturbed, ms(10_000));
+        scene.fleet.wires.lose_all(r#"{"exchange":{"offer""#, ms(10_000));
+        scene.lose_in_a_move().await;
+        // Its reboot ends the keeper's mark of the move.
+        scene.fault(Kind::PowerOff, A, ms(100)).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(20_000)).await;
+        assert!(scene.listed("g").await.unwrap().rescued.is_some());
+        let of_b = scene.guests(Filter { host: Some(B.into()), ..Filter::default() }).await;
+        assert_eq!(of_b.len(), 1, "its dead host does not list it");
     });
 }

@@ -317,3 +317,41 @@ fn a_create_that_stalls_as_it_is_sent_starts_no_guest_that_the_new_ledger_cannot
         assert!(scene.node(B).computer.processes().is_empty(), "it has started: {outcome:?}");
     });
 }
+
+// Known issue: lost-ledger-repeats-an-earlier-migration.
+#[test]
+#[should_panic(expected = "the repeat has begun another move")]
+fn a_migration_before_the_last_1100_is_not_repeated_after_a_lost_ledger() {
+    play(|scene| async move {
+        let order = |id: String, to| NewMigration { request_id: Some(id), ..move_to(to) };
+        let (once, began) = (order("once".into(), B), Instant::now());
+        let first = scene.start(once.clone()).await;
+        assert_eq!(scene.end_of(&first).await.1, Landed::Destination);
+        let back = scene.start(move_to(A)).await;
+        assert_eq!(scene.end_of(&back).await.1, Landed::Destination);
+        // Moves that abort at once count too, and take less time.
+        for number in 0..1100 {
+            let later =
+                NewMigration { deadline: Some(Span(ms(1))), ..order(format!("n{number}"), B) };
+            let migrate = || {
+                let later = later.clone();
+                scene.operator.ask("migrate", |api| async move { api.migrate(later).await })
+            };
+            while let Err(problem) = migrate().await {
+                assert_eq!(problem.code, Code::AlreadyMigrating, "{problem}");
+                sleep(ms(5)).await;
+            }
+        }
+        sleep(ms(5000)).await;
+        scene.operator.watch().await.unwrap();
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(8000)).await;
+        let repeat =
+            scene.operator.ask("migrate", |api| async move { api.migrate(once).await }).await;
+        assert!(began.elapsed() < crate::simulator::profile::KEEP_FINISHED, "its id is free again");
+        match repeat {
+            Ok(again) => assert_eq!(again.id, first, "the repeat has begun another move"),
+            Err(problem) => assert_eq!(problem.code, Code::TooOld),
+        }
+    });
+}

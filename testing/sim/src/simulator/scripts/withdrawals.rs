@@ -203,3 +203,22 @@ fn a_host_that_cannot_withdraw_one_try_gets_no_pause_that_names_its_try() {
         assert!(!scene.process().inspect(is_paused));
     });
 }
+
+// Known issue: withdrawn-try-takes-a-hold-on-an-old-host.
+#[test]
+#[should_panic(expected = "the pause is refused")]
+fn a_host_of_0_3_takes_a_pause_that_names_its_try() {
+    play(|scene| async move {
+        *scene.fleet.wires.unknown_fields.lock() = &["needs_hold", "checks_holds"];
+        sleep(ms(3000)).await;
+        let command = Command::Pause { ttl: Some(ms(1000)), holder: "client".into() };
+        let delivery = Some(stillpoint_runstate::DeliveryId(1 << 64));
+        let call = CommandCall { delivery, ..CommandCall::new("own", command) };
+        let answer = scene.call(CONTROLLER, GuestCall::Command(call)).await;
+        assert!(
+            !answer.is_err_and(|it| it.detail.contains("may run 0.3.0")),
+            "the pause is refused"
+        );
+        assert!(scene.process().inspect(is_paused));
+    });
+}

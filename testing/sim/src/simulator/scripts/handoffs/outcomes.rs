@@ -493,3 +493,18 @@ fn the_outcome_waits_for_a_dead_sources_daemon_that_may_have_witnessed_a_run() {
         assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
     });
 }
+
+// Known issue: mixed-move-has-no-outcome.
+#[test]
+#[should_panic(expected = "its outcome has waited for a host")]
+fn a_move_from_a_host_of_0_3_has_its_outcome_in_time_although_the_destination_is_silent() {
+    play(|scene| async move {
+        // That release skips the demand for a pledge.
+        *scene.fleet.wires.dialect.lock() = Some((A, &[(r#""pledge":true"#, r#""pledge":null"#)]));
+        let (id, reached) = scene.hold_at(Step::Given, hurried()).await;
+        scene.cut_off(B, ms(8000)).await;
+        drop(reached);
+        let decided = scene.until_migration(&id, |it| it.outcome.is_some()).await;
+        assert!(decided.elapsed_s <= decided.deadline_s, "its outcome has waited for a host");
+    });
+}
