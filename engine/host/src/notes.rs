@@ -109,6 +109,11 @@ impl Notes {
         (self.departed.get(&guest) == Some(&None)).then_some(below)
     }
 
+    /// Of the copy that was deleted here.
+    pub fn generation_deleted(&self, guest: GuestId) -> Option<u64> {
+        self.deleted_at.get(&guest).copied()
+    }
+
     /// Of the deletions that an inventory reports.
     pub fn generations_deleted(&self, all: bool) -> Vec<(GuestId, u64)> {
         let is_told = |(guest, _): &&(GuestId, u64)| all || self.deleted.contains(guest);

@@ -336,7 +336,12 @@ impl Host {
             match found? {
                 Some(Err(Mark::NoTrace)) => {
                     let saved = self.rescue_of(attempt.ticket.attempt).await?;
-                    return Ok(Err(saved.map_or(Mark::NoTrace, |_| Mark::Saved)));
+                    // The owner's answer just before its deletion, which no later step can change.
+                    let was_kept = side == Side::Source
+                        && self.registry.lock().notes.generation_deleted(attempt.guest.id)
+                            == Some(attempt.ticket.generation);
+                    let unsaved = if was_kept { Mark::Kept } else { Mark::NoTrace };
+                    return Ok(Err(saved.map_or(unsaved, |_| Mark::Saved)));
                 }
                 Some(found) => return Ok(found),
                 None => changed.await,

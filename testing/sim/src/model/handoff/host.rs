@@ -267,13 +267,18 @@ impl World {
             return self.word(seat).expect("it has a mark");
         }
         let assumed = self.assume(seat);
+        // A daemon that has restarted stands for one that has lost its note of the deletion.
+        let has_deleted = seat.1 == Side::Source
+            && self.attempts[seat.0].facts.was_deleted_on_source
+            && self.hosts[self.host_of(seat)].boot == 0;
         let role = self.role_mut(seat);
         match assumed {
             Some((process, mark)) if call_off => (role.process, role.mark) = (process, Some(mark)),
             Some(_) => {}
             None => role.is_barred = true,
         }
-        let unmarked = role.file.map_or(Mark::NoTrace, |_| Mark::Saved);
+        let unsaved = if has_deleted { Mark::Kept } else { Mark::NoTrace };
+        let unmarked = role.file.map_or(unsaved, |_| Mark::Saved);
         let mark = assumed.map_or(unmarked, |(_, mark)| mark);
         let word = Word { finished: true, ..mark.into() };
         role.said.insert(word);

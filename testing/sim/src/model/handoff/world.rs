@@ -169,7 +169,7 @@ pub struct Attempt {
     pub facts: Facts,
 }
 
-/// What has happened in an attempt. Only the checks read it.
+/// What has happened in an attempt. Only the checks read it, but for a deletion, which is noted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct Facts {
     pub was_verified: bool,

@@ -461,6 +461,22 @@ fn a_move_that_never_began_lands_on_its_source_though_its_guest_is_deleted_there
 }
 
 #[test]
+fn and_although_the_ledger_has_lost_the_move() {
+    play(|scene| async move {
+        // Only the destination hears of it.
+        scene.fleet.wires.lose_all("send", ms(300));
+        let (id, ()) = tokio::join!(biased; scene.start(hurried()), async {
+            sleep(ms(200)).await;
+            scene.cut_off(B, ms(5000)).await;
+            scene.roll_back(Backup::default()).await;
+            scene.delete_through(A).await.unwrap();
+        });
+        let ended = scene.until_migration(&id, |it| it.progress.phase == Phase::Done).await;
+        assert_eq!(ended.landed, Some(Landed::Source), "it never says where its guest landed");
+    });
+}
+
+#[test]
 fn an_election_at_the_deadline_does_not_bar_a_pledge() {
     play_on_etcd(|scene| async move {
         sleep(ms(3000)).await;
