@@ -61,3 +61,6 @@ write, which I did not try to merge.
 A restore read, hashed and stored on one thread, and took 1,348 ms for that guest on a shared
 machine. Now six threads take turns to read, so that a disk still sees one sequential reader: 625 ms
 on the quiet machine.
+
+A daemon also syncs the folder as it starts. Its predecessor may have died between a rename and that sync, and a repeat would acknowledge the file.
+The tester of the record, a model, read this in the code. The file survived the one power cut that was tried, on ext4, and no test shows the loss.

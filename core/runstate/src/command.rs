@@ -50,6 +50,11 @@ impl Request {
     }
 }
 
+/// The id of the try at a snapshot that follows the one that took `hold`.
+pub fn snapshot_try_id(request_id: &str, hold: Epoch) -> String {
+    format!("{request_id}, after epoch {hold}")
+}
+
 /// What callers can ask.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Command {

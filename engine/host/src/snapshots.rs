@@ -12,7 +12,7 @@ mod upgrades;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
 use self::draft::Slot;
-use self::take::Taking;
+use self::take::{Asking, Taking};
 use crate::Disk;
 use crate::recent::Recent;
 use crate::runtime_files::RuntimeFiles;
@@ -51,6 +51,7 @@ pub struct SnapshotStore {
     summary: summary::Summary,
     slots: Semaphore,
     buffer: Arc<Semaphore>,
+    askings: Mutex<Vec<Weak<Asking>>>,
     /// By guest and hold.
     takings: Mutex<BTreeMap<(GuestId, Epoch), Taking>>,
     /// The epochs of 0.2's processes before their first snapshot under this release.
@@ -128,6 +129,7 @@ impl SnapshotStore {
             summary: Default::default(),
             slots: Semaphore::new(MAX_UNFINISHED),
             buffer: Arc::new(Semaphore::new(BUFFERED_CHUNKS)),
+            askings: Default::default(),
             takings: Default::default(),
             rescuing: Default::default(),
             amending: Default::default(),

@@ -128,7 +128,12 @@ backup() {
     migration=$("$STILLPOINT" migrate vm --detach)
     sed -n '/^## With curl/,$p' "$here/../../../docs/backup.md" |
         sed -n '/^```bash$/,/^```$/{//!p}' >"$lab/backup.sh"
-    (cd "$lab" && URL=$url CA=ca.pem TOKEN=$token GUEST=vm bash backup.sh)
+    (
+        # The first answer is lost with its connection.
+        curl() { command curl "$@" && { [ -e broken ] || { touch broken && return 18; }; }; }
+        export -f curl
+        cd "$lab" && URL=$url CA=ca.pem TOKEN=$token GUEST=vm bash backup.sh
+    )
     "$STILLPOINT" migration show "$migration" --json | jq -e '.outcome == null'
     "$STILLPOINT" migration watch "$migration"
     "$STILLPOINT" snapshot list --json | jq -e '.snapshots == []'

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Snapshot};
-use stillpoint_runstate::{Command, Epoch, Request};
+use stillpoint_runstate::{Command, Epoch, Request, snapshot_try_id};
 
 use crate::{GuestFacts, Peer};
 
@@ -27,7 +27,7 @@ impl SnapshotTry {
     pub fn id(&self) -> String {
         match self.after {
             None => self.request_id.clone(),
-            Some(epoch) => format!("{}, after epoch {epoch}", self.request_id),
+            Some(epoch) => snapshot_try_id(&self.request_id, epoch),
         }
     }
 

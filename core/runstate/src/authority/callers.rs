@@ -6,7 +6,10 @@ use twox_hash::XxHash3_128;
 
 use super::{Authority, MAX_HOLDS};
 use crate::receipts::{Key, Receipt, fingerprint};
-use crate::{Answer, Change, Command, Epoch, Hold, HoldKind, Refusal, Request, is_automatic_id};
+use crate::{
+    Answer, Change, Command, Epoch, Hold, HoldKind, Refusal, Request, is_automatic_id,
+    snapshot_try_id,
+};
 
 impl Authority {
     /// Whether every vCPU must be out of guest code before [`submit`](Self::submit) is called.
@@ -205,11 +208,26 @@ impl Authority {
             return Ok(self.released());
         }
         let outcome = if request.closes_snapshot() { Ok(()) } else { self.require_unbroken(pause) };
-        let key = Key::request(pause);
+        let next = self.next_try_of(pause);
+        let key = Key::request(&next);
         if self.receipts.get(key).is_none() && !self.receipts.has_faded(key) {
-            self.remember(pause, &Command::Withdraw, outcome.clone().and(Err(Refusal::Cancelled)));
+            self.remember(&next, &Command::Withdraw, outcome.clone().and(Err(Refusal::Cancelled)));
         }
         outcome.map(|()| self.released())
+    }
+
+    /// The id under which a repeat would act: its own, unless it is a snapshot's that has had holds.
+    /// Ends because each of those tries has a later hold.
+    fn next_try_of(&self, request_id: &str) -> String {
+        let (mut id, mut last) = (request_id.to_owned(), None);
+        while let Some(Receipt::Answered {
+            outcome: Ok(Answer::CapturedBefore { epoch, .. }), ..
+        }) = self.receipts.get(Key::request(&id))
+            && last < Some(*epoch)
+        {
+            (id, last) = (snapshot_try_id(request_id, *epoch), Some(*epoch));
+        }
+        id
     }
 
     /// For a pause that has no hold now. Fails unless it took none, or its owner has ended that by

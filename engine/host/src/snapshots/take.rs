@@ -1,6 +1,8 @@
 //! Takes a caller's snapshot: within its limit on the hold, once, and unless it is called off.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result, Snapshot, Span, snapshot_id};
@@ -38,6 +40,13 @@ impl Taking {
     }
 }
 
+/// A call for a snapshot, which can be called off before it has a hold.
+pub(super) struct Asking {
+    guest: GuestId,
+    first: SnapshotTry,
+    is_called_off: AtomicBool,
+}
+
 impl Host {
     pub(crate) async fn snapshot_guest(
         &self,
@@ -46,6 +55,13 @@ impl Host {
         deadline: Instant,
     ) -> Result<SnapshotTaken> {
         let name = &self.config.name;
+        let asking =
+            Arc::new(Asking { guest, first: current.clone(), is_called_off: false.into() });
+        {
+            let mut askings = self.snapshots.askings.lock();
+            askings.retain(|it| it.strong_count() > 0);
+            askings.push(Arc::downgrade(&asking));
+        }
         // Ends because each turn goes on to a later try, and the guest remembers only so many.
         let snapshot = loop {
             let slot = self.snapshots.reserve()?;
@@ -61,7 +77,7 @@ impl Host {
                 }
             };
             let (hold, host) = match self.stop_for_capture(guest, deadline, hold).await {
-                Ok(Ok(turn)) => break self.capture_snapshot(guest, &current, slot, turn).await?,
+                Ok(Ok(turn)) => break self.capture_snapshot(&asking, &current, slot, turn).await?,
                 Ok(Err(Answer::CapturedBefore { epoch, host })) => (epoch, host),
                 Ok(Err(_)) => return Err(took_no_hold()),
                 Err(problem) if problem.code == Code::TooLate => return Err(SnapshotTry::closed()),
@@ -106,7 +122,8 @@ impl Host {
             SnapshotTaken::Elsewhere { id, .. } => Err(Problem::new(
                 Code::NotHere,
                 format!(
-                    "another host served this request, as snapshot {id}; ask it, or a controller"
+                    "another host had a try at this request, and may have left snapshot {id}; \
+                     ask a controller"
                 ),
             )),
         }
@@ -132,18 +149,21 @@ impl Host {
 
     async fn capture_snapshot(
         &self,
-        guest: GuestId,
+        asking: &Asking,
         current: &SnapshotTry,
         slot: Slot<'_>,
         turn: Turn,
     ) -> Result<Snapshot> {
-        let (epoch, machine) = (turn.hold, turn.machine.clone());
+        let (guest, epoch, machine) = (asking.guest, turn.hold, turn.machine.clone());
         // First, since whoever sees the hold may call it off.
         let (call_off, mut called_off) = watch::channel(false);
         {
             let mut takings = self.snapshots.takings.lock();
             let has_room = takings.len() < MAX_TAKINGS;
             takings.retain(|_, it| it.is_under_way() || has_room && it.was_called_off());
+            if asking.is_called_off.load(SeqCst) {
+                call_off.send_replace(true);
+            }
             takings.insert((guest, epoch), Taking { current: current.clone(), call_off });
         }
         let slot = slot.with_buffer(&*self.hypervisor, machine.shape().memory_bytes).await;
@@ -172,16 +192,17 @@ impl Host {
             _ = called_off.changed() => Err(Problem::new(Code::TooLate, "the snapshot was called off")),
             written = take => written,
         };
+        // Before the draft goes, since a repeat that waits for it would begin the next try.
+        if written.as_ref().is_err_and(|problem| problem.code == Code::TooLate) {
+            self.close(guest, current, epoch).await;
+        }
         // From here on it is too late to call it off: the file may get its name at any moment.
         let taken = async move { draft.finish(written?).await }.await;
-        if let Err(problem) = &taken {
+        if taken.is_err() {
             self.snapshots.note_unclosed(&id, false);
             self.try_disk();
             // The hold ends before the refusal is given, unless the guest is slow to answer.
             let _ = machine.order(&Order::Release(epoch), COMMAND_BUDGET).await;
-            if problem.code == Code::TooLate {
-                self.close(guest, current, epoch).await;
-            }
         }
         taken
     }
@@ -198,6 +219,15 @@ impl Host {
             Command::CancelPause { request_id } => *request_id == current.request_id,
             _ => false,
         };
+        // First, so that a call that gets its hold meanwhile either sees this, or is found below.
+        if let Command::CancelPause { request_id } = &request.command {
+            for asking in self.snapshots.askings.lock().iter().filter_map(Weak::upgrade) {
+                let is_allowed = request.caller.is_none() || request.caller == asking.first.caller;
+                if is_allowed && (guest, request_id) == (asking.guest, &asking.first.request_id) {
+                    asking.is_called_off.store(true, SeqCst);
+                }
+            }
+        }
         let (hold, Taking { current, call_off }) = {
             let takings = self.snapshots.takings.lock();
             let mut live = takings

@@ -216,3 +216,78 @@ fn a_controller_that_restarts_while_it_alone_is_cut_off_finds_a_guest_among_1025
         cut.await.unwrap();
     });
 }
+
+fn call_off() -> GuestCall {
+    let end = Command::CancelPause { request_id: "snapshot".into() };
+    GuestCall::Command(CommandCall::new("end", end))
+}
+
+fn has_file(scene: &Scene) -> bool {
+    let guest = scene.client.guest.to_string();
+    scene.node(A).disk.files.lock().keys().any(|name| name.contains(&guest))
+}
+
+#[test]
+fn a_call_off_bars_the_repeat_of_a_try_that_left_no_file() {
+    play(|scene| async move {
+        for _ in 0..2 {
+            scene.lose_answer(A, snapshot(), is_captured, ms(3000)).await;
+            sleep(ms(1000)).await;
+        }
+        scene.call(A, call_off()).await.unwrap();
+        assert_eq!(scene.call(A, snapshot()).await.unwrap_err().code, Code::TooLate);
+    });
+}
+
+#[test]
+fn a_snapshot_is_called_off_while_its_guest_is_slow_to_stop() {
+    play(|scene| async move {
+        let process = scene.process();
+        process.freeze();
+        scene.record(A, Harm::HostDisturbed, ms(500));
+        let after = async |time, call| {
+            sleep(ms(time)).await;
+            scene.call(A, call).await
+        };
+        let thaw = async {
+            sleep(ms(500)).await;
+            process.thaw();
+        };
+        let (taken, ended, ()) =
+            tokio::join!(biased; after(0, snapshot()), after(200, call_off()), thaw);
+        ended.unwrap();
+        assert_eq!(taken.unwrap_err().code, Code::TooLate);
+        assert!(scene.until_copy(A, runs).await < ms(100));
+        assert!(!has_file(&scene));
+    });
+}
+
+#[test]
+fn a_repeat_that_waits_for_its_first_try_does_not_outrun_a_call_off() {
+    play(|scene| async move {
+        let disk = scene.node(A).disk.clone();
+        scene.record(A, Harm::HostDisturbed, ms(30_000));
+        disk.troubles.slow.fetch_add(1, Relaxed);
+        let end = async {
+            sleep(ms(50)).await;
+            scene.call(A, call_off()).await
+        };
+        let (first, repeat, ended) =
+            tokio::join!(biased; scene.call(A, snapshot()), scene.call(A, snapshot()), end);
+        disk.troubles.slow.fetch_sub(1, Relaxed);
+        ended.unwrap();
+        assert_eq!((first.is_ok(), repeat.is_ok()), (has_file(&scene), has_file(&scene)));
+    });
+}
+
+#[test]
+fn a_host_does_not_claim_that_another_has_served_a_snapshot() {
+    play(|scene| async move {
+        scene.lose_answer(A, snapshot(), is_captured, ms(3000)).await;
+        let id = scene.start(move_to(B)).await;
+        assert_eq!(scene.outcome_of(&id).await, Outcome::Committed);
+        let refusal = scene.call(B, snapshot()).await.unwrap_err();
+        assert!(refusal.detail.contains("may have left"), "{refusal}");
+        scene.call(CONTROLLER, snapshot()).await.unwrap();
+    });
+}
