@@ -14,4 +14,4 @@ A tester of fixes, a model, found that a pause's question about the disks hid th
 **Cost.** One call to the monitor a second for each running VM. A QEMU whose monitor alone hangs is shown as not executing too.
 
 **What stays.** If the hang meets a reboot, or the stop of a VM with no writable disk, `steps` gains its whole time. That count also witnesses a step under a hold, so it is not cut there.
-By reading, a hang that begins during a stream does not show either. No test has these.
+No test has these. [A hang that begins during a stream](bug-hang-in-a-copy-is-shown-executing.md) was fixed later.

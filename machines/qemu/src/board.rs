@@ -71,6 +71,23 @@ pub struct Wish {
     pub is_tentative: bool,
 }
 
+/// A routine question to a QEMU that runs its guest.
+pub struct Question {
+    pub asked_at: Instant,
+    /// A stream that is not read keeps a sound QEMU from answering, but only until it has failed.
+    pub stream: Option<Arc<Outgoing>>,
+}
+
+impl Question {
+    pub fn hangs_since(&self) -> Option<Instant> {
+        let owed_since = match &self.stream {
+            Some(stream) => stream.failed_at.get()?.max(&self.asked_at),
+            None => &self.asked_at,
+        };
+        (owed_since.elapsed() >= HANGS_AFTER).then_some(*owed_since)
+    }
+}
+
 /// What changes under the authority's lock, which the runner must not take while it has a pass.
 pub struct Signals {
     pub wish: Mutex<Wish>,
@@ -78,8 +95,7 @@ pub struct Signals {
     pub is_running: Mutex<bool>,
     /// Since when the authority has let them run, and they have not.
     stalled_since: Mutex<Option<Instant>>,
-    /// Since when a QEMU that runs owes the answer to a routine question.
-    pub unanswered_since: Mutex<Option<Instant>>,
+    pub unanswered: Mutex<Option<Question>>,
     pub runner_bell: Doorbell,
     pub gauges: Gauges,
 }
@@ -94,7 +110,7 @@ impl Shared {
         let signals = Arc::new(Signals {
             wish: Mutex::new(Wish { admission: Admission::Closed, is_tentative: false }),
             stalled_since: Mutex::new(None),
-            unanswered_since: Mutex::new(None),
+            unanswered: Mutex::new(None),
             is_running: Mutex::new(false),
             runner_bell: Doorbell::new()?,
             gauges: Gauges::default(),
@@ -137,7 +153,7 @@ impl Shared {
     pub fn stalled_for(&self) -> Option<Duration> {
         let since = *self.signals.stalled_since.lock();
         let stalled = since.filter(|_| !*self.signals.is_running.lock());
-        let silent = self.signals.unanswered_since.lock().filter(|it| it.elapsed() >= HANGS_AFTER);
+        let silent = self.signals.unanswered.lock().as_ref().and_then(Question::hangs_since);
         stalled.or(silent).map(|since| since.elapsed())
     }
 

@@ -8,8 +8,8 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -70,6 +70,8 @@ pub struct Outgoing {
     pub qemus: UnixStream,
     daemons: UnixStream,
     pub course: Mutex<Course>,
+    /// Since then, no write of the stream can block QEMU.
+    pub failed_at: OnceLock<Instant>,
 }
 
 #[derive(Default)]
@@ -113,7 +115,8 @@ impl Outgoing {
     pub fn start(shared: &Arc<Shared>, errand: Errand, pipe: OwnedFd) -> io::Result<Arc<Self>> {
         let ((socket, qemus), files) = (UnixStream::pair()?, shared.files.lock().clone());
         let course = Course { is_in_preface: !files.is_empty(), ..Course::default() }.into();
-        let outgoing = Arc::new(Self { errand, socket, qemus, daemons: pipe.into(), course });
+        let (daemons, failed_at) = (pipe.into(), OnceLock::new());
+        let outgoing = Arc::new(Self { errand, socket, qemus, daemons, course, failed_at });
         outgoing.daemons.set_write_timeout(Some(RELIEVE_EVERY))?;
         let (shared, relayed) = (shared.clone(), outgoing.clone());
         thread("relay").spawn(move || relayed.finish(&shared, relayed.relay(&shared, &files)))?;
@@ -160,6 +163,7 @@ impl Outgoing {
     pub fn fail(&self, cause: impl Into<String>) {
         self.course.lock().failure.get_or_insert_with(|| cause.into());
         let _ = (self.socket.shutdown(Shutdown::Both), self.daemons.shutdown(Shutdown::Both));
+        self.failed_at.get_or_init(Instant::now);
     }
 
     /// QEMU has written its last byte.

@@ -247,6 +247,8 @@ impl Outbound {
         let progress = rounds.shared.progress.lock().clone();
         if rounds.shared.state.lock().welcomed == 0 {
             return TransferError::Late("the destination to answer");
+        } else if rounds.shared.is_streaming() && rounds.shared.outlet.reel.lock().has_run_dry() {
+            return TransferError::Late("the guest's hypervisor, which sends nothing and may hang");
         } else if progress.sent_bytes == 0 {
             return TransferError::Late("its turn at the link");
         }

@@ -23,6 +23,8 @@ const IDLE_BYTES: usize = 4096;
 const IDLE_REST: Duration = Duration::from_millis(1);
 const GATHER_FOR: Duration = Duration::from_millis(2);
 const LONG_REST: Duration = Duration::from_millis(20);
+/// A machine that is read, and writes nothing for so long, is what its copy waits for.
+const DRY_AFTER: Duration = Duration::from_millis(500);
 
 /// A thread that packs with Zstandard fills so much of a link. A link that would need more than one
 /// in so many of the host's cores is better served by LZ4.
@@ -61,6 +63,7 @@ pub(super) struct Reel {
     taken: usize,
     read_bytes: u64,
     pub confirmed_bytes: u64,
+    confirmed_at: Option<Instant>,
     /// The rate of confirmations.
     pub bytes_s: u64,
     pub pace: Pace,
@@ -84,6 +87,12 @@ impl Reel {
     /// The destination has all that the machine has written so far.
     pub fn has_caught_up(&self) -> bool {
         self.confirmed_bytes > 0 && self.unconfirmed.is_empty()
+    }
+
+    /// The link has nothing to carry, since the machine has not begun its stream or does not go on.
+    pub fn has_run_dry(&self) -> bool {
+        let is_quiet = self.confirmed_at.is_none_or(|at| at.elapsed() >= DRY_AFTER);
+        !self.has_ended && self.unconfirmed.is_empty() && is_quiet
     }
 
     fn take(&mut self) -> Option<Work> {
@@ -214,6 +223,7 @@ impl Outlet {
         if let Some(piece) = reel.unconfirmed.pop_front() {
             reel.taken -= 1;
             reel.confirmed_bytes += piece.length as u64;
+            reel.confirmed_at = Some(Instant::now());
         }
         self.room.notify_one();
         reel.is_spent()
@@ -228,5 +238,26 @@ impl Outlet {
     /// Call it only once the stream has ended.
     pub fn link_lost(&self) {
         self.reel.lock().taken = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_machine_is_blamed_only_while_the_link_has_nothing_to_carry() {
+        let outlet = Outlet::default();
+        let is_blamed = || outlet.reel.lock().has_run_dry();
+        assert!(is_blamed(), "it has not begun");
+        let piece = Piece { offset: 0, length: 1, packed: Some((None, Bytes::new())) };
+        outlet.reel.lock().unconfirmed.push_back(piece);
+        tokio::time::sleep(DRY_AFTER).await;
+        assert!(!is_blamed(), "a piece waits for the link");
+        assert!(outlet.reel.lock().take().is_some());
+        outlet.confirm();
+        assert!(!is_blamed(), "it has had no time for the next");
+        tokio::time::sleep(DRY_AFTER).await;
+        assert!(is_blamed());
     }
 }

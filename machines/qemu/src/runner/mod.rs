@@ -12,6 +12,7 @@ mod tests;
 
 use std::io;
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
@@ -23,9 +24,10 @@ pub use self::disks::Disks;
 pub use self::log::Log;
 use self::sending::Sending;
 pub use self::sending::configure;
-use crate::board::{Deed, HANGS_AFTER, Shared, Wish};
+use crate::board::{Deed, Question, Shared, Wish};
 use crate::incoming::Restart;
 use crate::odometer::Odometer;
+use crate::outgoing::Outgoing;
 use crate::qmp::Qmp;
 
 /// The gate opens a moment after the bell has rung, and QEMU settles a moment after it has said so.
@@ -141,14 +143,25 @@ impl<'a> Runner<'a> {
         self.watching_for_hang(|it| it.qmp.call("query-status", json!({})).map(drop))
     }
 
-    /// For a question to a QEMU that runs its guest.
+    /// For one question. Its time counts only if QEMU runs its guest.
     fn watching_for_hang<T>(&mut self, ask: impl FnOnce(&mut Self) -> T) -> T {
-        let asked_at = Instant::now();
-        *self.shared.signals.unanswered_since.lock() = self.sending.is_none().then_some(asked_at);
+        self.watching_beside(self.sending.as_ref().map(|it| it.outgoing.clone()), ask)
+    }
+
+    fn watching_beside<T>(
+        &mut self,
+        stream: Option<Arc<Outgoing>>,
+        ask: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let signals = &self.shared.signals;
+        if !*signals.is_running.lock() {
+            return ask(self);
+        }
+        *signals.unanswered.lock() = Some(Question { asked_at: Instant::now(), stream });
         let answer = ask(self);
-        *self.shared.signals.unanswered_since.lock() = None;
+        let question = signals.unanswered.lock().take();
         self.answered_at = Instant::now();
-        if self.sending.is_none() && asked_at.elapsed() >= HANGS_AFTER {
+        if question.is_some_and(|it| it.hangs_since().is_some()) {
             self.odometer.skip();
         }
         answer
@@ -339,7 +352,7 @@ impl<'a> Runner<'a> {
     }
 
     fn migration_error(&mut self) -> io::Result<String> {
-        let migration = self.qmp.call("query-migrate", json!({}))?;
+        let migration = self.watching_for_hang(|it| it.qmp.call("query-migrate", json!({})))?;
         Ok(migration["error-desc"].as_str().unwrap_or("it gives no reason").into())
     }
 }

@@ -30,7 +30,7 @@ const FEW_DOUBTED_BYTES: u64 = 16 << 20;
 const SETTLED_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Sending {
-    outgoing: Arc<Outgoing>,
+    pub outgoing: Arc<Outgoing>,
     status: String,
     has_news: bool,
     pass: u64,
@@ -200,9 +200,10 @@ impl Runner<'_> {
             return Ok(patience);
         } else {
             if std::mem::replace(&mut sending.slowdown, slowdown) != slowdown {
-                slow_down(&mut self.qmp, slowdown)?;
+                self.watching_for_hang(|it| slow_down(&mut it.qmp, slowdown))?;
             }
-            return sending.look(&mut self.qmp).map(Some);
+            let look = |it: &mut Self| it.sending.as_mut().map(|sending| sending.look(&mut it.qmp));
+            return self.watching_for_hang(look).transpose();
         }
         Ok(Some(Duration::ZERO))
     }
@@ -221,11 +222,11 @@ impl Runner<'_> {
         outgoing.course.lock().asked_at = self.qmp.asked_at.clone();
         // If this process dies, QEMU must not see its stream fail and take its disks back, even for
         // the moment that it has left.
-        let store = |it: &mut Self| it.qmp.store("far-end", &outgoing.socket);
-        if self.pass.is_some() { self.watching_for_hang(store) } else { store(self) }?;
-        slow_down(&mut self.qmp, 0)?;
+        self.watching_for_hang(|it| it.qmp.store("far-end", &outgoing.socket))?;
+        let stream = || Some(outgoing.clone());
+        self.watching_beside(stream(), |it| slow_down(&mut it.qmp, 0))?;
         for tries_left in (0..START_TRIES).rev() {
-            let uri = self.qmp.hand(&outgoing.qemus)?;
+            let uri = self.watching_beside(stream(), |it| it.qmp.hand(&outgoing.qemus))?;
             // The last stream's events are not this one's.
             self.hear()?;
             let is_stopped = self.pass.is_none() || self.has_strayed;
@@ -233,7 +234,7 @@ impl Runner<'_> {
             course.doubts.may_inherit_log |= self.may_be_logging && is_stopped;
             course.doubts.has_run |= self.pass.is_some();
             drop(course);
-            match self.qmp.ask("migrate", json!({"uri": uri}))? {
+            match self.watching_beside(stream(), |it| it.qmp.ask("migrate", json!({"uri": uri})))? {
                 Ok(_) => break,
                 Err(cause) if tries_left == 0 => {
                     outgoing.fail(format!("QEMU cannot send the VM: {cause}"));
@@ -292,7 +293,7 @@ impl Runner<'_> {
         let Some(sending) = &mut self.sending else { return Ok(()) };
         sending.outgoing.fail(cause);
         if !std::mem::replace(&mut sending.is_cancelled, true) {
-            self.qmp.call("migrate_cancel", json!({}))?;
+            self.watching_for_hang(|it| it.qmp.call("migrate_cancel", json!({})))?;
         }
         let began = Instant::now();
         while !self.has_stream_gone()? && began.elapsed() < ENDS_WITHIN {
@@ -305,7 +306,7 @@ impl Runner<'_> {
     fn has_stream_gone(&mut self) -> io::Result<bool> {
         // In this order, since a stream that has not ended may yet stop the guest.
         let has_ended = self.sending.as_ref().is_none_or(Sending::has_ended);
-        if self.status()? == MIGRATING || !has_ended {
+        if self.watching_for_hang(Self::status)? == MIGRATING || !has_ended {
             return Ok(false);
         }
         let since =
@@ -319,10 +320,11 @@ impl Runner<'_> {
     /// QEMU ends a stream's log once it has cleared that stream away, and the guest runs.
     pub(super) fn note_end_of_log(&mut self) -> io::Result<()> {
         if self.may_be_logging && self.sending.is_none() && self.pass.is_some() {
-            let links = self.qmp.ask("query-yank", json!({}))?.unwrap_or_default();
+            let links = self.watching_for_hang(|it| it.qmp.ask("query-yank", json!({})))?;
+            let links = links.unwrap_or_default();
             let is_cleared_away =
                 links.as_array().is_some_and(|all| all.iter().all(|it| it["type"] != "migration"));
-            let is_running = self.status()? == "running";
+            let is_running = self.watching_for_hang(Self::status)? == "running";
             self.may_be_logging = !(is_cleared_away && is_running);
         }
         Ok(())

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use stillpoint_runstate::{AttemptId, Authority, Ticket};
 
 use super::*;
+use crate::board::HANGS_AFTER;
 use crate::memory::Ram;
 use crate::outgoing::{Errand, Outgoing};
 
@@ -119,4 +120,48 @@ fn a_stream_that_the_daemon_does_not_read_is_taken_in_while_qemu_does_not_answer
         *asked_at.lock() = Some(Instant::now() - Duration::from_millis(50));
     }
     assert!(outgoing.flow().unwrap_err().to_string().contains("held up"));
+}
+
+#[test]
+fn a_hang_that_begins_in_a_stream_shows_once_that_stream_has_failed() {
+    let (shared, _) = played(Vec::new(), "cancelled");
+    let (ours, mut theirs) = UnixStream::pair().unwrap();
+    let answer = b"{\"return\": {}}\n";
+    theirs.write_all(&answer.repeat(6)).unwrap();
+    let qmp = Qmp::greet(ours).unwrap();
+    let (outgoing, _daemon) = begin_move(&shared);
+    *shared.signals.is_running.lock() = true;
+    let (runners, (asks, has_asked)) = (shared.clone(), std::sync::mpsc::channel());
+    let runner = std::thread::spawn(move || {
+        let mut runner = Runner::new(&runners, qmp, Disks::default(), None);
+        runner.tend_stream().unwrap();
+        // The next pass asks how the stream stands.
+        std::thread::sleep(Duration::from_millis(50));
+        runner.odometer.start();
+        let began = Instant::now();
+        asks.send(runner.qmp.asked_at.clone()).unwrap();
+        runner.tend_stream().unwrap();
+        runner.odometer.tick();
+        began.elapsed()
+    });
+    let asked_at = has_asked.recv().unwrap();
+    let until = |what: &str, is_so: &dyn Fn() -> bool| {
+        let began = Instant::now();
+        while !is_so() {
+            assert!(began.elapsed() < Duration::from_secs(30), "{what}");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    until("it asks nothing", &|| asked_at.lock().is_some());
+    std::thread::sleep(HANGS_AFTER);
+    assert_eq!(shared.stalled_for(), None, "a slow link keeps a sound QEMU from answering");
+
+    let failed_at = Instant::now();
+    outgoing.fail("it was cancelled");
+    until("the hang does not show", &|| shared.stalled_for().is_some());
+    assert!(failed_at.elapsed() >= HANGS_AFTER, "it had no time to get free of its stream");
+    theirs.write_all(answer).unwrap();
+    let uncounted = runner.join().unwrap() - Duration::from_millis(shared.steps.load(SeqCst));
+    assert!(uncounted >= HANGS_AFTER, "the hang is counted in steps");
+    assert_eq!(shared.stalled_for(), None);
 }

@@ -138,9 +138,31 @@ async fn a_refused_pause_hides_no_hang() {
 async fn nor_does_an_aborted_move() {
     hang_and_show(async |lab| {
         let hurried = NewMigration { deadline: Some(unit("3s")), ..unhurried("g", B) };
-        lab.assert_aborts(&lab.api.migrate(hurried).await.unwrap().id).await;
+        let id = lab.api.migrate(hurried).await.unwrap().id;
+        lab.assert_aborts(&id).await;
+        let reason = lab.api.migration(&id).await.unwrap().reason.unwrap_or_default();
+        assert!(!reason.contains("its turn at the link"), "the link is idle: {reason}");
     })
     .await;
+}
+
+// Known issue: move-of-a-hung-qemu-lasts-its-deadline.
+#[tokio::test]
+#[should_panic(expected = "the move waits for its deadline")]
+async fn the_move_of_a_vm_whose_qemu_hangs_ends_early() {
+    let lab = lab_for("a QEMU that hangs", |_| {}).await;
+    // A test that is left out must end as this one does.
+    let lab = lab.expect("the move waits for its deadline, or there is no QEMU");
+    lab.create(on_disk("g", &idle_image(&lab, "disk"), false, None)).await;
+    let qemu = qemu_on(&lab, A);
+    Process::freeze_all(&[qemu]).unwrap();
+    let patient = NewMigration { deadline: Some(unit("600s")), ..unhurried("g", B) };
+    let id = lab.api.migrate(patient).await.unwrap().id;
+    // A supervisor that hangs ends its move within 5 s.
+    sleep(Duration::from_secs(8)).await;
+    let reason = lab.api.migration(&id).await.unwrap().reason.unwrap_or_default();
+    qemu.thaw();
+    assert!(reason.contains("hypervisor"), "the move waits for its deadline");
 }
 
 async fn hang_and_show(meanwhile: impl AsyncFnOnce(&Lab)) {
