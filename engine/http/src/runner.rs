@@ -69,7 +69,7 @@ impl Client {
         let read = async |seen: Option<String>| {
             insist(outage, async || self.rollout_after(id, seen.clone()).await).await
         };
-        let is_stopped = AtomicBool::new(false);
+        let (is_stopped, is_leaving) = (AtomicBool::new(false), AtomicBool::new(false));
         let stop = async { (stop.await, is_stopped.store(true, Relaxed)).0 }.fuse();
         let (mut taken, mut turns) = (BTreeSet::new(), FuturesUnordered::new());
         let (mut reading, mut stop) = (Box::pin(read(None)), pin!(stop));
@@ -97,12 +97,13 @@ impl Client {
             let timeout = Duration::from_secs_f64(rollout.patch_timeout_s);
             for host in rollout.hosts_in(TurnState::Ready) {
                 if patcher.takes_hosts() && taken.insert(host.name.clone()) {
-                    let name = host.name.clone();
-                    turns.push(self.take_turn(id, name, patcher, timeout, outage, &is_stopped));
+                    let (name, flags) = (host.name.clone(), [&is_stopped, &is_leaving]);
+                    turns.push(self.take_turn(id, name, patcher, timeout, outage, flags));
                 }
             }
             reading = Box::pin(read(Some(rollout.version)));
         };
+        is_leaving.store(true, Relaxed);
         loop {
             tokio::select! {
                 biased;
@@ -123,12 +124,20 @@ impl Client {
         patcher: &impl Patcher,
         timeout: Duration,
         outage: Duration,
-        is_stopped: &AtomicBool,
+        [is_stopped, is_leaving]: [&AtomicBool; 2],
     ) -> Result<Option<String>> {
-        let request = new_request_id();
+        let (request, may_have_it) = (new_request_id(), AtomicBool::new(false));
         let begin = async || {
             let asked = Instant::now();
-            let left = self.begin_patch(id, &name, &request).await?.patch_left_s;
+            let begun = self.begin_patch(id, &name, &request).await.map_err(|problem| {
+                may_have_it.fetch_or(!problem.unsent, Relaxed);
+                // A runner that takes no more hosts does not wait for one that it surely lacks.
+                match is_leaving.load(Relaxed) && !may_have_it.load(Relaxed) {
+                    true => Problem::new(Code::NotReady, problem.detail),
+                    false => problem,
+                }
+            });
+            let left = begun?.patch_left_s;
             let left = left.map_or(Ok(timeout), Duration::try_from_secs_f64).unwrap_or_default();
             Ok(asked + left)
         };

@@ -174,8 +174,10 @@ impl Controller {
         let claimed = self.transact_for_client(|edit| {
             let (rollout, host) = self.turn_named(edit.view, id, name)?;
             if rollout.state_of(host) == TurnState::Ready && !is_confirmed {
-                let detail = format!("{name} has not confirmed that it is empty and cordoned");
-                return Err(Problem::new(Code::NotReady, detail));
+                // Not final, since another controller may have a path to the host.
+                return Err(Problem::unsent(format!(
+                    "{name} has not confirmed to this controller that it is empty and cordoned"
+                )));
             }
             begin(edit, rollout, host, hash(request), self.wall_ms())
         });

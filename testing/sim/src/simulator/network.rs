@@ -133,6 +133,7 @@ impl Wires {
     }
 
     /// Loses the requests that have `text`, which may begin with the receiver's name and a space.
+    /// `SENDER>` before it spares those of other nodes.
     #[cfg(test)]
     pub fn lose_all(&self, text: &'static str, time: Duration) {
         *self.banned.lock() = Some((text, Instant::now() + time));
@@ -243,8 +244,11 @@ impl Plug {
         }
         let Self { wires, node: from, identity, .. } = self;
         let (stage, sent) = (&wires.stage, Instant::now());
-        let has =
-            |text| format!("{} {}", to.address, String::from_utf8_lossy(&request)).contains(text);
+        let has = |text: &str| {
+            let (sender, text) = text.split_once('>').unwrap_or((&from, text));
+            sender == from
+                && format!("{} {}", to.address, String::from_utf8_lossy(&request)).contains(text)
+        };
         let is_banned = wires.banned.lock().is_some_and(|(text, end)| sent < end && has(text));
         if is_banned || wires.doomed.lock().take_if(|call| *call == method(&request)).is_some() {
             std::future::pending::<()>().await;

@@ -2,6 +2,7 @@
 
 mod cut_paths;
 mod majority;
+mod uncalled;
 
 use super::*;
 use crate::simulator::operator::OWNER;

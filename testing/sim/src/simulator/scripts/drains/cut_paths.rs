@@ -3,7 +3,7 @@
 use super::*;
 
 impl Scene {
-    async fn roll(&self, hosts: &[&str]) -> String {
+    pub(super) async fn roll(&self, hosts: &[&str]) -> String {
         let hosts = hosts.iter().map(|it| it.to_string()).collect();
         let new =
             NewRollout { hosts, patch_timeout: Some(Span(ms(20_000))), ..NewRollout::default() };
@@ -11,7 +11,7 @@ impl Scene {
         self.operator.ask("roll", start).await.unwrap().id
     }
 
-    async fn until_turn(&self, id: &str, state: TurnState, within: Duration) -> Rollout {
+    pub(super) async fn until_turn(&self, id: &str, state: TurnState, within: Duration) -> Rollout {
         let began = Instant::now();
         loop {
             let id = id.to_owned();

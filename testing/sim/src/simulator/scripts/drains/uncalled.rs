@@ -1,0 +1,50 @@
+//! Hosts whose heartbeats arrive, behind a firewall that drops calls to them.
+
+use super::*;
+
+/// Each controller, and its calls to B.
+const PATHS: [(&str, &str); 3] = [("c0", "c0>h1 "), ("c1", "c1>h1 "), ("c2", "c2>h1 ")];
+
+impl Scene {
+    async fn drop_calls(&self, to: &str, text: &'static str, time: Duration) -> JoinHandle<()> {
+        self.record(to, Harm::HostDisturbed, time);
+        self.fleet.wires.lose_all(text, time);
+        self.begin(sleep(time)).await
+    }
+
+    async fn ask_at<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        controller: &str,
+        call: impl FnOnce(Arc<dyn FleetService>) -> F,
+    ) -> T {
+        let door = self.node(controller).fleet_door().unwrap();
+        door.life.spawn(call(door.service)).await.unwrap()
+    }
+
+    async fn cancel_rollout(&self, id: String) {
+        let cancel = |api: Arc<dyn FleetService>| async move {
+            api.steer_rollout(&id, RolloutOrder::Cancel, "cancel").await
+        };
+        self.operator.ask("cancel", cancel).await.unwrap();
+    }
+}
+
+#[test]
+fn a_controller_that_cannot_call_a_ready_host_leaves_its_begin_to_another() {
+    play_with_three_controllers(|scene| async move {
+        let id = scene.roll(&[B]).await;
+        scene.until_turn(&id, TurnState::Ready, ms(10_000)).await;
+        let dropped = scene.drop_calls(B, PATHS[0].1, ms(15_000)).await;
+        sleep(ms(10_000)).await;
+        let begin = async |at| {
+            let id = id.clone();
+            scene.ask_at(at, |api| async move { api.begin_patch(&id, B, "r").await }).await
+        };
+        let refusal = begin("c0").await.unwrap_err();
+        assert!(refusal.retryable && !refusal.outcome_unknown(), "{refusal:?}");
+        begin("c1").await.unwrap();
+        dropped.await.unwrap();
+        let ok = Finish::new(Ok(()));
+        scene.ask_at("c1", |api| async move { api.finish_patch(&id, B, ok).await }).await.unwrap();
+    });
+}
