@@ -27,6 +27,7 @@ mod returns;
 pub(crate) mod safety;
 pub(crate) mod shutdown;
 mod tend;
+mod uncalled;
 
 pub use presence::{Presence, heartbeat_interval};
 pub use retire::Snapshots;

@@ -36,8 +36,9 @@ enum Need {
 
 impl Controller {
     pub(crate) async fn tend_host(&self, name: &str, alarm: &Alarm) {
-        let mut pause = FIRST_PAUSE;
+        let (mut pause, mut unanswered_since) = (FIRST_PAUSE, None);
         while let Some(need) = self.need_of(name) {
+            let (asked, mut is_answered) = (Instant::now(), None);
             match need {
                 Need::ListenUntil(_) if Box::pin(self.has_got_a_member(name)).await => {
                     self.with_presence(name, |presence| presence.wants_audit = true);
@@ -51,16 +52,36 @@ impl Controller {
                     let _ = self.store.transact_in_batches(|edit| repair::bury(edit, name)).await;
                 }
                 Need::Record(peer, has) => match Box::pin(self.tell_all(name, &peer, has)).await {
-                    Ok(has) => self.note_digests(name, has),
-                    Err(problem) => tracing::debug!(host = name, %problem, "exchange failed"),
-                },
-                Need::Audit => match Box::pin(self.audit(name, CALL_BUDGET)).await {
-                    Err(AuditError::Unanswered) => drop(Box::pin(self.judge_silence(name)).await),
-                    Err(AuditError::Unfinished(problem)) => {
-                        tracing::debug!(host = name, %problem, "audit failed")
+                    Ok(has) => {
+                        is_answered = Some(true);
+                        self.note_digests(name, has)
                     }
-                    Ok(()) => {}
+                    Err(problem) => {
+                        is_answered = Some(false);
+                        tracing::debug!(host = name, %problem, "exchange failed")
+                    }
                 },
+                Need::Audit => {
+                    let audited = Box::pin(self.audit(name, CALL_BUDGET)).await;
+                    is_answered = Some(!matches!(audited, Err(AuditError::Unanswered)));
+                    match audited {
+                        Err(AuditError::Unanswered) => {
+                            drop(Box::pin(self.judge_silence(name)).await)
+                        }
+                        Err(AuditError::Unfinished(problem)) => {
+                            tracing::debug!(host = name, %problem, "audit failed")
+                        }
+                        Ok(()) => {}
+                    }
+                }
+            }
+            match is_answered {
+                Some(true) => unanswered_since = None,
+                Some(false) => {
+                    let since = *unanswered_since.get_or_insert(asked);
+                    let _ = Box::pin(self.judge_uncalled(name, since)).await;
+                }
+                None => {}
             }
             alarm.sleep(pause).await;
             pause = (pause * 2).min(Duration::from_secs(1));

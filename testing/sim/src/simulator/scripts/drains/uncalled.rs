@@ -1,5 +1,7 @@
 //! Hosts whose heartbeats arrive, behind a firewall that drops calls to them.
 
+use stillpoint_store::Member;
+
 use super::*;
 
 /// Each controller, and its calls to B.
@@ -46,5 +48,41 @@ fn a_controller_that_cannot_call_a_ready_host_leaves_its_begin_to_another() {
         dropped.await.unwrap();
         let ok = Finish::new(Ok(()));
         scene.ask_at("c1", |api| async move { api.finish_patch(&id, B, ok).await }).await.unwrap();
+    });
+}
+
+#[test]
+fn a_host_that_its_controller_cannot_call_stops_being_safe_when_another_member_fails() {
+    play_with_three_controllers(|scene| async move {
+        // The first may be on any host, since its name cannot be looked up.
+        scene.fleet.store.members.lock().extend((0..3).map(|number| Member {
+            name: format!("m{number}"),
+            addresses: vec![format!("m{number}")],
+            local_addresses: Vec::new(),
+            is_unresolved: number == 0,
+            is_voter: true,
+            unreached: Vec::new(),
+            is_serving: true,
+            is_unlisted: false,
+        }));
+        let serve = |is_serving| scene.fleet.store.members.lock()[1].is_serving = is_serving;
+        for (cut_off, path) in PATHS {
+            let id = scene.roll(&[B]).await;
+            scene.until_turn(&id, TurnState::Ready, ms(20_000)).await;
+            let dropped = scene.drop_calls(B, path, ms(20_000)).await;
+            sleep(ms(8000)).await;
+            serve(false);
+            sleep(ms(4000)).await;
+            for (at, _) in PATHS {
+                let host = scene.ask_at(at, |api| async move { api.host(B).await }).await.unwrap();
+                assert!(!host.safe_to_reboot, "{at} calls it safe, with {cut_off} cut off");
+            }
+            serve(true);
+            dropped.await.unwrap();
+            scene.until_turn(&id, TurnState::Ready, ms(90_000)).await;
+            scene.cancel_rollout(id).await;
+            sleep(ms(3000)).await;
+        }
+        scene.fleet.store.members.lock().clear();
     });
 }
