@@ -104,8 +104,8 @@ pub struct Uncordon {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostProblem {
     /// `disk_failing`, `cannot_save`, `cannot_start_guests`, `few_threads`, `few_files`,
-    /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine`, `second_copy` or
-    /// `damaged_copy`. Later versions may add others.
+    /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine`, `second_copy`,
+    /// `damaged_copy` or `unreachable`. Later versions may add others.
     pub code: String,
     pub detail: String,
 }

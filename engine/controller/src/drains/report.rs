@@ -161,6 +161,10 @@ pub fn add_blockers(view: &View, host: &HostEntry, blockers: &mut Vec<Blocker>) 
         block(guest, reason.clone());
     }
 
+    if let Some(reason) = host.uncalled() {
+        block("", reason);
+    }
+
     if host.record.as_ref().is_some_and(|it| !host.audited && stuck::is_overdue(it.written)) {
         block("", format!("the ledger has not been able to record what is on {name}"));
         return true;

@@ -106,10 +106,10 @@ pub fn blocker(view: &View, record: &Stored<AttemptRecord>, now: Instant) -> Opt
     let due = record.written + deadline.map_or(Duration::ZERO, |terms| terms.deadline) + PATIENCE;
     (now >= due).then(|| {
         let ticket = record.ticket();
-        format!(
-            "its process does not answer, so its move from {} to {} cannot be cleared up",
-            ticket.from, ticket.to
-        )
+        let uncalled = |side| view.hosts.get(record.host(side))?.uncalled();
+        let cause = Side::BOTH.into_iter().find_map(uncalled);
+        let cause = cause.as_deref().unwrap_or("its process does not answer");
+        format!("{cause}, so its move from {} to {} cannot be cleared up", ticket.from, ticket.to)
     })
 }
 

@@ -1,14 +1,30 @@
 //! A host whose heartbeats arrive, but which answers no call, as behind a firewall. It is not
 //! silent, and no audit says anything of it.
 
-use stillpoint_api::Result;
+use std::time::Duration;
+
+use stillpoint_api::{HostProblem, Result};
 use tokio::time::Instant;
 
-use super::majority;
+use super::audit::{AuditError, CALL_BUDGET};
+use super::{heartbeat_interval, majority};
 use crate::Controller;
 use crate::key::Key;
 use crate::records::Status;
-use crate::view::View;
+use crate::view::{HostEntry, View};
+
+/// Longer than a daemon takes to restart, or to be found silent.
+const PATIENCE: Duration = Duration::from_secs(6);
+
+const CODE: &str = "unreachable";
+
+impl HostEntry {
+    /// Why it cannot be emptied, if a controller has noted that it hears the host but cannot call it.
+    pub fn uncalled(&self) -> Option<String> {
+        let problem = self.problems().find(|problem| problem.code == CODE)?;
+        Some(format!("{} cannot be called: {}", self.name, problem.detail))
+    }
+}
 
 impl Controller {
     /// After a call that got no answer. The first such call was made at `since`.
@@ -16,7 +32,44 @@ impl Controller {
         if self.with_presence(name, |presence| presence.heard) > Some(since) {
             self.judge_majority(name).await?;
         }
+        let is_news = |view: &View| {
+            let heard = self.with_presence(name, |presence| presence.heard);
+            heard.is_some_and(|heard| heard.elapsed() < heartbeat_interval(view) * 2)
+                && view.host_is(name, |host| self.must_note(view, host, since))
+        };
+        if !is_news(&self.store.view())
+            || !matches!(self.audit(name, CALL_BUDGET).await, Err(AuditError::Unanswered))
+        {
+            return Ok(());
+        }
+        let noted = self.store.transact(|edit| {
+            let view = edit.view;
+            let old = view.hosts.get(name).and_then(|host| host.record.as_ref());
+            let Some(old) = old.filter(|_| is_news(view)) else { return Ok(false) };
+            let detail = format!(
+                "the controller {} gets its heartbeats, but calls to it get no answer at {}",
+                self.config.address, old.facts.address
+            );
+            // Its heartbeats now differ from the record, so the first answered audit ends this.
+            let mut record = old.record.clone();
+            record.facts.problems.push(HostProblem::new(CODE, detail));
+            edit.put(Key::Host(name.into()), &record);
+            Ok(true)
+        });
+        if noted.await? {
+            tracing::warn!(host = name, "the host is heard, but calls to it get no answer");
+        }
         Ok(())
+    }
+
+    /// A problem keeps guests away, so a host that other controllers may still fill gets none.
+    fn must_note(&self, view: &View, host: &HostEntry, since: Instant) -> bool {
+        host.is_usable()
+            && host.is_cordoned()
+            && !host.is_safe_to_reboot(view.incarnation)
+            && host.uncalled().is_none()
+            && self.keeps_host(view, &host.name)
+            && since.elapsed() >= PATIENCE
     }
 
     /// The other members may fail at any time, and it takes no word of the host to see that.

@@ -86,3 +86,56 @@ fn a_host_that_its_controller_cannot_call_stops_being_safe_when_another_member_f
         scene.fleet.store.members.lock().clear();
     });
 }
+
+#[test]
+fn a_host_that_is_heard_but_cannot_be_called_blocks_its_drain_and_says_why() {
+    play(|scene| async move {
+        for (host, path) in [(B, "c0>h1 "), (A, "c0>h0 ")] {
+            let dropped = scene.drop_calls(host, path, ms(200_000)).await;
+            let order = NewDrain { hosts: vec![host.into()], ..NewDrain::default() };
+            let start =
+                |api: Arc<dyn FleetService>| async move { api.start_drain(order, OWNER).await };
+            let id = scene.operator.ask("drain", start).await.unwrap().id;
+            let look = async || {
+                let id = id.clone();
+                scene.operator.ask("look", |api| async move { api.drain(&id).await }).await.unwrap()
+            };
+            let is_true = |it: &Blocker| it.reason.contains("calls to it get no answer");
+            sleep(ms(15_000)).await;
+            let drain = look().await;
+            assert!(drain.blockers.iter().any(is_true), "{drain:?}");
+            assert!(host == A || drain.state == DrainState::Blocked, "{drain:?}");
+            sleep(ms(180_000)).await;
+            let drain = look().await;
+            assert!(
+                drain.blockers.iter().all(|it| !it.reason.contains("its process")),
+                "{drain:?}"
+            );
+            dropped.await.unwrap();
+            let mended = Instant::now();
+            while look().await.state != DrainState::Done {
+                assert!(mended.elapsed() < ms(90_000), "the drain does not go on");
+                sleep(ms(200)).await;
+            }
+            let shown = scene.ask_at(CONTROLLER, |api| async move { api.host(host).await }).await;
+            assert_eq!(shown.unwrap().problems, []);
+        }
+    });
+}
+
+#[test]
+fn a_host_that_is_heard_but_cannot_be_called_gives_its_turn_back() {
+    play(|scene| async move {
+        let dropped = scene.drop_calls(B, "c0>h1 ", ms(60_000)).await;
+        let id = scene.roll(&[B]).await;
+        scene.until_turn(&id, TurnState::Emptying, ms(5000)).await;
+        scene.until_turn(&id, TurnState::Waiting, ms(45_000)).await;
+        sleep(ms(2000)).await;
+        let rollout = scene.until_turn(&id, TurnState::Waiting, ms(0)).await;
+        assert_eq!(rollout.state, RolloutState::Blocked);
+        assert!(rollout.blockers[0].reason.contains("calls to it get no answer"), "{rollout:?}");
+        dropped.await.unwrap();
+        scene.until_turn(&id, TurnState::Ready, ms(90_000)).await;
+        scene.cancel_rollout(id).await;
+    });
+}
