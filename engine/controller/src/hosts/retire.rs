@@ -22,7 +22,7 @@ const CALL_BUDGET: Duration = Duration::from_millis(1500);
 const PATIENCE: Duration = Duration::from_secs(7);
 
 /// A host's own controller alone calls it silent. If another hears the host, it has undone that
-/// within this many heartbeats.
+/// within this many heartbeats, unless it cannot call the host. It notes that instead.
 const HEARTBEATS_TO_OBJECT: u32 = 2;
 
 /// The ledger knows a host's snapshots only so that retiring it can name them.
@@ -53,6 +53,7 @@ fn is_unheard(view: &View, host: &HostEntry, heard: Option<Instant>, asked: Inst
     let since = host.record.as_ref().map_or(asked, |record| record.written);
     !is_heard_here
         && !host.is_up()
+        && host.uncalled().is_none()
         && (view.members.len() <= 1 || since.elapsed() >= interval * HEARTBEATS_TO_OBJECT)
 }
 
@@ -117,7 +118,7 @@ impl Controller {
             if Instant::now() >= deadline {
                 return Err(Problem::unsent(format!(
                     "{name} does not answer this controller, but another may still hear it; \
-                     it can be retired once it is listed as silent"
+                     it can be retired once it is listed as silent, and not as unreachable"
                 )));
             }
             sleep(Duration::from_millis(50)).await;

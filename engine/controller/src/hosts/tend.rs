@@ -9,6 +9,7 @@ use stillpoint_protocol::record::Digests;
 use tokio::time::Instant;
 
 use super::audit::{AuditError, CALL_BUDGET};
+use super::uncalled::without_note;
 use super::{heartbeat_interval, repair, safety};
 use crate::Controller;
 use crate::chores::Alarm;
@@ -31,6 +32,8 @@ enum Need {
     Record(Peer, Digests),
     /// It is retired, and the ledger still has guests there.
     Burial,
+    /// It is silent, and was noted as heard, but its heartbeats have stopped.
+    Unnoting,
     ListenUntil(Instant),
 }
 
@@ -51,6 +54,7 @@ impl Controller {
                 Need::Burial => {
                     let _ = self.store.transact_in_batches(|edit| repair::bury(edit, name)).await;
                 }
+                Need::Unnoting => drop(Box::pin(self.take_note_back(name)).await),
                 Need::Record(peer, has) => match Box::pin(self.tell_all(name, &peer, has)).await {
                     Ok(has) => {
                         is_answered = Some(true);
@@ -110,8 +114,15 @@ impl Controller {
         if wants_audit {
             return Some(Need::Audit);
         }
-        let host = kept.filter(|host| host.is_up())?;
+        let host = kept.filter(|host| host.is_up() || host.uncalled().is_some())?;
         let due = self.due(&view, host);
+        if !host.is_up() {
+            return Some(if due <= Instant::now() {
+                Need::Unnoting
+            } else {
+                Need::ListenUntil(due)
+            });
+        }
         let may_be_empty = safety::is_in_question(&view, host);
         let is_untold = has.is_some_and(|has| has.own != view.record.own(name).label.digest);
         Some(if may_be_empty || is_untold || due <= Instant::now() {
@@ -136,6 +147,25 @@ impl Controller {
         })
     }
 
+    async fn take_note_back(&self, name: &str) -> Result<()> {
+        let written = self.store.transact(|edit| {
+            let view = edit.view;
+            let is_over = |host: &&HostEntry| {
+                !host.is_up()
+                    && host.uncalled().is_some()
+                    && self.keeps_host(view, name)
+                    && self.due(view, host) <= Instant::now()
+            };
+            if let Some(old) =
+                view.hosts.get(name).filter(is_over).and_then(|it| it.record.as_ref())
+            {
+                edit.put(Key::Host(name.to_owned()), &without_note(&old.record));
+            }
+            Ok(())
+        });
+        written.await
+    }
+
     /// After an audit that got no answer.
     async fn judge_silence(&self, name: &str) -> Result<()> {
         let guard = Key::HostGuard(name.to_owned());
@@ -154,7 +184,7 @@ impl Controller {
                 let host = self.overdue(view, name).filter(|_| !is_in_doubt);
                 let Some(old) = host.and_then(|it| it.record.as_ref()) else { return Ok(false) };
                 edit.touch(guard.clone());
-                let record = HostRecord { silent: true, ..old.record.clone() };
+                let record = HostRecord { silent: true, ..without_note(&old.record) };
                 edit.put(Key::Host(name.to_owned()), &record);
                 Ok(true)
             });

@@ -10,7 +10,7 @@ use super::audit::{AuditError, CALL_BUDGET};
 use super::{heartbeat_interval, majority};
 use crate::Controller;
 use crate::key::Key;
-use crate::records::Status;
+use crate::records::{HostRecord, Status};
 use crate::view::{HostEntry, View};
 
 /// Longer than a daemon takes to restart, or to be found silent.
@@ -24,6 +24,12 @@ impl HostEntry {
         let problem = self.problems().find(|problem| problem.code == CODE)?;
         Some(format!("{} cannot be called: {}", self.name, problem.detail))
     }
+}
+
+pub fn without_note(record: &HostRecord) -> HostRecord {
+    let mut record = record.clone();
+    record.facts.problems.retain(|problem| problem.code != CODE);
+    record
 }
 
 impl Controller {
@@ -52,6 +58,10 @@ impl Controller {
             );
             // Its heartbeats now differ from the record, so the first answered audit ends this.
             let mut record = old.record.clone();
+            if record.silent {
+                record = without_note(&record);
+                record.keeper = (!self.inherits(view, name)).then(|| self.config.address.clone());
+            }
             record.facts.problems.push(HostProblem::new(CODE, detail));
             edit.put(Key::Host(name.into()), &record);
             Ok(true)
@@ -62,8 +72,13 @@ impl Controller {
         Ok(())
     }
 
-    /// A problem keeps guests away, so a host that other controllers may still fill gets none.
     fn must_note(&self, view: &View, host: &HostEntry, since: Instant) -> bool {
+        if !host.is_up() {
+            // Any other controller would retire it. Its keeper takes the note back.
+            let is_noted = host.uncalled().is_some() && self.keeps_host(view, &host.name);
+            return !is_noted && !host.mark.retired;
+        }
+        // A problem keeps guests away, so a host that other controllers may still fill gets none.
         host.is_usable()
             && host.is_cordoned()
             && !host.is_safe_to_reboot(view.incarnation)

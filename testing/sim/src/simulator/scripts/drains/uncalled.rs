@@ -139,3 +139,28 @@ fn a_host_that_is_heard_but_cannot_be_called_gives_its_turn_back() {
         scene.cancel_rollout(id).await;
     });
 }
+
+#[test]
+fn no_controller_retires_a_silent_host_that_another_hears_but_cannot_call() {
+    play_with_three_controllers(|scene| async move {
+        let down = scene.fault(Kind::KillHost, B, ms(10_000)).await;
+        let dropped = scene.drop_calls(B, "h1 {", ms(60_000)).await;
+        down.await.unwrap();
+        sleep(ms(10_000)).await;
+        for (at, _) in PATHS {
+            let retired = scene.ask_at(at, |api| async move { api.retire(B, "r").await }).await;
+            assert!(retired.is_err(), "a host that is heard was retired");
+        }
+        let problems = async || {
+            let host = scene.ask_at(CONTROLLER, |api| async move { api.host(B).await }).await;
+            host.unwrap().problems.len()
+        };
+        assert_eq!(problems().await, 1);
+        // Nothing must keep it from being retired once it is really dead.
+        let down = scene.fault(Kind::KillHost, B, ms(10_000)).await;
+        sleep(ms(6000)).await;
+        assert_eq!(problems().await, 0);
+        down.await.unwrap();
+        dropped.await.unwrap();
+    });
+}
