@@ -88,7 +88,8 @@ pub fn steer(
 ) -> Result<()> {
     let (mut terms, count) = (rollout.terms.clone(), rollout.count());
     let ended = ending(rollout, count);
-    if terms.requests.contains(&request) {
+    // No cancel is remembered, since its repeat finds the rollout ended.
+    if *order != RolloutOrder::Cancel && terms.requests.contains(&request) {
         return Ok(());
     }
     match (order, ended) {

@@ -179,3 +179,19 @@ fn an_uncordon_leaves_the_cordon_of_another_callers_drain() {
         assert!(host.await.unwrap().cordoned, "another's cordon has ended");
     });
 }
+
+#[test]
+fn a_cancel_under_the_id_of_an_earlier_resume_cancels_the_rollout() {
+    play(|scene| async move {
+        let (id, mut state) = (scene.roll(&[B]).await, RolloutState::Running);
+        let resume = RolloutOrder::Resume(Default::default());
+        for order in [RolloutOrder::Pause, resume, RolloutOrder::Cancel, RolloutOrder::Cancel] {
+            let id = id.clone();
+            let steer = |api: Arc<dyn FleetService>| async move {
+                api.steer_rollout(&id, order, "night").await
+            };
+            state = scene.operator.ask("steer", steer).await.unwrap().state;
+        }
+        assert_eq!(state, RolloutState::Cancelled);
+    });
+}
