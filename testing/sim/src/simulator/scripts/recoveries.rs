@@ -753,3 +753,23 @@ fn a_guest_that_a_host_of_0_3_has_saved_is_listed_under_both_hosts_after_a_lost_
         assert_eq!(of_b.len(), 1, "its dead host does not list it");
     });
 }
+
+// Known issue: old-ledger-lists-a-lost-guest-under-its-former-host.
+#[test]
+#[should_panic(expected = "it is listed under its former host")]
+fn a_guest_stays_lost_on_its_later_host_although_its_former_one_has_lost_its_disk() {
+    play(|scene| async move {
+        let old = scene.move_a_new_guest_to_b(C).await;
+        scene.fault(Kind::PowerOff, B, ms(1000)).await.await.unwrap();
+        sleep(ms(10_000)).await;
+        let listed = scene.listed("h").await.unwrap();
+        assert!(listed.lost && listed.host == B);
+        scene.swap_disk(C, Files::default()).await;
+        sleep(ms(5000)).await;
+        scene.roll_back(old).await;
+        sleep(ms(20_000)).await;
+        let listed = scene.listed("h").await.unwrap();
+        assert!(listed.lost);
+        assert_eq!(listed.host, B, "it is listed under its former host");
+    });
+}
