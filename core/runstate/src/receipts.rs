@@ -55,6 +55,11 @@ impl Key {
         Self::of(6, &[&hold.to_le_bytes()[..], &delivery.0.to_le_bytes()].concat())
     }
 
+    /// The guest was booted in a lost one's place.
+    pub fn successor() -> Self {
+        Self::of(7, &[])
+    }
+
     /// Digests are in the order of their keys.
     fn digest(&self) -> Digest {
         self.0.as_chunks().0[0]

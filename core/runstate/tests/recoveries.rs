@@ -39,6 +39,21 @@ fn no_resume_succeeds_for_a_hold_that_may_have_gone_with_the_lost_copy() {
 }
 
 #[test]
+fn nor_on_a_guest_that_was_booted_in_a_lost_ones_place() {
+    let mut guest = Guest::remembering(4);
+    guest.authority.replace_lost_guest();
+    for round in 0..DIGESTED_WINDOWS {
+        let (lost, later) = (format!("lost-{round}"), format!("later-{round}"));
+        assert!(matches!(guest.send(cancel(&lost)), Err(Refusal::TooOld(_))));
+        assert_eq!(guest.submit(&Request::new(lost, pause(None))), Err(Refusal::Cancelled));
+        guest.migrate();
+        guest.submit(&Request::new(&later, pause(None))).unwrap();
+        guest.send(cancel(&later)).unwrap();
+    }
+    assert!(guest.runs());
+}
+
+#[test]
 fn a_recovered_guest_still_hears_that_a_snapshot_was_taken() {
     let (mut guest, next_try) = (recovered(), "backup, after epoch 1");
     guest.submit(&Request::new(format!("no {next_try}"), cancel(next_try))).unwrap();

@@ -83,17 +83,17 @@ impl Guest {
         let memory = Memory::new(shape.pages()).map_err(cannot("map its memory"))?;
         let mut steps = vec![0; shape.vcpus.into()];
         let (authority, program) = match origin {
-            Origin::New { workload, start, first_epoch, .. } => {
+            Origin::New { workload, start, first_epoch, is_successor } => {
                 let program = Program::new(Recipe::new(workload, shape.id)?, shape.pages())?;
                 memory.adopt_formula(Formula::NEWEST);
                 program.fill(&memory);
-                (first_authority(&shape, start, first_epoch)?, program.into())
+                (first_authority(&shape, start, first_epoch, is_successor)?, program.into())
             }
             Origin::Snapshot { path, start, first_epoch } => {
                 let (saved, _) = snapshot::restore(&path, &shape, &memory)?;
                 steps = saved.steps;
                 (
-                    first_authority(&shape, start, first_epoch)?,
+                    first_authority(&shape, start, first_epoch, false)?,
                     Program::new(saved.recipe, shape.pages())?.into(),
                 )
             }

@@ -5,6 +5,7 @@
 
 use super::Authority;
 use crate::history::History;
+use crate::receipts::{Key, Receipt};
 use crate::{Change, Event, ReceiptBatch, Refusal, State, Tenure};
 
 /// A generation counts moves in its low bits, and recoveries above them.
@@ -27,8 +28,15 @@ pub fn is_same_recovery(one: u64, other: u64) -> bool {
 }
 
 impl Authority {
+    /// Whether callers may have been answered by a lost copy, of whose holds this one knows nothing.
     pub(super) fn was_recovered(&self) -> bool {
-        self.state.generation >> MOVE_BITS > 0
+        self.state.generation >> MOVE_BITS > 0 || self.receipts.has_noted(Key::successor())
+    }
+
+    /// Notes that this new guest takes a lost one's place. A receipt says so, since every release
+    /// passes those on, and it lasts as long as those of callers' own request ids.
+    pub fn replace_lost_guest(&mut self) {
+        self.file_as(true, Key::successor(), Receipt::Noted);
     }
 
     /// The owner that a sealed or arrived copy becomes.

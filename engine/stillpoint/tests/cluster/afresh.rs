@@ -48,6 +48,18 @@ async fn one_command_boots_a_hosts_guests_with_their_definitions_and_rules() {
 }
 
 #[tokio::test]
+async fn no_resume_succeeds_for_a_hold_that_went_with_the_lost_guest() {
+    let lab = Lab::start().await;
+    lab.create(small("g")).await;
+    lab.cli("guest pause g --request-id job").await.done();
+    lab.bounce(FaultKind::PowerOff, A).await;
+    lab.assert_lost("g").await;
+    lab.api.recover("g", afresh("first")).await.unwrap();
+    lab.cli("guest resume g --pause-request-id job").await.assert_fails(3, "too_old");
+    lab.assert_runs("g").await;
+}
+
+#[tokio::test]
 async fn of_many_tries_at_once_one_boots_it_and_only_its_repeat_succeeds() {
     let (lab, old) = lab_with_a_lost_guest().await;
     let requests = Vec::from_iter((0..8).map(|number| format!("try-{number}")));

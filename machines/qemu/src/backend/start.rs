@@ -95,8 +95,9 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         Result::<_>::Ok(snapshot)
     };
     let (authority, vcpus, memory) = match origin {
-        Origin::New { start, first_epoch, .. } => {
-            (first_authority(shape, start, first_epoch)?, SavedVcpus::default(), Memory::Fresh)
+        Origin::New { start, first_epoch, is_successor, .. } => {
+            let authority = first_authority(shape, start, first_epoch, is_successor)?;
+            (authority, SavedVcpus::default(), Memory::Fresh)
         }
         Origin::Incoming(ticket) => {
             (Authority::incoming(ticket), SavedVcpus::default(), Memory::Incoming)
@@ -111,7 +112,8 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
                 return Err(MachineError::Invalid(cause.into()));
             }
             let vcpus = decode(&header.saved.bytes)?;
-            (first_authority(shape, start, first_epoch)?, vcpus, Memory::File(snapshot.into()))
+            let authority = first_authority(shape, start, first_epoch, false)?;
+            (authority, vcpus, Memory::File(snapshot.into()))
         }
         Origin::Rescue { path, generation, needs_memory } => {
             let snapshot = open(&path)?;

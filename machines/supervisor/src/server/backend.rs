@@ -108,8 +108,16 @@ pub fn out_of_place() -> MachineError {
 }
 
 /// A new guest's authority, which stops it before its first step unless it is to run.
-pub fn first_authority(shape: &Shape, start: Start, epoch: Epoch) -> Result<Authority> {
+pub fn first_authority(
+    shape: &Shape,
+    start: Start,
+    epoch: Epoch,
+    is_successor: bool,
+) -> Result<Authority> {
     let mut authority = Authority::owner_from(epoch);
+    if is_successor {
+        authority.replace_lost_guest();
+    }
     let command = match start {
         Start::Running => return Ok(authority),
         Start::Paused => Command::Pause { ttl: None, holder: "creator".into() },

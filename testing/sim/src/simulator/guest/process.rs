@@ -81,9 +81,12 @@ impl Process {
                 rescued = Some(rescue.ticket);
                 (Authority::recovered(rescue.state, receipts, rescue.history, generation)?, vcpus)
             }
-            Origin::New { workload, start, first_epoch, .. } => {
+            Origin::New { workload, start, first_epoch, is_successor } => {
                 let workload = serde_json::from_str(&workload).map_err(invalid)?;
                 let mut authority = Authority::owner_from(first_epoch);
+                if is_successor {
+                    authority.replace_lost_guest();
+                }
                 let stop = match start {
                     Start::Running => None,
                     Start::Paused => Some(Command::Pause { ttl: None, holder: "creator".into() }),
