@@ -75,6 +75,8 @@ impl Servers {
     pub async fn delete(&self, call: &Call) -> Result<()> {
         let unsettled = &AtomicUsize::new(0);
         let outcome = self.race(call.pace, |server, deadline| async move {
+            // A trip that is still dialling has deleted nothing.
+            server.connect().await?;
             unsettled.fetch_add(1, Ordering::Relaxed);
             server.fetch(call, deadline).await.inspect_err(|failure| {
                 unsettled.fetch_sub((!failure.may_have_acted()).into(), Ordering::Relaxed);

@@ -89,6 +89,10 @@ impl Link {
         }
     }
 
+    pub async fn connect(&self) -> Result<()> {
+        self.connection().await.map(drop)
+    }
+
     async fn connection(&self) -> Result<Arc<Connection>> {
         let dial = {
             let mut state = self.state.lock();

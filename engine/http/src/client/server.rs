@@ -176,6 +176,11 @@ impl Server {
         link.send(request, deadline).await.map_err(|cause| self.broken(cause))
     }
 
+    /// Makes the connection that ordinary and lengthy calls take, and sends nothing.
+    pub async fn connect(&self) -> Result<(), Failure> {
+        self.others.connect().await.map_err(|cause| self.broken(cause))
+    }
+
     /// Returns the body of a successful response.
     pub async fn fetch(&self, call: &Call, deadline: Instant) -> Result<Bytes, Failure> {
         self.read(self.send(call, deadline).await?).await

@@ -148,6 +148,17 @@ async fn a_delete_succeeds_if_its_own_unanswered_trip_may_be_why_the_guest_is_go
     assert_eq!(client.delete_guest(CONTESTED_ID).await.unwrap_err().code, Code::NotFound);
 }
 
+#[tokio::test]
+async fn but_not_if_that_trip_has_no_connection_yet() {
+    let (rig, (_frozen, frozen)) = (Rig::start().await, listener().await);
+    // Each client starts at a server of its own choice.
+    let clients = Vec::from_iter((0..24).map(|_| rig.client_of(&[frozen, rig.address])));
+    let deletions = clients.iter().map(|client| client.delete_snapshot("host.typo"));
+    for outcome in futures_util::future::join_all(deletions).await {
+        assert_eq!(outcome.unwrap_err().code, Code::NotFound);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_withdrawal_outlives_the_runtime_that_began_it() {
     let rig = Rig::start().await;

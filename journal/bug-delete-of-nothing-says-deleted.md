@@ -1,0 +1,13 @@
+# The deletion of a mistyped id succeeded while a controller was frozen
+
+**Found** by the tester of the clients, a model. With one controller of three frozen, 7 of 20 deletions of a guest or snapshot that
+never existed printed "deleted". Release 0.3.0 does not do this.
+
+**Cause.** The client takes `not_found` for success if another trip of the same call may have deleted the thing. It counted a trip from
+its start, also while that was still waiting for its TLS handshake.
+
+**Fix.** A trip counts once it has a connection.
+
+**Test.** `but_not_if_that_trip_has_no_connection_yet` in the HTTP crate's `failover.rs`.
+
+**Cost.** None. A trip that was sent and got no answer still counts, since the client cannot tell what it did.
