@@ -15,6 +15,22 @@ pub use crate::cgroup::Cgroups;
 pub use crate::descendants::{descendants, kill_all_with, kill_descendants};
 pub use crate::threads::{off_thread, threads_left, try_on_thread};
 
+/// Undoes what a parent may have passed on, and what would hide an interruption or a child's end.
+/// Threads inherit it, so it must come before the first.
+pub fn receive_signals() {
+    let mut awaited = std::mem::MaybeUninit::uninit();
+    #[allow(unsafe_code)]
+    // SAFETY: `sigemptyset` fills in the set, and the default action runs no code.
+    unsafe {
+        libc::signal(libc::SIGCHLD, libc::SIG_DFL);
+        libc::sigemptyset(awaited.as_mut_ptr());
+        for signal in [libc::SIGCHLD, libc::SIGINT, libc::SIGTERM] {
+            libc::sigaddset(awaited.as_mut_ptr(), signal);
+        }
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, awaited.as_ptr(), std::ptr::null_mut());
+    }
+}
+
 /// Catches SIGINT and SIGTERM from this call on, and resolves at the first. SIGHUP is left as it
 /// is, for `nohup`.
 pub fn interrupted() -> impl Future<Output = ()> {

@@ -99,6 +99,7 @@ fn main() -> ExitCode {
             false => stillpoint_synthetic::main(args()),
         };
     }
+    stillpoint_os::receive_signals();
     stillpoint_os::allow_all_open_files();
     if daemon::host::wait_for_shutdown_if_asked() {
         return ExitCode::SUCCESS;

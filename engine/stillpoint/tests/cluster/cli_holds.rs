@@ -168,6 +168,20 @@ async fn a_later_signal_does() {
     finish(holding).await.assert_fails(1, "the hold has ended");
 }
 
+#[tokio::test]
+async fn a_job_gets_the_signals_that_its_parent_has_blocked() {
+    let lab = with_guest().await;
+    for (script, cause) in
+        [("sleep 0.2; exit 7", "status: 7"), ("kill $PPID; exec sleep 600", "interrupted")]
+    {
+        let mut command = tokio::process::Command::new("env");
+        command.args(["--block-signal", PROGRAM, "guest", "pause", "vm", "--", "sh", "-c", script]);
+        command.env("STILLPOINT_CONFIG", lab.lab_file()).stderr(std::process::Stdio::piped());
+        run(command.kill_on_drop(true)).await.assert_fails(1, cause);
+        lab.assert_runs("vm").await;
+    }
+}
+
 async fn assert_ends_after_a_revocation(flags: &str, restarts: bool) {
     let lab = with_guest().await;
     let issued = lab.issue("job", Scope::Holds).await;
