@@ -182,6 +182,26 @@ async fn a_job_gets_the_signals_that_its_parent_has_blocked() {
     }
 }
 
+#[tokio::test]
+async fn a_job_that_knows_only_the_host_ends_its_hold_after_the_guest_has_left() {
+    let lab = with_guest().await;
+    let config = ClientConfig { api: vec![lab.host(A).await.api], ..lab.client_config().clone() };
+    let path = lab.lab_file().with_file_name("job.json");
+    std::fs::write(&path, serde_json::to_vec(&config).unwrap()).unwrap();
+    let mut command = under_hold(&lab, "--ttl forever --request-id job", "echo; read _");
+    command.env("STILLPOINT_CONFIG", &path).stdin(std::process::Stdio::piped());
+    let mut holding = command.spawn().unwrap();
+    holding.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    lab.move_to("vm", B).await;
+    drop(holding.stdin.take());
+    finish(holding).await.assert_fails(1, "goes on with it");
+    eventually("the hold has ended", async || {
+        anyhow::ensure!(lab.api.guest("vm").await?.holds.is_empty());
+        Ok(())
+    })
+    .await;
+}
+
 async fn assert_ends_after_a_revocation(flags: &str, restarts: bool) {
     let lab = with_guest().await;
     let issued = lab.issue("job", Scope::Holds).await;

@@ -176,11 +176,12 @@ impl Hold<'_> {
                     sleep(RETRY_AFTER).await;
                 }
                 Err(problem) if !proves_no_hold(&problem) => {
-                    // Its tries leave an earlier run's hold, but need no token that is still good.
-                    match self.may_be_old && problem.code != Code::Unauthorized {
-                        true => self.session.client.withdraw(&self.paused),
-                        false => self.session.client.take_over(self.tries.clone()),
+                    if self.may_be_old && problem.code != Code::Unauthorized {
+                        self.session.client.withdraw(&self.paused);
                     }
+                    // Its tries leave an earlier run's hold, but need no token that is still good,
+                    // and a host passes them on after the guest has left.
+                    self.session.client.take_over(self.tries.clone());
                     let (sequel, Paused { guest_id, epoch, .. }) =
                         (hand_over(self.session, self.ttl), &self.paused);
                     note(Tame(format!(
