@@ -10,7 +10,11 @@
 | While the guest was slow to stop | The daemon knew of a snapshot only once it had its hold. | It notes the call as it arrives. |
 | While a repeat waited for the first try | The draft was dropped, which woke the repeat, before the next try was barred. | The try is barred first. So is one that has overrun its hold. |
 
-**Limit.** A guest that 0.3.0 started keeps the first way until it moves.
+**Limit.** A guest that 0.3.0 started keeps the first way until it moves, and may call a barred try `invalid`.
+
+**Cost, and open.** The guest's receipt names no caller. So between two tries, any token with the scope `holds` that knows the request id can call the snapshot off, as it
+always could before the first. The next tester, a model, showed it. The job is refused, and nothing is lost. Storing callers in receipts would change the guest's state, and was not built.
+`only_its_caller_calls_off_a_snapshot_between_tries` is expected to fail.
 
 **Tests,** in the simulator: `a_call_off_bars_the_repeat_of_a_try_that_left_no_file`, `a_snapshot_is_called_off_while_its_guest_is_slow_to_stop` and
 `a_repeat_that_waits_for_its_first_try_does_not_outrun_a_call_off`.

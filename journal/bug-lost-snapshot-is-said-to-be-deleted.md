@@ -11,6 +11,7 @@ excused a lost disk only if it had seen the request succeed, so it failed by cha
 
 **Fix.** The refusal and the manual name the lost disk. The rule now also asks of each try with an unknown outcome whether a host that may have served it lost its
 disk between that try and the refusal. Without such a fault it fails as before.
+A checker, a model, forged 437 false refusals from three storms. The first version excused 61 of them, since it counted earlier faults and later hosts. Its own, which is the one kept, excuses 7.
 
 **Tests.** `the_repeat_of_a_snapshot_whose_disk_was_lost_takes_no_other_and_says_why`, in the simulator, fails without the fix. The audit's forgery
 "an unanswered snapshot too late" shows that a lost answer alone is no excuse.

@@ -62,5 +62,6 @@ A restore read, hashed and stored on one thread, and took 1,348 ms for that gues
 machine. Now six threads take turns to read, so that a disk still sees one sequential reader: 625 ms
 on the quiet machine.
 
-A daemon also syncs the folder as it starts. Its predecessor may have died between a rename and that sync, and a repeat would acknowledge the file.
+A file whose request is not yet closed is synced again before it is shown. A daemon may have died between its rename and its sync, and a repeat would acknowledge it.
 The tester of the record, a model, read this in the code. The file survived the one power cut that was tried, on ext4, and no test shows the loss.
+The first fix synced each folder as it was opened. The next tester, a model, showed that a controller then did not start while its device hung.

@@ -92,8 +92,6 @@ impl FileDisk {
                 let _ = fs::remove_file(entry.path());
             }
         }
-        // That daemon may have died just after it had named or removed a file, which a repeat takes for done.
-        let _ = sync_folder(&self.folder);
         self.calls.open();
     }
 }

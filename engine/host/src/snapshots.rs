@@ -241,7 +241,14 @@ impl SnapshotStore {
     }
 
     pub async fn get(&self, id: &str) -> Result<Snapshot> {
-        let found = self.open(&self.find(id).await?).await?;
+        let file = self.find(id).await?;
+        // A daemon may have died after it had named the file, and before that was safe.
+        if self.unclosed.lock().contains(id) {
+            let name = file.text();
+            let flushed = unless_absent(self.disk.write_through(&name).await);
+            flushed.map_err(|error| self.unreadable(&name, error))?;
+        }
+        let found = self.open(&file).await?;
         found.map(|(snapshot, _)| snapshot).ok_or_else(|| missing(id))
     }
 

@@ -129,8 +129,8 @@ backup() {
     sed -n '/^## With curl/,$p' "$here/../../../docs/backup.md" |
         sed -n '/^```bash$/,/^```$/{//!p}' >"$lab/backup.sh"
     (
-        # The first answer is lost with its connection.
-        curl() { command curl "$@" && { [ -e broken ] || { touch broken && return 18; }; }; }
+        # Every other answer is lost with its connection.
+        curl() { command curl "$@" && { rm broken 2>/dev/null || { touch broken && return 18; }; }; }
         export -f curl
         cd "$lab" && URL=$url CA=ca.pem TOKEN=$token GUEST=vm bash backup.sh
     )

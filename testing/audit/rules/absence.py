@@ -2,9 +2,13 @@
 
 import math
 
+from audit.faults import DISK_LOSSES
 from audit.history import RECOVERY_S, History, has_hold, within
 from audit.record import Call
 from audit.rules.tally import Tally
+
+# /proc is only sampled, so a process lives for longer than it is seen.
+UNSEEN_S = 1.0
 
 
 def is_lost(call: Call) -> bool:
@@ -141,18 +145,22 @@ def unseen_file_may_be_lost(history: History, call: Call) -> bool:
 
     The call itself may have, if it went through a controller, which repeats what gets no answer.
     """
-    for tried in history.commands[call.request_id]:
-        if tried.via in history.hosts:
-            keepers = {tried.via} if tried.unknown else set()
-        elif tried.unknown or tried.code == "lost" or tried is call:
-            keepers = history.last_hosts_of(call.subject, tried.sent)
-        else:
-            continue
-        if tried.sent < call.done and any(
-            history.disk_lost(host, tried.sent, call.done) for host in keepers
-        ):
-            return True
-    return False
+    tries = [
+        it
+        for it in history.commands[call.request_id]
+        if it.unknown or (it.via not in history.hosts and (it.code == "lost" or it is call))
+    ]
+    return any(
+        tried.sent <= fault.struck
+        and (tried.via == copy.host or tried.via not in history.hosts)
+        and copy.first_seen - UNSEEN_S < fault.struck
+        and tried.sent < copy.last_seen + UNSEEN_S
+        for fault in history.faults
+        if fault.kind in DISK_LOSSES and fault.began < call.done
+        for copy in history.copies
+        if copy.guest == call.subject and copy.host in fault.nodes
+        for tried in tries
+    )
 
 
 def too_late_is_true(history: History, tally: Tally) -> None:

@@ -291,3 +291,19 @@ fn a_host_does_not_claim_that_another_has_served_a_snapshot() {
         scene.call(CONTROLLER, snapshot()).await.unwrap();
     });
 }
+
+// Known issue: call-off-does-not-bar-the-repeat.
+#[test]
+#[should_panic(expected = "another token has called it off")]
+fn only_its_caller_calls_off_a_snapshot_between_tries() {
+    play(|scene| async move {
+        let (request_id, caller) = ("snapshot".to_owned(), Some("job".to_owned()));
+        let jobs = GuestCall::Snapshot { request_id, caller, max_hold: ms(30_000) };
+        scene.lose_answer(A, jobs.clone(), is_captured, ms(3000)).await;
+        sleep(ms(1000)).await;
+        let end = Command::CancelPause { request_id: "snapshot".into() };
+        let others = CommandCall { caller: Some("other".into()), ..CommandCall::new("end", end) };
+        let _ = scene.call(A, GuestCall::Command(others)).await;
+        assert!(scene.call(A, jobs).await.is_ok(), "another token has called it off");
+    });
+}
