@@ -38,7 +38,11 @@ def cluster_still_drains(drill: Drill) -> None:
 
 
 def nothing_is_left(drill: Drill) -> None:
-    for listed in drill.must("guests")["guests"]:
+    def settled(seen: Json) -> bool:
+        """A create from an old ledger disk is listed, and cannot be deleted, until it is given up."""
+        return all(it["lost"] or drill.copies(it["id"]) for it in seen["guests"])
+
+    for listed in drill.until("guests", "", settled)["guests"]:
         drill.must("delete", listed["id"])
     drill.has_copies("", 0)
 
