@@ -30,9 +30,11 @@
 
 ## If the former host has no note of the departure
 
-**Open. Found by** the tester of the operator's tools, a model. The guest is recorded as lost on its new host. Its former one is reinstalled, or ran 0.3.0 during the move.
+**Found by** the tester of the operator's tools, a model. The guest is recorded as lost on its new host. Its former one is reinstalled, or ran 0.3.0 during the move.
 On a ledger disk from before the move, with every host up, the guest is lost under the former host, and `host recover` for the new one finds nothing.
 
-**Cause.** The loss that hosts carry is taken back only over a record that was itself given back, and not over the old disk's live one.
+**Cause.** The loss that hosts carry was taken back only over a record that was itself given back, and not over the old disk's live one.
 
-**Test.** `a_guest_stays_lost_on_its_later_host_although_its_former_one_has_lost_its_disk`, in the simulator, is expected to fail.
+**Fix.** While the ledger gathers, a carried loss also replaces an undisputed live record of an earlier generation. From there all goes as on an empty ledger. This costs nothing.
+
+**Test.** `a_guest_stays_lost_on_its_later_host_although_its_former_one_has_lost_its_disk`, in the simulator.

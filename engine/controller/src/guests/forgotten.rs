@@ -23,7 +23,7 @@ pub fn entry_of(guest: &GuestRecord) -> (Version, GuestRecord) {
 }
 
 impl View {
-    /// Whether the ledger has nothing on the guest, or only what another host has given back.
+    /// Whether the ledger has nothing on the guest, or only something older.
     pub fn may_lack_loss(&self, id: GuestId, version: Version) -> bool {
         let is_given_back = |known: &GuestRecord| {
             known.life == Life::Lost
@@ -31,9 +31,18 @@ impl View {
                 && known.rescued.is_none()
                 && known.recovering_on.is_empty()
         };
+        // An old disk has it where it was before it moved on and died.
+        let is_outdated = |known: &GuestRecord| {
+            self.is_gathering()
+                && known.life == Life::Live
+                && known.generation < version.rank
+                && known.dispute.is_none()
+                && !is_in_transit(self, id)
+        };
+        let is_lesser = |it: &GuestRecord| is_given_back(it) && entry_of(it).0 < version;
         !self.has_grave(id)
             && !self.was_deleted(id, version.rank)
-            && self.guests.get(&id).is_none_or(|it| is_given_back(it) && entry_of(it).0 < version)
+            && self.guests.get(&id).is_none_or(|it| is_lesser(it) || is_outdated(it))
     }
 
     /// Whether its own record may be from before the guest's last copy was saved, by a host that

@@ -754,9 +754,7 @@ fn a_guest_that_a_host_of_0_3_has_saved_is_listed_under_both_hosts_after_a_lost_
     });
 }
 
-// Known issue: old-ledger-lists-a-lost-guest-under-its-former-host.
 #[test]
-#[should_panic(expected = "it is listed under its former host")]
 fn a_guest_stays_lost_on_its_later_host_although_its_former_one_has_lost_its_disk() {
     play(|scene| async move {
         let old = scene.move_a_new_guest_to_b(C).await;
