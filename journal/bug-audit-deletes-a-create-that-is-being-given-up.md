@@ -7,4 +7,5 @@
 **Cause.** The controller had been killed during a create, and the storm's last fault brought that disk back. Such a create is listed until its grace has passed, since it may still
 start. The deletion waited for it, and was then refused in a way that may be repeated. The drill demanded success at the first try.
 
-**Fix.** The drill first waits until each listed guest is lost or has a process, and fails if that takes 30 s. Each deletion must still succeed at once.
+**Fix.** After the storm, the audit waits for listed guests whose create was never acknowledged, and fails if one has no process after 30 s. Each list and deletion must still succeed at once.
+The first version waited for any guest without a process. A checker, a model, showed that this hid a deleted guest in a list, and proposed the present one.

@@ -10,7 +10,15 @@
 **Fix.** When a cordoned host that is not yet safe has answered no call for 6 s, its controller logs that, and adds the problem `unreachable` to its record. That
 is a blocker, so a rollout takes the turn back. The host's heartbeats then differ from the record, so the first answered audit removes the problem, also under 0.3.0.
 
-**Cost.** A host that is uncordoned in this state takes no guests until its controller can call it. A host that was never cordoned shows no problem, since other
+**Cost.** A host without a cordon shows no problem, since other
 controllers may still be able to use it.
 
 **Tests.** `a_host_that_is_heard_but_cannot_be_called_blocks_its_drain_and_says_why` and `a_host_that_is_heard_but_cannot_be_called_gives_its_turn_back`, in the simulator.
+
+## After that fix
+
+**Found by** the tester of that fix, a model.
+
+- The problem outlasted the cordon, so the host took no guests. It now ends with the last cordon. Test: `a_host_that_cannot_be_called_loses_that_problem_with_its_cordon`.
+- A reboot that was scheduled on such a host was recorded only by an answered audit. A rollout handed out the host of another member of etcd, and the two reboots stopped the ledger.
+  The heartbeat's `shutdown_due` is now recorded without one. It stays until the host answers. Test: `a_shutdown_that_is_due_on_a_host_that_cannot_be_called_is_recorded`.

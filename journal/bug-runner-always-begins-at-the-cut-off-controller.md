@@ -14,3 +14,6 @@ hosts now drops a `begin` of which every try was `unsent`. It would otherwise ou
 **Cost.** A `begin` that starts at the cut-off controller takes a second longer.
 
 **Test.** `a_controller_that_cannot_call_a_ready_host_leaves_its_begin_to_another`, in the simulator. The runner's part has no test in the suite.
+
+**Open, and caused by this fix.** The next tester, a model, broke the path between `ready` and `begin`. A runner of 0.3.0, or one whose earlier try got no answer, then outstays
+`--wait-blocked`, and patches the host once the path opens. The host is safe then. That is a lesser harm than a night that never ends, so the fix stays. No test shows it.

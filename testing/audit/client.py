@@ -73,6 +73,7 @@ class Client:
         self._recorder = recorder
         self._tls = ssl.create_default_context(cafile=lab.ca)
         self._connections = Connections()
+        self.made: set[str] = set()  # The guests whose create or restore it has seen succeed.
 
     def call(
         self,
@@ -119,6 +120,8 @@ class Client:
         done = time.monotonic()
         call = Call(verb, subject, via, body, sent, done, took, status, content_type, reply, token)
         self._recorder.add(call)
+        if call.ok and verb in ("create", "restore"):
+            self.made.add(reply["id"])
         return call
 
     def open_file(self, via: str, snapshot: str) -> http.client.HTTPResponse:

@@ -98,6 +98,7 @@ def run(lab: Lab, recorder: Recorder, seed: int, seconds: float, link: str) -> N
         survivors = partial(aftermath.survivors_are_whole, guests=list(stage.guests.values()))
         perform(drill, "the survivors are whole", survivors)
         perform(drill, "the cluster still drains", aftermath.cluster_still_drains)
+        perform(drill, "nothing is left", aftermath.creates_are_settled)
         perform(drill, "nothing is left", aftermath.nothing_is_left)
         perform(drill, "a retired host stays out", outages.host_is_retired)
         perform(drill, "a revoked host stays out", access.host_is_revoked)

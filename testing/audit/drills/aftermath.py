@@ -1,6 +1,8 @@
 """What must be true once the storm is over and every fault has healed."""
 
-from audit.drills.drill import Drill, host_in
+import time
+
+from audit.drills.drill import EVENTUALLY_S, Drill, DrillError, host_in
 from audit.load.actor import Guest
 from audit.record import Json
 
@@ -37,12 +39,21 @@ def cluster_still_drains(drill: Drill) -> None:
         drill.expect("a drained host is safe", host_in(drill.must("hosts"), host)["safe_to_reboot"])
 
 
-def nothing_is_left(drill: Drill) -> None:
-    def settled(seen: Json) -> bool:
-        """A create from an old ledger disk is listed, and cannot be deleted, until it is given up."""
-        return all(it["lost"] or drill.copies(it["id"]) for it in seen["guests"])
+def creates_are_settled(drill: Drill) -> None:
+    """One that nobody saw succeed is listed, and cannot be deleted, until it is given up."""
+    deadline = time.monotonic() + EVENTUALLY_S
+    while pending := [
+        listed
+        for listed in drill.must("guests")["guests"]
+        if not (listed["lost"] or listed["id"] in drill.client.made or drill.copies(listed["id"]))
+    ]:
+        if time.monotonic() > deadline:
+            raise DrillError(f"they neither start nor are given up: {pending}")
+        time.sleep(0.2)
 
-    for listed in drill.until("guests", "", settled)["guests"]:
+
+def nothing_is_left(drill: Drill) -> None:
+    for listed in drill.must("guests")["guests"]:
         drill.must("delete", listed["id"])
     drill.has_copies("", 0)
 

@@ -29,6 +29,8 @@ pub fn note_unheard(edit: &mut Edit, evidence: &Evidence) -> bool {
     true
 }
 
+pub(super) const SHUTDOWN_DUE: &str = "shutdown_due";
+
 impl HostEntry {
     pub fn problems(&self) -> impl Iterator<Item = HostProblem> {
         let own = self.record.iter().flat_map(|record| &record.facts.problems);
@@ -39,7 +41,7 @@ impl HostEntry {
 
     /// As of its last heartbeat.
     pub fn is_going_down(&self) -> bool {
-        self.problems().any(|problem| problem.code == "shutdown_due")
+        self.problems().any(|problem| problem.code == SHUTDOWN_DUE)
     }
 
     /// If not, it is never safe to reboot, since its name also stands for the other's guests.

@@ -7,6 +7,7 @@ use stillpoint_api::{HostProblem, Result};
 use tokio::time::Instant;
 
 use super::audit::{AuditError, CALL_BUDGET};
+use super::problems::SHUTDOWN_DUE;
 use super::{heartbeat_interval, majority};
 use crate::Controller;
 use crate::key::Key;
@@ -36,6 +37,7 @@ impl Controller {
     /// After a call that got no answer. The first such call was made at `since`.
     pub(super) async fn judge_uncalled(&self, name: &str, since: Instant) -> Result<()> {
         if self.with_presence(name, |presence| presence.heard) > Some(since) {
+            self.mend_problems(name).await?;
             self.judge_majority(name).await?;
         }
         let is_news = |view: &View| {
@@ -85,6 +87,34 @@ impl Controller {
             && host.uncalled().is_none()
             && self.keeps_host(view, &host.name)
             && since.elapsed() >= PATIENCE
+    }
+
+    /// What must not wait for an audit: a shutdown, which counts against etcd's majority, and the
+    /// end of a note that would keep guests from a host without a cordon.
+    async fn mend_problems(&self, name: &str) -> Result<()> {
+        let heard = self.with_presence(name, |presence| presence.unfiled.clone());
+        let mended = |view: &View| {
+            let host = view.hosts.get(name).filter(|host| host.is_up() && !host.mark.retired)?;
+            let old = &host.record.as_ref()?.record;
+            let mut record = if host.is_cordoned() { old.clone() } else { without_note(old) };
+            if let Some((facts, _)) = heard.as_ref().filter(|_| !host.is_going_down())
+                && facts.address == old.facts.address
+            {
+                let due = facts.problems.iter().filter(|problem| problem.code == SHUTDOWN_DUE);
+                record.facts.problems.extend(due.cloned());
+            }
+            (record.facts.problems != old.facts.problems).then_some(record)
+        };
+        if mended(&self.store.view()).is_none() {
+            return Ok(());
+        }
+        let written = self.store.transact(|edit| {
+            if let Some(record) = mended(edit.view) {
+                edit.put(Key::Host(name.into()), &record);
+            }
+            Ok(())
+        });
+        written.await
     }
 
     /// The other members may fail at any time, and it takes no word of the host to see that.

@@ -72,7 +72,7 @@ fn a_host_has_no_problem_once_its_copy_of_a_deleted_guest_has_ended() {
 }
 
 #[derive(Default)]
-struct Shutdown(AtomicBool);
+pub(super) struct Shutdown(pub AtomicBool);
 
 #[async_trait::async_trait]
 impl stillpoint_host::Platform for Shutdown {

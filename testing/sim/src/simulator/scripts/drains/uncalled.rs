@@ -3,6 +3,7 @@
 use stillpoint_store::Member;
 
 use super::*;
+use crate::simulator::scripts::recoveries::Shutdown;
 
 /// Each controller, and its calls to B.
 const PATHS: [(&str, &str); 3] = [("c0", "c0>h1 "), ("c1", "c1>h1 "), ("c2", "c2>h1 ")];
@@ -161,6 +162,86 @@ fn no_controller_retires_a_silent_host_that_another_hears_but_cannot_call() {
         sleep(ms(6000)).await;
         assert_eq!(problems().await, 0);
         down.await.unwrap();
+        dropped.await.unwrap();
+    });
+}
+
+impl Scene {
+    async fn problems_of_b(&self) -> Vec<String> {
+        let host = self.ask_at(CONTROLLER, |api| async move { api.host(B).await }).await;
+        host.unwrap().problems.into_iter().map(|problem| problem.code).collect()
+    }
+
+    async fn assert_b_is_not_retired(&self) {
+        for (at, _) in PATHS {
+            let retired = self.ask_at(at, |api| async move { api.retire(B, "r").await }).await;
+            assert!(retired.is_err(), "a host that is heard was retired");
+        }
+    }
+}
+
+#[test]
+fn a_shutdown_that_is_due_on_a_host_that_cannot_be_called_is_recorded() {
+    play(|scene| async move {
+        let shutdown = Arc::new(Shutdown::default());
+        *scene.node(B).platform.lock() = Some(shutdown.clone());
+        scene.fault(Kind::KillHost, B, ms(100)).await.await.unwrap();
+        sleep(ms(3000)).await;
+        let dropped = scene.drop_calls(B, "c0>h1 ", ms(20_000)).await;
+        shutdown.0.store(true, Relaxed);
+        sleep(ms(6000)).await;
+        assert_eq!(scene.problems_of_b().await, ["shutdown_due"]);
+        shutdown.0.store(false, Relaxed);
+        dropped.await.unwrap();
+        sleep(ms(6000)).await;
+        assert!(scene.problems_of_b().await.is_empty());
+    });
+}
+
+#[test]
+fn a_host_that_cannot_be_called_loses_that_problem_with_its_cordon() {
+    play(|scene| async move {
+        let dropped = scene.drop_calls(B, "c0>h1 ", ms(60_000)).await;
+        let cordon = |api: Arc<dyn FleetService>| async move {
+            api.cordon(B, NewCordon::default(), OWNER).await
+        };
+        scene.ask_at(CONTROLLER, cordon).await.unwrap();
+        sleep(ms(15_000)).await;
+        assert_eq!(scene.problems_of_b().await, ["unreachable"]);
+        let uncordon = |api: Arc<dyn FleetService>| async move {
+            api.uncordon(B, Uncordon::default(), OWNER).await
+        };
+        scene.ask_at(CONTROLLER, uncordon).await.unwrap();
+        sleep(ms(5000)).await;
+        assert!(scene.problems_of_b().await.is_empty(), "it takes no guests");
+        dropped.await.unwrap();
+    });
+}
+
+// Known issue: heard-host-is-retired-before-it-is-noted.
+#[test]
+#[should_panic(expected = "a host that is heard was retired")]
+fn no_controller_retires_a_host_that_has_just_returned_behind_a_firewall() {
+    play_with_three_controllers(|scene| async move {
+        let down = scene.fault(Kind::KillHost, B, ms(10_000)).await;
+        let dropped = scene.drop_calls(B, "h1 {", ms(60_000)).await;
+        down.await.unwrap();
+        sleep(ms(500)).await;
+        scene.assert_b_is_not_retired().await;
+        dropped.await.unwrap();
+    });
+}
+
+// Known issue: heard-host-is-retired-before-it-is-noted.
+#[test]
+#[should_panic(expected = "a host that is heard was retired")]
+fn no_controller_retires_a_host_behind_a_firewall_after_a_lost_ledger() {
+    play_with_three_controllers(|scene| async move {
+        sleep(ms(5000)).await;
+        let dropped = scene.drop_calls(B, "h1 {", ms(90_000)).await;
+        scene.roll_back(Backup::default()).await;
+        sleep(ms(25_000)).await;
+        scene.assert_b_is_not_retired().await;
         dropped.await.unwrap();
     });
 }
