@@ -50,6 +50,21 @@ async fn a_snapshot_on_a_full_disk_says_so_and_leaves_no_hold_and_no_file() {
     assert_whole(&lab.api.take_snapshot("g", Once::default()).await.unwrap());
 }
 
+// Known issue: deleted-snapshot-returns-after-a-404.
+#[tokio::test]
+#[should_panic(expected = "it is said to be gone")]
+async fn a_deletion_finds_no_snapshot_only_once_its_removal_is_on_disk() {
+    let lab = lab_with_a_guest().await;
+    let taken = lab.api.take_snapshot("g", Once::default()).await.unwrap();
+    // As after an earlier try, which has yet to sync the folder.
+    std::fs::remove_file(&taken.path).unwrap();
+    let no_sync = spoil(&lab, A, "full");
+    let problem = lab.api.delete_snapshot(&taken.id).await.unwrap_err();
+    assert_ne!(problem.code, Code::NotFound, "it is said to be gone");
+    drop(no_sync);
+    refused(lab.api.delete_snapshot(&taken.id).await, Code::NotFound);
+}
+
 #[tokio::test]
 async fn a_snapshot_on_a_stalled_disk_lets_its_guest_run_and_keeps_its_host_from_rebooting() {
     let lab = lab_with_a_guest().await;
