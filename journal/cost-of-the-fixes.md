@@ -27,7 +27,7 @@ And for ed24e37:
 | `storm.toml` | 1.031, 1.076, 1.037; 34.3, 37.1, 36.5 | 1.048, 1.047, 1.049; 36.9, 39.8, 38.9 |
 | `rollout.toml` | 1.036, 1.037, 1.036; 92.4, 93.7, 93.9 | 1.075, 1.071, 1.072; 108.0, 110.0, 103.4 |
 
-And for b1478cf, at the end:
+And for b1478cf:
 
 | Scenario | 0.3.0 | b1478cf |
 | --- | --- | --- |
@@ -36,6 +36,8 @@ And for b1478cf, at the end:
 | `rollout.toml` | 1.039, 1.035, 1.034; 93.7, 95.6, 87.9 | 1.071, 1.072, 1.071; 99.1, 100.9, 101.3 |
 
 The storm is 1.6% slower and the rollout 3.5%, each with 8% more CPU. Which fix costs that was not traced. The swarm has not been timed, nor has etcd. Each bug's file has what its fix costs in availability.
+
+The last fixes changed nothing that shows. On e00cd6d, `ratio` was 1.051, 1.039 and 1.046 for `night`, against 1.194, 1.040 and 1.033 for 0.3.0. For `storm` it was 1.049, 1.049 and 1.053, against 1.035, 1.025 and 1.027.
 
 ## An idle host daemon
 

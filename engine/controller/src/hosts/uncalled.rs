@@ -89,19 +89,27 @@ impl Controller {
             && since.elapsed() >= PATIENCE
     }
 
-    /// What must not wait for an audit: a shutdown, which counts against etcd's majority, and the
-    /// end of a note that would keep guests from a host without a cordon.
+    /// What must not wait for an audit: a shutdown, which counts against etcd's majority, its end,
+    /// and that of a note that would keep guests from a host without a cordon.
     async fn mend_problems(&self, name: &str) -> Result<()> {
-        let heard = self.with_presence(name, |presence| presence.unfiled.clone());
+        let fresh = heartbeat_interval(&self.store.view()) * 2;
+        let heard = self.with_presence(name, |presence| {
+            presence
+                .shutdown
+                .clone()
+                .filter(|_| presence.heard.is_some_and(|at| at.elapsed() < fresh))
+        });
         let mended = |view: &View| {
-            let host = view.hosts.get(name).filter(|host| host.is_up() && !host.mark.retired)?;
+            let host = view.hosts.get(name).filter(|host| !host.mark.retired)?;
             let old = &host.record.as_ref()?.record;
-            let mut record = if host.is_cordoned() { old.clone() } else { without_note(old) };
-            if let Some((facts, _)) = heard.as_ref().filter(|_| !host.is_going_down())
-                && facts.address == old.facts.address
+            let needs_note = host.is_cordoned() || !host.is_up();
+            let mut record = if needs_note { old.clone() } else { without_note(old) };
+            if let Some((address, due)) = &heard
+                && *address == old.facts.address
+                && due.is_some() != host.is_going_down()
             {
-                let due = facts.problems.iter().filter(|problem| problem.code == SHUTDOWN_DUE);
-                record.facts.problems.extend(due.cloned());
+                record.facts.problems.retain(|problem| problem.code != SHUTDOWN_DUE);
+                record.facts.problems.extend(due.clone());
             }
             (record.facts.problems != old.facts.problems).then_some(record)
         };

@@ -192,9 +192,25 @@ fn a_shutdown_that_is_due_on_a_host_that_cannot_be_called_is_recorded() {
         sleep(ms(6000)).await;
         assert_eq!(scene.problems_of_b().await, ["shutdown_due"]);
         shutdown.0.store(false, Relaxed);
-        dropped.await.unwrap();
         sleep(ms(6000)).await;
-        assert!(scene.problems_of_b().await.is_empty());
+        assert!(scene.problems_of_b().await.is_empty(), "it is still due");
+        dropped.await.unwrap();
+    });
+}
+
+#[test]
+fn so_is_one_on_a_silent_host_that_is_heard_again() {
+    play(|scene| async move {
+        let shutdown = Arc::new(Shutdown::default());
+        *scene.node(B).platform.lock() = Some(shutdown.clone());
+        let down = scene.fault(Kind::KillHost, B, ms(10_000)).await;
+        let dropped = scene.drop_calls(B, "c0>h1 ", ms(40_000)).await;
+        down.await.unwrap();
+        shutdown.0.store(true, Relaxed);
+        sleep(ms(10_000)).await;
+        assert!(scene.problems_of_b().await.contains(&"shutdown_due".into()));
+        shutdown.0.store(false, Relaxed);
+        dropped.await.unwrap();
     });
 }
 
